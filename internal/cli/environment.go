@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf8"
+)
+
+// environment holds the global flags and the standard streams. The flags are
+// set when a command's RunE starts.
+type environment struct {
+	directory  string
+	jsonOutput bool
+	stdin      io.Reader
+	stdout     io.Writer
+	stderr     io.Writer
+}
+
+// printResult writes a command's result to standard output: value with --json,
+// and otherwise whatever writeText writes.
+func (env *environment) printResult(value any, writeText func(output io.Writer)) error {
+	output := bufio.NewWriter(env.stdout)
+	if env.jsonOutput {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		if err := encoder.Encode(value); err != nil {
+			return fmt.Errorf("encode result: %w", err)
+		}
+	} else {
+		writeText(output)
+	}
+	return output.Flush()
+}
+
+// printProgress writes one line to standard error.
+func (env *environment) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(env.stderr, format+"\n", arguments...)
+}
+
+// writeTable writes rows in aligned columns, below header unless it is nil.
+func writeTable(output io.Writer, header []string, rows [][]string) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if header != nil {
+		fmt.Fprintln(table, strings.Join(header, "\t"))
+	}
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			cells[index] = escapeText(cell)
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	_ = table.Flush() // A write error is sticky in printResult's buffer.
+}
+
+// escapeText quotes text if a terminal would interpret any of its characters.
+func escapeText(text string) string {
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsGraphic(character) }) {
+		return text
+	}
+	return strconv.QuoteToGraphic(text)
+}
