@@ -1,0 +1,54 @@
+package table
+
+import (
+	"sync/atomic"
+
+	"github.com/tevora-clearing/tessera/internal/offheap"
+)
+
+const (
+	// maxHeapBytes is how much an arena takes from the Go heap before it maps memory.
+	maxHeapBytes  = 2 << 20
+	mappingSize   = 64 << 20
+	cacheLineSize = 64
+)
+
+// arena allocates zeroed memory that is freed all at once, when the store and
+// every snapshot have dropped their references.
+type arena struct {
+	referenceCount atomic.Int32
+	heapBytes      int
+	mappings       [][]byte
+	unused         []byte
+}
+
+func newArena() *arena {
+	a := &arena{}
+	a.addReference()
+	return a
+}
+
+func (a *arena) allocateBytes(size int) []byte {
+	if a.heapBytes+size <= maxHeapBytes {
+		a.heapBytes += size
+		return make([]byte, size)
+	}
+	alignedSize := (size + cacheLineSize - 1) &^ (cacheLineSize - 1)
+	if len(a.unused) < alignedSize {
+		a.unused = offheap.Allocate(mappingSize)
+		a.mappings = append(a.mappings, a.unused)
+	}
+	data := a.unused[:size:size]
+	a.unused = a.unused[alignedSize:]
+	return data
+}
+
+func (a *arena) addReference() { a.referenceCount.Add(1) }
+
+func (a *arena) dropReference() {
+	if a.referenceCount.Add(-1) == 0 {
+		for _, mapping := range a.mappings {
+			offheap.Free(mapping)
+		}
+	}
+}

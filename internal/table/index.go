@@ -1,0 +1,135 @@
+package table
+
+import (
+	"unsafe"
+)
+
+const (
+	minSegmentEntries = 8
+	maxSegmentEntries = 8192
+	// A segment grows or splits when it is maxLoadPercent full.
+	maxLoadPercent = 80
+)
+
+// indexEntry is 32 bits of a key's hash and 1 + its location. Zero is empty.
+type indexEntry uint64
+
+func makeIndexEntry(keyHash uint64, at location) indexEntry {
+	return indexEntry(keyHash>>32<<32 | uint64(at+1))
+}
+
+func (e indexEntry) getHash() uint32       { return uint32(e >> 32) }
+func (e indexEntry) getLocation() location { return location(e) - 1 }
+
+// hashIndex is an extendible hash table: a hash's high bits select a segment, and
+// its low bits start a linear probe there. It grows one segment at a time, so no
+// insertion pauses for a time that depends on the table's size.
+type hashIndex struct {
+	directory []*segment
+	depth     uint8 // log2 of len(directory)
+	scratch   []indexEntry
+}
+
+type segment struct {
+	entries []indexEntry
+	count   int
+	depth   uint8 // how many high bits its entries share
+}
+
+func (x *hashIndex) getSegment(entry indexEntry) *segment { return x.directory[entry>>(64-x.depth)] }
+
+func (x *hashIndex) insertEntry(entry indexEntry, memory *arena) {
+	if x.directory == nil {
+		x.directory = []*segment{{entries: make([]indexEntry, minSegmentEntries)}}
+	}
+	target := x.getSegment(entry)
+	for target.count*100 >= len(target.entries)*maxLoadPercent {
+		x.growSegment(target, entry, memory)
+		target = x.getSegment(entry)
+	}
+	target.insertEntry(entry)
+}
+
+// reserveEntries sizes an empty index for count entries.
+func (x *hashIndex) reserveEntries(count int, memory *arena) {
+	for count>>x.depth*100 > maxSegmentEntries*maxLoadPercent {
+		x.depth++
+	}
+	if x.depth > 0 {
+		x.directory = make([]*segment, 1<<x.depth)
+		for position := range x.directory {
+			x.directory[position] = newSegment(x.depth, memory)
+		}
+	}
+}
+
+func newSegment(depth uint8, memory *arena) *segment {
+	data := memory.allocateBytes(maxSegmentEntries * int(unsafe.Sizeof(indexEntry(0))))
+	return &segment{entries: unsafe.Slice((*indexEntry)(unsafe.Pointer(&data[0])), maxSegmentEntries), depth: depth}
+}
+
+// growSegment doubles or splits full, the segment that member belongs to.
+func (x *hashIndex) growSegment(full *segment, member indexEntry, memory *arena) {
+	previous := full.entries
+	if len(previous) < maxSegmentEntries {
+		full.entries = make([]indexEntry, 2*len(previous))
+	} else {
+		x.scratch = append(x.scratch[:0], previous...)
+		previous = x.scratch
+		clear(full.entries)
+		x.addSibling(full, member, memory)
+	}
+	full.count = 0
+	for _, entry := range previous {
+		if entry != 0 {
+			x.getSegment(entry).insertEntry(entry)
+		}
+	}
+}
+
+// addSibling points the upper half of full's directory range to a new segment.
+func (x *hashIndex) addSibling(full *segment, member indexEntry, memory *arena) {
+	if full.depth == x.depth {
+		doubled := make([]*segment, 0, 2*len(x.directory))
+		for _, target := range x.directory {
+			doubled = append(doubled, target, target)
+		}
+		x.directory = doubled
+		x.depth++
+	}
+	width := 1 << (x.depth - full.depth)
+	start := int(member>>(64-full.depth)) * width
+	full.depth++
+	sibling := newSegment(full.depth, memory)
+	for position := start + width/2; position < start+width; position++ {
+		x.directory[position] = sibling
+	}
+}
+
+func (s *segment) insertEntry(entry indexEntry) {
+	mask := uint32(len(s.entries) - 1)
+	position := entry.getHash() & mask
+	for s.entries[position] != 0 {
+		position = (position + 1) & mask
+	}
+	s.entries[position] = entry
+	s.count++
+}
+
+// removeEntry removes entry, which must be present, by backward-shift deletion.
+func (x *hashIndex) removeEntry(entry indexEntry) {
+	target := x.getSegment(entry)
+	entries := target.entries
+	mask := uint32(len(entries) - 1)
+	gap := entry.getHash() & mask
+	for entries[gap] != entry {
+		gap = (gap + 1) & mask
+	}
+	for next := (gap + 1) & mask; entries[next] != 0; next = (next + 1) & mask {
+		if (next-entries[next].getHash())&mask >= (next-gap)&mask {
+			entries[gap], gap = entries[next], next
+		}
+	}
+	entries[gap] = 0
+	target.count--
+}

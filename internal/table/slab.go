@@ -1,0 +1,83 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// maxPageSize bounds a page, unless one slot is larger.
+const maxPageSize = 64 << 10
+
+// slab is an array of equally sized slots, in pages, with a free list. Records
+// never move within a slab.
+type slab struct {
+	slabState
+	slotSize    int
+	pageBits    uint8  // log2 of the slots per page
+	spillCursor uint32 // the next slot to consider for spilling
+	pages       []page
+}
+
+type slabState struct {
+	slotCount uint32 // live and free
+	liveCount uint32
+	freeLink  uint32 // 1 + index of the first free slot, or 0
+}
+
+type page struct {
+	data     []byte
+	captures *pageCapture // one per snapshot that may not have read the page yet
+}
+
+func newSlab(slotSize int) slab {
+	return slab{slotSize: slotSize, pageBits: uint8(bits.Len(uint(max(maxPageSize/slotSize, 1))) - 1)}
+}
+
+func getFreeLink(slot []byte) uint32 { return binary.BigEndian.Uint32(slot[1:]) }
+
+func (s *slab) getOffset(index uint32) int { return int(index&(1<<s.pageBits-1)) * s.slotSize }
+
+func (s *slab) getSlot(index uint32) []byte {
+	offset := s.getOffset(index)
+	return s.pages[index>>s.pageBits].data[offset : offset+s.slotSize]
+}
+
+// getUsedSize returns how many bytes of a page belong to the first slotCount slots.
+func (s *slab) getUsedSize(pageIndex int) int {
+	return max(min(int(s.slotCount)-pageIndex<<s.pageBits, 1<<s.pageBits), 0) * s.slotSize
+}
+
+// reserveSlot allocates the memory of the slot after the last one. The first
+// page grows by doubling, so that small tables stay small.
+func (s *slab) reserveSlot(index uint32, memory *arena) {
+	if int(index>>s.pageBits) == len(s.pages) {
+		s.appendPage(s.slotSize<<min(s.pageBits, 2), memory)
+	} else if first := s.pages[0].data; index>>s.pageBits == 0 && s.getOffset(index) == len(first) {
+		// Captures keep the old array, which no longer changes.
+		s.pages[0] = page{data: make([]byte, min(2*len(first), s.slotSize<<s.pageBits))}
+		copy(s.pages[0].data, first)
+	}
+}
+
+// appendPage adds a full page or, if it is the first, one of firstPageSize bytes.
+func (s *slab) appendPage(firstPageSize int, memory *arena) []byte {
+	var data []byte
+	if len(s.pages) == 0 {
+		data = make([]byte, firstPageSize)
+	} else {
+		data = memory.allocateBytes(s.slotSize << s.pageBits)
+	}
+	s.pages = append(s.pages, page{data: data})
+	return data
+}
+
+// overwriteSlot sets the first size bytes of a slot to data and zero padding.
+func (s *slab) overwriteSlot(index uint32, data []byte, size int) {
+	target, offset := &s.pages[index>>s.pageBits], s.getOffset(index)
+	if target.captures != nil {
+		target.lockCaptures(offset, size)
+		defer target.unlockCaptures()
+	}
+	destination := target.data[offset : offset+size]
+	clear(destination[copy(destination, data):])
+}

@@ -1,0 +1,214 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+)
+
+// Table maps keys of one size to values.
+type Table struct {
+	store *Store
+	schema
+	contents
+
+	isWritten bool // in the open transaction
+	// shadowedKeys are the spilled keys that the open transaction replaced or deleted.
+	shadowedKeys map[string]struct{}
+}
+
+// contents is the part of a table that a restored snapshot replaces.
+type contents struct {
+	counters
+	slabs       []slab // by size class
+	index       hashIndex
+	spillFilter bloomFilter
+}
+
+type counters struct {
+	residentCount int
+	residentBytes int64
+	spilledCount  int
+	spilledBytes  int64
+	firstSequence uint64 // of a queue
+}
+
+// NewTable declares a table whose values have valueSize bytes.
+func (s *Store) NewTable(name string, keySize, valueSize int) *Table {
+	return s.addTable(schema{name: name, keySize: keySize, valueSize: valueSize, headerSize: fixedHeaderSize})
+}
+
+// NewBlobTable declares a table whose values have up to MaxValueSize bytes.
+func (s *Store) NewBlobTable(name string, keySize int) *Table {
+	return s.addTable(schema{
+		name: name, keySize: keySize, valueSize: variableSize, headerSize: blobHeaderSize, classBits: blobClassBits,
+	})
+}
+
+func (s *Store) addTable(declaration schema) *Table {
+	declaration.id = uint32(len(s.tables))
+	t := &Table{store: s, schema: declaration}
+	s.tables = append(s.tables, t)
+	return t
+}
+
+// Len returns the number of records, including spilled ones.
+func (t *Table) Len() int { return t.residentCount + t.spilledCount }
+
+// Get returns the value of key. The caller must not modify it. It is valid until
+// the next write to this table, Commit, Rollback, Install or Close.
+func (t *Table) Get(key []byte) ([]byte, bool) {
+	keyHash := t.hashKey(key)
+	if _, slot := t.findSlot(&t.schema, keyHash, key); slot != nil {
+		return t.getValue(slot), true
+	}
+	return t.getSpilled(keyHash, key)
+}
+
+// Put sets the value of key. It copies both.
+func (t *Table) Put(key, value []byte) {
+	if len(value) != t.valueSize && (t.valueSize != variableSize || len(value) > MaxValueSize) {
+		panic(fmt.Sprintf("table %s: value has %d bytes; valueSize is %d, MaxValueSize is %d",
+			t.name, len(value), t.valueSize, MaxValueSize))
+	}
+	s := t.store
+	keyHash := t.hashKey(key)
+	t.beginWrite()
+	s.hashWrite(t.id, operationPut, key, value)
+	// The arguments may alias the slot, so the record is assembled elsewhere.
+	s.slotBuffer = t.appendRecord(s.slotBuffer[:0], key, value)
+	class := t.getClass(len(value))
+
+	at, slot := t.findSlot(&t.schema, keyHash, key)
+	switch oldClass, _ := t.splitLocation(at); {
+	case slot == nil:
+		t.deleteSpilled(keyHash, key)
+	case oldClass == class:
+		t.writeSlot(at, s.slotBuffer, t.getRecordSize(slot))
+		return
+	default:
+		t.removeRecord(keyHash, at)
+	}
+	t.insertRecord(keyHash, class, s.slotBuffer)
+}
+
+// Delete removes key and reports whether it was present.
+func (t *Table) Delete(key []byte) bool {
+	keyHash := t.hashKey(key)
+	t.beginWrite()
+	at, slot := t.findSlot(&t.schema, keyHash, key)
+	if slot == nil && !t.deleteSpilled(keyHash, key) {
+		return false
+	}
+	t.store.hashWrite(t.id, operationDelete, key, nil)
+	if slot != nil {
+		t.removeRecord(keyHash, at)
+	}
+	return true
+}
+
+// Scan calls visit for the records in memory from cursor (0 at first) until visit
+// returns false, and returns the cursor after the last visited record. The order
+// is equal on all replicas. A record that exists throughout a resumed scan is
+// visited exactly once, unless its value changes size or it spills meanwhile.
+// visit may write to the table, which invalidates its arguments.
+func (t *Table) Scan(cursor uint64, visit func(key, value []byte) bool) (next uint64, done bool) {
+	for class, index := int(cursor>>32), uint32(cursor); class < len(t.slabs); class, index = class+1, 0 {
+		for ; index < t.slabs[class].slotCount && t.slabs[class].liveCount > 0; index++ {
+			slot := t.slabs[class].getSlot(index)
+			if slot[0] == tagLive && !visit(t.getKey(slot), t.getValue(slot)) {
+				return uint64(class)<<32 | uint64(index+1), false
+			}
+		}
+	}
+	return 0, true
+}
+
+func (t *Table) hashKey(key []byte) uint64 {
+	if len(key) != t.keySize {
+		panic(fmt.Sprintf("table %s: key has %d bytes, expected %d", t.name, len(key), t.keySize))
+	}
+	return maphash.Bytes(t.store.seed, key)
+}
+
+// findSlot returns the slot that holds key, or nil.
+func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (location, []byte) {
+	if c.index.directory == nil {
+		return 0, nil
+	}
+	probe := makeIndexEntry(keyHash, 0)
+	entries := c.index.getSegment(probe).entries
+	mask := uint32(len(entries) - 1)
+	for position := probe.getHash() & mask; entries[position] != 0; position = (position + 1) & mask {
+		if entry := entries[position]; entry.getHash() == probe.getHash() {
+			class, index := layout.splitLocation(entry.getLocation())
+			if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
+				return entry.getLocation(), slot
+			}
+		}
+	}
+	return 0, nil
+}
+
+func (t *Table) beginWrite() {
+	if !t.isWritten {
+		t.store.requireTransaction("write", true)
+		t.store.undo.saveCounters(t)
+	}
+}
+
+// writeSlot replaces the first oldSize bytes of a slot by data and zero padding.
+// It must precede the update of the slab's state, which it saves too.
+func (t *Table) writeSlot(at location, data []byte, oldSize int) {
+	class, index := t.splitLocation(at)
+	target := &t.slabs[class]
+	size := max(oldSize, len(data))
+	t.store.undo.saveSlot(t.id, at, target.slabState, target.getSlot(index)[:size])
+	target.overwriteSlot(index, data, size)
+}
+
+func (t *Table) insertRecord(keyHash uint64, class int, record []byte) {
+	for len(t.slabs) <= class {
+		t.slabs = append(t.slabs, newSlab(t.getSlotSize(len(t.slabs))))
+	}
+	target := &t.slabs[class]
+	state := target.slabState
+	index := state.slotCount
+	if state.freeLink != 0 {
+		index = state.freeLink - 1
+		state.freeLink = getFreeLink(target.getSlot(index))
+	} else {
+		if index == t.getMaxSlotCount() {
+			panic(fmt.Sprintf("table %s: size class %d is at its limit of %d records", t.name, class, index))
+		}
+		target.reserveSlot(index, t.store.memory)
+		state.slotCount++
+	}
+	state.liveCount++
+	at := t.makeLocation(class, index)
+	t.writeSlot(at, record, freeHeaderSize)
+	target.slabState = state
+	t.residentCount++
+	t.residentBytes += int64(target.slotSize)
+
+	entry := makeIndexEntry(keyHash, at)
+	t.index.insertEntry(entry, t.store.memory)
+	t.store.undo.noteIndexChange(entry, true)
+}
+
+func (t *Table) removeRecord(keyHash uint64, at location) {
+	class, index := t.splitLocation(at)
+	target := &t.slabs[class]
+	header := [freeHeaderSize]byte{tagFree}
+	binary.BigEndian.PutUint32(header[1:], target.freeLink)
+	t.writeSlot(at, header[:], t.getRecordSize(target.getSlot(index)))
+	target.freeLink = index + 1
+	target.liveCount--
+	t.residentCount--
+	t.residentBytes -= int64(target.slotSize)
+
+	entry := makeIndexEntry(keyHash, at)
+	t.index.removeEntry(entry)
+	t.store.undo.noteIndexChange(entry, false)
+}
