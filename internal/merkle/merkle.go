@@ -1,0 +1,136 @@
+// Package merkle implements the Merkle tree of RFC 6962 on fixed-size hashes,
+// with proofs for one leaf or for a subset of the leaves. It allocates nothing
+// per node, which is why it is used instead of a general-purpose library.
+package merkle
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Hash is a leaf hash, an interior hash or a root.
+type Hash = [32]byte
+
+const (
+	leafPrefix     = 0
+	interiorPrefix = 1
+)
+
+// HashLeaf returns the leaf hash of data. A caller may instead hash leaves
+// under its own domain tag, provided that the tag's first byte is not 1.
+func HashLeaf(data []byte) (hash Hash) {
+	hasher := sha256.New()
+	hasher.Write([]byte{leafPrefix})
+	hasher.Write(data)
+	hasher.Sum(hash[:0])
+	return hash
+}
+
+func hashChildren(left, right *Hash) Hash {
+	buffer := [65]byte{interiorPrefix}
+	copy(buffer[1:], left[:])
+	copy(buffer[33:], right[:])
+	return sha256.Sum256(buffer[:])
+}
+
+// ComputeRoot returns the root over leaves, or the zero hash if there are none.
+func ComputeRoot(leaves []Hash) Hash {
+	switch len(leaves) {
+	case 0:
+		return Hash{}
+	case 1:
+		return leaves[0]
+	}
+	leftCount := 1
+	for 2*leftCount < len(leaves) {
+		leftCount *= 2
+	}
+	left, right := ComputeRoot(leaves[:leftCount]), ComputeRoot(leaves[leftCount:])
+	return hashChildren(&left, &right)
+}
+
+// Tree stores every node, so that proofs need no hashing. The zero value is an empty tree.
+type Tree struct {
+	// nodes holds the levels from the leaves upward. The last node of a level
+	// of odd width is repeated in the next level.
+	nodes     []Hash
+	leafCount int
+}
+
+// NewTree returns the tree over a copy of leaves.
+func NewTree(leaves []Hash) *Tree {
+	tree := new(Tree)
+	tree.Build(leaves)
+	return tree
+}
+
+// Build makes t the tree over a copy of leaves, reusing t's memory.
+func (t *Tree) Build(leaves []Hash) {
+	nodeCount := len(leaves)
+	for width := len(leaves); width > 1; nodeCount += width {
+		width = (width + 1) / 2
+	}
+	t.leafCount = len(leaves)
+	t.nodes = append(slices.Grow(t.nodes[:0], nodeCount), leaves...)
+	for start, end := 0, len(leaves); end-start > 1; start, end = end, len(t.nodes) {
+		for index := start; index+1 < end; index += 2 {
+			t.nodes = append(t.nodes, hashChildren(&t.nodes[index], &t.nodes[index+1]))
+		}
+		if (end-start)%2 == 1 {
+			t.nodes = append(t.nodes, t.nodes[end-1])
+		}
+	}
+}
+
+// Len returns the number of leaves.
+func (t *Tree) Len() int { return t.leafCount }
+
+// Root returns the root, or the zero hash for an empty tree.
+func (t *Tree) Root() Hash {
+	if t.leafCount == 0 {
+		return Hash{}
+	}
+	return t.nodes[len(t.nodes)-1]
+}
+
+// AppendPath appends the inclusion path of the leaf at index, from the leaf upward.
+func (t *Tree) AppendPath(path []Hash, index int) []Hash {
+	for start, width := 0, t.leafCount; width > 1; start, width, index = start+width, (width+1)/2, index/2 {
+		if sibling := index ^ 1; sibling < width {
+			path = append(path, t.nodes[start+sibling])
+		}
+	}
+	return path
+}
+
+// ComputeRootFromPath returns the root that path implies for leaf at index. It
+// returns false if index is out of range or path has the wrong length. A root
+// does not commit to leafCount, so index is proven only if leafCount is authentic.
+func ComputeRootFromPath(leaf Hash, index, leafCount int, path []Hash) (Hash, bool) {
+	if index < 0 || index >= leafCount {
+		return Hash{}, false
+	}
+	for width := leafCount; width > 1; width, index = width-width/2, index/2 {
+		if index^1 >= width {
+			continue
+		}
+		if len(path) == 0 {
+			return Hash{}, false
+		}
+		leaf, path = hashWithSibling(&leaf, &path[0], index), path[1:]
+	}
+	return leaf, len(path) == 0
+}
+
+// VerifyPath reports whether path proves leaf at index in the tree of leafCount leaves under root.
+func VerifyPath(root, leaf Hash, index, leafCount int, path []Hash) bool {
+	computed, ok := ComputeRootFromPath(leaf, index, leafCount, path)
+	return ok && computed == root
+}
+
+func hashWithSibling(node, sibling *Hash, nodeIndex int) Hash {
+	if nodeIndex%2 == 0 {
+		return hashChildren(node, sibling)
+	}
+	return hashChildren(sibling, node)
+}

@@ -1,0 +1,139 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// MaxInputVersion is the highest version that an input may have. The range
+// above it is reserved for restorations, so that they never overflow.
+const MaxInputVersion uint64 = 1<<63 - 1
+
+// Errors of ApplyItem, besides ErrMalformedOrder and ErrMalformedState.
+var (
+	ErrStateMismatch = errors.New("state does not match the input")
+	ErrKindMismatch  = errors.New("merged receipts differ in kind")
+	ErrNotConserved  = errors.New("backing is not conserved")
+	ErrOverflow      = errors.New("integer overflow")
+)
+
+// ApplyItem checks that states match the inputs of item, which is at itemIndex
+// in the order orderID, and appends the item's output states to outputs. It
+// reuses the Backing slices in the spare capacity of outputs, and the appended
+// states share no memory with the arguments. On error it appends nothing.
+func ApplyItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
+	if err := checkInputs(item, states); err != nil {
+		return outputs, err
+	}
+	start := len(outputs)
+	outputs = resizeSlice(outputs, start+item.OutputCount())
+	produced := outputs[start:]
+	for index := range produced {
+		produced[index] = State{
+			Kind: states[0].Kind, Backing: produced[index].Backing[:0],
+			Owner: item.Owner, Controller: header.Destination, Origin: orderID.Origin(),
+		}
+		if item.Type != Transfer {
+			produced[index].ID = DeriveID(orderID, Position{Item: itemIndex, Index: index})
+		}
+	}
+	var err error
+	switch item.Type {
+	case Transfer:
+		produced[0].ID, produced[0].Version = states[0].ID, states[0].Version+1
+		produced[0].Backing = append(produced[0].Backing, states[0].Backing...)
+	case Merge:
+		err = applyMerge(&produced[0], states)
+	case Split:
+		err = applySplit(produced, item.Outputs, &states[0])
+	}
+	if err != nil {
+		return outputs[:start], err
+	}
+	return outputs, nil
+}
+
+// ApplyOrder returns the outputs of all items of order, given the states of all its inputs in order.
+func ApplyOrder(orderID OrderID, order *Order, states []State) ([]State, error) {
+	if inputCount := order.InputCount(); len(states) != inputCount {
+		return nil, fmt.Errorf("%w: %d states for %d inputs", ErrStateMismatch, len(states), inputCount)
+	}
+	outputs := make([]State, 0, len(order.Items))
+	for index := range order.Items {
+		item := &order.Items[index]
+		var err error
+		if outputs, err = ApplyItem(outputs, orderID, &order.Header, index, item, states[:len(item.Inputs)]); err != nil {
+			return nil, fmt.Errorf("item %d: %w", index, err)
+		}
+		states = states[len(item.Inputs):]
+	}
+	return outputs, nil
+}
+
+func checkInputs(item *Item, states []State) error {
+	if err := item.validate(label.MaxLedgers); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
+	}
+	if len(states) != len(item.Inputs) {
+		return fmt.Errorf("%w: %d states for %d inputs", ErrStateMismatch, len(states), len(item.Inputs))
+	}
+	for index := range states {
+		state := &states[index]
+		if !item.Inputs[index].Matches(state) {
+			return fmt.Errorf("%w: receipt %v", ErrStateMismatch, item.Inputs[index].ID)
+		}
+		if err := state.Validate(label.MaxLedgers); err != nil {
+			return err
+		}
+		if state.Version > MaxInputVersion {
+			return fmt.Errorf("%w: version of receipt %v is %d, limit is %d", ErrOverflow, state.ID, state.Version, MaxInputVersion)
+		}
+	}
+	return nil
+}
+
+func applyMerge(merged *State, states []State) error {
+	var total, carry uint64
+	for stateIndex := range states {
+		state := &states[stateIndex]
+		if state.Kind != merged.Kind {
+			return fmt.Errorf("%w: receipt %v is %q, expected %q", ErrKindMismatch, state.ID, state.Kind, merged.Kind)
+		}
+		// No share can overflow unless the total does.
+		if total, carry = bits.Add64(total, state.Backing.Total(), 0); carry != 0 {
+			return fmt.Errorf("%w: merged quantity exceeds 64 bits", ErrOverflow)
+		}
+		for _, share := range state.Backing {
+			if index, found := merged.Backing.findShare(share.Issuer); found {
+				merged.Backing[index].Quantity += share.Quantity
+			} else {
+				merged.Backing = slices.Insert(merged.Backing, index, share)
+			}
+		}
+	}
+	return nil
+}
+
+func applySplit(produced []State, outputs []Output, state *State) error {
+	remainder := append(make(Backing, 0, 16), state.Backing...)
+	for outputIndex := range outputs {
+		output := &outputs[outputIndex]
+		for _, share := range output.Backing {
+			index, found := remainder.findShare(share.Issuer)
+			if !found || share.Quantity > remainder[index].Quantity {
+				return fmt.Errorf("%w: outputs exceed the share of issuer %d in receipt %v", ErrNotConserved, share.Issuer, state.ID)
+			}
+			remainder[index].Quantity -= share.Quantity
+		}
+		produced[outputIndex].Owner = output.Owner
+		produced[outputIndex].Backing = append(produced[outputIndex].Backing, output.Backing...)
+	}
+	if unassigned := remainder.Total(); unassigned != 0 {
+		return fmt.Errorf("%w: outputs omit %d mg of receipt %v", ErrNotConserved, unassigned, state.ID)
+	}
+	return nil
+}

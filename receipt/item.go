@@ -1,0 +1,172 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// Input names the exact state that an order consumes.
+type Input struct {
+	Source label.LedgerID `json:"source"`
+	ID     ID             `json:"id"`
+	Digest Digest         `json:"digest"`
+	Owner  PublicKey      `json:"owner"`
+}
+
+// Matches reports whether state has the input's digest, ID, owner and controller.
+func (i *Input) Matches(state *State) bool { return *i == state.AsInput() }
+
+func (i *Input) appendTo(buffer []byte) []byte {
+	buffer = append(append(buffer, byte(i.Source)), i.ID[:]...)
+	return append(append(buffer, i.Digest[:]...), i.Owner[:]...)
+}
+
+func (i *Input) decode(reader *codec.Reader) {
+	i.Source = label.LedgerID(reader.ReadUint8())
+	reader.ReadInto(i.ID[:])
+	reader.ReadInto(i.Digest[:])
+	reader.ReadInto(i.Owner[:])
+}
+
+// Output is one part of a Split.
+type Output struct {
+	Owner   PublicKey `json:"owner"`
+	Backing Backing   `json:"backing"`
+}
+
+// ItemType selects what an Item does with its inputs.
+type ItemType uint8
+
+// The item types.
+const (
+	// Transfer gives one input to Item.Owner under the same ID.
+	Transfer ItemType = iota + 1
+	// Merge sums two or more inputs of one kind into a new receipt of Item.Owner.
+	Merge
+	// Split divides one input into the new receipts Item.Outputs.
+	Split
+)
+
+// String returns the lower-case name of t.
+func (t ItemType) String() string {
+	if t < Transfer || t > Split {
+		return fmt.Sprintf("ItemType(%d)", uint8(t))
+	}
+	return [...]string{Transfer: "transfer", Merge: "merge", Split: "split"}[t]
+}
+
+// Item is one operation of an order.
+type Item struct {
+	Type   ItemType
+	Inputs []Input
+	// Owner is the owner of the output of a Transfer or Merge. It is zero in a Split.
+	Owner PublicKey
+	// Outputs is empty except in a Split.
+	Outputs []Output
+}
+
+// NewTransfer returns the item that gives state to owner.
+func NewTransfer(state *State, owner PublicKey) Item {
+	return Item{Type: Transfer, Inputs: []Input{state.AsInput()}, Owner: owner}
+}
+
+// NewMerge returns the item that merges states into one receipt of owner.
+func NewMerge(states []State, owner PublicKey) Item {
+	item := Item{Type: Merge, Inputs: make([]Input, len(states)), Owner: owner}
+	for index := range states {
+		item.Inputs[index] = states[index].AsInput()
+	}
+	return item
+}
+
+// NewSplit returns the item that divides state into outputs.
+func NewSplit(state *State, outputs []Output) Item {
+	return Item{Type: Split, Inputs: []Input{state.AsInput()}, Outputs: outputs}
+}
+
+// OutputCount returns the number of states that the item produces.
+func (i *Item) OutputCount() int {
+	if i.Type == Split {
+		return len(i.Outputs)
+	}
+	return 1
+}
+
+func (i *Item) validate(ledgerCount int) error {
+	inputCount, outputCount := len(i.Inputs), len(i.Outputs)
+	switch {
+	case i.Type < Transfer || i.Type > Split:
+		return fmt.Errorf("item type is %d, expected 1 to 3", i.Type)
+	case i.Type == Merge && inputCount < 2:
+		return fmt.Errorf("merge has %d inputs, expected at least 2", inputCount)
+	case i.Type != Merge && inputCount != 1:
+		return fmt.Errorf("%v has %d inputs, expected 1", i.Type, inputCount)
+	case (i.Type == Split) != (outputCount > 0):
+		return fmt.Errorf("%v lists %d outputs; a split lists at least 1 and other items none", i.Type, outputCount)
+	}
+	for index := range i.Inputs {
+		if source := i.Inputs[index].Source; int(source) >= ledgerCount {
+			return fmt.Errorf("input %d: source is %d, expected less than %d", index, source, ledgerCount)
+		}
+	}
+	for index := range i.Outputs {
+		if err := i.Outputs[index].Backing.validate(ledgerCount); err != nil {
+			return fmt.Errorf("output %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (i *Item) computeLeafHash() merkle.Hash {
+	return sha256.Sum256(i.AppendTo(append(make([]byte, 0, hashBufferSize), itemTag...)))
+}
+
+// AppendTo appends the canonical encoding of i.
+func (i *Item) AppendTo(buffer []byte) []byte {
+	buffer = i.appendPrefix(buffer)
+	for index := range i.Inputs {
+		buffer = i.Inputs[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode reads the canonical encoding into i, reusing its slices.
+func (i *Item) Decode(reader *codec.Reader) {
+	i.decodePrefix(reader)
+	for index := range i.Inputs {
+		i.Inputs[index].decode(reader)
+	}
+}
+
+// appendPrefix appends everything except the inputs' fields.
+func (i *Item) appendPrefix(buffer []byte) []byte {
+	buffer = codec.AppendCount(append(buffer, byte(i.Type)), len(i.Inputs))
+	if i.Type != Split {
+		return append(buffer, i.Owner[:]...)
+	}
+	buffer = codec.AppendCount(buffer, len(i.Outputs))
+	for index := range i.Outputs {
+		output := &i.Outputs[index]
+		buffer = output.Backing.AppendTo(append(buffer, output.Owner[:]...))
+	}
+	return buffer
+}
+
+func (i *Item) decodePrefix(reader *codec.Reader) {
+	i.Type = ItemType(reader.ReadUint8())
+	i.Inputs = resizeSlice(i.Inputs, reader.ReadCount("input", MaxInputs))
+	i.Owner, i.Outputs = PublicKey{}, i.Outputs[:0]
+	if i.Type != Split {
+		reader.ReadInto(i.Owner[:])
+		return
+	}
+	i.Outputs = resizeSlice(i.Outputs, reader.ReadCount("output", MaxOutputs))
+	for index := range i.Outputs {
+		reader.ReadInto(i.Outputs[index].Owner[:])
+		i.Outputs[index].Backing.Decode(reader)
+	}
+}

@@ -1,0 +1,236 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// Limits of one order.
+const (
+	// MaxInputs limits the inputs of all items together, and so the item count.
+	MaxInputs = 1024
+	// MaxOutputs limits the outputs of all items together.
+	MaxOutputs = 1024
+	// MaxReferenceSize limits OrderHeader.Reference, in bytes.
+	MaxReferenceSize = 256
+)
+
+// ErrMalformedOrder matches every error of Order.Validate.
+var ErrMalformedOrder = errors.New("malformed order")
+
+// Mode says whether the destination waits for the issuers' confirmations.
+type Mode uint8
+
+// The modes. The zero value is the safer one.
+const (
+	// ModeConfirmed settles once the issuers have confirmed every input.
+	ModeConfirmed Mode = iota
+	// ModeFast settles without the issuers. It allows no Merge and only one signing owner.
+	ModeFast
+)
+
+// String returns "fast" or "confirmed".
+func (m Mode) String() string {
+	if m == ModeFast {
+		return "fast"
+	}
+	return "confirmed"
+}
+
+// OrderHeader holds the terms that apply to all items of an order. The network
+// ID is covered by the order ID but is not stored or encoded.
+type OrderHeader struct {
+	// Reference is free text chosen by the client.
+	Reference   string
+	Destination label.LedgerID
+	Deadline    Timestamp
+	Mode        Mode
+	// Trusted, unless empty, must contain the destination and every ledger in the inputs' labels.
+	Trusted label.Set
+	// AllowTainted accepts tainted and disputed inputs.
+	AllowTainted bool
+}
+
+// Trusts reports whether the header's Trusted set allows all of ledgers.
+func (h *OrderHeader) Trusts(ledgers label.Set) bool {
+	return h.Trusted.IsEmpty() || ledgers.IsSubsetOf(h.Trusted)
+}
+
+// AppendTo appends the canonical encoding of h.
+func (h *OrderHeader) AppendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Deadline))
+	buffer = codec.AppendBool(append(buffer, byte(h.Destination), byte(h.Mode)), h.AllowTainted)
+	return codec.AppendString(h.Trusted.AppendTo(buffer), h.Reference)
+}
+
+// Decode reads the canonical encoding into h.
+func (h *OrderHeader) Decode(reader *codec.Reader) {
+	h.Deadline = Timestamp(reader.ReadUint64())
+	h.Destination = label.LedgerID(reader.ReadUint8())
+	h.Mode = Mode(reader.ReadUint8())
+	h.AllowTainted = reader.ReadBool()
+	h.Trusted.Decode(reader)
+	h.Reference = string(reader.ReadFixed(reader.ReadCount("reference byte", MaxReferenceSize)))
+}
+
+func (h *OrderHeader) computeOrderID(network NetworkID, itemCount int, root merkle.Hash) OrderID {
+	buffer := append(append(make([]byte, 0, hashBufferSize), orderTag...), network[:]...)
+	buffer = append(codec.AppendCount(h.AppendTo(buffer), itemCount), root[:]...)
+	return NewOrderID(h.Deadline, sha256.Sum256(buffer))
+}
+
+// Order is an atomic set of items with one destination.
+type Order struct {
+	Header OrderHeader
+	Items  []Item
+}
+
+// ComputeID returns the ID that the inputs' owners sign.
+func (o *Order) ComputeID(network NetworkID) OrderID {
+	leaves := o.appendLeafHashes(make([]merkle.Hash, 0, 1))
+	return o.Header.computeOrderID(network, len(o.Items), merkle.ComputeRoot(leaves))
+}
+
+func (o *Order) appendLeafHashes(leaves []merkle.Hash) []merkle.Hash {
+	for index := range o.Items {
+		leaves = append(leaves, o.Items[index].computeLeafHash())
+	}
+	return leaves
+}
+
+// InputCount returns the number of inputs of all items.
+func (o *Order) InputCount() int {
+	count := 0
+	for index := range o.Items {
+		count += len(o.Items[index].Inputs)
+	}
+	return count
+}
+
+// Inputs iterates over the inputs in order: for position, input := range order.Inputs.
+func (o *Order) Inputs(yield func(Position, *Input) bool) {
+	for itemIndex := range o.Items {
+		inputs := o.Items[itemIndex].Inputs
+		for index := range inputs {
+			if !yield(Position{Item: itemIndex, Index: index}, &inputs[index]) {
+				return
+			}
+		}
+	}
+}
+
+// Sources returns the source ledgers of the inputs.
+func (o *Order) Sources() label.Set {
+	var sources label.Set
+	for _, input := range o.Inputs {
+		sources.Add(input.Source)
+	}
+	return sources
+}
+
+// AppendOwners appends the distinct owners of the inputs, in order of first occurrence.
+func (o *Order) AppendOwners(owners []PublicKey) []PublicKey {
+	if len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 {
+		return append(owners, o.Items[0].Inputs[0].Owner)
+	}
+	seen := map[PublicKey]bool{}
+	for _, input := range o.Inputs {
+		if !seen[input.Owner] {
+			seen[input.Owner] = true
+			owners = append(owners, input.Owner)
+		}
+	}
+	return owners
+}
+
+// HasItemType reports whether an item has type itemType.
+func (o *Order) HasItemType(itemType ItemType) bool {
+	for index := range o.Items {
+		if o.Items[index].Type == itemType {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *Order) allowsFastMode() bool {
+	return !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
+}
+
+// DefaultMode returns ModeFast for transfers by one owner, and otherwise ModeConfirmed.
+func (o *Order) DefaultMode() Mode {
+	if o.allowsFastMode() && !o.HasItemType(Split) {
+		return ModeFast
+	}
+	return ModeConfirmed
+}
+
+// Validate checks everything that needs no state, in a network of ledgerCount ledgers.
+func (o *Order) Validate(ledgerCount int) error {
+	outputCount := 0
+	for index := range o.Items {
+		if err := o.Items[index].validate(ledgerCount); err != nil {
+			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
+		}
+		outputCount += o.Items[index].OutputCount()
+	}
+	header, inputCount := &o.Header, o.InputCount()
+	switch {
+	case inputCount == 0 || inputCount > MaxInputs:
+		return fmt.Errorf("%w: input count is %d, expected 1 to %d", ErrMalformedOrder, inputCount, MaxInputs)
+	case outputCount > MaxOutputs:
+		return fmt.Errorf("%w: output count is %d, limit is %d", ErrMalformedOrder, outputCount, MaxOutputs)
+	case int(header.Destination) >= ledgerCount:
+		return fmt.Errorf("%w: destination is %d, expected less than %d", ErrMalformedOrder, header.Destination, ledgerCount)
+	case header.Deadline < 0:
+		return fmt.Errorf("%w: deadline is %d, expected a non-negative time", ErrMalformedOrder, header.Deadline)
+	case len(header.Reference) > MaxReferenceSize:
+		return fmt.Errorf("%w: reference has %d bytes, limit is %d", ErrMalformedOrder, len(header.Reference), MaxReferenceSize)
+	case header.Mode > ModeFast:
+		return fmt.Errorf("%w: mode is %d, expected 0 or 1", ErrMalformedOrder, header.Mode)
+	case header.Mode == ModeFast && !o.allowsFastMode():
+		return fmt.Errorf("%w: mode is fast, but a merge or several signing owners need mode confirmed", ErrMalformedOrder)
+	case inputCount == 1:
+		return nil
+	}
+	seen := make(map[ID]bool, inputCount)
+	for _, input := range o.Inputs {
+		if seen[input.ID] {
+			return fmt.Errorf("%w: receipt %v is an input twice", ErrMalformedOrder, input.ID)
+		}
+		seen[input.ID] = true
+	}
+	return nil
+}
+
+// AppendTo appends the canonical encoding of o.
+func (o *Order) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(o.Header.AppendTo(buffer), len(o.Items))
+	for index := range o.Items {
+		buffer = o.Items[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode reads the canonical encoding into o, reusing its slices. It does not call Validate.
+func (o *Order) Decode(reader *codec.Reader) {
+	o.Header.Decode(reader)
+	o.Items = resizeSlice(o.Items, reader.ReadCount("item", MaxInputs))
+	for index := range o.Items {
+		o.Items[index].Decode(reader)
+	}
+}
+
+// ParseOrder decodes a complete canonical encoding. It does not call Validate.
+func ParseOrder(encoded []byte) (Order, error) {
+	var order Order
+	reader := codec.NewReader(encoded)
+	order.Decode(&reader)
+	return order, reader.Finish()
+}

@@ -1,0 +1,175 @@
+package receipt
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+)
+
+// PartialOrder is an order's header and some of its items, with the Merkle
+// proof that ties them to the order ID. PartialOrder{Order: order} is the
+// complete order. The methods promoted from Order see only the included items.
+type PartialOrder struct {
+	Order
+	// Indexes holds each included item's index in the complete order, in
+	// ascending order. It is empty if the order is complete.
+	Indexes []int
+	// OmittedCount is the number of items that are not included.
+	OmittedCount int
+	// Proof holds the hashes that stand for the omitted items.
+	Proof [][32]byte
+}
+
+// IsComplete reports whether p includes every item.
+func (p *PartialOrder) IsComplete() bool { return p.OmittedCount == 0 }
+
+// ItemIndex returns the index in the complete order of p.Items[includedIndex].
+func (p *PartialOrder) ItemIndex(includedIndex int) int {
+	if p.IsComplete() {
+		return includedIndex
+	}
+	return p.Indexes[includedIndex]
+}
+
+// Inputs iterates over the included inputs, with their positions in the complete order.
+func (p *PartialOrder) Inputs(yield func(Position, *Input) bool) {
+	for position, input := range p.Order.Inputs {
+		if !yield(Position{Item: p.ItemIndex(position.Item), Index: position.Index}, input) {
+			return
+		}
+	}
+}
+
+// ComputeID returns the ID of the complete order. It fails if Indexes or Proof is malformed.
+func (p *PartialOrder) ComputeID(network NetworkID) (OrderID, error) {
+	if p.IsComplete() {
+		return p.Order.ComputeID(network), nil
+	}
+	itemCount := len(p.Items) + p.OmittedCount
+	leaves := p.appendLeafHashes(make([]merkle.Hash, 0, 1))
+	root, ok := merkle.ComputeRootFromSubset(leaves, p.Indexes, itemCount, p.Proof)
+	if !ok {
+		return OrderID{}, fmt.Errorf("%w: %d item indexes and %d proof hashes do not fit an order of %d items",
+			ErrMalformedOrder, len(p.Indexes), len(p.Proof), itemCount)
+	}
+	return p.Header.computeOrderID(network, itemCount, root), nil
+}
+
+// ItemSelector extracts partial orders from one complete order, and hashes its items at most once.
+type ItemSelector struct {
+	Order *Order
+	tree  merkle.Tree
+}
+
+// SelectItems returns the partial order with the items at indexes, which must
+// be non-empty, strictly ascending and in range. The result shares memory with
+// the order and with indexes.
+func (s *ItemSelector) SelectItems(indexes []int) PartialOrder {
+	if len(indexes) == len(s.Order.Items) {
+		return PartialOrder{Order: *s.Order}
+	}
+	if s.tree.Len() == 0 {
+		s.tree.Build(s.Order.appendLeafHashes(nil))
+	}
+	items := make([]Item, len(indexes))
+	for includedIndex, index := range indexes {
+		items[includedIndex] = s.Order.Items[index]
+	}
+	return PartialOrder{
+		Order:        Order{Header: s.Order.Header, Items: items},
+		Indexes:      indexes,
+		OmittedCount: len(s.Order.Items) - len(items),
+		Proof:        s.tree.AppendSubsetProof(nil, indexes),
+	}
+}
+
+// AppendTo appends the canonical encoding of p.
+func (p *PartialOrder) AppendTo(buffer []byte) []byte { return p.appendProof(p.Order.AppendTo(buffer)) }
+
+// Decode reads the output of AppendTo into p, reusing its slices.
+func (p *PartialOrder) Decode(reader *codec.Reader) {
+	p.Order.Decode(reader)
+	p.decodeProof(reader)
+}
+
+// AppendWithStates appends p together with the states of some of its inputs,
+// given in input order. A state replaces the input with the same ID, whose
+// fields it determines, which saves 80 bytes per input.
+func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
+	buffer = codec.AppendCount(p.Header.AppendTo(buffer), len(p.Items))
+	for itemIndex := range p.Items {
+		item := &p.Items[itemIndex]
+		buffer = item.appendPrefix(buffer)
+		for index := range item.Inputs {
+			hasState := len(states) > 0 && states[0].ID == item.Inputs[index].ID
+			if buffer = codec.AppendBool(buffer, hasState); hasState {
+				buffer, states = states[0].AppendTo(buffer), states[1:]
+			} else {
+				buffer = item.Inputs[index].appendTo(buffer)
+			}
+		}
+	}
+	return p.appendProof(buffer)
+}
+
+// DecodeWithStates reads the output of AppendWithStates into p and returns the
+// states, reusing the memory of states. Each returned state matches its input.
+func (p *PartialOrder) DecodeWithStates(reader *codec.Reader, states []State) []State {
+	states = states[:0]
+	p.Header.Decode(reader)
+	p.Items = resizeSlice(p.Items, reader.ReadCount("item", MaxInputs))
+	for itemIndex := range p.Items {
+		item := &p.Items[itemIndex]
+		item.decodePrefix(reader)
+		for index := range item.Inputs {
+			if !reader.ReadBool() {
+				item.Inputs[index].decode(reader)
+				continue
+			}
+			states = resizeSlice(states, len(states)+1)
+			state := &states[len(states)-1]
+			state.Decode(reader)
+			item.Inputs[index] = state.AsInput()
+		}
+	}
+	p.decodeProof(reader)
+	return states
+}
+
+func (p *PartialOrder) appendProof(buffer []byte) []byte {
+	if buffer = codec.AppendCount(buffer, p.OmittedCount); p.IsComplete() {
+		return buffer
+	}
+	for _, index := range p.Indexes {
+		buffer = codec.AppendCount(buffer, index)
+	}
+	buffer = codec.AppendCount(buffer, len(p.Proof))
+	for index := range p.Proof {
+		buffer = append(buffer, p.Proof[index][:]...)
+	}
+	return buffer
+}
+
+func (p *PartialOrder) decodeProof(reader *codec.Reader) {
+	p.OmittedCount = readItemIndex(reader)
+	if p.Indexes, p.Proof = p.Indexes[:0], p.Proof[:0]; p.IsComplete() {
+		return
+	}
+	for range p.Items {
+		p.Indexes = append(p.Indexes, readItemIndex(reader))
+	}
+	p.Proof = resizeSlice(p.Proof, reader.ReadCount("proof hash", p.OmittedCount))
+	for index := range p.Proof {
+		reader.ReadInto(p.Proof[index][:])
+	}
+}
+
+func readItemIndex(reader *codec.Reader) int {
+	index := reader.ReadUvarint()
+	if index >= MaxInputs {
+		reader.Failf("item index is %d, expected less than %d", index, MaxInputs)
+		return 0
+	}
+	return int(index)
+}

@@ -1,0 +1,166 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+	"unique"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// MaxKindSize is the limit on the size of State.Kind in bytes.
+const MaxKindSize = 64
+
+// Domain tags of this package's hashes. They are short so that most inputs fit one or two SHA-256 blocks.
+const (
+	stateTag    = "Tsta"
+	transitTag  = "Ttra"
+	returnedTag = "Tret"
+	itemTag     = "Titm"
+	orderTag    = "Tord"
+	newIDTag    = "Tnid"
+)
+
+// hashBufferSize is the size of the stack buffers that hold typical hash inputs.
+const hashBufferSize = 192
+
+// ErrMalformedState matches every error of State.Validate and ValidateKind.
+var ErrMalformedState = errors.New("malformed state")
+
+// State is one version of a receipt.
+type State struct {
+	ID ID `json:"id"`
+	// Version is 0 for a new ID and grows by 1 with each transfer or restoration.
+	Version uint64 `json:"version"`
+	// Kind names the commodity and grade, such as "copper/A".
+	Kind       string         `json:"kind"`
+	Backing    Backing        `json:"backing"`
+	Owner      PublicKey      `json:"owner"`
+	Controller label.LedgerID `json:"controller"`
+	Origin     Origin         `json:"origin"`
+}
+
+// ValidateKind checks that kind is printable UTF-8 of 1 to MaxKindSize bytes.
+func ValidateKind(kind string) error {
+	if len(kind) == 0 || len(kind) > MaxKindSize {
+		return fmt.Errorf("%w: kind has %d bytes, expected 1 to %d", ErrMalformedState, len(kind), MaxKindSize)
+	}
+	for _, character := range kind {
+		if character == utf8.RuneError || unicode.IsControl(character) {
+			return fmt.Errorf("%w: kind %q has a control character or is not UTF-8", ErrMalformedState, kind)
+		}
+	}
+	return nil
+}
+
+// Validate checks that s is well formed in a network of ledgerCount ledgers.
+func (s *State) Validate(ledgerCount int) error {
+	if int(s.Controller) >= ledgerCount {
+		return fmt.Errorf("%w: controller is %d, expected less than %d", ErrMalformedState, s.Controller, ledgerCount)
+	}
+	if err := s.Backing.validate(ledgerCount); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedState, err)
+	}
+	return ValidateKind(s.Kind)
+}
+
+// Clone returns a copy of s that shares no memory with it.
+func (s *State) Clone() State {
+	clone := *s
+	clone.Backing = slices.Clone(s.Backing)
+	return clone
+}
+
+// Equal reports whether all fields of s and other are equal.
+func (s *State) Equal(other *State) bool {
+	return s.ID == other.ID && s.Version == other.Version && s.Kind == other.Kind && s.Owner == other.Owner &&
+		s.Controller == other.Controller && s.Origin == other.Origin && slices.Equal(s.Backing, other.Backing)
+}
+
+// Digest returns the hash of all fields of s.
+func (s *State) Digest() Digest {
+	return sha256.Sum256(s.AppendTo(append(make([]byte, 0, hashBufferSize), stateTag...)))
+}
+
+// AsInput returns the order input that s matches.
+func (s *State) AsInput() Input {
+	return Input{Source: s.Controller, ID: s.ID, Digest: s.Digest(), Owner: s.Owner}
+}
+
+// AppendTo appends the canonical encoding of s.
+func (s *State) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, s.ID[:]...)
+	buffer = binary.AppendUvarint(buffer, s.Version)
+	buffer = codec.AppendString(buffer, s.Kind)
+	buffer = s.Backing.AppendTo(buffer)
+	buffer = append(buffer, s.Owner[:]...)
+	buffer = append(buffer, byte(s.Controller))
+	return append(buffer, s.Origin[:]...)
+}
+
+// Decode reads the canonical encoding into s, reusing s.Backing. It does not call Validate.
+func (s *State) Decode(reader *codec.Reader) {
+	reader.ReadInto(s.ID[:])
+	s.Version = reader.ReadUvarint()
+	if kind := reader.ReadFixed(reader.ReadCount("kind byte", MaxKindSize)); string(kind) != s.Kind {
+		s.Kind = unique.Make(string(kind)).Value() // interning avoids an allocation per state
+	}
+	s.Backing.Decode(reader)
+	reader.ReadInto(s.Owner[:])
+	s.Controller = label.LedgerID(reader.ReadUint8())
+	reader.ReadInto(s.Origin[:])
+}
+
+// ParseState decodes a complete canonical encoding. It does not call Validate.
+func ParseState(encoded []byte) (State, error) {
+	var state State
+	reader := codec.NewReader(encoded)
+	state.Decode(&reader)
+	return state, reader.Finish()
+}
+
+// Position locates an input or output in an order.
+type Position struct {
+	// Item is the index of the item in the complete order.
+	Item int
+	// Index is the index among the item's inputs or outputs.
+	Index int
+}
+
+func (p Position) appendTo(buffer []byte) []byte {
+	return codec.AppendCount(codec.AppendCount(buffer, p.Item), p.Index)
+}
+
+// DeriveID returns the ID of the new receipt at position in the order or issue request orderID.
+func DeriveID(orderID OrderID, position Position) ID {
+	buffer := append(append(make([]byte, 0, 64), newIDTag...), orderID[:]...)
+	hash := sha256.Sum256(position.appendTo(buffer))
+	return ID(hash[:])
+}
+
+// TransitDigest returns the digest that an Export produces from the state
+// digest of the input at position. The destination holds it.
+func TransitDigest(stateDigest Digest, orderID OrderID, position Position) Digest {
+	buffer := append(append(make([]byte, 0, 96), transitTag...), stateDigest[:]...)
+	return sha256.Sum256(position.appendTo(append(buffer, orderID[:]...)))
+}
+
+// ReturnedDigest returns the digest that a Return produces from transit. The source holds it.
+func ReturnedDigest(transit Digest) Digest {
+	return sha256.Sum256(append(append(make([]byte, 0, 64), returnedTag...), transit[:]...))
+}
+
+// RestoreState returns the state that a Restore produces from the exported
+// state and its returned digest. The result shares exported.Backing.
+func RestoreState(exported *State, returned Digest) State {
+	restored := *exported
+	restored.Version++
+	restored.Origin = Origin(returned[:])
+	return restored
+}
