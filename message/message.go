@@ -1,0 +1,159 @@
+package message
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Kind selects the fields of a channel Message. Each constant lists its fields.
+type Kind uint8
+
+// The message kinds. The first four are statements.
+const (
+	// KindExport goes from a source to the destination and the issuers: Order,
+	// States, Signatures and, for the destination, one of Labels per state.
+	KindExport Kind = iota + 1
+	// KindSettle goes from the destination to the issuers: Order and the States of all its inputs.
+	KindSettle
+	// KindReturn goes from the destination to one source and the issuers: Order, States, Reason.
+	KindReturn
+	// KindRestore goes from a source to the issuers: Order, States.
+	KindRestore
+	// KindSettleNotice is the Settle that a source gets unless it is also an issuer: OrderID.
+	KindSettleNotice
+	// KindDecline goes from a source to the destination: Order, Reason.
+	KindDecline
+	// KindConfirm goes from an issuer to a digest's holder: OrderID, ReceiptID, Transit.
+	KindConfirm
+	// KindDispute has the same route and fields as KindConfirm.
+	KindDispute
+	// KindTick is empty. It only advances the channel's clock.
+	KindTick
+	// KindFault forwards what made Accused faulty at the sender: FaultKind
+	// (RequestEvidence or RequestDeclareFaulty) and that request's Payload.
+	KindFault
+	kindCount
+)
+
+var kindNames = [kindCount]string{
+	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault",
+}
+
+// String returns the name of k, such as "Export".
+func (k Kind) String() string {
+	if k != 0 && k < kindCount {
+		return kindNames[k]
+	}
+	return fmt.Sprintf("Kind(%d)", uint8(k))
+}
+
+// IsStatement reports whether messages of kind k consume and produce digests.
+func (k Kind) IsStatement() bool { return k >= KindExport && k <= KindRestore }
+
+// PeekKind returns the kind of an encoded message, or 0 if encoded is empty.
+func PeekKind(encoded []byte) Kind {
+	if len(encoded) == 0 {
+		return 0
+	}
+	return Kind(encoded[0])
+}
+
+// Message is one message on a channel between two ledgers.
+type Message struct {
+	Kind Kind
+	// OrderID is encoded only in the kinds without an Order. For the others,
+	// Statement.Parse computes it.
+	OrderID receipt.OrderID
+	// Order is complete for a source or destination. An issuer gets the items that carry its backing.
+	Order receipt.PartialOrder
+	// States are inputs of Order, in input order. The encoding derives these
+	// inputs from the states, so a decoded state always matches its input.
+	States     []receipt.State
+	Labels     []label.Label
+	Signatures []OwnerSignature
+	Reason     Reason
+	ReceiptID  receipt.ID
+	Transit    receipt.Digest
+	Accused    label.LedgerID
+	FaultKind  RequestKind
+	Payload    []byte
+}
+
+// AppendTo appends the canonical encoding of m.
+func (m *Message) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, byte(m.Kind))
+	if m.Kind.IsStatement() {
+		buffer = m.Order.AppendWithStates(buffer, m.States)
+	}
+	switch m.Kind {
+	case KindExport:
+		buffer = codec.AppendCount(appendSignatures(buffer, &m.Order.Order, m.Signatures), len(m.Labels))
+		for index := range m.Labels {
+			buffer = m.Labels[index].AppendTo(buffer)
+		}
+	case KindReturn:
+		buffer = append(buffer, byte(m.Reason))
+	case KindSettleNotice:
+		buffer = append(buffer, m.OrderID[:]...)
+	case KindDecline:
+		buffer = append(m.Order.AppendTo(buffer), byte(m.Reason))
+	case KindConfirm, KindDispute:
+		buffer = append(append(append(buffer, m.OrderID[:]...), m.ReceiptID[:]...), m.Transit[:]...)
+	case KindFault:
+		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
+	default:
+	}
+	return buffer
+}
+
+// Decode reads m from reader, reusing m's slices.
+func (m *Message) Decode(reader *codec.Reader) {
+	*m = Message{
+		Kind:   Kind(reader.ReadUint8()),
+		Order:  receipt.PartialOrder{Order: receipt.Order{Items: m.Order.Items[:0]}},
+		States: m.States[:0], Labels: m.Labels[:0], Signatures: m.Signatures[:0],
+	}
+	if m.Kind.IsStatement() {
+		m.States = m.Order.DecodeWithStates(reader, m.States)
+	}
+	switch m.Kind {
+	case KindExport:
+		m.Signatures = decodeSignatures(reader, &m.Order.Order, m.Signatures)
+		m.Labels = resize(m.Labels, reader.ReadCount("label", len(m.States)))
+		for index := range m.Labels {
+			m.Labels[index].Decode(reader)
+		}
+	case KindReturn:
+		m.Reason = decodeReason(reader)
+	case KindSettleNotice:
+		reader.ReadInto(m.OrderID[:])
+	case KindDecline:
+		m.Order.Decode(reader)
+		m.Reason = decodeReason(reader)
+	case KindConfirm, KindDispute:
+		reader.ReadInto(m.OrderID[:])
+		reader.ReadInto(m.ReceiptID[:])
+		reader.ReadInto(m.Transit[:])
+	case KindFault:
+		m.Accused, m.FaultKind = label.LedgerID(reader.ReadUint8()), RequestKind(reader.ReadUint8())
+		if m.FaultKind != RequestEvidence && m.FaultKind != RequestDeclareFaulty {
+			reader.Failf("fault kind is %v, expected Evidence or DeclareFaulty", m.FaultKind)
+		}
+		m.Payload = reader.ReadFixed(reader.ReadCount("payload byte", MaxPayloadSize))
+	case KindSettle, KindRestore, KindTick:
+	default:
+		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
+	}
+}
+
+// ParseMessage decodes exactly one Message. Use ParseStatement to also get the
+// order ID and steps of a statement.
+func ParseMessage(encoded []byte) (Message, error) {
+	var parsed Message
+	reader := codec.NewReader(encoded)
+	parsed.Decode(&reader)
+	return parsed, reader.Finish()
+}

@@ -1,0 +1,80 @@
+package message
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+)
+
+// Reason says why a ledger rejected a request or refused an order.
+type Reason uint8
+
+// The reasons. Their values are part of the encoding.
+const (
+	ReasonNone Reason = iota
+	ReasonInputNotActive
+	ReasonInputMismatch
+	ReasonUntrusted
+	ReasonTainted
+	ReasonDisputed
+	ReasonDestinationFaulty
+	ReasonDestinationUnresponsive
+	ReasonSourceFaulty
+	ReasonExpired
+	ReasonInvalidItem
+	ReasonVersionLimit
+	ReasonConflict
+	ReasonUnknownLedger
+	ReasonWarrantIssued
+	ReasonNotConfirmed
+	ReasonNotOnlyIssuer
+	ReasonStaleVersion
+	ReasonInvalidManifest
+	reasonCount
+)
+
+var reasonTexts = [reasonCount]struct{ name, description string }{
+	ReasonNone:                    {"", ""},
+	ReasonInputNotActive:          {"input_not_active", "an input is not ACTIVE at its source: it is unknown, spent or part of another open order"},
+	ReasonInputMismatch:           {"input_mismatch", "an input's state digest or owner differs from the receipt's current state"},
+	ReasonUntrusted:               {"untrusted", "a label or the destination is outside the order's trusted ledgers"},
+	ReasonTainted:                 {"tainted", "an input is tainted and the order does not set allow_tainted"},
+	ReasonDisputed:                {"disputed", "an input is disputed and the order does not set allow_tainted"},
+	ReasonDestinationFaulty:       {"destination_faulty", "the destination ledger is faulty"},
+	ReasonDestinationUnresponsive: {"destination_unresponsive", "the destination ledger has stopped acknowledging its channel"},
+	ReasonSourceFaulty:            {"source_faulty", "a source ledger is faulty"},
+	ReasonExpired:                 {"expired", "the deadline passed before the order could settle"},
+	ReasonInvalidItem:             {"invalid_item", "an item does not apply to its inputs: kinds differ, backing is not conserved or a quantity overflows"},
+	ReasonVersionLimit:            {"version_limit", "an input's version is 2^63 or more"},
+	ReasonConflict:                {"id_conflict", "a receipt ID conflicts with a record at the destination; a split with one output gives the receipt a new ID"},
+	ReasonUnknownLedger:           {"unknown_ledger", "a ledger is not in the deciding ledger's manifest"},
+	ReasonWarrantIssued:           {"warrant_issued", "the warrant number has already been issued"},
+	ReasonNotConfirmed:            {"not_confirmed", "an issuer has not confirmed the receipt yet"},
+	ReasonNotOnlyIssuer:           {"not_only_issuer", "a receipt can be redeemed only at its only issuer"},
+	ReasonStaleVersion:            {"stale_version", "the manifest version or key epoch does not follow the current one"},
+	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
+}
+
+// String returns the stable identifier of r, such as "input_not_active".
+func (r Reason) String() string {
+	if r < reasonCount {
+		return reasonTexts[r].name
+	}
+	return fmt.Sprintf("Reason(%d)", uint8(r))
+}
+
+// Describe returns the identifier of r followed by an explanation for users.
+func (r Reason) Describe() string {
+	if r == ReasonNone || r >= reasonCount {
+		return r.String()
+	}
+	return reasonTexts[r].name + ": " + reasonTexts[r].description
+}
+
+func decodeReason(reader *codec.Reader) Reason {
+	reason := Reason(reader.ReadUint8())
+	if reason == ReasonNone || reason >= reasonCount {
+		reader.Failf("reason is %d, expected 1 to %d", uint8(reason), uint8(reasonCount-1))
+	}
+	return reason
+}

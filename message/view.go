@@ -1,0 +1,130 @@
+package message
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Status is what one ledger knows of a receipt ID.
+type Status uint8
+
+// The statuses of a receipt ID at one ledger.
+const (
+	StatusUnknown  Status = iota // the ledger has no record of the ID
+	StatusActive                 // controlled here and spendable
+	StatusOutgoing               // exported; the destination's decision has not arrived
+	StatusMoved                  // transferred to another ledger
+	StatusConsumed               // input of a settled merge or split
+	StatusRedeemed               // retired at its issuer
+)
+
+var statusNames = [...]string{"UNKNOWN", "ACTIVE", "OUTGOING", "MOVED", "CONSUMED", "REDEEMED"}
+
+// String returns the name that users see, such as "ACTIVE".
+func (s Status) String() string {
+	if int(s) < len(statusNames) {
+		return statusNames[s]
+	}
+	return fmt.Sprintf("Status(%d)", uint8(s))
+}
+
+// IsLive reports whether the ledger holds the receipt's state and label.
+func (s Status) IsLive() bool { return s == StatusActive || s == StatusOutgoing }
+
+// ReceiptView is one ledger's answer to a read of one receipt ID.
+type ReceiptView struct {
+	Status Status
+	// State is complete if Status is live. Otherwise it has only the ID and,
+	// unless Status is StatusUnknown, the consumed version.
+	State receipt.State
+	// Label, Confirmed and TaintedBy are set only if Status is live.
+	Label     label.Label
+	Confirmed bool
+	TaintedBy label.Set
+	// MovedTo is the destination of the order that exported or consumed the
+	// receipt. It is set for StatusOutgoing, StatusMoved and StatusConsumed.
+	MovedTo label.LedgerID
+	// OrderID is the open order of a StatusOutgoing receipt.
+	OrderID receipt.OrderID
+}
+
+const (
+	viewStatusMask    = 0x0f
+	viewFlagConfirmed = 0x10
+	viewFlagTainted   = 0x20
+)
+
+func (s Status) hasDestination() bool { return s >= StatusOutgoing && s <= StatusConsumed }
+
+// AppendTo appends the canonical encoding of v.
+func (v *ReceiptView) AppendTo(buffer []byte) []byte {
+	if v.Status.IsLive() {
+		buffer = v.appendLiveFields(buffer)
+	} else {
+		buffer = append(append(buffer, byte(v.Status)), v.State.ID[:]...)
+		buffer = binary.AppendUvarint(buffer, v.State.Version)
+	}
+	if v.Status.hasDestination() {
+		buffer = append(buffer, byte(v.MovedTo))
+	}
+	if v.Status == StatusOutgoing {
+		buffer = append(buffer, v.OrderID[:]...)
+	}
+	return buffer
+}
+
+func (v *ReceiptView) appendLiveFields(buffer []byte) []byte {
+	flags := byte(v.Status)
+	if v.Confirmed {
+		flags |= viewFlagConfirmed
+	}
+	if !v.TaintedBy.IsEmpty() {
+		flags |= viewFlagTainted
+	}
+	buffer = v.Label.AppendTo(v.State.AppendTo(append(buffer, flags)))
+	if flags&viewFlagTainted != 0 {
+		buffer = v.TaintedBy.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode reads v from reader, reusing v's slices.
+func (v *ReceiptView) Decode(reader *codec.Reader) {
+	flags := reader.ReadUint8()
+	v.Status, v.Confirmed = Status(flags&viewStatusMask), flags&viewFlagConfirmed != 0
+	v.TaintedBy, v.MovedTo, v.OrderID = label.Set{}, 0, receipt.OrderID{}
+	switch {
+	case v.Status.IsLive() && flags&^(viewStatusMask|viewFlagConfirmed|viewFlagTainted) == 0:
+		v.State.Decode(reader)
+		v.Label.Decode(reader)
+		if flags&viewFlagTainted != 0 {
+			if v.TaintedBy.Decode(reader); v.TaintedBy.IsEmpty() {
+				reader.Failf("tainted_by is present but empty")
+			}
+		}
+	case int(flags) < len(statusNames):
+		v.State, v.Label = receipt.State{}, label.Label{}
+		reader.ReadInto(v.State.ID[:])
+		v.State.Version = reader.ReadUvarint()
+	default:
+		reader.Failf("receipt status byte is %#x", flags)
+	}
+	if v.Status.hasDestination() {
+		v.MovedTo = label.LedgerID(reader.ReadUint8())
+	}
+	if v.Status == StatusOutgoing {
+		reader.ReadInto(v.OrderID[:])
+	}
+}
+
+// ParseReceiptView decodes exactly one ReceiptView.
+func ParseReceiptView(encoded []byte) (ReceiptView, error) {
+	var view ReceiptView
+	reader := codec.NewReader(encoded)
+	view.Decode(&reader)
+	return view, reader.Finish()
+}
