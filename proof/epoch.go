@@ -1,0 +1,100 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// MaxEpochs bounds the key changes of one ledger.
+const MaxEpochs = 1024
+
+// ErrUnknownEpoch reports a certificate of a key epoch that the Keyring has not learned.
+var ErrUnknownEpoch = errors.New("unknown key epoch")
+
+// EpochChange is the proof of a KeysChanged event. The old keys certify it, and
+// the new keys sign from the next height.
+type EpochChange = EventProof
+
+type keyEpoch struct {
+	firstHeight uint64
+	keys        ReplicaKeys
+	// encodedChange is the EpochChange that started the epoch; nil for epoch 0.
+	encodedChange []byte
+}
+
+// epochChain holds a ledger's key epochs, indexed by epoch.
+type epochChain []keyEpoch
+
+func (c epochChain) findEpoch(height uint64) uint32 {
+	epoch := len(c) - 1
+	for c[epoch].firstHeight > height {
+		epoch--
+	}
+	return uint32(epoch)
+}
+
+// AddEpochChange verifies change and learns the epoch that it starts. It
+// ignores a change whose epoch is already known.
+func (k *Keyring) AddEpochChange(change *EpochChange) error {
+	k.updateMutex.Lock()
+	defer k.updateMutex.Unlock()
+	header := &change.Certified.Header
+	if header.Epoch < k.CurrentEpoch(header.Ledger) {
+		return nil
+	}
+	if err := change.Verify(k); err != nil {
+		return err
+	}
+	keys, err := parseNewKeys(change)
+	if err != nil {
+		return fmt.Errorf("%w: key change of ledger %d at height %d: %w", ErrInvalidProof, header.Ledger, header.Height, err)
+	}
+	contents := *k.contents.Load()
+	contents.epochs = slices.Clone(contents.epochs)
+	contents.epochs[header.Ledger] = append(slices.Clip(contents.epochs[header.Ledger]),
+		keyEpoch{firstHeight: header.Height + 1, keys: keys, encodedChange: change.AppendTo(nil)})
+	k.contents.Store(&contents)
+	return nil
+}
+
+func parseNewKeys(change *EpochChange) (ReplicaKeys, error) {
+	event, err := message.ParseEvent(change.Event)
+	switch expected := change.Certified.Header.Epoch + 1; {
+	case err != nil:
+		return ReplicaKeys{}, err
+	case event.Kind != message.EventKeysChanged:
+		return ReplicaKeys{}, fmt.Errorf("event is %s, expected %s", event.Kind, message.EventKeysChanged)
+	case event.Epoch != expected || event.Epoch > MaxEpochs:
+		return ReplicaKeys{}, fmt.Errorf("new epoch is %d, expected %d and at most %d", event.Epoch, expected, MaxEpochs)
+	}
+	return event.Keys, checkDistinctKeys(event.Keys)
+}
+
+// EncodeEpochChain returns every known EpochChange of ledger, in order, or nil
+// if the ledger is in epoch 0. The concatenation of chains is also a chain.
+func (k *Keyring) EncodeEpochChain(ledger label.LedgerID) (chain []byte) {
+	for _, epoch := range k.getEpochs(ledger) {
+		chain = append(chain, epoch.encodedChange...)
+	}
+	return chain
+}
+
+// AddEpochChain learns the epochs in a result of EncodeEpochChain. After an
+// error, k keeps the epochs that preceded it.
+func (k *Keyring) AddEpochChain(chain []byte) error {
+	var change EpochChange
+	for reader := codec.NewReader(chain); reader.Len() > 0; {
+		if change.Decode(&reader); reader.Err() != nil {
+			return reader.Err()
+		}
+		if err := k.AddEpochChange(&change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
