@@ -1,0 +1,179 @@
+package checker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/tevora-clearing/tessera/internal/history"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// linearizationTimeout limits porcupine's search for one receipt. A timeout counts as a violation.
+const linearizationTimeout = time.Minute
+
+// The sequential model of a receipt is its stage: stageAbsent before it is
+// created, then its version number, and the version count once it is retired.
+const stageAbsent = -1
+
+// stageRange is the model input of a read: the stages in which its answer is right.
+type stageRange struct{ first, last int }
+
+// stageEntry is the model input of a write: the stage that it enters.
+type stageEntry int
+
+var receiptModel = porcupine.Model{
+	Init: func() any { return stageAbsent },
+	Step: func(state, input, _ any) (bool, any) {
+		stage := state.(int)
+		if entered, isWrite := input.(stageEntry); isWrite {
+			return int(entered) == stage+1, int(entered)
+		}
+		allowed := input.(stageRange)
+		return allowed.first <= stage && stage <= allowed.last, stage
+	},
+}
+
+func (c *Checker) checkReads(chain *chain) {
+	var operations []porcupine.Operation
+	addWrite := func(stage int, order *order) {
+		end := int64(order.end)
+		if order.outcome == history.Refused {
+			end = math.MaxInt64 // a restoration may follow the refusal at any time, or never
+		}
+		operations = append(operations, porcupine.Operation{Input: stageEntry(stage), Call: int64(order.start), Return: end})
+	}
+	for stage, version := range chain.versions {
+		addWrite(stage, version.order)
+	}
+	if chain.retirement != nil {
+		addWrite(len(chain.versions), chain.retirement.order)
+	}
+	for _, read := range chain.reads {
+		if allowed, isPossible := c.checkAnswer(chain, read); isPossible {
+			operations = append(operations, porcupine.Operation{Input: allowed, Call: int64(read.start), Return: int64(read.end)})
+		}
+	}
+	if verdict := porcupine.CheckOperationsTimeout(receiptModel, operations, linearizationTimeout); verdict != porcupine.Ok {
+		c.reportViolation(LinearizableReads, chain.creation.order.call,
+			"the reads and orders of receipt %v are not linearizable (search result: %s)", chain.id, verdict)
+	}
+	c.checkCausalOrder(chain)
+	c.checkFinalState(chain)
+}
+
+// findNextVersionAt returns the first version from start on that ledger controls, or math.MaxInt.
+func (h *chain) findNextVersionAt(ledger label.LedgerID, start int) int {
+	for number := start; number < len(h.versions); number++ {
+		if h.versions[number].state.Controller == ledger {
+			return number
+		}
+	}
+	return math.MaxInt
+}
+
+// checkAnswer returns the stages in which read's answer is right, or reports that there are none.
+func (c *Checker) checkAnswer(chain *chain, read read) (stageRange, bool) {
+	view := read.view
+	if view.Status == history.Unknown {
+		return stageRange{stageAbsent, chain.findNextVersionAt(read.ledger, 0) - 1}, true
+	}
+	promise := SingleControl
+	if view.Status != history.Active {
+		promise = Atomicity
+	}
+	if view.Version >= uint64(len(chain.versions)) || !chain.explainsStatus(read) {
+		c.reportViolation(promise, read.call, "version %d of receipt %v is %s at ledger %d, which no order explains",
+			view.Version, chain.id, view.Status, read.ledger)
+		return stageRange{}, false
+	}
+	number := int(view.Version)
+	// A source may learn of the settlement late, but not after the receipt is back.
+	allowed := stageRange{number + 1, chain.findNextVersionAt(read.ledger, number+1) - 1}
+	if view.Status == history.Active || view.Status == history.Outgoing {
+		c.checkLiveAnswer(&chain.versions[number], read)
+		if allowed.first = number; view.Status == history.Active || chain.isRetiredAt(number, read.ledger) {
+			allowed.last = number
+		}
+	}
+	return allowed, true
+}
+
+// isRetiredAt reports whether ledger decided the order that retired version number.
+func (h *chain) isRetiredAt(number int, ledger label.LedgerID) bool {
+	return h.retirement != nil && number == len(h.versions)-1 && h.retirement.order.destination == ledger
+}
+
+func (h *chain) explainsStatus(read read) bool {
+	number := int(read.view.Version)
+	version := &h.versions[number]
+	if version.state.Controller != read.ledger {
+		return read.view.Status == history.Consumed && h.isRetiredAt(number, read.ledger)
+	}
+	return read.view.Status == history.Active || slices.ContainsFunc(version.attempts, func(attempt step) bool {
+		if read.view.Status == history.Outgoing {
+			return attempt.order.start <= read.end
+		}
+		return attempt.order.outcome == history.Saved && read.view.Status == tombstoneStatuses[attempt.item.Type]
+	})
+}
+
+var tombstoneStatuses = map[string]string{
+	history.Transfer: history.Moved, history.Merge: history.Consumed, history.Split: history.Consumed, history.Redeem: history.Redeemed,
+}
+
+func (c *Checker) checkLiveAnswer(version *version, read read) {
+	view, expected, truth := read.view, version.state, version.ancestry
+	if view.Owner != expected.Owner || view.Kind != expected.Kind || view.Controller != expected.Controller ||
+		!slices.Equal(view.Backing, expected.Backing) {
+		c.reportViolation(LinearizableReads, read.call, "owner, kind, backing or controller of receipt %v differs from the state saved at %s",
+			view.ID, c.formatLocation(version.order.call))
+	}
+	if view.Status == history.Outgoing {
+		truth.possible = truth.possible.Union(version.getAttemptedDestinations())
+	}
+	c.checkLabel(read.call, view, truth)
+}
+
+// checkCausalOrder checks that a ledger's answers never regress within one
+// version, from a tombstone to OUTGOING to ACTIVE. Stages do not capture that order.
+func (c *Checker) checkCausalOrder(chain *chain) {
+	compareProgress := func(a, b read) int {
+		return cmp.Or(cmp.Compare(a.ledger, b.ledger), cmp.Compare(a.view.Version, b.view.Version),
+			cmp.Compare(statusRanks[a.view.Status], statusRanks[b.view.Status]))
+	}
+	// Within equal answers the order is by start, so that they cannot conflict with each other.
+	slices.SortFunc(chain.reads, func(a, b read) int { return cmp.Or(compareProgress(a, b), cmp.Compare(a.start, b.start)) })
+	var latest *read // the read at the current ledger that started last
+	for index, current := range chain.reads {
+		switch {
+		case latest == nil || latest.ledger != current.ledger || current.start >= latest.start:
+			latest = &chain.reads[index]
+		case current.end < latest.start:
+			c.reportViolation(LinearizableReads, latest.call, "receipt %v is %s with version %d, after it was %s with version %d at %s",
+				chain.id, latest.view.Status, latest.view.Version, current.view.Status, current.view.Version, c.formatLocation(current.call))
+			return
+		}
+	}
+}
+
+var statusRanks = map[string]int{
+	history.Unknown: 0, history.Active: 1, history.Outgoing: 2, history.Moved: 3, history.Consumed: 3, history.Redeemed: 3,
+}
+
+func (c *Checker) checkFinalState(chain *chain) {
+	hasController := false
+	for _, read := range chain.reads {
+		if read.isFinal && read.view.Status == history.Outgoing {
+			c.reportViolation(Atomicity, read.call, "receipt %v is still OUTGOING at ledger %d after all orders finished", chain.id, read.ledger)
+		}
+		hasController = hasController || (read.isFinal && read.view.Status == history.Active)
+	}
+	if c.result.FinalReadCount > 0 && chain.retirement == nil && !hasController {
+		c.reportViolation(SingleControl, chain.versions[len(chain.versions)-1].order.call,
+			"no final read shows receipt %v as ACTIVE at any ledger", chain.id)
+	}
+}

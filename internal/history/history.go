@@ -1,0 +1,186 @@
+// Package history defines the client history: a JSON Lines file of what clients
+// sent and what they got back. Histories of one run may be concatenated.
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// MaxLineSize is the limit on one record, in bytes.
+const MaxLineSize = 64 << 20
+
+// The values of Record.Type. Each lists the fields that it uses besides the times.
+const (
+	// TypeIssue has OrderID, Ledger, Outcome and Receipts.
+	TypeIssue = "issue"
+	// TypeOrder has OrderID, Ledger (the destination), Outcome, Reason and Items.
+	TypeOrder = "order"
+	// TypeRead has Ledger, Receipts and Final.
+	TypeRead = "read"
+	// TypeEndorsements has Ledger and Receipts, each with only ID and Removed:
+	// the ledgers that Ledger's archive shows as endorsed away for that ID.
+	TypeEndorsements = "endorsements"
+	// TypeFault has Reason and AffectedLedgers.
+	TypeFault = "fault"
+)
+
+// The values of Item.Type.
+const (
+	Transfer = "transfer"
+	Merge    = "merge"
+	Split    = "split"
+	Redeem   = "redeem"
+)
+
+// The values of Record.Outcome.
+const (
+	Saved   = "SAVED"
+	Refused = "REFUSED"
+	Pending = "PENDING"
+)
+
+// The values of Receipt.Status.
+const (
+	Unknown  = "UNKNOWN"
+	Active   = "ACTIVE"
+	Outgoing = "OUTGOING"
+	Moved    = "MOVED"
+	Consumed = "CONSUMED"
+	Redeemed = "REDEEMED"
+)
+
+// ErrInvalidHistory matches every error about a history's format.
+var ErrInvalidHistory = errors.New("invalid history")
+
+// Record is one completed call of a client, or one injected fault.
+type Record struct {
+	Type     string            `json:"type"`
+	Start    receipt.Timestamp `json:"start_us"`
+	End      receipt.Timestamp `json:"end_us"`
+	OrderID  receipt.OrderID   `json:"order_id,omitzero"`
+	Ledger   label.LedgerID    `json:"ledger"`
+	Outcome  string            `json:"outcome,omitempty"`
+	Reason   string            `json:"reason,omitempty"`
+	Items    []Item            `json:"items,omitempty"`
+	Receipts []Receipt         `json:"receipts,omitempty"`
+	// Final marks a read after all orders had finished and the channels had time to drain.
+	Final           bool      `json:"final,omitempty"`
+	AffectedLedgers label.Set `json:"affected_ledgers,omitzero"`
+}
+
+// Item is one requested operation of an order and, if it was saved, its outputs.
+type Item struct {
+	Type   string  `json:"type"`
+	Inputs []Input `json:"inputs"`
+	// Owner is the requested owner of all outputs.
+	Owner   receipt.PublicKey `json:"owner,omitzero"`
+	Outputs []Receipt         `json:"outputs,omitempty"`
+}
+
+// Input is the state that a client asked to consume.
+type Input struct {
+	ID      receipt.ID     `json:"id"`
+	Version uint64         `json:"version"`
+	Source  label.LedgerID `json:"source"`
+}
+
+// Receipt is a ledger's answer about one receipt.
+type Receipt struct {
+	ID         receipt.ID        `json:"id"`
+	Status     string            `json:"status,omitempty"`
+	Version    uint64            `json:"version"`
+	Kind       string            `json:"kind,omitempty"`
+	Backing    receipt.Backing   `json:"backing,omitempty"`
+	Owner      receipt.PublicKey `json:"owner,omitzero"`
+	Controller label.LedgerID    `json:"controller"`
+	Confirmed  bool              `json:"confirmed,omitempty"`
+	// Ledgers lists the label's entries, and Removed its endorsed-away ledgers.
+	Ledgers []int `json:"ledgers,omitempty"`
+	Removed []int `json:"removed,omitempty"`
+}
+
+func (r *Record) validate() error {
+	switch r.Type {
+	case TypeIssue, TypeOrder:
+		if !slices.Contains([]string{Saved, Refused, Pending}, r.Outcome) {
+			return fmt.Errorf("outcome is %q, expected SAVED, REFUSED or PENDING", r.Outcome)
+		}
+	case TypeRead, TypeEndorsements, TypeFault:
+	default:
+		return fmt.Errorf("type is %q, expected issue, order, read, endorsements or fault", r.Type)
+	}
+	if r.End < r.Start {
+		return fmt.Errorf("end_us is %d, before start_us %d", r.End, r.Start)
+	}
+	for _, item := range r.Items {
+		if !slices.Contains([]string{Transfer, Merge, Split, Redeem}, item.Type) || len(item.Inputs) == 0 {
+			return fmt.Errorf("item has type %q and %d inputs, expected a transfer, merge, split or redeem with inputs",
+				item.Type, len(item.Inputs))
+		}
+	}
+	return nil
+}
+
+// ReadRecords calls visit with each record of input and its line number.
+func ReadRecords(input io.Reader, visit func(lineNumber int, record *Record)) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 1<<16), MaxLineSize)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		record := new(Record)
+		err := json.Unmarshal(scanner.Bytes(), record)
+		if err == nil {
+			err = record.validate()
+		}
+		if err != nil {
+			return fmt.Errorf("%w: line %d: %w", ErrInvalidHistory, lineNumber, err)
+		}
+		visit(lineNumber, record)
+	}
+	return scanner.Err()
+}
+
+// Writer appends records to a history. It is safe for concurrent use.
+type Writer struct {
+	mutex  sync.Mutex
+	output *bufio.Writer
+	err    error
+}
+
+// NewWriter returns a Writer to output.
+func NewWriter(output io.Writer) *Writer { return &Writer{output: bufio.NewWriterSize(output, 1<<18)} }
+
+// WriteRecord buffers record. Flush reports any error.
+func (w *Writer) WriteRecord(record *Record) {
+	line, err := json.Marshal(record)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		_, err = w.output.Write(append(line, '\n'))
+	}
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+// Flush writes the buffered records and returns the first error of any write.
+func (w *Writer) Flush() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = w.output.Flush()
+	}
+	return w.err
+}
