@@ -1,0 +1,171 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// maxUnsyncedBytes bounds the blocks that catch-up leaves in the Log's buffer.
+const maxUnsyncedBytes = 8 << 20
+
+// observeCertificate verifies and records certified, which may be nil, unless
+// it says nothing new.
+func (c *Core) observeCertificate(certified *proof.CertifiedHeader) {
+	height := heightOf(certified)
+	if height == 0 || height < c.CommittedHeight() {
+		return
+	}
+	known := c.committed
+	if height > c.CommittedHeight() {
+		known = c.findCertificate(height)
+	}
+	if known != nil && known.Header == certified.Header && known.Certificate.View >= certified.Certificate.View &&
+		!c.hasForgottenVote(certified) {
+		return
+	}
+	if !c.verifyCertificate(certified) {
+		return
+	}
+	if known != nil && known.Header != certified.Header && known.Header.Epoch == certified.Header.Epoch && height <= c.nextHeight() {
+		c.halt(fmt.Errorf("%w: ledger %d has certified both %x and %x at height %d",
+			ErrDiverged, c.domain.Ledger, known.Header.Hash(), certified.Header.Hash(), height))
+		return
+	}
+	if c.hasForgottenVote(certified) {
+		c.beginRecovery()
+	}
+	c.recordCertificate(certified)
+}
+
+func (c *Core) recordCertificate(certified *proof.CertifiedHeader) {
+	height := certified.Header.Height
+	if height == c.CommittedHeight() {
+		c.counters.CertificatesUpgraded++
+		c.committed = certified
+	} else {
+		c.buffer.addCertificate(height-c.nextHeight(), certified)
+	}
+	if height >= c.CertifiedHeight() {
+		c.highest = certified
+	}
+}
+
+// findCertificate returns the certificate of an uncommitted height, or nil.
+func (c *Core) findCertificate(height uint64) *proof.CertifiedHeader {
+	if height == c.CertifiedHeight() {
+		return c.highest
+	}
+	return c.buffer.getCertificate(height - c.nextHeight())
+}
+
+// findBlock returns the block of the next height with the given hash, or nil.
+func (c *Core) findBlock(hash proof.Hash) *Block {
+	for _, block := range [...]*Block{c.executed, c.lockedBlock} {
+		if block != nil && block.Hash() == hash {
+			return block
+		}
+	}
+	return c.buffer.findNextBlock(hash)
+}
+
+func (c *Core) executeBlock(block *Block) {
+	if c.executed == nil || c.executed.Hash() != block.Hash() {
+		c.RevertExecution()
+		c.executed, c.executedHeader = block, c.application.ExecuteBlock(block)
+	}
+}
+
+// RevertExecution reverts the uncommitted block, if one is executed. The Core
+// executes it again when it needs the result.
+func (c *Core) RevertExecution() {
+	if c.executed != nil {
+		c.executed = nil
+		c.counters.BlocksReverted++
+		c.application.RevertBlock()
+	}
+}
+
+func (c *Core) commitCertifiedBlocks() {
+	for c.isBehind() && c.err == nil {
+		certified := c.findCertificate(c.nextHeight())
+		if certified == nil {
+			break
+		}
+		block := c.findBlock(certified.Header.InputsDigest)
+		if block == nil {
+			break
+		}
+		c.commitBlock(block, certified)
+	}
+	// Only a committed certificate sets the view: the keys of a later height
+	// may have been retired by a block that the replica has not seen.
+	if c.committed != nil && c.committed.Certificate.View > c.state.View {
+		c.counters.ViewsEnteredByCertificate++
+		c.enterView(c.committed.Certificate.View)
+	}
+}
+
+func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
+	c.executeBlock(block)
+	if c.executedHeader != certified.Header {
+		c.halt(fmt.Errorf("%w: ledger %d, height %d: execution gives header %x, the certificate is for %x",
+			ErrDiverged, c.domain.Ledger, block.Height, c.executedHeader.Hash(), certified.Header.Hash()))
+		return
+	}
+	if c.lock == nil || c.lock.BlockHash != block.Hash() {
+		c.counters.BlocksCommittedWithoutVote++
+		c.log.AppendBlock(block.Height, block.Encoded(), nil)
+		c.unsyncedBytes += len(block.Encoded())
+	}
+	block, c.executed = c.executed, nil
+	c.counters.BlocksCommitted++
+	c.buffer.dropNextHeight()
+	c.setCommitted(certified)
+	c.application.CommitBlock(block, certified)
+	c.updateKeys()
+	c.commitNonces(block.Nonces)
+	if c.unsyncedBytes > maxUnsyncedBytes {
+		c.syncLog()
+	}
+}
+
+func (c *Core) setCommitted(certified *proof.CertifiedHeader) {
+	c.committed, c.committedHash = certified, certified.Header.Hash()
+	if !c.isBehind() {
+		c.highest = certified
+	}
+	c.lock, c.lockedBlock, c.rejection = nil, nil, nil
+	c.fetch.pruned, c.fetch.failureCount = 0, 0
+	c.timers.recordCommit()
+	c.startRound()
+}
+
+// startRound forgets the messages of earlier views and heights.
+func (c *Core) startRound() {
+	c.round = round{}
+	for index := range c.peers {
+		sender := &c.peers[index]
+		if held := sender.proposal; held != nil && (held.View < c.state.View || held.Block.Height < c.nextHeight()) {
+			sender.proposal = nil
+		}
+		if held := sender.lock; held != nil && (held.View() < c.state.View || held.Height < c.nextHeight()) {
+			sender.lock = nil
+		}
+	}
+}
+
+// updateKeys follows a key epoch that the committed block has started, and
+// drops the later certificates that were verified with the retired keys.
+func (c *Core) updateKeys() {
+	keys, epoch, _ := c.keyring.KeysAt(c.domain.Ledger, c.nextHeight())
+	if keys == c.keys {
+		return
+	}
+	c.keys = keys
+	c.buffer.dropCertificatesBefore(epoch)
+	if c.highest.Header.Epoch < epoch {
+		c.highest = c.committed
+	}
+	c.broadcastStatus()
+}

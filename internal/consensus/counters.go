@@ -1,0 +1,47 @@
+package consensus
+
+// Counters counts how often a Core has taken each branch since it started.
+// Metrics export them, and the simulator requires each to be reached.
+type Counters struct {
+	BlocksProposed  uint64
+	BlocksCommitted uint64
+	// BlocksCommittedWithoutVote were certified before the replica voted.
+	BlocksCommittedWithoutVote uint64
+	BlocksReverted             uint64
+	BlocksReproposed           uint64
+	// VotesWithoutPrepare followed a lock on a block that the replica had not prepared.
+	VotesWithoutPrepare uint64
+	Resends             uint64
+
+	ProposalsUnjustified     uint64
+	ProposalsWithInvalidTime uint64
+	ProposalsWithInvalidData uint64
+	InvalidSignatures        uint64
+	MalformedMessages        uint64
+
+	ProgressTimeouts   uint64
+	CensorshipTimeouts uint64
+	// RestartTimeouts were sent because the prepare limit covered the next height.
+	RestartTimeouts uint64
+	// JoinedTimeouts followed the timeouts of two peers.
+	JoinedTimeouts uint64
+	// LeaderResignations are timeouts sent because the leader timed out or is recovering.
+	LeaderResignations        uint64
+	ViewsEnteredByTimeouts    uint64
+	ViewsEnteredByCertificate uint64
+	ReportsSigned             uint64
+	ReportsWithLock           uint64
+	LockedBlocksFetched       uint64
+	// CertificatesUpgraded replaced the committed block's by one of a later view.
+	CertificatesUpgraded uint64
+
+	FetchesSent   uint64
+	FetchesFailed uint64
+	FetchesPruned uint64
+
+	StartsWithLock      uint64
+	StartsRecovering    uint64
+	RollbacksDetected   uint64
+	RecoveriesCompleted uint64
+	SnapshotsInstalled  uint64
+}

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// startState is what a replica fixes or draws when its process starts.
+type startState struct {
+	seed [32]byte
+	// challenge is sent until isFinished; responders have returned it.
+	challenge  uint64
+	responders proof.SignerSet
+	isFinished bool
+	// In view, the replica may have lost prepares at heights up to prepareLimit.
+	view, prepareLimit uint64
+	// nonce is the one that ends recovery.
+	nonce Nonce
+}
+
+type pendingNonce struct {
+	isSet bool
+	nonce Nonce
+	since time.Duration
+}
+
+// IsRecovering reports whether the replica may have forgotten its signatures.
+func (c *Core) IsRecovering() bool { return c.state.Recovering }
+
+// CanServeReads reports whether the replica has started and is not recovering.
+func (c *Core) CanServeReads() bool { return c.start.isFinished && !c.state.Recovering && c.err == nil }
+
+func (c *Core) canSign() bool { return c.CanServeReads() && c.hasCurrentKey() }
+
+func (c *Core) hasCurrentKey() bool { return c.keys[c.index] == c.signer.PublicKey() }
+
+func (c *Core) isPrepareLimited() bool {
+	return c.state.View == c.start.view && c.nextHeight() <= c.start.prepareLimit
+}
+
+func (c *Core) maybeFinishStart() {
+	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() {
+		c.start.isFinished = true
+	}
+}
+
+// drawNonce never reveals the seed, so one nonce does not predict the next.
+func (c *Core) drawNonce() Nonce {
+	c.start.seed = sha256.Sum256(append([]byte("tessera/nonce-seed\x00"), c.start.seed[:]...))
+	output := sha256.Sum256(append([]byte("tessera/nonce\x00"), c.start.seed[:]...))
+	return Nonce(output[:])
+}
+
+// hasForgottenVote reports whether certified has a vote of this replica that
+// is later than its last synced one, which shows that its disk was rolled back.
+func (c *Core) hasForgottenVote(certified *proof.CertifiedHeader) bool {
+	height, view := certified.Header.Height, certified.Certificate.View
+	if c.state.Recovering || height <= c.CommittedHeight() || view < c.state.RebuildView ||
+		!certified.Certificate.Signers.Contains(c.index) {
+		return false
+	}
+	return c.lock == nil || height > c.lock.Height || view > c.lock.View()
+}
+
+func (c *Core) beginRecovery() {
+	c.counters.RollbacksDetected++
+	c.state.Recovering = true
+	c.syncState()
+	c.start.nonce = c.drawNonce()
+	c.round = round{}
+	c.timers.resendAt = c.timers.elapsed
+}
+
+// finishRecovery syncs the blocks, the certificate, its view and the cleared state at once.
+func (c *Core) finishRecovery() {
+	c.counters.RecoveriesCompleted++
+	c.state.Recovering = false
+	c.enterView(max(c.state.View, c.committed.Certificate.View))
+	c.broadcastStatus()
+}
+
+func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {
+	pending := &c.peers[from].nonces[request.Origin]
+	if pending.isSet && pending.nonce == request.Nonce || from != request.Origin && !c.IsLeader() {
+		return
+	}
+	*pending = pendingNonce{isSet: true, nonce: request.Nonce, since: c.timers.elapsed}
+	if from != c.Leader() {
+		c.sendMessage(c.Leader(), request)
+	}
+}
+
+// resendNonces sends the replica's own nonce to all, and forwards the others
+// to the leader, which a lying origin may have left out.
+func (c *Core) resendNonces() {
+	if c.state.Recovering && !c.NeedsSnapshot() {
+		c.broadcastMessage(&NonceRequest{Origin: c.index, Nonce: c.start.nonce})
+	}
+	for origin := range uint8(proof.ReplicaCount) {
+		if pending := c.peers[origin].nonces[origin]; pending.isSet {
+			c.sendMessage(c.Leader(), &NonceRequest{Origin: origin, Nonce: pending.nonce})
+		}
+	}
+}
+
+func (c *Core) listPendingNonces() (nonces []Nonce) {
+	for from := range c.peers {
+		for _, pending := range &c.peers[from].nonces {
+			if pending.isSet && !slices.Contains(nonces, pending.nonce) {
+				nonces = append(nonces, pending.nonce)
+			}
+		}
+	}
+	return nonces
+}
+
+func (c *Core) commitNonces(nonces []Nonce) {
+	for _, nonce := range nonces {
+		for from := range c.peers {
+			for origin, pending := range c.peers[from].nonces {
+				if pending.nonce == nonce {
+					c.peers[from].nonces[origin] = pendingNonce{}
+				}
+			}
+		}
+		if c.state.Recovering && nonce == c.start.nonce {
+			c.finishRecovery()
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// round is the volatile state of one view at one height.
+type round struct {
+	prepares, votes collector
+	// block is the leader's own proposal.
+	block *Block
+	// proposalFrame and lockFrame are what the leader has sent.
+	proposalFrame, lockFrame []byte
+	report                   *Report
+}
+
+// runRound takes the replica's steps in the current round, and reports whether
+// it has produced the certificate.
+func (c *Core) runRound() bool {
+	if !c.canSign() || c.isBehind() {
+		return false
+	}
+	c.maybeReport()
+	if !c.IsLeader() {
+		c.maybePrepare()
+		c.maybeAcceptLock()
+		c.maybeVote()
+		return false
+	}
+	c.maybePropose(false)
+	c.maybeBroadcastLock()
+	c.maybeVote()
+	return c.maybeCertify()
+}
+
+// CanPropose reports whether Propose would propose a block.
+func (c *Core) CanPropose() bool {
+	_, isJustified := c.findJustification()
+	return isJustified
+}
+
+// Propose proposes a block if CanPropose is true. The caller paces blocks; the
+// Core proposes by itself only for a lock or a recovering replica's nonce.
+func (c *Core) Propose(now receipt.Timestamp) {
+	c.timers.advance(now)
+	c.maybePropose(true)
+	c.updateWaiting()
+	c.scheduleTimer()
+}
+
+func (c *Core) maybePropose(hasInput bool) {
+	reports, isJustified := c.findJustification()
+	if !isJustified {
+		return
+	}
+	var block *Block
+	if lock := findHighestLock(reports); lock != nil {
+		block = c.findBlock(lock.BlockHash)
+		c.counters.BlocksReproposed++
+	} else {
+		nonces := c.listPendingNonces()
+		if !hasInput && len(nonces) == 0 {
+			return
+		}
+		c.RevertExecution()
+		block = &Block{Height: c.nextHeight(), Parent: c.committedHash, Time: max(c.timers.now, c.parentTime()), Nonces: nonces}
+		block.Payload = c.application.BuildPayload(block.Time)
+	}
+	c.counters.BlocksProposed++
+	c.syncParent()
+	frame := c.broadcastMessage(&Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: block})
+	if block.encoded == nil {
+		// Decoding aliases the frame, which saves a second copy of the payload.
+		sent, _ := ParseMessage(frame[1:])
+		block.encoded = sent.(*Proposal).Block.encoded
+	}
+	c.round.block, c.round.proposalFrame = block, frame
+	c.postponeResend()
+	c.prepareBlock(block)
+}
+
+func (c *Core) handleProposal(from uint8, proposal *Proposal) {
+	if from != LeaderOf(proposal.View) {
+		return
+	}
+	c.observeCertificate(proposal.Parent)
+	sender, height := &c.peers[from], proposal.Block.Height
+	switch {
+	case height < c.nextHeight():
+		c.sendMessage(from, c.buildStatus())
+	case height == c.nextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
+		c.sendMessage(from, &Prepare{c.getOwnShare(&c.round.prepares)})
+	default:
+		c.buffer.addBlock(height-c.nextHeight(), from, proposal.Block)
+		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
+			sender.proposal, sender.proposalTime = proposal, c.timers.now
+		}
+	}
+}
+
+func (c *Core) maybePrepare() {
+	leader := &c.peers[c.Leader()]
+	proposal := leader.proposal
+	if proposal == nil || proposal.View != c.state.View || proposal.Block.Height != c.nextHeight() || !c.canPrepare() {
+		return
+	}
+	leader.proposal = nil
+	if c.isOfCurrentRound(leader.lock) || c.isOfCurrentRound(c.lock) {
+		return // The others have prepared it, so the check of its signatures is not needed.
+	}
+	if c.rejection = c.checkProposal(proposal, leader.proposalTime); c.rejection == nil {
+		c.syncParent()
+		c.prepareBlock(proposal.Block)
+	}
+}
+
+func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) error {
+	block := proposal.Block
+	isRequired, err := c.checkJustification(proposal)
+	if err != nil {
+		c.counters.ProposalsUnjustified++
+		return err
+	}
+	if isRequired {
+		return nil // An honest replica checked the block before it was locked.
+	}
+	earliest := max(c.parentTime(), arrivalTime.Add(-c.options.ClockTolerance))
+	latest := max(c.parentTime(), c.timers.now.Add(c.options.ClockTolerance))
+	if block.Time < earliest || block.Time > latest {
+		c.counters.ProposalsWithInvalidTime++
+		return fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)
+	}
+	c.RevertExecution()
+	if err := c.application.CheckBlock(block); err != nil {
+		c.counters.ProposalsWithInvalidData++
+		return err
+	}
+	return nil
+}
+
+func (c *Core) parentTime() receipt.Timestamp {
+	if c.committed == nil {
+		return 0
+	}
+	return c.committed.Header.Time
+}
+
+func (c *Core) canPrepare() bool {
+	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() && !c.hasSigned(&c.round.prepares)
+}
+
+// syncParent puts the parent block on disk, so that the prepare limit of the
+// next start covers this height. A vote for the parent has already done so.
+func (c *Core) syncParent() {
+	if c.unsyncedBytes > 0 {
+		c.syncLog()
+	}
+}
+
+// prepareBlock sends the prepare first, so that execution overlaps the round trip.
+func (c *Core) prepareBlock(block *Block) {
+	c.signShare(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
+	c.sendMessage(c.Leader(), &Prepare{c.getOwnShare(&c.round.prepares)})
+	c.executeBlock(block)
+}
+
+func (c *Core) maybeBroadcastLock() {
+	if c.round.lockFrame != nil {
+		return
+	}
+	if prepares, found := c.collectQuorum(&c.round.prepares); found {
+		lock := &Lock{Height: c.nextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares}
+		c.round.lockFrame = c.broadcastMessage(lock)
+		c.syncLock(lock, c.round.block)
+	}
+}
+
+func (c *Core) isOfCurrentRound(lock *Lock) bool {
+	return lock != nil && lock.View() == c.state.View && lock.Height == c.nextHeight()
+}
+
+func (c *Core) handleLock(from uint8, lock *Lock) {
+	sender := &c.peers[from]
+	switch {
+	case from != LeaderOf(lock.View()) || lock.Height < c.nextHeight():
+	case c.isOfCurrentRound(lock) && c.hasSigned(&c.round.votes):
+		c.sendMessage(from, &Vote{c.getOwnShare(&c.round.votes)})
+	case sender.lock == nil || lock.Height > sender.lock.Height || lock.View() > sender.lock.View():
+		sender.lock = lock
+	}
+}
+
+func (c *Core) maybeAcceptLock() {
+	leader := &c.peers[c.Leader()]
+	lock := leader.lock
+	if !c.isOfCurrentRound(lock) || c.isOfCurrentRound(c.lock) {
+		return
+	}
+	if block := c.findBlock(lock.BlockHash); block != nil {
+		if leader.lock = nil; c.verifyLock(lock) {
+			c.syncLock(lock, block)
+		}
+	}
+}
+
+// syncLock is the block's one sync. It also covers the parent's certificate.
+func (c *Core) syncLock(lock *Lock, block *Block) {
+	c.lock, c.lockedBlock = lock, block
+	c.log.AppendBlock(block.Height, block.Encoded(), lock.AppendTo(nil))
+	c.syncLog()
+}
+
+func (c *Core) maybeVote() {
+	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
+		return
+	}
+	if !c.hasSigned(&c.round.prepares) {
+		c.counters.VotesWithoutPrepare++
+	}
+	c.executeBlock(c.lockedBlock)
+	c.signShare(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
+	c.sendMessage(c.Leader(), &Vote{c.getOwnShare(&c.round.votes)})
+}
+
+func (c *Core) maybeCertify() bool {
+	votes, found := c.collectQuorum(&c.round.votes)
+	if found {
+		commit := &Commit{proof.CertifiedHeader{Header: c.executedHeader, Certificate: votes}}
+		c.broadcastMessage(commit)
+		c.recordCertificate(&commit.CertifiedHeader)
+	}
+	return found
+}
+
+// resendRound repeats what the leader still waits for an answer to.
+func (c *Core) resendRound() {
+	for to := range uint8(proof.ReplicaCount) {
+		if c.round.votes.received.Contains(to) {
+			continue
+		}
+		if c.round.proposalFrame != nil && !c.round.prepares.received.Contains(to) {
+			c.counters.Resends++
+			c.sendFrame(to, c.round.proposalFrame)
+		}
+		if c.round.lockFrame != nil {
+			c.sendFrame(to, c.round.lockFrame)
+		}
+	}
+	if c.round.report != nil && !c.hasSigned(&c.round.prepares) {
+		c.sendMessage(c.Leader(), c.round.report)
+	}
+}

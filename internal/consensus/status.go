@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// ErrNotReady matches every result of CheckReady.
+var ErrNotReady = errors.New("replica is not ready")
+
+const (
+	// missedStatusLimit is how many status intervals of silence make a peer unreachable.
+	missedStatusLimit = 3
+	// maxReadyLag is how many blocks a ready replica may be behind.
+	maxReadyLag = 16
+)
+
+func (c *Core) buildStatus() *Status {
+	return &Status{
+		RequestedView: c.getOwnRequestedView(), CommittedHeight: c.CommittedHeight(),
+		Recovering: c.state.Recovering || !c.hasCurrentKey(), Highest: c.highest,
+	}
+}
+
+func (c *Core) broadcastStatus() {
+	status := c.buildStatus()
+	if !c.start.isFinished {
+		status.Challenge = c.start.challenge
+	}
+	c.broadcastMessage(status)
+}
+
+func (c *Core) handleStatus(from uint8, status *Status) {
+	sender := &c.peers[from]
+	sender.requestedView, sender.isRecovering = max(sender.requestedView, status.RequestedView), status.Recovering
+	c.observeCertificate(status.Highest)
+	c.fetch.failed &^= 1 << from
+	if status.Response == c.start.challenge {
+		c.start.responders |= 1 << from
+	}
+	if status.Challenge != 0 {
+		reply := c.buildStatus()
+		reply.Response = status.Challenge
+		if status.Response == 0 && !c.start.isFinished {
+			reply.Challenge = c.start.challenge
+		}
+		c.sendMessage(from, reply)
+	}
+	if status.CommittedHeight > c.CommittedHeight() && !c.isBehind() {
+		// Its certificate did not verify, perhaps because the blocks in between change the keys.
+		c.sendMessage(from, &FetchRequest{Height: c.nextHeight()})
+	}
+}
+
+// CheckReady returns nil if the replica can take part in a commit, and
+// otherwise an error that matches ErrNotReady and names the cause.
+func (c *Core) CheckReady() error {
+	votingCount := 1
+	for index := range c.peers {
+		if c.peers[index].reachableUntil > c.timers.elapsed && !c.peers[index].isRecovering {
+			votingCount++
+		}
+	}
+	stall := c.timers.elapsed - c.timers.stallStart
+	switch {
+	case c.err != nil:
+		return fmt.Errorf("%w: halted: %w", ErrNotReady, c.err)
+	case c.state.Recovering:
+		return fmt.Errorf("%w: recovering from an empty, damaged or restored disk, at height %d of %d",
+			ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
+	case c.CertifiedHeight() > c.CommittedHeight()+maxReadyLag || c.isBehind() && !c.start.isFinished:
+		return fmt.Errorf("%w: catching up, at height %d of %d", ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
+	case !c.start.isFinished:
+		return fmt.Errorf("%w: starting: %d peers have answered, expected %d", ErrNotReady, c.start.responders.Len(), proof.QuorumSize-1)
+	case !c.hasCurrentKey():
+		return fmt.Errorf("%w: its key is %x, but height %d needs key %s", ErrNotReady, c.signer.PublicKey(), c.nextHeight(), c.keys[c.index])
+	case votingCount < proof.QuorumSize:
+		return fmt.Errorf("%w: no quorum: %d of %d replicas are reachable and able to vote", ErrNotReady, votingCount, proof.ReplicaCount)
+	case c.suspension != nil:
+		return fmt.Errorf("%w: %w", ErrNotReady, c.suspension)
+	case c.timers.isStalled && stall > c.options.MaxViewTimeout && c.rejection != nil:
+		return fmt.Errorf("%w: no commit for %s, last proposal rejected: %w", ErrNotReady, stall, c.rejection)
+	case c.timers.isStalled && stall > c.options.MaxViewTimeout:
+		return fmt.Errorf("%w: no commit for %s, in view %d", ErrNotReady, stall, c.state.View)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// latencyMultiple is the view timeout as a multiple of the slowest recent commit.
+	latencyMultiple = 3
+	// latencyMemory is the time constant with which a slow commit is forgotten.
+	latencyMemory = 20 * time.Second
+	// resendsPerTimeout divides the view timeout into the resend interval.
+	resendsPerTimeout = 3
+)
+
+// timers runs on a monotonic clock, elapsed, that it derives from the caller's.
+type timers struct {
+	now     receipt.Timestamp
+	elapsed time.Duration
+	// next is when the Core has asked for a Tick.
+	next time.Duration
+
+	statusAt, resendAt time.Duration
+	viewStart          time.Duration
+	// isWaiting is set while something should commit. waitStart is when that
+	// began in this round; stallStart is not reset by a view change.
+	isWaiting, isStalled  bool
+	waitStart, stallStart time.Duration
+	// inputTime is the last result of OldestPendingTime, and inputStart the
+	// same instant on the monotonic clock. oldestStart includes nonces.
+	inputTime               receipt.Timestamp
+	inputStart, oldestStart time.Duration
+
+	backoffCount            int
+	peakLatency, lastCommit time.Duration
+}
+
+// advance ignores a backward step of the clock, and time far past the requested
+// Tick: then the clock was set or this process did not run, which says nothing
+// about the leader.
+func (t *timers) advance(now receipt.Timestamp) {
+	const maxLateness = 100 * time.Millisecond
+	limit := max(t.next-t.elapsed, 0) + maxLateness
+	t.elapsed += clampInterval(t.now, now, limit)
+	t.now = now
+}
+
+// clampInterval returns end - start, limited to the range from 0 to limit.
+func clampInterval(start, end receipt.Timestamp, limit time.Duration) time.Duration {
+	return time.Duration(min(max(int64(end-start), 0), limit.Microseconds())) * time.Microsecond
+}
+
+func (t *timers) recordCommit() {
+	t.peakLatency = t.getPeakLatency(t.elapsed)
+	if t.isWaiting {
+		t.peakLatency = max(t.peakLatency, t.elapsed-t.waitStart)
+	}
+	t.lastCommit, t.backoffCount, t.isWaiting, t.isStalled = t.elapsed, 0, false, false
+}
+
+func (t *timers) getPeakLatency(at time.Duration) time.Duration {
+	age := min(max(at-t.lastCommit, 0), latencyMemory)
+	return t.peakLatency / (latencyMemory / time.Millisecond) * ((latencyMemory - age) / time.Millisecond)
+}
+
+// ViewTimeout returns how long the replica now waits for a commit.
+func (c *Core) ViewTimeout() time.Duration {
+	timeout := max(c.options.ViewTimeout, latencyMultiple*c.timers.getPeakLatency(c.timers.waitStart))
+	for count := 0; count < c.timers.backoffCount && timeout < c.options.MaxViewTimeout; count++ {
+		timeout *= 2
+	}
+	return min(timeout, c.options.MaxViewTimeout)
+}
+
+func (c *Core) getProgressDeadline() time.Duration { return c.timers.waitStart + c.ViewTimeout() }
+
+// getCensorshipDeadline depends on the oldest input and the view, never on commits.
+func (c *Core) getCensorshipDeadline() time.Duration {
+	return max(c.timers.oldestStart, c.timers.viewStart) + c.options.CensorshipTimeout + c.ViewTimeout()
+}
+
+// updateWaiting starts or stops the view timers.
+func (c *Core) updateWaiting() {
+	t := &c.timers
+	inputTime, isWaiting := c.application.OldestPendingTime()
+	t.oldestStart = t.elapsed
+	if isWaiting {
+		if inputTime != t.inputTime {
+			t.inputTime, t.inputStart = inputTime, t.elapsed-clampInterval(inputTime, t.now, t.elapsed)
+		}
+		t.oldestStart = t.inputStart
+	}
+	for origin := range c.peers {
+		if pending := c.peers[origin].nonces[origin]; pending.isSet {
+			isWaiting, t.oldestStart = true, min(t.oldestStart, pending.since)
+		}
+	}
+	isWaiting = isWaiting || c.lock != nil || c.hasSigned(&c.round.prepares)
+	if isWaiting && !t.isStalled {
+		t.stallStart = t.elapsed
+	}
+	t.isStalled = isWaiting
+	if isWaiting = isWaiting && c.canSign() && !c.isBehind(); isWaiting && !t.isWaiting {
+		t.waitStart = t.elapsed
+		c.postponeResend()
+	}
+	t.isWaiting = isWaiting
+}
+
+// getResendInterval adapts like the view timeout, so that resent blocks do not add to an overload.
+func (c *Core) getResendInterval() time.Duration {
+	return min(c.ViewTimeout()/resendsPerTimeout, c.options.StatusInterval)
+}
+
+func (c *Core) postponeResend() { c.timers.resendAt = c.timers.elapsed + c.getResendInterval() }
+
+func (c *Core) needsResend() bool {
+	return c.timers.isWaiting || !c.start.isFinished || c.state.Recovering
+}
+
+func (c *Core) maybeResend() {
+	t := &c.timers
+	isResendDue, isStatusDue := c.needsResend() && t.elapsed >= t.resendAt, t.elapsed >= t.statusAt
+	if isStatusDue {
+		t.statusAt = t.elapsed + c.options.StatusInterval
+		for index := range c.peers {
+			c.peers[index].servedBytes = 0
+		}
+	}
+	if isResendDue || isStatusDue {
+		c.broadcastStatus()
+		c.resendNonces()
+	}
+	if isResendDue || isStatusDue && !t.isWaiting {
+		c.postponeResend()
+		c.resendRound()
+	}
+}
+
+func (c *Core) scheduleTimer() {
+	t := &c.timers
+	t.next = t.statusAt
+	if c.needsResend() {
+		t.next = min(t.next, t.resendAt)
+	}
+	if t.isWaiting && !c.hasTimedOut() {
+		t.next = min(t.next, c.getProgressDeadline(), c.getCensorshipDeadline())
+	}
+	if c.isBehind() {
+		t.next = min(t.next, c.fetch.retryAt)
+	}
+}
+
+// NextTimer returns when the Core needs the next Tick if no message arrives.
+func (c *Core) NextTimer() receipt.Timestamp {
+	return c.timers.now.Add(max(c.timers.next-c.timers.elapsed, 0) + time.Microsecond - 1)
+}

@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// weakQuorumSize is the least number of replicas that includes an honest one.
+const weakQuorumSize = proof.ReplicaCount - proof.QuorumSize + 1
+
+// maybeChangeView sends a timeout if one is due, and reports whether a quorum
+// of timeouts has started a view.
+//
+// Timeouts are not signed and never relayed: a replica syncs its own before it
+// sends it, repeats it in each status, and joins a weak quorum, so every honest
+// replica sees a quorum if one does.
+func (c *Core) maybeChangeView() bool {
+	c.updateWaiting()
+	if c.canSign() {
+		if view := c.findRequestedView(weakQuorumSize); view > c.state.RequestedView {
+			c.requestView(view, &c.counters.JoinedTimeouts)
+		} else if cause := c.findTimeoutCause(); cause != nil {
+			c.requestView(c.state.View+1, cause)
+		}
+	}
+	view := c.findRequestedView(proof.QuorumSize)
+	if view <= c.state.View {
+		return false
+	}
+	c.counters.ViewsEnteredByTimeouts++
+	c.enterView(view)
+	return true
+}
+
+// findRequestedView returns the highest view that replicaCount replicas have requested.
+func (c *Core) findRequestedView(replicaCount int) uint64 {
+	var views [proof.ReplicaCount]uint64
+	for index := range c.peers {
+		views[index] = c.peers[index].requestedView
+	}
+	views[c.index] = c.getOwnRequestedView()
+	slices.Sort(views[:])
+	return views[len(views)-replicaCount]
+}
+
+func (c *Core) getOwnRequestedView() uint64 {
+	if c.state.Recovering {
+		return 0
+	}
+	return c.state.RequestedView
+}
+
+func (c *Core) hasTimedOut() bool { return c.state.RequestedView > c.state.View }
+
+// findTimeoutCause returns the counter of the reason to time out now, or nil.
+func (c *Core) findTimeoutCause() *uint64 {
+	leader := &c.peers[c.Leader()]
+	switch {
+	case c.hasTimedOut() || c.isBehind():
+		return nil
+	case c.isPrepareLimited():
+		return &c.counters.RestartTimeouts
+	case leader.requestedView > c.state.View || leader.isRecovering:
+		// A leader can force a view change by silence, so its word is enough.
+		return &c.counters.LeaderResignations
+	case !c.timers.isWaiting:
+		return nil
+	case c.timers.elapsed >= c.getProgressDeadline():
+		c.timers.backoffCount++
+		return &c.counters.ProgressTimeouts
+	case c.timers.elapsed >= c.getCensorshipDeadline():
+		return &c.counters.CensorshipTimeouts
+	}
+	return nil
+}
+
+func (c *Core) requestView(view uint64, cause *uint64) {
+	*cause++
+	c.state.RequestedView = view
+	c.syncState()
+	c.broadcastStatus()
+}
+
+func (c *Core) enterView(view uint64) {
+	c.state.View, c.state.RequestedView = view, max(view, c.state.RequestedView)
+	c.syncState()
+	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
+	c.startRound()
+	if c.lock == nil {
+		// Nobody need propose this block again, and it would keep reads waiting.
+		c.RevertExecution()
+	}
+}
