@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// isAwaitedBy reports whether a Confirm or Dispute comes from an issuer whose
+// confirmation holder lacks, and names holder's current transit digest.
+func (m *preparedMessage) isAwaitedBy(holder *record) bool {
+	return holder.pendingIssuers.Contains(m.Author) && holder.transit == m.Transit
+}
+
+// handleConfirm applies a Confirm to its receipt. If it overtook the Return or
+// Export that it refers to, it is kept for that message.
+func (l *Ledger) handleConfirm(confirm *preparedMessage) {
+	holder := &l.record
+	isLive := l.loadRecord(confirm.ReceiptID, holder)
+	switch {
+	case isLive && confirm.isAwaitedBy(holder):
+		holder.setPendingIssuers(holder.pendingIssuers.Subtract(label.NewSet(confirm.Author)))
+		l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
+		l.storeRecord(holder)
+	case isLive && holder.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(holder):
+		holder.outgoing.returnConfirmedBy.Add(confirm.Author)
+		l.storeRecord(holder)
+	case l.block.Time <= confirm.OrderID.Deadline() && !hasKey(l.orderDecisions, confirm.OrderID[:]):
+		l.storeEarlyConfirm(confirm)
+	}
+}
+
+func computeReturnedDigest(exported *record) receipt.Digest {
+	return receipt.ReturnedDigest(receipt.TransitDigest(exported.state.Digest(), exported.outgoing.orderID, exported.outgoing.position))
+}
+
+// makeEarlyConfirmKey includes the deadline, so that a Confirm under a false
+// order ID cannot have another issuer's Confirm pruned early.
+func makeEarlyConfirmKey(orderID *receipt.OrderID, transit *receipt.Digest) (key [timeSize + digestSize]byte) {
+	copy(key[copy(key[:], orderID[:timeSize]):], transit[:])
+	return key
+}
+
+func (l *Ledger) getEarlyConfirms(orderID *receipt.OrderID, transit *receipt.Digest) label.Set {
+	key := makeEarlyConfirmKey(orderID, transit)
+	value, _ := l.earlyConfirms.Get(key[:])
+	return decodeSet(value)
+}
+
+func (l *Ledger) storeEarlyConfirm(confirm *preparedMessage) {
+	confirmedBy := l.getEarlyConfirms(&confirm.OrderID, &confirm.Transit)
+	if confirmedBy.Contains(confirm.Author) {
+		return
+	}
+	key := makeEarlyConfirmKey(&confirm.OrderID, &confirm.Transit)
+	if confirmedBy.IsEmpty() {
+		l.retention.addTimer(confirm.OrderID.Deadline(), timerEarlyConfirm, key[:])
+	}
+	confirmedBy.Add(confirm.Author)
+	l.valueBuffer = confirmedBy.AppendTo(l.valueBuffer[:0])
+	l.earlyConfirms.Put(key[:], l.valueBuffer)
+	l.countConfirmation(confirm.OrderID)
+}
+
+// countConfirmation makes a waiting order ready once it may have all the
+// confirmations that it needs. The evaluation checks them.
+func (l *Ledger) countConfirmation(orderID receipt.OrderID) {
+	waiting, _ := l.getWaitingOrder(orderID)
+	switch waiting.missingConfirmCount {
+	case 0:
+	case 1:
+		l.readyOrders = append(l.readyOrders, orderID)
+	default:
+		waiting.missingConfirmCount--
+		l.putWaitingOrder(orderID, &waiting)
+	}
+}
+
+func (l *Ledger) handleDispute(dispute *preparedMessage) {
+	holder := &l.record
+	if !l.loadRecord(dispute.ReceiptID, holder) || !dispute.isAwaitedBy(holder) || holder.label.DisputedBy.Contains(dispute.Author) {
+		return
+	}
+	holder.label.DisputedBy.Add(dispute.Author)
+	l.storeRecord(holder)
+	l.emitEvent(&message.Event{
+		Kind: message.EventDisputed, Ledger: dispute.Author,
+		Versions: []message.ReceiptVersion{{ID: holder.state.ID, Version: holder.state.Version}},
+	})
+}

@@ -1,0 +1,222 @@
+// Package ledger is the deterministic state machine of one ledger: its source,
+// destination and issuer roles, as docs/protocol.md describes them. All its
+// replicated state is in a table.Store, and it performs no I/O.
+//
+// PrepareRequests and PrepareBatches decode, hash and verify without state and
+// are safe for concurrent use. Every other method needs the caller's one thread.
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Config identifies a ledger. Except for Keyring, it must be equal on all the
+// ledger's replicas, at every start.
+type Config struct {
+	ID label.LedgerID
+	// Genesis is the manifest that the ledger was created with.
+	Genesis *proof.Manifest
+	// Keyring verifies evidence and relay proofs in PrepareRequests. Execution never uses it.
+	Keyring *proof.Keyring
+	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
+	// tables; older records move to the store's overflow. 0 selects the default.
+	TombstoneMemoryBytes  int
+	ParkedStepMemoryBytes int
+}
+
+// Output receives the effects of a block. It must copy its arguments.
+type Output interface {
+	// SendMessage appends a message to the channel to another ledger, which
+	// may be missing from the manifest. A client is waiting for an urgent one.
+	SendMessage(to label.LedgerID, encoded []byte, urgent bool)
+	// EmitEvent appends an encoded message.Event to the block.
+	EmitEvent(encoded []byte)
+	// AddIndexKey makes the archive find the block under key. Keys may repeat.
+	AddIndexKey(key uint64)
+}
+
+// BlockContext holds the inputs of a block besides its requests and batches.
+type BlockContext struct {
+	Height uint64
+	Time   receipt.Timestamp
+	// Unresponsive holds the ledgers that have stopped acknowledging their channels.
+	Unresponsive label.Set
+}
+
+// Ledger executes blocks and answers reads.
+type Ledger struct {
+	preparer
+	tables
+	cache
+
+	block  BlockContext
+	output Output
+	// localMessages holds the encoded messages to this ledger that are not yet applied.
+	localMessages [][]byte
+	// readyOrders holds the waiting orders to evaluate again.
+	readyOrders []receipt.OrderID
+
+	// Reused buffers. None keeps its contents from one step to the next.
+	record        record
+	recordBuffer  []byte
+	valueBuffer   []byte
+	encodeBuffer  []byte
+	views         []message.ReceiptView
+	versions      []message.ReceiptVersion
+	export        exportBuffers
+	settlement    settlement
+	step          registryStep
+	awakenedSteps []byte
+}
+
+// New declares the ledger's tables in store and returns the ledger.
+func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger {
+	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, verifier}, tables: declareTables(&config, store)}
+}
+
+// ExecuteBlock applies the batches, then the requests, then the due timers.
+// The caller has opened a transaction on the store. A request for which
+// CheckRequest fails is dropped without an event. The arguments are not
+// modified, so they can be executed again after a rollback.
+func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
+	l.refreshCache()
+	l.block, l.output = block, output
+	l.advanceChannelClock(l.id, block.Time)
+	for index := range batches {
+		batch := &batches[index]
+		l.advanceChannelClock(batch.Sender, batch.SendTime)
+		for _, prepared := range batch.messages {
+			l.handleMessage(prepared, batch.SenderHeight)
+			l.drainLocalWork()
+		}
+	}
+	for index := range requests {
+		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
+			l.handleRequest(request)
+			l.drainLocalWork()
+		}
+	}
+	l.fireTimers(len(requests), batches)
+	l.flushChannels()
+	l.output = nil
+}
+
+func (l *Ledger) handleRequest(prepared *PreparedRequest) {
+	id, request := prepared.ID, prepared.body
+	switch request.Kind {
+	case message.RequestOrder:
+		l.handleOrder(id, request)
+	case message.RequestIssue:
+		l.handleIssue(id, request)
+	case message.RequestRedeem:
+		l.handleRedeem(id, &request.Input)
+	case message.RequestEndorse:
+		l.handleEndorse(id, request.ReceiptIDs)
+	case message.RequestRead:
+		l.completeRequest(&message.Event{Kind: message.EventReadResult, ID: id, Receipts: l.readReceipts(request.ReceiptIDs)})
+	case message.RequestEvidence, message.RequestDeclareFaulty:
+		l.handleAccusation(id, request)
+	case message.RequestRelay:
+		l.handleRelay(id, request.relayed)
+	case message.RequestUpdateManifest:
+		l.handleUpdateManifest(id, request)
+	case message.RequestChangeReplicaKeys:
+		l.handleChangeReplicaKeys(id, request)
+	}
+}
+
+func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
+	if received.isInvalid {
+		l.recordInvalidStatement(received)
+	}
+	if received.err != nil {
+		return
+	}
+	// The registry goes first, so that the other roles see this ledger's own confirmations.
+	if received.issuers.Contains(l.id) {
+		l.registerStatement(received)
+	}
+	switch received.Kind {
+	case message.KindExport:
+		l.handleExport(received, senderHeight)
+	case message.KindDecline:
+		l.handleDecline(received)
+	case message.KindSettle, message.KindSettleNotice:
+		l.handleSettle(received)
+	case message.KindReturn:
+		l.handleReturn(received)
+	case message.KindConfirm:
+		l.handleConfirm(received)
+	case message.KindDispute:
+		l.handleDispute(received)
+	case message.KindFault:
+		l.handleFault(received)
+	default:
+	}
+}
+
+// drainLocalWork applies the messages to this ledger and evaluates the orders
+// that the last step made ready. Running them between steps keeps the handlers
+// from being reentered.
+func (l *Ledger) drainLocalWork() {
+	for len(l.localMessages) > 0 || len(l.readyOrders) > 0 {
+		for index := 0; index < len(l.localMessages); index++ {
+			prepared := l.prepareMessage(l.id, l.localMessages[index])
+			l.handleMessage(prepared, l.block.Height)
+			prepared.release()
+		}
+		l.localMessages = l.localMessages[:0]
+		for index := 0; index < len(l.readyOrders); index++ {
+			l.evaluateWaitingOrder(l.readyOrders[index])
+		}
+		l.readyOrders = l.readyOrders[:0]
+	}
+}
+
+func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgent bool) {
+	if to == l.id {
+		l.localMessages = extend(l.localMessages)
+		last := &l.localMessages[len(l.localMessages)-1]
+		*last = outgoing.AppendTo((*last)[:0])
+		return
+	}
+	l.encodeBuffer = outgoing.AppendTo(l.encodeBuffer[:0])
+	l.output.SendMessage(to, l.encodeBuffer, urgent)
+}
+
+func (l *Ledger) emitEvent(event *message.Event) {
+	l.encodeBuffer = event.AppendTo(l.encodeBuffer[:0])
+	l.output.EmitEvent(l.encodeBuffer)
+	if event.ID != (receipt.OrderID{}) {
+		l.output.AddIndexKey(message.IndexKeyOfOrder(event.ID))
+	}
+	if event.Kind == message.EventReadResult {
+		return
+	}
+	for index := range event.Receipts {
+		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Receipts[index].State.ID))
+	}
+	for index := range event.Versions {
+		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Versions[index].ID))
+	}
+	for index := range event.Inputs {
+		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
+			l.output.AddIndexKey(message.IndexKeyOfReceipt(input.ID))
+		}
+	}
+}
+
+// extend lengthens values by one element. An element within the old capacity
+// keeps its contents, so that its slices can be reused.
+func extend[T any](values []T) []T {
+	if len(values) < cap(values) {
+		return values[:len(values)+1]
+	}
+	var zero T
+	return append(values, zero)
+}

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// registryStep is the part of a statement's step that carries this issuer's backing.
+//
+// The registry stores no holders. A state digest covers its controller and a
+// transit digest covers its order, and message.Statement has checked that the
+// author is that controller or that order's destination.
+type registryStep struct {
+	kind           message.Kind
+	author, holder label.LedgerID
+	orderID        receipt.OrderID
+	consumed       []consumedDigest
+	produced       []receipt.Digest
+	// receiptIDs are the IDs under which the holder gets a Confirm or Dispute.
+	receiptIDs []receipt.ID
+	// isAwaited means that the destination waits for the Confirm.
+	isAwaited bool
+
+	// The block that received the step, and its channel's clock at that time.
+	height             uint64
+	receivedAt, sentAt receipt.Timestamp
+}
+
+type consumedDigest struct {
+	digest receipt.Digest
+	state  message.ReceiptVersion
+	source label.LedgerID
+}
+
+// StepKey identifies a step: its statement's kind and its first transit digest.
+type StepKey [1 + digestSize]byte
+
+func (s *registryStep) makeKey() StepKey {
+	key := StepKey{byte(s.kind)}
+	if s.kind == message.KindExport {
+		copy(key[1:], s.produced[0][:])
+	} else {
+		copy(key[1:], s.consumed[0].digest[:])
+	}
+	return key
+}
+
+func (s *registryStep) producesTransit() bool {
+	return s.kind == message.KindExport || s.kind == message.KindReturn
+}
+
+// selectStep fills l.step from one step of statement. It reports false if the
+// step is invalid or carries none of this issuer's backing.
+func (l *Ledger) selectStep(statement *preparedMessage, source *message.Step) bool {
+	step, header := &l.step, &statement.Order.Header
+	step.consumed, step.produced, step.receiptIDs = step.consumed[:0], step.produced[:0], step.receiptIDs[:0]
+	for index := range source.States {
+		if state := &source.States[index]; state.Backing.Contains(l.id) {
+			version := message.ReceiptVersion{ID: state.ID, Version: state.Version}
+			step.consumed = append(step.consumed, consumedDigest{source.Consumed[index], version, state.Controller})
+		}
+	}
+	if source.Err != nil || len(step.consumed) == 0 {
+		return false
+	}
+	for index := range source.Outputs {
+		if source.Outputs[index].Backing.Contains(l.id) {
+			step.produced, step.receiptIDs = append(step.produced, source.Produced[index]), append(step.receiptIDs, source.Outputs[index].ID)
+		}
+	}
+	if statement.Kind == message.KindExport && source.Item.Type == receipt.Split && header.Mode == receipt.ModeFast {
+		step.receiptIDs = step.receiptIDs[:0]
+		for index := range source.Item.Outputs {
+			if source.Item.Outputs[index].Backing.Contains(l.id) {
+				position := receipt.Position{Item: source.Position.Item, Index: index}
+				step.receiptIDs = append(step.receiptIDs, receipt.DeriveID(statement.OrderID, position))
+			}
+		}
+	}
+	step.kind, step.author, step.holder, step.orderID = statement.Kind, statement.Author, source.Holder, statement.OrderID
+	step.isAwaited = statement.Kind == message.KindExport && l.needsConfirmation(header, statement.Author)
+	step.height, step.receivedAt, step.sentAt = l.block.Height, l.block.Time, l.channelStates[statement.Author].clock
+	return true
+}
+
+// registerStatement applies or parks each step of a statement from its author's channel.
+func (l *Ledger) registerStatement(statement *preparedMessage) {
+	if statement.Author != l.id {
+		l.indexStatement(statement)
+	}
+	for index := range statement.Steps {
+		if !l.selectStep(statement, &statement.Steps[index]) {
+			continue
+		}
+		missing := l.applyStep(&l.step)
+		if missing == nil {
+			l.retryAwakenedSteps()
+		} else if key := l.step.makeKey(); !l.relayedSteps.Delete(key[:]) {
+			l.parkStep(&l.step, missing)
+		}
+	}
+}
+
+// handleRelay applies the proven steps that can apply, as their authors'.
+func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) {
+	for _, statement := range statements {
+		for index := range statement.Steps {
+			if l.selectStep(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
+				key := l.step.makeKey()
+				l.relayedSteps.Put(key[:], nil)
+				l.retryAwakenedSteps()
+			}
+		}
+		if statement.issuers.Contains(l.id) {
+			l.indexStatement(statement)
+		}
+	}
+	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
+}
+
+// registerOwnSettlement applies this ledger's own Settle. Its steps cannot
+// park, because the destination waited for their transit digests.
+func (l *Ledger) registerOwnSettlement(s *settlement) {
+	for index := range s.inputs {
+		if s.states[index].Backing.Contains(l.id) {
+			l.registry.Delete(s.inputs[index].step.Produced[0][:])
+		}
+	}
+	l.registerDigests(s.outputs.ownDigests)
+	l.retryAwakenedSteps()
+}
+
+// applyStep replaces the step's consumed digests by its produced ones. If one
+// of them is not in the registry, it changes nothing and returns that one.
+func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
+	if missing = l.findMissingDigest(step.consumed[1:]); missing != nil {
+		return missing
+	}
+	for index := range step.consumed {
+		if !l.registry.Delete(step.consumed[index].digest[:]) {
+			return &step.consumed[0] // the others were found above
+		}
+	}
+	l.registerDigests(step.produced)
+	if step.kind == message.KindExport && step.holder == l.id {
+		l.countConfirmation(step.orderID)
+	} else if step.producesTransit() {
+		l.notifyHolder(step, message.KindConfirm, step.produced[0], step.isAwaited)
+	}
+	return nil
+}
+
+func (l *Ledger) findMissingDigest(consumed []consumedDigest) *consumedDigest {
+	for index := range consumed {
+		if !hasKey(l.registry, consumed[index].digest[:]) {
+			return &consumed[index]
+		}
+	}
+	return nil
+}
+
+// registerDigests adds unconsumed digests and queues the steps that are parked on them.
+func (l *Ledger) registerDigests(digests []receipt.Digest) {
+	for index := range digests {
+		l.registry.Put(digests[index][:], nil)
+		l.awakenedSteps = l.stepWaiters.takeValues(l.awakenedSteps, digests[index])
+	}
+}
+
+func (l *Ledger) notifyHolder(step *registryStep, kind message.Kind, transit receipt.Digest, urgent bool) {
+	notice := message.Message{Kind: kind, OrderID: step.orderID, Transit: transit}
+	for _, notice.ReceiptID = range step.receiptIDs {
+		l.sendMessage(step.holder, &notice, urgent)
+	}
+}

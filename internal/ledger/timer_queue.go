@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"bytes"
+	"container/heap"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxTimerBatchSize limits one record of a timerQueue, in bytes.
+const maxTimerBatchSize = 16 << 10
+
+// timerKey sorts by due time, then by the height and index of the batch's creation.
+type timerKey [timeSize + 8 + 4]byte
+
+func (k *timerKey) getDueTime() receipt.Timestamp {
+	return receipt.Timestamp(binary.BigEndian.Uint64(k[:]))
+}
+
+type timerKeyHeap []timerKey
+
+func (h timerKeyHeap) Len() int           { return len(h) }
+func (h timerKeyHeap) Less(i, j int) bool { return bytes.Compare(h[i][:], h[j][:]) < 0 }
+func (h timerKeyHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerKeyHeap) Push(key any)      { *h = append(*h, key.(timerKey)) }
+func (h *timerKeyHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+type timerBatch struct {
+	due    receipt.Timestamp
+	timers []byte
+}
+
+// timerQueue is a replicated priority queue of timers that cannot be cancelled.
+// Due times are rounded up to the resolution, and the timers that one block
+// sets for one due time share a record, so a timer costs no table operation.
+type timerQueue struct {
+	batches    *table.Table
+	resolution receipt.Timestamp
+	// keys caches the table's keys.
+	keys timerKeyHeap
+	// added holds the current block's batches, and addedIndexes the open one per due time.
+	added        []timerBatch
+	addedIndexes map[receipt.Timestamp]int
+}
+
+func declareTimerQueue(store *table.Store, name string, resolution time.Duration) timerQueue {
+	return timerQueue{
+		batches: store.NewBlobTable(name, len(timerKey{})), resolution: receipt.Timestamp(resolution.Microseconds()),
+		addedIndexes: map[receipt.Timestamp]int{},
+	}
+}
+
+// roundUpTime returns the first multiple of resolution after value. Another
+// ledger chooses some values, so they are clamped to a range without overflow.
+func roundUpTime(value, resolution receipt.Timestamp) receipt.Timestamp {
+	return (min(max(value, 0), math.MaxInt64/2)/resolution + 1) * resolution
+}
+
+// addTimer sets a timer that fires in a later block, whose time is after passed.
+func (q *timerQueue) addTimer(passed receipt.Timestamp, kind timerKind, argument []byte) {
+	due := roundUpTime(passed, q.resolution)
+	index, found := q.addedIndexes[due]
+	if !found || len(q.added[index].timers) >= maxTimerBatchSize {
+		index, q.added = len(q.added), extend(q.added)
+		q.added[index], q.addedIndexes[due] = timerBatch{due, q.added[index].timers[:0]}, index
+	}
+	batch := &q.added[index]
+	batch.timers = append(append(batch.timers, byte(kind), byte(len(argument))), argument...)
+}
+
+// flushTimers stores the timers that the block at height has set.
+func (q *timerQueue) flushTimers(height uint64) {
+	for index, batch := range q.added {
+		var key timerKey
+		binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(appendTime(key[:0], batch.due), height), uint32(index))
+		q.batches.Put(key[:], batch.timers)
+		heap.Push(&q.keys, key)
+	}
+	q.added = q.added[:0]
+	clear(q.addedIndexes)
+}
+
+// fireTimers removes the timers that are due at now and calls fire for each.
+// It starts no further batch after limit timers.
+func (q *timerQueue) fireTimers(now receipt.Timestamp, limit int, fire func(timerKind, []byte, receipt.Timestamp)) {
+	for limit > 0 && len(q.keys) > 0 && q.keys[0].getDueTime() <= now {
+		key := q.keys[0]
+		heap.Pop(&q.keys)
+		for timers, _ := q.batches.Get(key[:]); len(timers) > 0; limit-- {
+			end := 2 + int(timers[1])
+			fire(timerKind(timers[0]), timers[2:end], key.getDueTime())
+			timers = timers[end:]
+		}
+		q.batches.Delete(key[:])
+	}
+}
+
+func (q *timerQueue) getNextDueTime() receipt.Timestamp {
+	if len(q.keys) == 0 {
+		return NoTimer
+	}
+	return q.keys[0].getDueTime()
+}
+
+func (q *timerQueue) loadKeys() {
+	q.keys = q.keys[:0]
+	q.batches.Scan(0, func(key, _ []byte) bool {
+		q.keys = append(q.keys, timerKey(key))
+		return true
+	})
+	heap.Init(&q.keys)
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// NoTimer is the result of NextTimer when no timer is set.
+const NoTimer receipt.Timestamp = math.MaxInt64
+
+const (
+	deadlineResolution  = 250 * time.Millisecond
+	retentionResolution = time.Second
+	// IdlePruningInterval is how often pruning causes blocks on an otherwise idle ledger.
+	IdlePruningInterval = 30 * time.Second
+	// A block prunes up to basePruningLimit records plus prunedPerInput for
+	// each of its inputs, or idlePruningLimit records if it has none.
+	basePruningLimit = 256
+	prunedPerInput   = 2
+	idlePruningLimit = 32 << 10
+)
+
+type timerKind byte
+
+// The timer kinds, with their arguments.
+const (
+	timerWaitingOrder    timerKind = iota // order ID
+	timerDispute                          // postponement count, StepKey
+	timerTick                             // destination
+	timerRequestDecision                  // request ID
+	timerOrderDecision                    // order ID, the sources that exported
+	timerEarlyConfirm                     // key of the record
+)
+
+// NextTimer returns the earliest block time at which a block without inputs has
+// work to do, or NoTimer.
+func (l *Ledger) NextTimer() receipt.Timestamp {
+	l.refreshCache()
+	next := l.deadlines.getNextDueTime()
+	if due := l.retention.getNextDueTime(); due != NoTimer {
+		next = min(next, roundUpTime(due, receipt.Timestamp(IdlePruningInterval.Microseconds())))
+	}
+	return next
+}
+
+func (l *Ledger) fireTimers(inputCount int, batches []PreparedBatch) {
+	for index := range batches {
+		inputCount += len(batches[index].messages)
+	}
+	pruningLimit := idlePruningLimit
+	if inputCount > 0 {
+		pruningLimit = basePruningLimit + prunedPerInput*inputCount
+	}
+	l.deadlines.fireTimers(l.block.Time, math.MaxInt, l.handleTimer)
+	l.retention.fireTimers(l.block.Time, pruningLimit, l.handleTimer)
+	l.deadlines.flushTimers(l.block.Height)
+	l.retention.flushTimers(l.block.Height)
+}
+
+func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timestamp) {
+	switch kind {
+	case timerWaitingOrder:
+		l.evaluateWaitingOrder(receipt.OrderID(argument))
+	case timerDispute:
+		l.maybeDisputeStep(argument, due)
+	case timerTick:
+		l.maybeSendTick(label.LedgerID(argument[0]))
+	case timerRequestDecision:
+		l.requestDecisions.Delete(argument)
+	case timerOrderDecision:
+		l.maybePruneOrderDecision(argument)
+	case timerEarlyConfirm:
+		l.earlyConfirms.Delete(argument)
+	}
+	l.drainLocalWork()
+}
+
+func (l *Ledger) scheduleDecisionPruning(orderID receipt.OrderID, exported label.Set) {
+	argument := append(make([]byte, 0, orderIDSize+1+label.MaxLedgers/8), orderID[:]...)
+	l.retention.addTimer(orderID.Deadline(), timerOrderDecision, exported.AppendTo(argument))
+}
+
+// maybePruneOrderDecision deletes a destination's decision once isAdmissible
+// rejects the order from every source that exported. Until then it retries
+// with exponential backoff.
+func (l *Ledger) maybePruneOrderDecision(argument []byte) {
+	orderID := receipt.OrderID(argument)
+	for source := range decodeSet(argument[orderIDSize:]).All() {
+		if deadline := orderID.Deadline(); l.channelStates[source].clock <= deadline {
+			backoff := min(l.block.Time.Sub(deadline), message.MaxLifetime)
+			l.retention.addTimer(l.block.Time.Add(backoff), timerOrderDecision, argument)
+			return
+		}
+	}
+	l.orderDecisions.Delete(orderID[:])
+	l.waitingOrders.Delete(orderID[:])
+}
