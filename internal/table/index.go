@@ -28,6 +28,8 @@ type hashIndex struct {
 	directory []*segment
 	depth     uint8 // log2 of len(directory)
 	scratch   []indexEntry
+	// prefetchSum keeps the compiler from removing the loads that prefetch.
+	prefetchSum indexEntry
 }
 
 type segment struct {
@@ -103,6 +105,17 @@ func (x *hashIndex) addSibling(full *segment, member indexEntry, memory *arena) 
 	sibling := newSegment(full.depth, memory)
 	for position := start + width/2; position < start+width; position++ {
 		x.directory[position] = sibling
+	}
+}
+
+// findEntry returns the first entry from position that has probe's hash, or 0,
+// and the position after it.
+func (s *segment) findEntry(probe indexEntry, position uint32) (entry indexEntry, next uint32) {
+	for ; ; position++ {
+		entry = s.entries[position&uint32(len(s.entries)-1)]
+		if entry == 0 || entry.getHash() == probe.getHash() {
+			return entry, position + 1
+		}
 	}
 }
 

@@ -249,25 +249,40 @@ func (s *slab) countFreeSlots() (uint32, error) {
 
 func (r *Restorer) indexSlab(layout *schema, target *contents, class int) error {
 	source := &target.slabs[class]
+	entries := make([]indexEntry, 0, prefetchBatchSize)
 	var liveCount uint32
 	for index := range source.slotCount {
-		slot := source.getSlot(index)
-		if slot[0] == tagFree {
-			continue
+		if slot := source.getSlot(index); slot[0] != tagFree {
+			if size := layout.getRecordSize(slot); slot[0] != tagLive || size > len(slot) {
+				return fmt.Errorf("slot %d of %d bytes has tag %d and record size %d", index, len(slot), slot[0], size)
+			}
+			keyHash := maphash.Bytes(r.seed, layout.getKey(slot))
+			entries = append(entries, makeIndexEntry(keyHash, layout.makeLocation(class, index)))
+			liveCount++
 		}
-		if size := layout.getRecordSize(slot); slot[0] != tagLive || size > len(slot) {
-			return fmt.Errorf("slot %d of %d bytes has tag %d and record size %d", index, len(slot), slot[0], size)
+		if len(entries) == cap(entries) || index == source.slotCount-1 {
+			if err := r.insertEntries(layout, target, entries); err != nil {
+				return err
+			}
+			entries = entries[:0]
 		}
-		key := layout.getKey(slot)
-		keyHash := maphash.Bytes(r.seed, key)
-		if _, duplicate := target.findSlot(layout, keyHash, key); duplicate != nil {
-			return fmt.Errorf("key %x occurs twice", key)
-		}
-		target.index.insertEntry(makeIndexEntry(keyHash, layout.makeLocation(class, index)), r.memory)
-		liveCount++
 	}
 	if liveCount != source.liveCount {
 		return fmt.Errorf("size class %d has %d records, expected %d", class, liveCount, source.liveCount)
+	}
+	return nil
+}
+
+func (r *Restorer) insertEntries(layout *schema, target *contents, entries []indexEntry) error {
+	target.index.prefetchEntries(entries)
+	for _, entry := range entries {
+		class, index := layout.splitLocation(entry.getLocation())
+		key := layout.getKey(target.slabs[class].getSlot(index))
+		// An entry has all the bits of the key's hash that the index uses.
+		if _, duplicate := target.findSlot(layout, uint64(entry), key); duplicate != nil {
+			return fmt.Errorf("key %x occurs twice", key)
+		}
+		target.index.insertEntry(entry, r.memory)
 	}
 	return nil
 }

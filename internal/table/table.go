@@ -138,14 +138,11 @@ func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (locatio
 		return 0, nil
 	}
 	probe := makeIndexEntry(keyHash, 0)
-	entries := c.index.getSegment(probe).entries
-	mask := uint32(len(entries) - 1)
-	for position := probe.getHash() & mask; entries[position] != 0; position = (position + 1) & mask {
-		if entry := entries[position]; entry.getHash() == probe.getHash() {
-			class, index := layout.splitLocation(entry.getLocation())
-			if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
-				return entry.getLocation(), slot
-			}
+	target := c.index.getSegment(probe)
+	for entry, next := target.findEntry(probe, probe.getHash()); entry != 0; entry, next = target.findEntry(probe, next) {
+		class, index := layout.splitLocation(entry.getLocation())
+		if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
+			return entry.getLocation(), slot
 		}
 	}
 	return 0, nil

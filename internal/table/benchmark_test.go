@@ -1,0 +1,69 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+)
+
+func BenchmarkLargeTable(b *testing.B) {
+	const recordCount, blockSize = 5_000_000, 1000
+	store := NewStore(Options{})
+	defer store.Close()
+	table, queue := store.NewTable("receipts", 16, 64), store.NewQueue("outbox")
+	var key [16]byte
+	var value [64]byte
+	random := rand.New(rand.NewPCG(1, 0))
+	runInBlocks := func(count int, operation func(number int)) {
+		for start := 0; start < count; start += blockSize {
+			store.Begin()
+			for number := start; number < min(start+blockSize, count); number++ {
+				operation(number)
+			}
+			requireNoError(b, store.Commit())
+		}
+	}
+	putRecord := func(number int) {
+		binary.BigEndian.PutUint64(key[:], uint64(number))
+		table.Put(key[:], value[:])
+	}
+	updateRandomRecord := func(int) { putRecord(random.IntN(recordCount)) }
+	runInBlocks(recordCount, putRecord)
+
+	b.Run("update", func(b *testing.B) { runInBlocks(b.N, updateRandomRecord) })
+	b.Run("update_prefetched", func(b *testing.B) {
+		keys := make([]byte, prefetchBatchSize*len(key))
+		runInBlocks(b.N, func(number int) {
+			if number%prefetchBatchSize == 0 {
+				for offset := 0; offset < len(keys); offset += len(key) {
+					binary.BigEndian.PutUint64(keys[offset:], random.Uint64N(recordCount))
+				}
+				table.Prefetch(keys)
+			}
+			table.Put(keys[number%prefetchBatchSize*len(key):][:len(key)], value[:])
+		})
+	})
+	b.Run("update_during_snapshot", func(b *testing.B) {
+		defer store.Snapshot().Release()
+		runInBlocks(b.N, updateRandomRecord)
+	})
+	b.Run("push_pop", func(b *testing.B) {
+		runInBlocks(b.N, func(int) { queue.Push(value[:]); queue.PopFront() })
+	})
+	b.Run("take_snapshot", func(b *testing.B) {
+		for b.Loop() {
+			store.Snapshot().Release()
+		}
+	})
+	b.Run("write_snapshot", func(b *testing.B) {
+		for b.Loop() {
+			requireNoError(b, store.Snapshot().WriteChunks(func([]byte) error { return nil }))
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		encoded := encodeSnapshot(b, store.Snapshot())
+		for b.Loop() {
+			requireNoError(b, restoreSnapshot(store, encoded))
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package table
+
+import "slices"
+
+// prefetchBatchSize is how many lookups overlap their cache misses.
+const prefetchBatchSize = 64
+
+// Prefetch loads into the processor's cache what Get, Put and Delete need for each
+// of the concatenated keys. It changes no result. In a large table it is several
+// times cheaper than the cache misses it avoids, because its misses overlap.
+func (t *Table) Prefetch(keys []byte) {
+	if t.index.depth == 0 {
+		return
+	}
+	var buffer [prefetchBatchSize]indexEntry
+	var slotBuffer [prefetchBatchSize][]byte
+	for batch := range slices.Chunk(keys, prefetchBatchSize*t.keySize) {
+		probes, slots := buffer[:0], slotBuffer[:0]
+		for key := range slices.Chunk(batch, t.keySize) {
+			probes = append(probes, makeIndexEntry(t.hashKey(key), 0))
+		}
+		t.index.prefetchEntries(probes)
+		for _, probe := range probes {
+			if entry, _ := t.index.getSegment(probe).findEntry(probe, probe.getHash()); entry != 0 {
+				class, index := t.splitLocation(entry.getLocation())
+				slots = append(slots, t.slabs[class].getSlot(index))
+			}
+		}
+		var sum byte
+		for _, slot := range slots {
+			sum += slot[0] + slot[len(slot)/2] + slot[len(slot)-1]
+		}
+		t.index.prefetchSum += indexEntry(sum)
+	}
+}
+
+// prefetchEntries loads the start of each probe sequence. Go has no prefetch
+// instruction; independent loads in a short loop have the same effect.
+func (x *hashIndex) prefetchEntries(probes []indexEntry) {
+	if x.depth == 0 {
+		return
+	}
+	const entriesPerCacheLine = 8
+	var sum indexEntry
+	for _, probe := range probes {
+		entries, position := (*[maxSegmentEntries]indexEntry)(x.getSegment(probe).entries), probe.getHash()
+		sum += entries[position%maxSegmentEntries] + entries[(position+entriesPerCacheLine-1)%maxSegmentEntries]
+	}
+	x.prefetchSum += sum
+}
