@@ -1,0 +1,100 @@
+package storage
+
+import "unsafe"
+
+const (
+	// pageBytes is the alignment of direct I/O.
+	pageBytes = 4096
+	// flushThresholdBytes is the buffer size at which an appender's user flushes
+	// without waiting for a sync.
+	flushThresholdBytes = 4 << 20
+)
+
+func roundUpToPage(size int) int { return (size + pageBytes - 1) &^ (pageBytes - 1) }
+
+// allocateAligned returns whole pages, at least size bytes, at a page-aligned address.
+func allocateAligned(size int) []byte {
+	size = roundUpToPage(size)
+	buffer := make([]byte, size+pageBytes)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % pageBytes)
+	return buffer[start : start+size : start+size]
+}
+
+// appender buffers appends to a file and writes whole pages. It pads the last
+// page with zeros and rewrites it at the next flush; a sector is written
+// atomically, so its earlier bytes survive a power loss.
+type appender struct {
+	file         File
+	buffer       []byte // the file's contents from bufferOffset on
+	bufferOffset int64
+	writtenBytes int64
+}
+
+func createAppender(directory FS, name string) (*appender, error) {
+	file, err := directory.Open(name, ModeWrite|ModeTruncate|ModeDirect)
+	return &appender{file: file}, err
+}
+
+// resumeAppender truncates file to size and continues after it.
+func resumeAppender(file File, size int64) (*appender, error) {
+	a := &appender{file: file, bufferOffset: size - size%pageBytes, writtenBytes: size}
+	lastPage, err := readRange(file, a.bufferOffset, int(size%pageBytes))
+	if err != nil {
+		return a, err
+	}
+	a.appendBytes(lastPage)
+	return a, file.Truncate(size)
+}
+
+func (a *appender) size() int64 { return a.bufferOffset + int64(len(a.buffer)) }
+
+// reserveBytes ensures that appending count bytes keeps the buffer aligned.
+func (a *appender) reserveBytes(count int) {
+	if required := len(a.buffer) + count; required > cap(a.buffer) {
+		a.buffer = append(allocateAligned(required + required/2)[:0], a.buffer...)
+	}
+}
+
+func (a *appender) appendBytes(data []byte) {
+	a.reserveBytes(len(data))
+	a.buffer = append(a.buffer, data...)
+}
+
+// writeBuffer writes the buffer to the file. It changes nothing that a
+// concurrent reader of the buffer uses.
+func (a *appender) writeBuffer() error {
+	if a.writtenBytes == a.size() {
+		return nil
+	}
+	pages := a.buffer[:roundUpToPage(len(a.buffer))]
+	clear(pages[len(a.buffer):])
+	_, err := a.file.WriteAt(pages, a.bufferOffset)
+	return err
+}
+
+// trimBuffer drops the whole pages after writeBuffer has succeeded.
+func (a *appender) trimBuffer() {
+	a.writtenBytes = a.size()
+	wholeBytes := len(a.buffer) &^ (pageBytes - 1)
+	a.buffer = a.buffer[:copy(a.buffer, a.buffer[wholeBytes:])]
+	a.bufferOffset += int64(wholeBytes)
+}
+
+func (a *appender) flushBuffer() error {
+	if err := a.writeBuffer(); err != nil {
+		return err
+	}
+	a.trimBuffer()
+	return nil
+}
+
+// publishFile makes the contents durable, and then gives the file its final name.
+func (a *appender) publishFile(directory FS, currentName, finalName string) error {
+	if err := a.flushBuffer(); err != nil {
+		return err
+	}
+	if err := a.file.Sync(); err != nil {
+		return err
+	}
+	return renameDurably(directory, currentName, finalName)
+}

@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+)
+
+// Entry is everything that the archive holds for one committed height. Replicas
+// agree on every field except CertifiedHeader, whose signers may differ.
+type Entry struct {
+	Height          uint64
+	Time            int64
+	Block           []byte
+	CertifiedHeader []byte
+	Events          []byte
+	// Fingerprints is the stored form of the index keys.
+	Fingerprints []byte
+}
+
+// AppendTo appends the canonical encoding.
+func (e *Entry) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Time))
+	for _, field := range [...][]byte{e.Block, e.CertifiedHeader, e.Events, e.Fingerprints} {
+		buffer = codec.AppendBytes(buffer, field)
+	}
+	return buffer
+}
+
+// Decode reads the canonical encoding, aliasing the input.
+func (e *Entry) Decode(r *codec.Reader) {
+	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes()}
+}
+
+// ReadEntry returns the entry at a committed height. It is concurrent.
+func (s *Store) ReadEntry(height uint64) (Entry, error) {
+	if committed := s.CommittedHeight(); height > committed {
+		return Entry{}, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, committed)
+	}
+	block, _, err := s.ReadBlock(height)
+	if err != nil {
+		return Entry{}, err
+	}
+	commit, err := s.readRecord(height, recordCommit)
+	return Entry{height, commit.time, block, commit.fields[0], commit.fields[1], commit.fields[2]}, err
+}
+
+func appendEntries(target *segment, output *appender, entries []Entry) {
+	for _, entry := range entries {
+		block := record{kind: recordBlock, height: entry.Height, fields: [3][]byte{entry.Block}}
+		commit := record{recordCommit, entry.Height, entry.Time, [3][]byte{entry.CertifiedHeader, entry.Events, entry.Fingerprints}}
+		target.addCommit(commitLocation{appendRecord(output, target.salt, block), appendRecord(output, target.salt, commit)}, commit)
+	}
+}
+
+// FindGap returns the highest range of heights that the archive lacks, unless
+// the retention size would prune it again. It is concurrent.
+func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	above, firstHeight := s.findContiguousSuffix()
+	firstHeight = max(firstHeight, s.prunedHeight)
+	if s.options.RetentionBytes > 0 && s.sumSegmentBytes()+s.options.SegmentBytes > s.options.RetentionBytes {
+		firstHeight = max(firstHeight, min(s.pruneLimit, s.snapshotHeight))
+	}
+	return firstHeight, above.firstHeight - 1, firstHeight < above.firstHeight
+}
+
+// FillGap durably adds one segment with entries, which must be consecutive,
+// verified, and missing from the archive. It is concurrent.
+func (s *Store) FillGap(entries []Entry) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	if err := s.checkGapEntries(entries); err != nil {
+		return err
+	}
+	created, output, err := createSegment(s.directory, entries[0].Height, s.options.Identity)
+	if err != nil {
+		return err
+	}
+	appendEntries(created, output, entries)
+	if err := errors.Join(publishSegment(s.directory, created, output), output.file.Close()); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closedSegments = slices.Insert(s.closedSegments, s.searchClosedSegments(created.firstHeight), created)
+	return nil
+}
+
+func (s *Store) checkGapEntries(entries []Entry) error {
+	if len(entries) == 0 || len(entries) > MaxSegmentCommits {
+		return fmt.Errorf("%w: entry count is %d, expected 1 to %d", ErrSequence, len(entries), MaxSegmentCommits)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, entry := range entries {
+		if entry.Height == 0 || entry.Height != entries[0].Height+uint64(index) || s.findSegment(entry.Height) != nil {
+			return fmt.Errorf("%w: entry %d has height %d, expected consecutive missing heights", ErrSequence, index, entry.Height)
+		}
+	}
+	return s.err
+}

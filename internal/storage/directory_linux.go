@@ -1,0 +1,19 @@
+package storage
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// bypassPageCache only saves CPU time, so a file system may refuse it.
+func bypassPageCache(file *os.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}
+
+func syncFileData(file *os.File) error {
+	if err := unix.Fdatasync(int(file.Fd())); err != nil {
+		return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
+	}
+	return nil
+}

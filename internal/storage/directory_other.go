@@ -1,0 +1,9 @@
+//go:build !linux
+
+package storage
+
+import "os"
+
+func bypassPageCache(*os.File) {}
+
+func syncFileData(file *os.File) error { return file.Sync() }

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// SetPruneLimit protects height and all higher ones from pruning. The heights
+// from the latest snapshot on are always protected. It is concurrent.
+func (s *Store) SetPruneLimit(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pruneLimit = height
+}
+
+// ArchiveBytes returns the size of all log segments. It is concurrent.
+func (s *Store) ArchiveBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sumSegmentBytes()
+}
+
+func (s *Store) sumSegmentBytes() int64 {
+	total := s.active.sizeBytes
+	for _, closed := range s.closedSegments {
+		total += closed.sizeBytes
+	}
+	return total
+}
+
+// NextTask returns pending maintenance (indexing, pruning, rescanning a damaged
+// segment), or nil. The caller must run it once, on any goroutine; until it has
+// returned there is no other. Sync and Err report its failure.
+func (s *Store) NextTask() func() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.taskRunning || s.selectStep() == nil {
+		return nil
+	}
+	s.taskRunning = true
+	return func() {
+		for {
+			s.mutex.Lock()
+			step := s.selectStep()
+			s.taskRunning = step != nil
+			s.mutex.Unlock()
+			if step == nil {
+				return
+			}
+			_ = s.recordError(step())
+		}
+	}
+}
+
+// selectStep requires the mutex; the step that it returns runs without it.
+func (s *Store) selectStep() func() error {
+	if s.err != nil || len(s.closedSegments) == 0 {
+		return nil
+	}
+	oldest := s.closedSegments[0]
+	if s.options.RetentionBytes > 0 && oldest.endHeight() <= min(s.pruneLimit, s.snapshotHeight) &&
+		s.sumSegmentBytes() > s.options.RetentionBytes {
+		s.prunedHeight = max(s.prunedHeight, oldest.endHeight())
+		return func() error { return s.removeClosedSegment(oldest) }
+	}
+	for _, closed := range s.closedSegments {
+		if closed.needsRescan {
+			return func() error { return s.rescanSegment(closed) }
+		}
+		if closed.memoryIndex != nil {
+			view := newSegmentView(closed)
+			return func() error { return s.writeIndexFile(view) }
+		}
+	}
+	return nil
+}
+
+func (s *Store) removeClosedSegment(removed *segment) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	s.mutex.Lock()
+	s.closedSegments = slices.DeleteFunc(s.closedSegments, func(closed *segment) bool { return closed == removed })
+	s.mutex.Unlock()
+	return s.removeSegmentFiles(removed)
+}
+
+func (s *Store) writeIndexFile(view segmentView) error {
+	data := encodeIndexFile(&view.segment)
+	indexed, err := parseIndexHeader(data, view.firstHeight)
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(s.directory, view.indexName(), data); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view.original.memoryIndex, view.original.fileIndex = nil, indexed.fileIndex
+	return nil
+}
+
+// rescanSegment reduces a segment to its valid prefix and drops its index. The
+// heights that it loses become a gap, which FindGap reports.
+func (s *Store) rescanSegment(damaged *segment) error {
+	scan, err := scanSegmentFile(s.directory, damaged.firstHeight)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && scan.segment.commitCount == 0) {
+		return s.removeClosedSegment(damaged)
+	}
+	if err != nil {
+		return err
+	}
+	s.readCache.Store(nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	damaged.commitCount, damaged.salt = min(damaged.commitCount, scan.segment.commitCount), scan.segment.salt
+	damaged.memoryIndex, damaged.fileIndex, damaged.needsRescan = scan.segment.memoryIndex, nil, false
+	return nil
+}

@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// recoveryFileName exists while the consensus state in the log must not be used.
+const recoveryFileName = "RECOVER"
+
+// Open locks and opens a directory, and syncs what it finds there. It truncates
+// a torn tail. If synced data of the last segment is damaged, it keeps the
+// commits before the damage and discards the state; see State and Damage.
+// An empty or missing directory opens without state.
+func Open(directory FS, options Options) (*Store, error) {
+	s, names, err := lockStore(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.loadDirectory(names); err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
+	return s, nil
+}
+
+func (s *Store) loadDirectory(names []string) (err error) {
+	temporaryNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !strings.HasSuffix(name, temporarySuffix)
+	})
+	if err := removeFiles(s.directory, temporaryNames...); err != nil {
+		return err
+	}
+	if s.positionFile, err = s.directory.Open(positionFileName, ModeWrite); err != nil {
+		return err
+	}
+	position, err := readPosition(s.positionFile)
+	if err != nil {
+		return err
+	}
+	heights := parseFileHeights(names, segmentSuffix)
+	// Only a closed segment has an index. Any other would be stale later.
+	for _, height := range parseFileHeights(names, indexSuffix) {
+		if index, found := slices.BinarySearch(heights, height); !found || index == len(heights)-1 {
+			if err := removeFiles(s.directory, formatFileName(height, indexSuffix)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.directory.SyncDirectory(); err != nil {
+		return err
+	}
+	if slices.Contains(names, recoveryFileName) {
+		data, err := readFile(s.directory, recoveryFileName, 0)
+		if err != nil {
+			return err
+		}
+		cause, _ := parseEnvelope(recoveryFileName, recoveryMagic, data)
+		s.damage = cmp.Or(string(cause), "the directory is marked for recovery")
+	}
+	if err := s.loadSegments(heights, position); err != nil {
+		return err
+	}
+	if err := s.markSynced(); err != nil {
+		return err
+	}
+	return s.SyncIdle()
+}
+
+func (s *Store) loadSegments(heights []uint64, position syncedPosition) error {
+	if len(heights) == 0 {
+		return s.startSegment(1, nil)
+	}
+	scan, err := scanSegmentFile(s.directory, heights[len(heights)-1])
+	if err != nil {
+		return err
+	}
+	s.options.Identity = cmp.Or(s.options.Identity, scan.identity)
+	if scan.identity != "" && scan.identity != s.options.Identity {
+		return fmt.Errorf("%w: identity is %q, expected %q", ErrIdentity, scan.identity, s.options.Identity)
+	}
+	for index, nextHeight := range heights[1:] {
+		closed, err := loadClosedSegment(s.directory, heights[index])
+		if err != nil {
+			return err
+		}
+		closed.commitCount = int(min(closed.endHeight(), nextHeight) - closed.firstHeight)
+		if closed.commitCount > 0 {
+			s.closedSegments = append(s.closedSegments, closed)
+		} else if err := s.removeSegmentFiles(closed); err != nil {
+			return err
+		}
+	}
+	s.active = scan.segment
+	if scan.damaged || position.isAfter(s.active) {
+		cause := fmt.Sprintf("synced data after offset %d of %s is damaged or missing", s.active.sizeBytes, s.active.logName())
+		return s.discardLog(s.active.endHeight(), cause)
+	}
+	if s.pendingBlocks = scan.pendingBlocks; s.damage == "" {
+		s.state = scan.state
+	}
+	s.rolloverSize = s.options.SegmentBytes
+	file, err := s.directory.Open(s.active.logName(), ModeWrite|ModeDirect)
+	if err != nil {
+		return err
+	}
+	if s.output, err = resumeAppender(file, s.active.sizeBytes); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+
+func loadClosedSegment(directory FS, firstHeight uint64) (*segment, error) {
+	if indexed, err := loadIndexedSegment(directory, firstHeight); !isDamage(err) {
+		return indexed, err
+	}
+	scan, err := scanSegmentFile(directory, firstHeight)
+	if err != nil {
+		return nil, err
+	}
+	return scan.segment, nil
+}
+
+func writeRecoveryFile(directory FS, cause string) error {
+	return replaceFile(directory, recoveryFileName, encodeEnvelope(recoveryMagic, []byte(cause)))
+}
+
+// DiscardFrom discards the state and every block from height on, because the
+// replica cannot replay that height. No task or concurrent call may be running.
+func (s *Store) DiscardFrom(height uint64) error {
+	if height == 0 || height > s.active.endHeight() {
+		return fmt.Errorf("%w: discard from height %d, expected 1 to %d", ErrSequence, height, s.active.endHeight())
+	}
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	if err := s.discardLog(height, fmt.Sprintf("the block at height %d is damaged or missing", height)); err != nil {
+		return s.recordError(err)
+	}
+	_ = s.recordError(s.markSynced())
+	return s.SyncIdle()
+}
+
+// discardLog continues the log at height without state. The recovery file comes
+// first, so that a crash cannot expose the state in an older segment.
+func (s *Store) discardLog(height uint64, cause string) error {
+	if err := writeRecoveryFile(s.directory, cause); err != nil {
+		return err
+	}
+	s.state, s.damage = nil, cause
+	for _, discarded := range slices.Backward(append(slices.Clone(s.closedSegments), s.active)) {
+		if discarded.firstHeight < height {
+			discarded.commitCount = int(min(discarded.endHeight(), height) - discarded.firstHeight)
+			break
+		}
+		discarded.commitCount = 0
+		if err := s.removeSegmentFiles(discarded); err != nil {
+			return err
+		}
+	}
+	s.closedSegments = slices.DeleteFunc(s.closedSegments, func(closed *segment) bool { return closed.commitCount == 0 })
+	return s.startSegment(height, nil)
+}
+
+// removeSegmentFiles syncs the directory, so that the index cannot reappear
+// beside a later segment of the same name.
+func (s *Store) removeSegmentFiles(removed *segment) error {
+	if err := removeFiles(s.directory, removed.indexName(), removed.logName()); err != nil {
+		return err
+	}
+	return s.directory.SyncDirectory()
+}

@@ -1,0 +1,167 @@
+// Package storage keeps a replica's durable data in one directory: a segmented
+// log of consensus state, blocks and commits, which is also the archive, its
+// indexes, and snapshots. docs/storage.md has the formats.
+//
+// The package starts no goroutine and reads no clock, so the simulator runs it.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	defaultSegmentBytes    = 32 << 20
+	minDefaultSegmentBytes = 4 << 20
+	maxSegmentBytes        = 1 << 30
+)
+
+// Options configures a Store. The zero value keeps the whole archive.
+type Options struct {
+	// SegmentBytes is the size at which a segment is closed. Zero selects 32 MiB,
+	// or less for a small RetentionBytes.
+	SegmentBytes int64
+	// RetentionBytes is the size above which the oldest segments are pruned, as
+	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
+	RetentionBytes int64
+	// Identity names the ledger. Open refuses a directory that was written under
+	// another identity. The empty string accepts any.
+	Identity string
+}
+
+func (o Options) applyDefaults() Options {
+	if o.SegmentBytes == 0 && o.RetentionBytes > 0 {
+		o.SegmentBytes = min(max(o.RetentionBytes/8, minDefaultSegmentBytes), defaultSegmentBytes)
+	}
+	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
+	return o
+}
+
+// Store is an open data directory. One goroutine, the writer, calls its methods;
+// those documented as concurrent may also be called by any other goroutine.
+// After a write or sync has failed, every later Sync returns that error.
+type Store struct {
+	directory FS
+	options   Options
+	lock      io.Closer
+
+	// Only the writer uses these fields.
+	positionFile   File
+	state          []byte
+	damage         string // the content of the recovery file, while it exists
+	hasUnsynced    bool   // records other than markers await a sync
+	positionSynced bool
+	rolloverSize   int64
+	fingerprints   []byte
+
+	// mutex guards the following fields, and is not held during I/O. The writer
+	// alone changes active, output and pendingBlocks, so it reads them without it.
+	mutex          sync.Mutex
+	closedSegments []*segment // ascending, disjoint, not empty; there may be gaps
+	active         *segment
+	output         *appender
+	pendingBlocks  map[uint64]extent
+	pruneLimit     uint64
+	prunedHeight   uint64 // lower heights were pruned since Open
+	snapshotHeight uint64
+	taskRunning    bool
+	err            error
+
+	// archiveMutex orders the removal of a closed segment and the creation of
+	// another one with the same name.
+	archiveMutex sync.Mutex
+	readCache    atomic.Pointer[readWindow]
+}
+
+func lockStore(directory FS, options Options) (*Store, []string, error) {
+	lock, err := directory.Lock()
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := directory.List()
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return &Store{directory: directory, options: options.applyDefaults(), lock: lock, pruneLimit: math.MaxUint64}, names, nil
+}
+
+// Create initializes the directory of a new ledger with its first consensus
+// state. It fails with ErrExists if the directory has a log.
+func Create(directory FS, options Options, genesisState []byte) error {
+	s, names, err := lockStore(directory, options)
+	if err != nil {
+		return err
+	}
+	if heights := parseFileHeights(names, segmentSuffix); len(heights) > 0 {
+		err = fmt.Errorf("%w: it contains %s", ErrExists, formatFileName(heights[0], segmentSuffix))
+	} else {
+		s.state = genesisState
+		err = s.startSegment(1, nil)
+	}
+	return errors.Join(err, s.closeFiles())
+}
+
+// State returns the latest argument of AppendState. It is nil if the directory
+// was empty, damaged or restored, in which case the replica must recover; it
+// stays nil across restarts until a later AppendState is synced.
+func (s *Store) State() []byte { return s.state }
+
+// Damage returns why the state was discarded, or the empty string.
+func (s *Store) Damage() string { return s.damage }
+
+// Identity returns the name of the ledger that the directory belongs to.
+func (s *Store) Identity() string { return s.options.Identity }
+
+// CommittedHeight returns the highest committed height. It is concurrent.
+func (s *Store) CommittedHeight() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.active.endHeight() - 1
+}
+
+// HighestHeight returns the height of the highest block, committed or not.
+func (s *Store) HighestHeight() uint64 {
+	highest := s.CommittedHeight()
+	for height := range s.pendingBlocks {
+		highest = max(highest, height)
+	}
+	return highest
+}
+
+// Err returns the error that stopped the Store, if any. It is concurrent.
+func (s *Store) Err() error { return s.recordError(nil) }
+
+// recordError stops the Store unless err is nil, and returns the first error.
+func (s *Store) recordError(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.err = err
+	}
+	return s.err
+}
+
+// Close syncs the log and releases the directory. Background tasks and
+// snapshot writers must have returned.
+func (s *Store) Close() error {
+	err := errors.Join(s.SyncIdle(), s.closeFiles())
+	_ = s.recordError(fs.ErrClosed)
+	return err
+}
+
+func (s *Store) closeFiles() error {
+	var err error
+	if s.output != nil {
+		err = s.output.file.Close()
+	}
+	if s.positionFile != nil {
+		err = errors.Join(err, s.positionFile.Close())
+	}
+	return errors.Join(err, s.lock.Close())
+}
