@@ -1,0 +1,48 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// CreateFile atomically and durably creates path, and its directory if needed.
+// If path exists, it is unchanged and the error matches fs.ErrExist.
+func CreateFile(path string, content []byte, mode fs.FileMode) error {
+	err := publishFile(path, content, mode, os.Link)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	return err
+}
+
+// ReplaceFile atomically and durably creates or replaces path.
+func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
+	return publishFile(path, content, mode, os.Rename)
+}
+
+func publishFile(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
+	directoryPath := filepath.Dir(path)
+	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directoryPath, ".temporary-*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // It is already gone after a rename.
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := publish(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
