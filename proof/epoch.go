@@ -77,20 +77,31 @@ func parseNewKeys(change *EpochChange) (ReplicaKeys, error) {
 
 // EncodeEpochChain returns every known EpochChange of ledger, in order, or nil
 // if the ledger is in epoch 0. The concatenation of chains is also a chain.
-func (k *Keyring) EncodeEpochChain(ledger label.LedgerID) (chain []byte) {
-	for _, epoch := range k.getEpochs(ledger) {
-		chain = append(chain, epoch.encodedChange...)
+func (k *Keyring) EncodeEpochChain(ledger label.LedgerID) []byte {
+	return k.getEpochs(ledger).encodeThrough(MaxEpochs)
+}
+
+func (c epochChain) encodeThrough(lastEpoch uint32) (chain []byte) {
+	for epoch := range c {
+		if uint32(epoch) <= lastEpoch {
+			chain = append(chain, c[epoch].encodedChange...)
+		}
 	}
 	return chain
 }
 
 // AddEpochChain learns the epochs in a result of EncodeEpochChain. After an
 // error, k keeps the epochs that preceded it.
-func (k *Keyring) AddEpochChain(chain []byte) error {
+func (k *Keyring) AddEpochChain(chain []byte) error { return k.addEpochChain(chain, MaxEpochs) }
+
+func (k *Keyring) addEpochChain(chain []byte, lastEpoch uint32) error {
 	var change EpochChange
 	for reader := codec.NewReader(chain); reader.Len() > 0; {
 		if change.Decode(&reader); reader.Err() != nil {
 			return reader.Err()
+		}
+		if change.Certified.Header.Epoch >= lastEpoch {
+			continue
 		}
 		if err := k.AddEpochChange(&change); err != nil {
 			return err

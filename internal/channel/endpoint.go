@@ -1,0 +1,113 @@
+package channel
+
+import (
+	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Config connects an Endpoint to its replica.
+type Config struct {
+	ID      proof.ReplicaID
+	Keyring *proof.Keyring
+	State   *State
+	// FrameKind is the first byte of each frame. The encoded delivery follows.
+	FrameKind byte
+	// Send queues frame for a replica, and may drop it.
+	Send func(to proof.ReplicaID, frame []byte)
+	// RunParallel calls work for each index below count and waits for all calls.
+	RunParallel func(count int, work func(index int))
+}
+
+// Counters count an Endpoint's activity since its creation.
+type Counters struct {
+	// DeliveriesSent includes AcknowledgementsSent, which have no batch, and Retransmissions.
+	DeliveriesSent, AcknowledgementsSent, Retransmissions uint64
+	// DeliveriesRejected were malformed, misaddressed, invalid or over a queue limit.
+	DuplicatesReceived, DeliveriesRejected uint64
+}
+
+// Endpoint is one replica's end of its ledger's channels. It acts only on
+// committed state, so its methods other than HandleCommit may be called while a
+// block is executed but not committed. It is not safe for concurrent use.
+type Endpoint struct {
+	Counters Counters
+
+	config  Config
+	options Options
+	view    uint64
+
+	// certified is the last committed header; peers and leaves are its state.
+	certified proof.CertifiedHeader
+	peers     []peerState
+	leaves    []proof.Hash
+	// tree is over leaves if treeHeight is the committed height. Only a replica that sends builds it.
+	tree       merkle.Tree
+	treeHeight uint64
+
+	senders              []sender // By peer, like queues.
+	nextDue, lastAdvance receipt.Timestamp
+	// outgoing and batchBytes are reused to encode each delivery.
+	outgoing   proof.Delivery
+	batchBytes []byte
+
+	queues       []queue
+	pendingSince receipt.Timestamp
+	cursors      []cursor // Reused by each selection.
+}
+
+// NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
+// HandleCommit brings it to the last committed block.
+func NewEndpoint(config Config) *Endpoint {
+	return &Endpoint{config: config, options: config.State.options, nextDue: Never, pendingSince: Never}
+}
+
+func (e *Endpoint) getPeer(id label.LedgerID) *peerState {
+	if int(id) < len(e.peers) {
+		return &e.peers[id]
+	}
+	return &emptyPeer
+}
+
+// HandleCommit tells e that State is that of certified, with no open
+// transaction. Heights may be skipped. It sends nothing: Advance does.
+func (e *Endpoint) HandleCommit(now receipt.Timestamp, certified *proof.CertifiedHeader) {
+	state := e.config.State
+	state.refreshCache()
+	isNewView := certified.Certificate.View != e.certified.Certificate.View
+	e.certified = *certified
+	e.peers, e.leaves = append(e.peers[:0], state.peers...), append(e.leaves[:0], state.leaves...)
+	e.updateSenders(now, isNewView)
+	e.pruneQueues(now)
+}
+
+// Backlog describes the channels with one peer.
+type Backlog struct {
+	Peer label.LedgerID `json:"peer"`
+	// OutboxBatches and OutboxBytes were sent to Peer and not acknowledged.
+	OutboxBatches uint64 `json:"outbox_batches"`
+	OutboxBytes   uint64 `json:"outbox_bytes"`
+	// WaitingSince is when the outbox last shrank or ceased to be empty.
+	WaitingSince receipt.Timestamp `json:"waiting_since"`
+	// InboxDeliveries were received by this replica and not committed.
+	InboxDeliveries int `json:"inbox_deliveries"`
+}
+
+// Backlogs returns the peers whose outbox or inbox is not empty.
+func (e *Endpoint) Backlogs() (backlogs []Backlog) {
+	for index := range max(len(e.peers), len(e.queues)) {
+		peer := e.getPeer(label.LedgerID(index))
+		backlog := Backlog{
+			Peer: label.LedgerID(index), WaitingSince: peer.waitingSince,
+			OutboxBatches: peer.sentCount - peer.acknowledgedCount, OutboxBytes: peer.sentBytes - peer.acknowledgedBytes,
+		}
+		if index < len(e.queues) {
+			backlog.InboxDeliveries = len(e.queues[index].entries)
+		}
+		if backlog.OutboxBatches > 0 || backlog.InboxDeliveries > 0 {
+			backlogs = append(backlogs, backlog)
+		}
+	}
+	return backlogs
+}

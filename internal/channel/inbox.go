@@ -1,0 +1,181 @@
+package channel
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxQueuedDeliveries bounds what one replica can queue on one channel.
+const maxQueuedDeliveries = 1024
+
+// ErrMisaddressed reports a delivery that is not from a known peer to this ledger.
+var ErrMisaddressed = errors.New("misaddressed delivery")
+
+// entry is a received delivery that no committed block has made obsolete.
+type entry struct {
+	*proof.Delivery
+	// source indexes queue.usage.
+	source                int
+	isVerified, isInvalid bool
+	// readySince is when the delivery could first be applied, or Never.
+	readySince receipt.Timestamp
+}
+
+// queue holds the entries of one channel, in order of FirstSequence.
+type queue struct {
+	entries []*entry
+	// usage is by the replica that sent the entries: the peer's, then this
+	// ledger's. Each has its own limit, so a lying one displaces no other.
+	usage [2 * proof.ReplicaCount]struct{ count, bytes int }
+}
+
+func (q *queue) addUsage(e *entry, sign int) {
+	q.usage[e.source].count += sign
+	q.usage[e.source].bytes += sign * len(e.Encoded)
+}
+
+// insertEntry adds added, and then drops the latest batches of its source while
+// they exceed byteLimit. It returns the number of entries dropped.
+func (q *queue) insertEntry(added *entry, byteLimit int) (dropCount int) {
+	index := len(q.entries)
+	for index > 0 && q.entries[index-1].FirstSequence > added.FirstSequence {
+		index--
+	}
+	for earlier := index - 1; earlier >= 0 && q.entries[earlier].FirstSequence == added.FirstSequence; earlier-- {
+		if other := q.entries[earlier]; other.source == added.source && bytes.Equal(other.Encoded, added.Encoded) {
+			return 0
+		}
+	}
+	q.entries = slices.Insert(q.entries, index, added)
+	q.addUsage(added, 1)
+	usage := &q.usage[added.source]
+	for last := len(q.entries) - 1; usage.count > maxQueuedDeliveries || (usage.count > 1 && usage.bytes > byteLimit); last-- {
+		if q.entries[last].source == added.source {
+			q.addUsage(q.entries[last], -1)
+			q.entries = slices.Delete(q.entries, last, last+1)
+			dropCount++
+		}
+	}
+	return dropCount
+}
+
+func isObsolete(peer *peerState, delivery *proof.Delivery) bool {
+	return (len(delivery.Batches) == 0 || delivery.FirstSequence <= peer.receivedCount) && !peer.isChangedBy(delivery)
+}
+
+func (e *Endpoint) isLeader() bool { return proof.LeaderIndex(e.view) == e.config.ID.Index }
+
+// HandleDelivery queues an encoded delivery, which it keeps, from a replica of
+// the sender or of this ledger. A follower verifies it and forwards it to the
+// leader. An error only explains why the delivery was dropped.
+func (e *Endpoint) HandleDelivery(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+	delivery, err := proof.ParseDelivery(encoded)
+	if err == nil {
+		err = e.queueDelivery(now, from, delivery)
+	}
+	if err != nil {
+		e.Counters.DeliveriesRejected++
+	}
+	return err
+}
+
+func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, delivery *proof.Delivery) error {
+	id, isForwarded := delivery.Sender(), from.Ledger == e.config.ID.Ledger
+	if !e.config.State.isAddressedHere(delivery) || (from.Ledger != id && !isForwarded) {
+		return fmt.Errorf("%w: replica %s sent a delivery from ledger %d to ledger %d", ErrMisaddressed, from, id, delivery.Receiver)
+	}
+	peer := e.getPeer(id)
+	if len(delivery.Batches) > 0 && delivery.EndSequence() <= peer.receivedCount {
+		if e.Counters.DuplicatesReceived++; !isForwarded {
+			e.senders[id].duplicateSenders |= 1 << from.Index
+			e.nextDue = min(e.nextDue, e.senders[id].repeatTime)
+		}
+	}
+	if isObsolete(peer, delivery) {
+		return nil
+	}
+	added := &entry{Delivery: delivery, source: int(from.Index), readySince: Never}
+	if isForwarded {
+		added.source += proof.ReplicaCount
+	}
+	if !e.isLeader() {
+		// A follower times its entries, so a forged one must not start a view change.
+		if err := e.VerifyDeliveries([]*proof.Delivery{delivery}); err != nil {
+			return err
+		}
+		if added.isVerified = true; !isForwarded {
+			e.forwardToLeader(delivery)
+		}
+	}
+	if peer.isChangedBy(delivery) {
+		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
+	}
+	for len(e.queues) <= int(id) {
+		e.queues = append(e.queues, queue{})
+	}
+	if dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes); dropCount > 0 {
+		e.Counters.DeliveriesRejected += uint64(dropCount)
+		e.pruneQueues(now)
+	}
+	return nil
+}
+
+func (e *Endpoint) forwardToLeader(delivery *proof.Delivery) {
+	leader := proof.ReplicaID{Ledger: e.config.ID.Ledger, Index: proof.LeaderIndex(e.view)}
+	e.config.Send(leader, append([]byte{e.config.FrameKind}, delivery.Encoded...))
+}
+
+// SetView tells e the replica's consensus view. In a new view, a follower
+// forwards its queued deliveries to the leader.
+func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
+	if view == e.view {
+		return
+	}
+	if e.view = view; e.isLeader() {
+		return
+	}
+	var entries []*entry
+	for index := range e.queues {
+		entries = append(entries, e.queues[index].entries...)
+	}
+	e.verifyEntries(entries)
+	for _, queued := range entries {
+		if queued.isVerified {
+			e.forwardToLeader(queued.Delivery)
+		}
+	}
+	e.pruneQueues(now)
+}
+
+// pruneQueues drops invalid and obsolete entries. Entries that have become
+// applicable are ready since now.
+func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
+	e.pendingSince = Never
+	for index := range e.queues {
+		queue, peer := &e.queues[index], e.getPeer(label.LedgerID(index))
+		queue.entries = slices.DeleteFunc(queue.entries, func(queued *entry) bool {
+			if queued.isInvalid || isObsolete(peer, queued.Delivery) {
+				queue.addUsage(queued, -1)
+				return true
+			}
+			if peer.isChangedBy(queued.Delivery) {
+				queued.readySince = min(queued.readySince, now)
+			} else {
+				queued.readySince = Never
+			}
+			e.pendingSince = min(e.pendingSince, queued.readySince)
+			return false
+		})
+	}
+}
+
+// OldestPending returns since when a queued delivery has been ready for a block.
+func (e *Endpoint) OldestPending() (since receipt.Timestamp, found bool) {
+	return e.pendingSince, e.pendingSince != Never
+}

@@ -1,0 +1,57 @@
+// Package channel implements the reliable FIFO channels between ledgers. State
+// is the replicated part, which blocks change. Endpoint is one replica's local
+// part, which sends certified batches and queues received ones. It does no I/O.
+package channel
+
+import (
+	"math"
+	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Never is the time of a timer that is not set.
+const Never = receipt.Timestamp(math.MaxInt64)
+
+// Options holds the timers and limits of channels.
+type Options struct {
+	// BatchBytes is the size at which a block starts another batch. Like the
+	// next two fields, it affects replicated state and must be equal on all
+	// replicas of a ledger.
+	BatchBytes int
+	// OutboxMemoryBytes is the size above which unacknowledged batches spill to disk.
+	OutboxMemoryBytes int
+	// UnresponsiveTimeout is how long a peer may acknowledge nothing.
+	UnresponsiveTimeout time.Duration
+
+	// HoldTime is how long batches that no client waits for are held, so that
+	// they share a certificate and a wake-up.
+	HoldTime time.Duration
+	// UrgentInterval is the minimum time between two deliveries to one peer
+	// when a client waits. Raising it trades latency for fewer certificates.
+	UrgentInterval time.Duration
+	// AcknowledgeDelay is how long an acknowledgement waits for a batch to carry it.
+	AcknowledgeDelay time.Duration
+	// RetransmitTimeout must exceed AcknowledgeDelay plus a round trip and two
+	// commits. It doubles after four attempts.
+	RetransmitTimeout time.Duration
+	// DeliveryBytes is the size at which a sender starts another delivery.
+	DeliveryBytes int
+	// WindowBytes limits the unacknowledged bytes in flight to one peer. A
+	// receiver queues at most twice as much from each replica.
+	WindowBytes int
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		BatchBytes:          128 << 10,
+		OutboxMemoryBytes:   128 << 20,
+		UnresponsiveTimeout: 10 * time.Second,
+		HoldTime:            100 * time.Millisecond,
+		AcknowledgeDelay:    400 * time.Millisecond,
+		RetransmitTimeout:   time.Second,
+		DeliveryBytes:       256 << 10,
+		WindowBytes:         8 << 20,
+	}
+}

@@ -1,0 +1,71 @@
+package proof
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// MaxDeclarationReasonBytes bounds Declaration.Reason.
+const MaxDeclarationReasonBytes = 1024
+
+// Declaration is the network authority's decision that a ledger is faulty. It
+// covers lies that no Evidence can prove, such as an invented state.
+type Declaration struct {
+	Network   receipt.NetworkID
+	Ledger    label.LedgerID
+	Reason    string
+	Signature receipt.Signature
+}
+
+func (d *Declaration) appendUnsigned(buffer []byte) []byte {
+	return codec.AppendString(append(append(buffer, d.Network[:]...), byte(d.Ledger)), d.Reason)
+}
+
+func (d *Declaration) computeDigest() Hash {
+	return sha256.Sum256(d.appendUnsigned([]byte("tessera/declaration\x00")))
+}
+
+// Sign sets Signature.
+func (d *Declaration) Sign(authority signature.Signer) {
+	d.Signature = authority.Sign(d.computeDigest())
+}
+
+// Verify checks that the authority of keyring's network signed d.
+func (d *Declaration) Verify(keyring *Keyring) error {
+	manifest := keyring.Manifest()
+	switch {
+	case d.Network != manifest.Network:
+		return fmt.Errorf("%w: network is %s, expected %s", ErrInvalidEvidence, d.Network, manifest.Network)
+	case !manifest.HasLedger(d.Ledger):
+		return fmt.Errorf("%w: %w %d", ErrInvalidEvidence, ErrUnknownLedger, d.Ledger)
+	case !signature.Verify(keyring.verifier, signature.Item{PublicKey: manifest.AuthorityKey, Digest: d.computeDigest(), Signature: d.Signature}):
+		return fmt.Errorf("%w: the declaration's signature does not verify under authority key %s", ErrInvalidEvidence, manifest.AuthorityKey)
+	}
+	return nil
+}
+
+// Describe says, for people, who declared what.
+func (d *Declaration) Describe(manifest *Manifest) string {
+	return fmt.Sprintf("The network authority declared %s faulty. Reason: %q", manifest.DescribeLedger(d.Ledger), d.Reason)
+}
+
+// AppendTo appends the canonical encoding of d.
+func (d *Declaration) AppendTo(buffer []byte) []byte {
+	return append(d.appendUnsigned(buffer), d.Signature[:]...)
+}
+
+// Decode reads d from reader.
+func (d *Declaration) Decode(reader *codec.Reader) {
+	reader.ReadInto(d.Network[:])
+	d.Ledger = label.LedgerID(reader.ReadUint8())
+	d.Reason = string(reader.ReadFixed(reader.ReadCount("reason byte", MaxDeclarationReasonBytes)))
+	reader.ReadInto(d.Signature[:])
+}
+
+// ParseDeclaration decodes exactly one Declaration.
+func ParseDeclaration(encoded []byte) (Declaration, error) { return parse[Declaration](encoded) }

@@ -1,0 +1,130 @@
+package proof
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Limits of a Delivery.
+const (
+	// MaxDeliveryBytes leaves room for the largest message.
+	MaxDeliveryBytes   = 5 << 20
+	MaxDeliveryBatches = 1024
+	MaxBatchMessages   = 4096
+	// MaxDeliveryLinks is how far back a delivery links to the sender's earlier headers.
+	MaxDeliveryLinks = 512
+)
+
+// Batch holds messages that one block sent on one channel.
+type Batch struct {
+	// Time is the time of the sender's block.
+	Time     receipt.Timestamp
+	Messages [][]byte
+}
+
+// AppendBatchPrefix appends the start of an encoded Batch. Each message follows
+// with a length prefix.
+func AppendBatchPrefix(buffer []byte, time receipt.Timestamp, messageCount int) []byte {
+	return codec.AppendCount(binary.BigEndian.AppendUint64(buffer, uint64(time)), messageCount)
+}
+
+func (b *Batch) appendMessageHashes(hashes []Hash) []Hash {
+	for _, message := range b.Messages {
+		hashes = append(hashes, HashMessage(message))
+	}
+	return hashes
+}
+
+func (b *Batch) computeDigest(sequence uint64) Hash {
+	var storage [32]Hash
+	hashes := storage[:0]
+	if len(b.Messages) > len(storage) {
+		hashes = make([]Hash, 0, len(b.Messages))
+	}
+	return HashBatch(sequence, b.Time, merkle.ComputeRoot(b.appendMessageHashes(hashes)))
+}
+
+// Delivery carries consecutive batches of one channel, or none, and the
+// acknowledgement of the opposite channel, under one certificate.
+type Delivery struct {
+	ChannelProof
+	// Links reach back to the block of the batch before FirstSequence, within MaxDeliveryLinks.
+	Links Links
+	// FirstSequence is the number of batches sent before Batches.
+	FirstSequence uint64
+	// Previous is the running hash that Batches extend. Steps start at the result.
+	Previous Hash
+	Batches  []Batch
+	// Encoded is the input of ParseDelivery or Decode. The messages alias it.
+	Encoded []byte
+}
+
+// EndSequence returns the number of batches sent up to the end of d.
+func (d *Delivery) EndSequence() uint64 { return d.FirstSequence + uint64(len(d.Batches)) }
+
+// VerifyInclusion checks everything except the certificate.
+func (d *Delivery) VerifyInclusion() error {
+	if err := d.Links.Verify(&d.Certified.Header); err != nil {
+		return err
+	}
+	hash := d.Previous
+	for index := range d.Batches {
+		hash = HashPair(hash, d.Batches[index].computeDigest(d.FirstSequence+uint64(index)))
+	}
+	return d.verifyPath(hash)
+}
+
+// AppendPrefix appends the encoding of d up to its batches, for a caller that
+// then appends batchCount batches that are already encoded.
+func (d *Delivery) AppendPrefix(buffer []byte, batchCount int) []byte {
+	buffer = binary.AppendUvarint(d.Links.AppendTo(d.appendTo(buffer)), d.FirstSequence)
+	return codec.AppendCount(append(buffer, d.Previous[:]...), batchCount)
+}
+
+// AppendTo appends the canonical encoding of d.
+func (d *Delivery) AppendTo(buffer []byte) []byte {
+	buffer = d.AppendPrefix(buffer, len(d.Batches))
+	for _, batch := range d.Batches {
+		buffer = AppendBatchPrefix(buffer, batch.Time, len(batch.Messages))
+		for _, message := range batch.Messages {
+			buffer = codec.AppendBytes(buffer, message)
+		}
+	}
+	return buffer
+}
+
+// Decode reads d from reader.
+func (d *Delivery) Decode(reader *codec.Reader) {
+	start := reader.Offset()
+	d.decode(reader)
+	d.Links.Decode(reader, MaxDeliveryLinks)
+	d.FirstSequence = readBounded(reader, "first sequence number", maxCounter)
+	reader.ReadInto(d.Previous[:])
+	d.Batches = make([]Batch, reader.ReadCount("batch", MaxDeliveryBatches))
+	for index := range d.Batches {
+		batch := &d.Batches[index]
+		batch.Time = receipt.Timestamp(reader.ReadUint64())
+		batch.Messages = make([][]byte, reader.ReadCount("message", MaxBatchMessages))
+		for messageIndex := range batch.Messages {
+			batch.Messages[messageIndex] = reader.ReadBytes()
+		}
+	}
+	if d.Encoded = reader.SliceFrom(start); len(d.Encoded) > MaxDeliveryBytes {
+		reader.Failf("delivery has %d bytes, limit is %d", len(d.Encoded), MaxDeliveryBytes)
+	}
+}
+
+// ParseDelivery decodes exactly one Delivery.
+func ParseDelivery(encoded []byte) (*Delivery, error) {
+	delivery := new(Delivery)
+	reader := codec.NewReader(encoded)
+	delivery.Decode(&reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("parse delivery: %w", err)
+	}
+	return delivery, nil
+}

@@ -1,0 +1,145 @@
+package proof
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// MaxRelayStatements bounds the statements of one Relay.
+const MaxRelayStatements = 256
+
+// StatementProof proves to anyone that a ledger sent one channel message.
+type StatementProof struct {
+	// ChannelProof starts at the digest of the message's batch.
+	ChannelProof
+	Sequence uint64
+	Time     receipt.Timestamp
+	// Message is an encoded message.Message, and MessagePath locates it in its batch.
+	Message     []byte
+	MessagePath MerklePath
+}
+
+// ProveMessage returns the proof of d.Batches[batchIndex].Messages[messageIndex].
+// The proof shares no memory with d.
+func (d *Delivery) ProveMessage(batchIndex, messageIndex int) StatementProof {
+	batch := &d.Batches[batchIndex]
+	tree := merkle.NewTree(batch.appendMessageHashes(nil))
+	result := StatementProof{
+		ChannelProof: d.ChannelProof,
+		Sequence:     d.FirstSequence + uint64(batchIndex),
+		Time:         batch.Time,
+		Message:      slices.Clone(batch.Messages[messageIndex]),
+		MessagePath:  MerklePath{Index: messageIndex, LeafCount: tree.Len(), Hashes: tree.AppendPath(nil, messageIndex)},
+	}
+	steps := []HashStep{{Sibling: d.Previous, IsLeft: true}}
+	for index := range d.Batches {
+		if index == batchIndex {
+			continue
+		}
+		if digest := d.Batches[index].computeDigest(d.FirstSequence + uint64(index)); index < batchIndex {
+			steps[0].Sibling = HashPair(steps[0].Sibling, digest)
+		} else {
+			steps = append(steps, HashStep{Sibling: digest})
+		}
+	}
+	result.Steps, result.LeafPath.Hashes = slices.Concat(steps, d.Steps), slices.Clone(d.LeafPath.Hashes)
+	return result
+}
+
+// Author returns the ledger that sent the message.
+func (p *StatementProof) Author() label.LedgerID { return p.Sender() }
+
+// ParseStatement decodes the message and computes its steps.
+func (p *StatementProof) ParseStatement() (*message.Statement, error) {
+	return message.ParseStatement(p.Certified.Header.Network, p.Author(), p.Message)
+}
+
+// VerifyInclusion checks everything except the certificate.
+func (p *StatementProof) VerifyInclusion() error {
+	root, ok := p.MessagePath.computeRoot(HashMessage(p.Message))
+	if !ok {
+		return fmt.Errorf("%w: %d hashes are not a path to message %d of %d",
+			ErrInvalidProof, len(p.MessagePath.Hashes), p.MessagePath.Index, p.MessagePath.LeafCount)
+	}
+	return p.verifyPath(HashBatch(p.Sequence, p.Time, root))
+}
+
+// Verify checks the message's inclusion and the certificate.
+func (p *StatementProof) Verify(keyring *Keyring) error {
+	if err := p.VerifyInclusion(); err != nil {
+		return err
+	}
+	return keyring.VerifyCertificate(&p.Certified)
+}
+
+// AppendTo appends the canonical encoding of p.
+func (p *StatementProof) AppendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(p.appendTo(buffer), p.Sequence), uint64(p.Time))
+	return p.MessagePath.appendTo(codec.AppendBytes(buffer, p.Message))
+}
+
+// Decode reads p from reader. Message aliases the input.
+func (p *StatementProof) Decode(reader *codec.Reader) {
+	p.decode(reader)
+	p.Sequence = reader.ReadUvarint()
+	p.Time = receipt.Timestamp(reader.ReadUint64())
+	p.Message = reader.ReadBytes()
+	p.MessagePath.decode(reader)
+}
+
+// ParseStatementProof decodes exactly one StatementProof.
+func ParseStatementProof(encoded []byte) (StatementProof, error) {
+	return parse[StatementProof](encoded)
+}
+
+// Relay gives an issuer statements that their authors sent to other ledgers.
+type Relay struct {
+	// Statements are in causal order.
+	Statements []StatementProof
+}
+
+// Verify checks every statement's proof.
+func (r *Relay) Verify(keyring *Keyring) error {
+	var items []signature.Item
+	for index := range r.Statements {
+		err := r.Statements[index].VerifyInclusion()
+		if err == nil {
+			items, err = keyring.AppendCertificateItems(items, &r.Statements[index].Certified)
+		}
+		if err != nil {
+			return fmt.Errorf("relayed statement %d: %w", index, err)
+		}
+	}
+	if !signature.VerifyAll(keyring.verifier, items) {
+		return fmt.Errorf("%w: a vote signature of a relayed statement does not verify", ErrInvalidCertificate)
+	}
+	return nil
+}
+
+// AppendTo appends the canonical encoding of r.
+func (r *Relay) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(r.Statements))
+	for index := range r.Statements {
+		buffer = r.Statements[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode reads r from reader.
+func (r *Relay) Decode(reader *codec.Reader) {
+	r.Statements = make([]StatementProof, reader.ReadCount("relayed statement", MaxRelayStatements))
+	for index := range r.Statements {
+		r.Statements[index].Decode(reader)
+	}
+}
+
+// ParseRelay decodes exactly one Relay.
+func ParseRelay(encoded []byte) (Relay, error) { return parse[Relay](encoded) }
