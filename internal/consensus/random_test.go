@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+var scheduleCount = flag.Int("schedules", 500, "number of seeds for TestRandomSchedules")
+
+// TestRandomSchedules runs one ledger whose one fault beyond crashes is either
+// a second process with a replica's key or the repeated loss of a disk.
+func TestRandomSchedules(t *testing.T) {
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed)) })
+	}
+}
+
+type schedule struct {
+	*cluster
+	random *rand.Rand
+	faulty *node
+	// blockedKinds is a bit set of message kinds for each pair of nodes.
+	blockedKinds map[[2]*node]uint32
+}
+
+func runRandomSchedule(t *testing.T, seed uint64) {
+	s := &schedule{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
+	s.faulty = s.pickNode()
+	if seed%2 == 0 {
+		s.faulty.isLiar = true
+		s.nodes = append(s.nodes, &node{cluster: s.cluster, index: s.faulty.index, log: s.faulty.log.clone(), isLiar: true})
+	}
+	for step := range 1500 {
+		switch draw := s.random.IntN(100); {
+		case draw < 3:
+			s.injectFault()
+		case draw < 8:
+			for _, n := range s.nodes {
+				if n.core == nil {
+					n.start()
+				} else if s.random.IntN(3) > 0 {
+					n.application.addInput(fmt.Sprint(step), n.readClock())
+					n.tick()
+				}
+			}
+		case draw < 10 || len(s.queue) == 0:
+			s.advanceTime(time.Duration(s.random.IntN(600)) * time.Millisecond)
+		default:
+			s.deliverMessage()
+		}
+	}
+	s.checkLiveness()
+}
+
+func (s *schedule) pickNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
+
+func (s *schedule) deliverMessage() {
+	for len(s.queue) > 0 {
+		index := s.random.IntN(len(s.queue))
+		next := s.queue[index]
+		if s.random.IntN(20) > 0 {
+			s.queue = slices.Delete(s.queue, index, index+1)
+		}
+		if s.blockedKinds[[2]*node{next.from, next.to}]>>next.message.kind()&1 == 0 {
+			next.deliver()
+			next.to.tick()
+			if next.message.kind() != kindStatus {
+				return
+			}
+		}
+	}
+}
+
+func (s *schedule) injectFault() {
+	switch n := s.pickNode(); s.random.IntN(8) {
+	case 0, 1:
+		n.cutPower(s.random.IntN(3))
+	case 2:
+		for _, n := range s.nodes {
+			n.cutPower(0)
+		}
+	case 3:
+		s.faulty.core, s.faulty.log = nil, &memoryLog{}
+		if s.faulty.isLiar {
+			s.faulty.log = n.log.clone()
+			if state, _ := ParseState(n.log.State()); !state.Recovering {
+				state.Unused = true
+				s.faulty.log.AppendState(state.Encode())
+			}
+		}
+	case 4:
+		clear(s.blockedKinds)
+	default:
+		for _, from := range s.nodes {
+			for _, to := range s.nodes {
+				s.blockedKinds[[2]*node{from, to}] = s.random.Uint32() & s.random.Uint32()
+			}
+		}
+	}
+}
+
+// checkLiveness silences the liar, heals the network and expects one more input to commit everywhere.
+func (s *schedule) checkLiveness() {
+	for _, n := range s.nodes {
+		if n.isLiar {
+			n.core = nil
+		} else if n.core == nil {
+			n.start()
+		}
+	}
+	s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return n.isLiar })
+	for _, n := range s.nodes {
+		n.application.pending = nil
+		n.application.addInput("last", n.readClock())
+		n.tick()
+	}
+	s.runFor(30*time.Second, func(envelope) bool { return false })
+	for _, n := range s.nodes {
+		if err := n.core.CheckReady(); err != nil || !n.application.hasCommitted("last") || n.core.lock != nil {
+			s.t.Errorf("replica %d is stuck: %s: %v", n.index, n.describe(), err)
+		}
+	}
+}

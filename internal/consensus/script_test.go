@@ -1,0 +1,262 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+)
+
+// TestScripts runs testdata/scripts. The input of a "run" directive is one
+// command per line; see runCommand. Its output is what the commands print,
+// followed by the state of each replica.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		s := &script{cluster: newCluster(t), backups: map[*node]*memoryLog{}}
+		s.runFor(0, s.isBlocked)
+		s.onSend = func(sent envelope) { s.sent = append(s.sent, sent) }
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			s.output.Reset()
+			s.directiveStart = len(s.sent)
+			for line := range strings.Lines(data.Input) {
+				name, arguments, err := datadriven.ParseLine(strings.TrimSpace(line))
+				if err != nil {
+					t.Fatal(err)
+				}
+				s.runCommand(name, arguments)
+				s.runFor(0, s.isBlocked)
+			}
+			for _, n := range s.nodes {
+				s.printLine("%d: %s", n.index, n.describe())
+			}
+			return s.output.String()
+		})
+	})
+}
+
+type script struct {
+	*cluster
+	filters        []arguments
+	sent           []envelope
+	directiveStart int // index in sent
+	backups        map[*node]*memoryLog
+	output         strings.Builder
+}
+
+type arguments []datadriven.CmdArg
+
+func (a arguments) getValues(key string) []string {
+	for _, argument := range a {
+		if argument.Key == key {
+			return argument.Vals
+		}
+	}
+	return nil
+}
+
+func (a arguments) getText(key string) string { return strings.Join(a.getValues(key), " ") }
+
+func (a arguments) getNumber(key string) uint64 {
+	number, _ := strconv.ParseUint(a.getText(key), 10, 64)
+	return number
+}
+
+func (a arguments) getDuration(key string) time.Duration {
+	duration, _ := time.ParseDuration(a.getText(key))
+	return duration
+}
+
+// matches applies the optional arguments from, to and kind.
+func (a arguments) matches(sent envelope) bool {
+	allows := func(key string, value any) bool {
+		return a.getValues(key) == nil || slices.Contains(a.getValues(key), fmt.Sprint(value))
+	}
+	return allows("from", sent.from.index) && allows("to", sent.to.index) && allows("kind", getKindName(sent.message))
+}
+
+func getKindName(message Message) string { return reflect.TypeOf(message).Elem().Name() }
+
+func (s *script) isBlocked(sent envelope) bool {
+	return slices.ContainsFunc(s.filters, func(filter arguments) bool { return filter.matches(sent) })
+}
+
+func (s *script) printLine(format string, values ...any) {
+	fmt.Fprintf(&s.output, format+"\n", values...)
+}
+
+// runCommand runs a command of the whole ledger, or one of runNodeCommand on
+// each replica whose index is an argument.
+func (s *script) runCommand(name string, a arguments) {
+	switch name {
+	case "block":
+		s.filters = append(s.filters, a)
+	case "unblock":
+		s.filters = nil
+	case "wait":
+		s.runFor(a.getDuration("for"), s.isBlocked)
+	case "replay": // Delivers earlier messages again.
+		for _, sent := range s.sent {
+			if a.matches(sent) {
+				s.queue = append(s.queue, sent)
+			}
+		}
+	case "print-sent": // Counts this directive's messages by sender.
+		var counts [4]int
+		for _, sent := range s.sent[s.directiveStart:] {
+			if a.matches(sent) {
+				counts[sent.from.index]++
+			}
+		}
+		s.printLine("sent %s: %v", a.getText("kind"), counts)
+	case "print-counter":
+		var counts [4]uint64
+		for _, n := range s.nodes {
+			if n.core != nil {
+				counts[n.index] = reflect.ValueOf(n.core.Counters()).FieldByName(a.getText("name")).Uint()
+			}
+		}
+		s.printLine("%s: %v", a.getText("name"), counts)
+	case "print-cost": // Since the last print-cost.
+		var counts [4]int
+		for _, n := range s.nodes {
+			counts[n.index], n.log.syncCount = n.log.syncCount, 0
+		}
+		s.printLine("syncs: %v, signatures verified: %d", counts, s.verifiedCount)
+		s.verifiedCount = 0
+	case "rebuild": // Rebuilds replicas 0 and 1 from 2 and 3.
+		s.rebuildReplicas()
+	default:
+		for _, argument := range a {
+			if index, err := strconv.Atoi(argument.Key); err == nil {
+				s.runNodeCommand(name, s.nodes[index], a)
+				s.nodes[index].tick()
+			}
+		}
+	}
+}
+
+func (s *script) runNodeCommand(name string, n *node, a arguments) {
+	switch name {
+	case "submit":
+		n.application.addInput(a.getText("input"), n.readClock())
+	case "start":
+		n.start()
+	case "kill":
+		n.core = nil
+	case "cut-power":
+		n.cutPower(0)
+	case "wipe":
+		n.core, n.log = nil, &memoryLog{}
+	case "back-up":
+		s.backups[n] = n.log.clone()
+	case "roll-back":
+		n.core, n.log = nil, s.backups[n].clone()
+	case "fail-sync":
+		n.log.syncErr = errors.New("no space left on device")
+	case "repair-sync":
+		n.log.syncErr = nil
+	case "prune":
+		n.log.firstHeight = n.core.CommittedHeight()
+	case "print-needs-snapshot":
+		s.printLine("%d needs a snapshot: %t", n.index, n.core.NeedsSnapshot())
+	case "install-snapshot":
+		source := s.nodes[a.getNumber("from")]
+		state := n.log.State()
+		n.log.records = slices.DeleteFunc(slices.Clone(source.log.records), func(r logRecord) bool { return r.state != nil })
+		n.log.AppendState(state)
+		n.application.payloads = slices.Clone(source.application.payloads)
+		n.core.InstallSnapshot(n.readClock(), *source.core.committed)
+	case "corrupt-state":
+		n.application.isCorrupt = true
+	case "set-clock":
+		n.clockOffset = a.getDuration("offset")
+	case "print-ready":
+		s.printLine("%d ready: %v", n.index, n.core.CheckReady())
+	case "show-certificate": // Another ledger presents the last certificate.
+		for _, sent := range slices.Backward(s.sent) {
+			if commit, isCommit := sent.message.(*Commit); isCommit {
+				n.core.HandleCertificate(n.readClock(), commit.CertifiedHeader)
+				break
+			}
+		}
+	case "forge-proposal":
+		s.forgeProposal(n, a)
+	default:
+		s.t.Fatalf("unknown command %q", name)
+	}
+}
+
+// forgeProposal makes liar propose any block at the receivers' next height. It
+// attaches its own report without a lock, and the first report of that view of
+// each replica in the argument "reports".
+func (s *script) forgeProposal(liar *node, a arguments) {
+	liar.isLiar = true
+	for _, receiver := range s.nodes {
+		if !slices.Contains(a.getValues("to"), fmt.Sprint(receiver.index)) {
+			continue
+		}
+		core, view := receiver.core, a.getNumber("view")
+		block := &Block{Height: core.nextHeight(), Parent: core.committedHash, Time: liar.readClock(), Payload: []byte(a.getText("input"))}
+		signed := newReplicaSigner(liar.index).Sign(core.domain.ReportDigest(view, core.CommittedHeight(), nil))
+		proposal := &Proposal{View: view, Parent: core.committed, Block: block, Reports: []SignedReport{{Signer: liar.index, Signature: signed}}}
+		for _, signer := range a.getValues("reports") {
+			first := slices.IndexFunc(s.sent, func(sent envelope) bool {
+				report, isReport := sent.message.(*Report)
+				return isReport && report.View == view && fmt.Sprint(sent.from.index) == signer
+			})
+			proposal.Reports = append(proposal.Reports, s.sent[first].message.(*Report).Signed)
+		}
+		liar.Send(receiver.index, EncodeFrame(0, proposal))
+	}
+}
+
+func (s *script) rebuildReplicas() {
+	var disks [2]Disk
+	lost, intact := s.nodes[:2], s.nodes[2:]
+	for index, n := range intact {
+		lastCommit, _ := n.log.findLast(func(r logRecord) bool { return r.certified != nil })
+		disks[index], _ = ReadDisk(n.log, lastCommit.height)
+	}
+	sourceIndex, state, err := PlanRebuild(disks)
+	if err != nil {
+		s.printLine("rebuild: %v", err)
+		return
+	}
+	for _, n := range intact {
+		n.log.AppendState(state.Encode())
+	}
+	for _, n := range lost {
+		n.log = intact[sourceIndex].log.clone()
+	}
+}
+
+var hashPattern = regexp.MustCompile(`[0-9a-f]{64}`)
+
+func (n *node) describe() string {
+	if n.core == nil {
+		return "stopped"
+	}
+	if n.err != nil {
+		return "halted: " + hashPattern.ReplaceAllString(n.err.Error(), "HASH")
+	}
+	text := fmt.Sprintf("view=%d blocks=%q", n.core.View(), n.application.payloads)
+	if n.core.lock != nil {
+		text += fmt.Sprintf(" lock=%q@%d", n.core.lockedBlock.Payload, n.core.lock.View())
+	}
+	if n.core.hasTimedOut() {
+		text += " timed-out"
+	}
+	if n.core.IsRecovering() {
+		text += " recovering"
+	} else if !n.core.CanServeReads() {
+		text += " starting"
+	}
+	return text
+}
