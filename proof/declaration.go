@@ -7,11 +7,14 @@ import (
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // MaxDeclarationReasonBytes bounds Declaration.Reason.
 const MaxDeclarationReasonBytes = 1024
+
+const declarationKindName = "declaration"
 
 // Declaration is the network authority's decision that a ledger is faulty. It
 // covers lies that no Evidence can prove, such as an invented state.
@@ -49,10 +52,22 @@ func (d *Declaration) Verify(keyring *Keyring) error {
 	return nil
 }
 
-// Describe says, for people, who declared what.
-func (d *Declaration) Describe(manifest *Manifest) string {
-	return fmt.Sprintf("The network authority declared %s faulty. Reason: %q", manifest.DescribeLedger(d.Ledger), d.Reason)
+// Explain verifies d and says, for people, who declared what.
+func (d *Declaration) Explain(keyring *Keyring) (string, error) {
+	if err := d.Verify(keyring); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("The network authority declared %s faulty. Reason: %q", keyring.Manifest().DescribeLedger(d.Ledger), d.Reason), nil
 }
+
+// Accused returns d.Ledger.
+func (d *Declaration) Accused() label.LedgerID { return d.Ledger }
+
+// KindName implements Accusation.
+func (d *Declaration) KindName() string { return declarationKindName }
+
+// RequestKind implements Accusation.
+func (d *Declaration) RequestKind() message.RequestKind { return message.RequestDeclareFaulty }
 
 // AppendTo appends the canonical encoding of d.
 func (d *Declaration) AppendTo(buffer []byte) []byte {

@@ -12,7 +12,7 @@ import (
 // Limits of a Delivery.
 const (
 	// MaxDeliveryBytes leaves room for the largest message.
-	MaxDeliveryBytes   = 5 << 20
+	MaxDeliveryBytes   = 7 << 20
 	MaxDeliveryBatches = 1024
 	MaxBatchMessages   = 4096
 	// MaxDeliveryLinks is how far back a delivery links to the sender's earlier headers.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 // MaxForkLinks bounds the height difference of the two headers of a fork.
@@ -82,6 +83,12 @@ func (e *Evidence) Certificates() []*CertifiedHeader {
 
 // Accused returns the ledger that e is about.
 func (e *Evidence) Accused() label.LedgerID { return e.Certificates()[0].Header.Ledger }
+
+// KindName implements Accusation.
+func (e *Evidence) KindName() string { return e.Kind.String() }
+
+// RequestKind implements Accusation.
+func (e *Evidence) RequestKind() message.RequestKind { return message.RequestEvidence }
 
 // AttachEpochs sets EpochChains from the epochs that keyring knows.
 func (e *Evidence) AttachEpochs(keyring *Keyring) {

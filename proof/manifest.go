@@ -1,10 +1,8 @@
 package proof
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,7 +105,7 @@ type Manifest struct {
 // check the signature: see Manifest.Verify.
 func ParseManifest(encoded []byte) (*Manifest, error) {
 	manifest := new(Manifest)
-	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), manifest); err != nil {
+	if err := decodeJSON(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidManifest, err)
 	}
 	if err := manifest.Validate(); err != nil {
@@ -117,13 +115,7 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 }
 
 // Encode returns the contents of the manifest file, which is JSON.
-func (m *Manifest) Encode() []byte {
-	encoded, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		panic(err) // No field of a Manifest can fail to marshal.
-	}
-	return append(encoded, '\n')
-}
+func (m *Manifest) Encode() []byte { return encodeJSON(m) }
 
 // Clone returns a deep copy of m.
 func (m *Manifest) Clone() *Manifest {
