@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	lengthPrefixBytes = 4
+	// tlsRecordBytes is the largest plaintext of one TLS record.
+	tlsRecordBytes = 16 << 10
+	// maxUnprovenBytes bounds what a length prefix alone can make us allocate.
+	maxUnprovenBytes = 2 << 20
+)
+
+// recordWriters pack prefixes and frames into full TLS records. They are
+// pooled because most connections are idle.
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordBytes) }}
+
+// connection is an authenticated connection to a replica. It has one writer at
+// a time. A write error closes it, which ends its reader.
+type connection struct {
+	secured  *tls.Conn
+	socket   *socket
+	peerKey  receipt.PublicKey
+	counters *Counters
+	isClosed atomic.Bool
+}
+
+func newConnection(secured *tls.Conn, socket *socket, counters *Counters) (*connection, error) {
+	// identity.VerifyReplica has checked the key's type.
+	peerKey := secured.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	socket.startBuffering()
+	return &connection{secured: secured, socket: socket, peerKey: receipt.PublicKey(peerKey), counters: counters},
+		limitRetransmission(socket.raw)
+}
+
+// close skips the TLS closing alert, which can block.
+func (c *connection) close() {
+	c.isClosed.Store(true)
+	_ = c.socket.Close()
+}
+
+// tryWriteFrame never blocks. If it returns false, writeFrames must send the rest.
+func (c *connection) tryWriteFrame(frame []byte) (isComplete bool) {
+	c.encodeFrames(c.secured, [][]byte{frame})
+	return c.socket.tryFlush()
+}
+
+// writeFrames blocks until the kernel has frames and all earlier bytes.
+func (c *connection) writeFrames(frames [][]byte) {
+	c.encodeFrames(&flushingWriter{target: c}, frames)
+	if c.socket.flush() != nil {
+		c.close()
+	}
+}
+
+// flushingWriter encrypts for target, and flushes after each flushIntervalBytes.
+type flushingWriter struct {
+	target         *connection
+	unflushedBytes int
+}
+
+func (w *flushingWriter) Write(plaintext []byte) (int, error) {
+	for chunk := range slices.Chunk(plaintext, flushIntervalBytes) {
+		_, err := w.target.secured.Write(chunk)
+		if w.unflushedBytes += len(chunk); err == nil && w.unflushedBytes >= flushIntervalBytes {
+			w.unflushedBytes, err = 0, w.target.socket.flush()
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return len(plaintext), nil
+}
+
+func (c *connection) encodeFrames(output io.Writer, frames [][]byte) {
+	writer := recordWriters.Get().(*bufio.Writer)
+	writer.Reset(output)
+	for _, frame := range frames {
+		// Errors are sticky, so Flush reports them.
+		_, _ = writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(frame))))
+		_, _ = writer.Write(frame)
+		c.counters.SentBytes.Add(uint64(len(frame)))
+	}
+	c.counters.SentFrames.Add(uint64(len(frames)))
+	if writer.Flush() != nil {
+		c.close()
+	}
+	writer.Reset(nil)
+	recordWriters.Put(writer)
+}
+
+func readFrame(source io.Reader) ([]byte, error) {
+	var prefix [lengthPrefixBytes]byte
+	if _, err := io.ReadFull(source, prefix[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(prefix[:])
+	if size > MaxFrameBytes {
+		return nil, fmt.Errorf("frame size is %d, limit is %d", size, MaxFrameBytes)
+	}
+	frame := make([]byte, min(size, maxUnprovenBytes))
+	_, err := io.ReadFull(source, frame)
+	if err == nil && size > maxUnprovenBytes {
+		frame = append(frame, make([]byte, size-maxUnprovenBytes)...)
+		_, err = io.ReadFull(source, frame[maxUnprovenBytes:])
+	}
+	return frame, err
+}
