@@ -1,0 +1,122 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// DefaultLifetime is the default time from the creation of a request to its deadline.
+const DefaultLifetime = 30 * time.Second
+
+// Options are the terms of a request. The zero value is the default. Requests
+// other than orders use only Reference and Lifetime.
+type Options struct {
+	// Reference is free text, such as a trade number.
+	Reference string
+	// Lifetime sets the deadline, at most message.MaxLifetime from now.
+	Lifetime time.Duration
+	// Confirmed makes the destination wait for the issuers. Merges, splits and
+	// orders of several owners do so anyway.
+	Confirmed bool
+	// Trusted, unless empty, refuses the order if a label or the destination is outside it.
+	Trusted label.Set
+	// AllowTainted accepts tainted and disputed inputs.
+	AllowTainted bool
+}
+
+func (o *Options) computeDeadline() receipt.Timestamp {
+	return receipt.NewTimestamp(time.Now().Add(cmp.Or(o.Lifetime, DefaultLifetime)))
+}
+
+// BuildOrder returns the unsigned atomic order of items, whose inputs are states.
+func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, options Options) (*Request, error) {
+	return c.buildOrder(items, states, destination, (&receipt.Order{Items: items}).DefaultMode(), options)
+}
+
+func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, mode receipt.Mode, options Options) (*Request, error) {
+	if options.Confirmed {
+		mode = receipt.ModeConfirmed
+	}
+	order := receipt.Order{Items: items, Header: receipt.OrderHeader{
+		Reference: options.Reference, Destination: destination, Deadline: options.computeDeadline(),
+		Mode: mode, Trusted: options.Trusted, AllowTainted: options.AllowTainted,
+	}}
+	if err := order.Validate(c.keyring.LedgerCount()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	request := NewOrder(c.Network(), order, states)
+	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return request, nil
+}
+
+// BuildTransfer returns the unsigned order that gives states to owner at destination.
+func (c *Client) BuildTransfer(states []receipt.State, destination label.LedgerID, owner receipt.PublicKey, options Options) (*Request, error) {
+	items := make([]receipt.Item, len(states))
+	for index := range states {
+		items[index] = receipt.NewTransfer(&states[index], owner)
+	}
+	return c.BuildOrder(items, states, destination, options)
+}
+
+// BuildMerge returns the unsigned order that merges states into one receipt of
+// owner at destination.
+func (c *Client) BuildMerge(states []receipt.State, destination label.LedgerID, owner receipt.PublicKey, options Options) (*Request, error) {
+	return c.BuildOrder([]receipt.Item{receipt.NewMerge(states, owner)}, states, destination, options)
+}
+
+// BuildSplit returns the unsigned order that divides state into quantities and,
+// last, the remainder. The outputs keep the owner and the ledger.
+func (c *Client) BuildSplit(state receipt.State, quantities []uint64, options Options) (*Request, error) {
+	backings, err := state.Backing.Divide(quantities)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return c.buildSplit(state, backings, receipt.ModeConfirmed, options)
+}
+
+// BuildSplitByIssuer returns the unsigned order that divides state into one
+// receipt per issuer. It is fast, so it settles while an issuer is down.
+func (c *Client) BuildSplitByIssuer(state receipt.State, options Options) (*Request, error) {
+	backings := make([]receipt.Backing, len(state.Backing))
+	for index, share := range state.Backing {
+		backings[index] = receipt.Backing{share}
+	}
+	return c.buildSplit(state, backings, receipt.ModeFast, options)
+}
+
+func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, mode receipt.Mode, options Options) (*Request, error) {
+	outputs := make([]receipt.Output, len(backings))
+	for index, backing := range backings {
+		outputs[index] = receipt.Output{Owner: state.Owner, Backing: backing}
+	}
+	return c.buildOrder([]receipt.Item{receipt.NewSplit(&state, outputs)}, []receipt.State{state}, state.Controller, mode, options)
+}
+
+// BuildIssue returns the request that issues warrants at ledger. The operator signs it.
+func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, options Options) *Request {
+	return c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
+}
+
+// BuildRedeem returns the request that retires state at its issuer. The owner
+// and the operator sign it.
+func (c *Client) BuildRedeem(state receipt.State, options Options) *Request {
+	return c.buildRequest(message.Request{Kind: message.RequestRedeem, Ledger: state.Controller, Input: state.AsInput()}, options)
+}
+
+// BuildEndorse returns the request that endorses confirmed receipts at their
+// controller, ledger. The operator signs it.
+func (c *Client) BuildEndorse(ledger label.LedgerID, ids []receipt.ID, options Options) *Request {
+	return c.buildRequest(message.Request{Kind: message.RequestEndorse, Ledger: ledger, ReceiptIDs: ids}, options)
+}
+
+func (c *Client) buildRequest(content message.Request, options Options) *Request {
+	content.Reference, content.Deadline = options.Reference, options.computeDeadline()
+	return NewRequest(c.Network(), content)
+}

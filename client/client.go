@@ -1,0 +1,155 @@
+// Package client is the Go SDK of Tessera. It submits orders and reads receipts,
+// and trusts no single replica: an outcome needs a verified certificate, and a
+// read needs equal answers from a quorum.
+//
+// A Client is safe for concurrent use. It batches all calls onto one stream per
+// replica, so a process should share one.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Defaults of Config.
+const (
+	DefaultLinger      = 10 * time.Millisecond
+	DefaultMaxInFlight = 1 << 19
+)
+
+// Config identifies a network and a client.
+type Config struct {
+	// Manifest is the client's root of trust.
+	Manifest *proof.Manifest
+	// Certificate is the client's DER certificate from the network authority,
+	// and Key is its private key.
+	Certificate []byte
+	Key         ed25519.PrivateKey
+	// Linger is the least time between two batches to one replica. A call after
+	// a quiet period is sent at once. Zero selects DefaultLinger.
+	Linger time.Duration
+	// MaxInFlight bounds the unfinished calls. Further calls fail with
+	// ErrOverloaded before they have any effect. Zero selects DefaultMaxInFlight.
+	MaxInFlight int
+}
+
+// LoadConfig reads the manifest and the client certificate of a profile directory.
+func LoadConfig(profileDirectory string) (Config, error) {
+	profile := identity.Profile{Directory: profileDirectory}
+	manifest, err := profile.LoadManifest()
+	if err != nil {
+		return Config{}, err
+	}
+	credentials, err := profile.LoadCredentials()
+	return Config{Manifest: manifest, Certificate: credentials.Certificate, Key: credentials.Key}, err
+}
+
+// Client talks to all ledgers of one network. It connects to a ledger on first use.
+type Client struct {
+	keyring     *proof.Keyring
+	credentials identity.Credentials
+	linger      time.Duration
+	maxInFlight int64
+	inFlight    atomic.Int64
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	mutex    sync.Mutex // serializes the creation of sessions with Close
+	sessions [label.MaxLedgers]atomic.Pointer[session]
+	streams  sync.WaitGroup
+}
+
+// Open returns a Client with the default settings for a profile directory.
+func Open(profileDirectory string) (*Client, error) {
+	config, err := LoadConfig(profileDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// New verifies the manifest of config and returns a Client, which the caller must Close.
+func New(config Config) (*Client, error) {
+	if config.Manifest == nil || len(config.Key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("%w: Config needs a Manifest and a Key of %d bytes", ErrInvalidRequest, ed25519.PrivateKeySize)
+	}
+	keyring, err := proof.ParseKeyring(config.Manifest.Encode())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{
+		keyring: keyring, credentials: identity.Credentials{Certificate: config.Certificate, Key: config.Key},
+		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
+		ctx: ctx, cancel: cancel,
+	}, nil
+}
+
+// Close disconnects. Unfinished calls end with ErrClosed shortly afterwards.
+// It must not be called from a callback.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.streams.Wait()
+}
+
+// Keyring returns the verified keys of the network, which follow its updates.
+func (c *Client) Keyring() *proof.Keyring { return c.keyring }
+
+// Manifest returns the latest verified manifest, which the caller must not modify.
+func (c *Client) Manifest() *proof.Manifest { return c.keyring.Manifest() }
+
+// Network returns the ID of the network.
+func (c *Client) Network() receipt.NetworkID { return c.keyring.Network() }
+
+func (c *Client) checkLedger(ledger label.LedgerID) error {
+	if count := c.keyring.LedgerCount(); int(ledger) >= count {
+		return fmt.Errorf("%w: ledger is %d, expected less than %d", ErrInvalidRequest, ledger, count)
+	}
+	return nil
+}
+
+func (c *Client) acquireSlot() error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if c.inFlight.Add(1) > c.maxInFlight {
+		c.inFlight.Add(-1)
+		return fmt.Errorf("%w: MaxInFlight is %d", ErrOverloaded, c.maxInFlight)
+	}
+	return nil
+}
+
+// beginCall admits a call to ledger. The call must end with session.queueCallback.
+func (c *Client) beginCall(ledger label.LedgerID) (*session, error) {
+	if err := c.checkLedger(ledger); err != nil {
+		return nil, err
+	}
+	return c.getSession(ledger), c.acquireSlot()
+}
+
+func (c *Client) getSession(ledger label.LedgerID) *session {
+	slot := &c.sessions[ledger]
+	if existing := slot.Load(); existing != nil {
+		return existing
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if created := newSession(c, ledger); slot.CompareAndSwap(nil, created) && c.ctx.Err() == nil {
+		for _, replica := range created.streams {
+			c.streams.Go(func() { created.maintainStream(replica) })
+		}
+	}
+	return slot.Load()
+}

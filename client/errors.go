@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Errors of a Client, to be matched with errors.Is. None of them decides an order.
+var (
+	ErrClosed           = errors.New("client is closed")
+	ErrOverloaded       = errors.New("overloaded")
+	ErrUnavailable      = errors.New("unavailable")
+	ErrUnauthenticated  = errors.New("client certificate refused")
+	ErrPermissionDenied = errors.New("permission denied")
+	ErrInvalidRequest   = errors.New("invalid request")
+	ErrNotFound         = errors.New("not found")
+	ErrPruned           = errors.New("history is pruned")
+	// ErrInvalidOutcome reports a certified outcome that contradicts its order,
+	// which only a dishonest ledger can produce.
+	ErrInvalidOutcome = errors.New("certified outcome contradicts the order")
+)
+
+var errorsByCode = map[api.ErrorCode]error{
+	api.ErrorCode_INVALID:           ErrInvalidRequest,
+	api.ErrorCode_PERMISSION_DENIED: ErrPermissionDenied,
+	api.ErrorCode_OVERLOADED:        ErrOverloaded,
+	api.ErrorCode_NOT_FOUND:         ErrNotFound,
+	api.ErrorCode_PRUNED:            ErrPruned,
+}
+
+// convertError quotes the text of response, which a lying replica controls.
+func convertError(replica proof.ReplicaID, response *api.Error) error {
+	class, known := errorsByCode[response.Code]
+	if !known {
+		class = ErrUnavailable
+	}
+	return fmt.Errorf("%w: replica %v: %.1000q", class, replica, response.Text)
+}
+
+// isPermanent reports whether a retry cannot change an honest replica's err.
+func isPermanent(err error) bool {
+	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated)
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// How long a search waits for the remaining ledgers, so that one that is down
+// does not block receipts that are elsewhere.
+const (
+	// activeGracePeriod applies once every receipt has been found ACTIVE.
+	activeGracePeriod = 300 * time.Millisecond
+	// recordGracePeriod applies once every receipt has some record.
+	recordGracePeriod = 1500 * time.Millisecond
+)
+
+// ErrDuplicateReceipt reports an ID that is ACTIVE at several ledgers, which
+// only a dishonest ledger can cause. Client.Read shows each copy and its label.
+var ErrDuplicateReceipt = errors.New("receipt is active at several ledgers")
+
+// Receipt is the view of a receipt at Ledger.
+type Receipt struct {
+	message.ReceiptView
+	Ledger label.LedgerID
+}
+
+func isActive(found Receipt) bool { return found.Status == message.StatusActive }
+
+// isLater reports whether view records a later step of a receipt than other.
+func isLater(view, other *message.ReceiptView) bool {
+	return view.State.Version > other.State.Version || view.State.Version == other.State.Version && view.Status > other.Status
+}
+
+// FindReceipts searches all ledgers and returns each of ids as its controller
+// shows it, or else its last record. An ID has message.StatusUnknown only if
+// every ledger says so.
+func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
+	records, answered, err := c.readAllLedgers(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]Receipt, len(ids))
+	for index, id := range ids {
+		latest := Receipt{ReceiptView: message.ReceiptView{State: receipt.State{ID: id}}}
+		var active []Receipt
+		for _, record := range records[index] {
+			if isActive(record) {
+				active = append(active, record)
+			} else if isLater(&record.ReceiptView, &latest.ReceiptView) {
+				latest = record
+			}
+		}
+		if active, err = c.removeStaleCopies(ctx, active); err != nil {
+			return nil, err
+		}
+		if len(active) == 1 {
+			latest = active[0]
+		}
+		if results[index], err = c.followReceipt(ctx, latest, answered); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+// readAllLedgers returns the records of each ID and the ledgers that answered.
+func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID) (records [][]Receipt, answered label.Set, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses := askAllLedgers(c, func(ledger label.LedgerID) ([]message.ReceiptView, error) { return c.Read(ctx, ledger, ids...) })
+	records = make([][]Receipt, len(ids))
+	var gracePeriod <-chan time.Time
+	for range cap(responses) {
+		select {
+		case <-gracePeriod:
+			return records, answered, nil
+		case response := <-responses:
+			if response.err != nil {
+				err = response.err
+				continue
+			}
+			answered.Add(response.ledger)
+			for index, view := range response.value {
+				if view.Status != message.StatusUnknown {
+					records[index] = append(records[index], Receipt{view, response.ledger})
+				}
+			}
+		}
+		if !slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
+			gracePeriod = time.After(activeGracePeriod)
+		} else if !slices.ContainsFunc(records, func(found []Receipt) bool { return found == nil }) {
+			gracePeriod = time.After(recordGracePeriod)
+		}
+	}
+	if c.keyring.LedgerCount() > cap(responses) { // The replicas supplied a newer manifest.
+		return c.readAllLedgers(ctx, ids)
+	}
+	if gracePeriod != nil {
+		err = nil
+	}
+	return records, answered, err
+}
+
+// removeStaleCopies reduces the ACTIVE views of one ID to at most one. A receipt
+// that moves during a search can be seen at both ends, so it reads them again.
+func (c *Client) removeStaleCopies(ctx context.Context, copies []Receipt) ([]Receipt, error) {
+	if len(copies) < 2 {
+		return copies, nil
+	}
+	var current, clean []Receipt
+	var ledgers label.Set
+	for _, found := range copies {
+		views, err := c.Read(ctx, found.Ledger, found.State.ID)
+		if err != nil {
+			return nil, err
+		}
+		if views[0].Status == message.StatusActive && views[0].State.Version == found.State.Version {
+			current = append(current, found)
+			ledgers.Add(found.Ledger)
+			if found.TaintedBy.IsEmpty() && found.Label.DisputedBy.IsEmpty() {
+				clean = append(clean, found)
+			}
+		}
+	}
+	switch {
+	case len(current) == 0:
+		return copies[:1], nil // It was current at one time during the search.
+	case len(current) == 1:
+		return current, nil
+	case len(clean) == 1 && !slices.ContainsFunc(current, func(other Receipt) bool { return other.TaintedBy.Contains(clean[0].Ledger) }):
+		return clean, nil
+	}
+	return nil, fmt.Errorf("%w: receipt %v, ledgers %v", ErrDuplicateReceipt, copies[0].State.ID, ledgers)
+}
+
+// followReceipt follows a record to the ledgers that took the receipt over. An
+// OUTGOING receipt stays at its source if the destination is not reachable.
+func (c *Client) followReceipt(ctx context.Context, found Receipt, reachable label.Set) (Receipt, error) {
+	for found.Status == message.StatusMoved || found.Status == message.StatusOutgoing && reachable.Contains(found.MovedTo) {
+		views, err := c.Read(ctx, found.MovedTo, found.State.ID)
+		if err != nil {
+			return Receipt{}, err
+		}
+		if !isLater(&views[0], &found.ReceiptView) {
+			break
+		}
+		found = Receipt{views[0], found.MovedTo}
+	}
+	return found, nil
+}
+
+type ledgerResponse[T any] struct {
+	ledger label.LedgerID
+	value  T
+	err    error
+}
+
+// askAllLedgers calls ask for each ledger concurrently. The capacity of the
+// result is the number of responses.
+func askAllLedgers[T any](c *Client, ask func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
+	responses := make(chan ledgerResponse[T], c.keyring.LedgerCount())
+	for ledger := range label.NewRangeSet(cap(responses)).All() {
+		go func() {
+			value, err := ask(ledger)
+			responses <- ledgerResponse[T]{ledger, value, err}
+		}()
+	}
+	return responses
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Status is what a client knows of a request.
+type Status uint8
+
+const (
+	// Pending means that the result is unknown. Ask again with the order ID.
+	Pending Status = iota
+	// Saved means that a quorum of the deciding ledger has persisted the request's effect.
+	Saved
+	// Refused means that the request has no effect and never will.
+	Refused
+)
+
+// String returns "PENDING", "SAVED" or "REFUSED".
+func (s Status) String() string { return [...]string{"PENDING", "SAVED", "REFUSED"}[s] }
+
+// Outcome is the verified result of a request.
+type Outcome struct {
+	Status  Status
+	OrderID receipt.OrderID
+	// Reason is set if Status is Refused.
+	Reason message.Reason
+	// Cause is the last failure seen, if any, when Status is Pending.
+	Cause error
+	// Receipts holds the outputs if Status is Saved.
+	Receipts []message.ReceiptView
+
+	certified *proof.CertifiedHeader
+	event     []byte
+	path      proof.MerklePath
+}
+
+// Proof returns the certified event that decided the request. It is the zero
+// value if the request is pending or expired without a record.
+func (o *Outcome) Proof() proof.EventProof {
+	if o.certified == nil {
+		return proof.EventProof{}
+	}
+	return proof.EventProof{Certified: *o.certified, Event: o.event, Path: o.path}
+}
+
+// Event returns the decoded event of Proof, or the zero value.
+func (o *Outcome) Event() message.Event {
+	event, _ := message.ParseEvent(o.event) // It was decoded when it was verified.
+	return event
+}
+
+// checkOutputs checks a saved order's outputs against the order.
+func checkOutputs(request *Request, outputs []message.ReceiptView) error {
+	for index := range outputs {
+		required := outputs[index].State.Backing.Issuers()
+		required.Add(request.Order.Header.Destination)
+		if ledgers := outputs[index].Label.Ledgers(); !required.IsSubsetOf(ledgers) {
+			return fmt.Errorf("%w: order %v: label of output %d is %v, expected a superset of %v",
+				ErrInvalidOutcome, request.ID, index, ledgers, required)
+		}
+	}
+	if request.InputStates == nil {
+		return nil
+	}
+	expected, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
+	if err != nil {
+		return fmt.Errorf("%w: order %v: %w", ErrInvalidOutcome, request.ID, err)
+	}
+	if len(outputs) != len(expected) {
+		return fmt.Errorf("%w: order %v: output count is %d, expected %d", ErrInvalidOutcome, request.ID, len(outputs), len(expected))
+	}
+	for index := range expected {
+		if !outputs[index].State.Equal(&expected[index]) {
+			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v",
+				ErrInvalidOutcome, request.ID, index, outputs[index].State, expected[index])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,285 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// spareReadDelay is how long a read waits before it asks the fourth replica.
+	spareReadDelay = 60 * time.Millisecond
+	// A read without a quorum of equal answers after quorumReadTimeout is
+	// submitted as a request for orderedReadTimeout, and then starts over.
+	quorumReadTimeout  = time.Second
+	orderedReadTimeout = 2 * time.Second
+)
+
+// readCall is one call of Read or ReadAsync.
+type readCall struct {
+	ctx            context.Context
+	views          []message.ReceiptView
+	remainingCount int // 0 once the call has ended
+	done           func([]message.ReceiptView, error)
+}
+
+// readEntry is one receipt ID of a readCall.
+type readEntry struct {
+	call      *readCall // nil once the entry is resolved
+	index     int
+	id        receipt.ID
+	startedAt time.Time
+}
+
+func (e readEntry) isResolved() bool { return e.call == nil || e.call.remainingCount == 0 }
+
+// readBatch is one round of a quorum read, shared by the entries of many calls.
+type readBatch struct {
+	request   *api.Read
+	entries   []readEntry
+	answers   [proof.ReplicaCount][][]byte
+	sent      replicaSet
+	answered  replicaSet // sent views
+	failed    replicaSet // sent an error
+	invalid   replicaSet // sent a permanent error
+	lastError error
+	sentAt    time.Time
+}
+
+func (b *readBatch) hasCanceledEntry() bool {
+	return slices.ContainsFunc(b.entries, func(entry readEntry) bool { return !entry.isResolved() && entry.call.ctx.Err() != nil })
+}
+
+// Read returns what ledger holds for each of ids, in order. Each view is
+// linearizable: it shows every order that the ledger acknowledged before the
+// call. Different views may be of different blocks.
+func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	return waitForResult(func(done func([]message.ReceiptView, error)) { c.startRead(ctx, ledger, ids, done) })
+}
+
+// ReadAsync is Read for one ID, under the callback rules of SubmitAsync.
+// Concurrent reads of one ledger share their messages.
+func (c *Client) ReadAsync(ctx context.Context, ledger label.LedgerID, id receipt.ID, done func(message.ReceiptView, error)) {
+	c.startRead(ctx, ledger, []receipt.ID{id}, func(views []message.ReceiptView, err error) {
+		if err != nil {
+			done(message.ReceiptView{}, err)
+			return
+		}
+		done(views[0], nil)
+	})
+}
+
+func (c *Client) startRead(ctx context.Context, ledger label.LedgerID, ids []receipt.ID, done func([]message.ReceiptView, error)) {
+	s, err := c.beginCall(ledger)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	call := &readCall{ctx: ctx, views: make([]message.ReceiptView, len(ids)), remainingCount: len(ids), done: done}
+	s.lock()
+	defer s.unlock()
+	for index, id := range ids {
+		s.queuedReads = append(s.queuedReads, readEntry{call: call, index: index, id: id, startedAt: s.now})
+	}
+	s.scheduleFlush()
+}
+
+func (s *session) sendQueuedReads() {
+	queued := s.queuedReads
+	s.queuedReads = nil
+	// A batch fits one request, in case it has to be ordered.
+	for entries := range slices.Chunk(queued, message.MaxReceiptIDs) {
+		ids := make([]byte, 0, len(entries)*len(receipt.ID{}))
+		for index := range entries {
+			ids = append(ids, entries[index].id[:]...)
+		}
+		batch := &readBatch{request: &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}, entries: entries, sentAt: s.now}
+		s.readBatches[batch.request.Tag] = batch
+		s.activate()
+		s.advanceReadBatch(batch)
+	}
+}
+
+func (s *session) advanceReadBatch(batch *readBatch) {
+	age, responded := s.now.Sub(batch.sentAt), batch.answered|batch.failed
+	isLate := age > spareReadDelay
+	if s.fatalError != nil || age > quorumReadTimeout || batch.answered == allReplicas ||
+		isLate && (responded == allReplicas || batch.answered.count() >= proof.QuorumSize || batch.hasCanceledEntry()) {
+		s.endReadBatch(batch)
+		return
+	}
+	needsSpare := isLate || batch.failed != 0 || batch.answered.count() >= proof.QuorumSize
+	for _, replica := range s.streams {
+		if (batch.sent | responded).contains(replica) || replica == s.getSpare() && !needsSpare {
+			continue
+		}
+		if queued := s.reserveEntry(replica, len(batch.request.ReceiptIds)); queued != nil {
+			queued.Reads = append(queued.Reads, batch.request)
+			batch.sent.add(replica)
+		}
+	}
+}
+
+func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte, err error) {
+	batch := s.readBatches[tag]
+	if batch == nil || (batch.answered | batch.failed).contains(replica) {
+		return
+	}
+	if len(views) == len(batch.entries) {
+		batch.answers[replica.id.Index] = views
+		batch.answered.add(replica)
+	} else {
+		batch.failed.add(replica)
+		batch.lastError = err
+		if isPermanent(err) {
+			batch.invalid.add(replica)
+		}
+	}
+	if batch.invalid.hasHonestReplica() || batch.answered.count() >= proof.QuorumSize && s.resolveReads(batch) {
+		s.endReadBatch(batch)
+		return
+	}
+	s.advanceReadBatch(batch)
+}
+
+// resolveReads resolves the entries that have a quorum of equal answers, and
+// reports whether none remains.
+func (s *session) resolveReads(batch *readBatch) bool {
+	isComplete := true
+	for index := range batch.entries {
+		entry := &batch.entries[index]
+		if entry.isResolved() {
+			continue
+		}
+		encoded, agreeing := batch.findQuorum(index)
+		if agreeing == 0 {
+			isComplete = false
+			continue
+		}
+		if others := batch.sent &^ agreeing; others != 0 {
+			s.suspect = s.streams[bits.TrailingZeros8(uint8(others))]
+		}
+		view, err := message.ParseReceiptView(encoded)
+		if err != nil {
+			s.failRead(entry.call, fmt.Errorf("ledger %d: receipt %v: %w", s.ledger, entry.id, err))
+			continue
+		}
+		s.resolveRead(entry, &view)
+	}
+	return isComplete
+}
+
+// findQuorum returns the answer at index that a quorum gave, and that quorum.
+func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) {
+	// Every quorum contains one of the first f+1 replicas.
+	for _, candidate := range b.answers[:proof.MaxFaultyReplicas+1] {
+		agreeing = 0
+		for replicaIndex, answer := range b.answers {
+			if candidate != nil && answer != nil && bytes.Equal(candidate[index], answer[index]) {
+				agreeing |= 1 << replicaIndex
+			}
+		}
+		if agreeing.count() >= proof.QuorumSize {
+			return candidate[index], agreeing
+		}
+	}
+	return nil, 0
+}
+
+func (s *session) resolveRead(entry *readEntry, view *message.ReceiptView) {
+	call := entry.call
+	if view.State.ID != entry.id {
+		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrInvalidOutcome, s.ledger, view.State.ID, entry.id))
+		return
+	}
+	call.views[entry.index], entry.call = *view, nil
+	if call.remainingCount--; call.remainingCount == 0 {
+		s.queueCallback(func() { call.done(call.views, nil) })
+	}
+}
+
+func (s *session) failRead(call *readCall, err error) {
+	call.remainingCount = 0
+	s.queueCallback(func() { call.done(nil, err) })
+}
+
+// endReadBatch fails or retries the unresolved entries of batch.
+func (s *session) endReadBatch(batch *readBatch) {
+	delete(s.readBatches, batch.request.Tag)
+	var overdue []readEntry
+	for _, entry := range batch.entries {
+		switch {
+		case entry.isResolved():
+		case s.fatalError != nil:
+			s.failRead(entry.call, s.fatalError)
+		case batch.invalid.hasHonestReplica():
+			s.failRead(entry.call, batch.lastError)
+		case entry.call.ctx.Err() != nil:
+			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
+		case s.now.Sub(entry.startedAt) > quorumReadTimeout && batch.answered != 0:
+			overdue = append(overdue, entry)
+		default:
+			s.queuedReads = append(s.queuedReads, entry)
+			s.scheduleFlush()
+		}
+	}
+	if len(overdue) > 0 {
+		go s.readThroughConsensus(overdue)
+	}
+}
+
+// readThroughConsensus resolves entries by a certified event, which needs no
+// agreement between the replicas' answers, or returns them to the queue.
+func (s *session) readThroughConsensus(entries []readEntry) {
+	ids, deadline := make([]receipt.ID, len(entries)), time.Now().Add(orderedReadTimeout)
+	for index, entry := range entries {
+		ids[index] = entry.id
+		if callDeadline, found := entry.call.ctx.Deadline(); found && callDeadline.Before(deadline) {
+			deadline = callDeadline
+		}
+	}
+	ctx, cancel := context.WithDeadline(s.client.ctx, deadline)
+	defer cancel()
+	outcome, _ := s.client.Submit(ctx, s.client.newReadRequest(s.ledger, ids)) // An error leaves no receipts.
+	s.lock()
+	defer s.unlock()
+	for index, entry := range entries {
+		switch {
+		case entry.isResolved():
+		case len(outcome.Receipts) == len(entries):
+			s.resolveRead(&entry, &outcome.Receipts[index])
+		case entry.call.ctx.Err() != nil:
+			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, outcome.Cause))
+		default:
+			entry.startedAt = s.now
+			s.queuedReads = append(s.queuedReads, entry)
+			s.scheduleFlush()
+		}
+	}
+}
+
+// newReadRequest returns a request whose random reference rules out an earlier result.
+func (c *Client) newReadRequest(ledger label.LedgerID, ids []receipt.ID) *Request {
+	return c.buildRequest(message.Request{Kind: message.RequestRead, Ledger: ledger, ReceiptIDs: ids}, Options{Reference: rand.Text()})
+}
+
+func newTimeoutError(ctx context.Context, ledger label.LedgerID, cause error) error {
+	err := fmt.Errorf("%w: ledger %d did not answer: %w", ErrUnavailable, ledger, ctx.Err())
+	if cause != nil {
+		return fmt.Errorf("%w (last error: %s)", err, cause.Error())
+	}
+	return err
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// refreshTag marks the keys query, whose response no call waits for.
+	refreshTag = 0
+	// refreshInterval limits how often a replica can cause a refresh.
+	refreshInterval = 200 * time.Millisecond
+)
+
+// newRefreshQuery asks for whatever the keyring lacks. Like every response, the
+// answer also carries the replica's view.
+func (s *session) newRefreshQuery() *api.Query {
+	keyring := s.client.keyring
+	known := api.KeysQuery{ManifestVersion: keyring.Manifest().Version, Epoch: keyring.CurrentEpoch(s.ledger)}
+	return &api.Query{Tag: refreshTag, Kind: api.QueryKeys, Body: encodeQuery(known)}
+}
+
+func (s *session) maybeRefresh() {
+	if !s.needsRefresh || s.now.Sub(s.refreshedAt) < refreshInterval {
+		return
+	}
+	s.needsRefresh, s.refreshedAt = false, s.now
+	query := s.newRefreshQuery()
+	for _, replica := range s.streams {
+		if batch := s.reserveEntry(replica, len(query.Body)); batch != nil {
+			batch.Queries = append(batch.Queries, query)
+		}
+	}
+}
+
+// learnKeys adopts a newer manifest and key epochs from batch. The keyring
+// verifies both, and whatever fails is ignored: other replicas are asked too.
+func (s *session) learnKeys(batch *api.ResponseBatch) {
+	for _, response := range batch.Queries {
+		var result api.KeysResult
+		if response.Tag != refreshTag || json.Unmarshal(response.Body, &result) != nil {
+			continue
+		}
+		if manifest, err := proof.ParseManifest(result.Manifest); err == nil {
+			_ = s.client.keyring.UpdateManifest(manifest)
+		}
+		_ = s.client.keyring.AddEpochChain(result.EpochChain)
+	}
+}

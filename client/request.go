@@ -1,0 +1,68 @@
+package client
+
+import (
+	"crypto/ed25519"
+
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Signer signs 32-byte digests with one Ed25519 key, which may be in hardware.
+type Signer interface {
+	PublicKey() [32]byte
+	Sign(digest [32]byte) [64]byte
+}
+
+// NewSigner returns the Signer of key.
+func NewSigner(key ed25519.PrivateKey) Signer { return signature.NewSigner(key) }
+
+// Request is an order or another request, with its ID. A ledger acts on an ID at
+// most once, so a Request can be submitted any number of times. Only its
+// signatures may change after it is created.
+type Request struct {
+	message.Request
+	ID receipt.OrderID
+	// InputStates optionally holds the states of an order's inputs, in order.
+	// The Client then recomputes the outputs that the destination certifies.
+	InputStates []receipt.State
+}
+
+// NewRequest returns the unsigned Request of content on network.
+func NewRequest(network receipt.NetworkID, content message.Request) *Request {
+	request := &Request{Request: content}
+	request.ID = request.ComputeID(network)
+	return request
+}
+
+// NewOrder returns the unsigned Request of order on network. inputStates may be nil.
+func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []receipt.State) *Request {
+	request := NewRequest(network, message.Request{Kind: message.RequestOrder, Order: order})
+	request.InputStates = inputStates
+	return request
+}
+
+// Sign adds the signature of an input's owner to an order or a redemption.
+func (r *Request) Sign(owner Signer) {
+	signed := message.OwnerSignature{Owner: owner.PublicKey(), Signature: owner.Sign(r.ID)}
+	switch index := message.FindSignature(r.Signatures, &signed.Owner); {
+	case r.Kind != message.RequestOrder:
+		r.OwnerSignature = signed.Signature
+	case index >= 0:
+		r.Signatures[index] = signed
+	default:
+		r.Signatures = append(r.Signatures, signed)
+	}
+}
+
+// SignAsOperator adds the signature of the operator of the request's ledger.
+func (r *Request) SignAsOperator(operator Signer) { r.OperatorSignature = operator.Sign(r.ID) }
+
+// getRoute returns the ledgers that receive r and the ledger that decides it.
+func (r *Request) getRoute() (sources label.Set, decider label.LedgerID) {
+	if r.Kind == message.RequestOrder {
+		return r.Order.Sources(), r.Order.Header.Destination
+	}
+	return label.NewSet(r.Ledger), r.Ledger
+}

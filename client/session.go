@@ -1,0 +1,289 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// While calls are in flight, reads and queries are checked for timeouts every
+	// tickInterval, and the far more numerous trackers every trackerInterval.
+	tickInterval    = 20 * time.Millisecond
+	trackerInterval = 100 * time.Millisecond
+	// maxQueuedBytes bounds the unsent entries of one stream. Further entries wait
+	// for the next tick.
+	maxQueuedBytes = api.MaxRequestBatchBytes / 2
+	// entryOverheadBytes bounds the envelope of one entry.
+	entryOverheadBytes = 32
+)
+
+// replicaSet is a set of the replicas of one ledger.
+type replicaSet uint8
+
+const allReplicas replicaSet = 1<<proof.ReplicaCount - 1
+
+func (r replicaSet) contains(replica *stream) bool { return r&(1<<replica.id.Index) != 0 }
+func (r *replicaSet) add(replica *stream)          { *r |= 1 << replica.id.Index }
+func (r *replicaSet) remove(replica *stream)       { *r &^= 1 << replica.id.Index }
+func (r replicaSet) count() int                    { return bits.OnesCount8(uint8(r)) }
+func (r replicaSet) hasHonestReplica() bool        { return r.count() > proof.MaxFaultyReplicas }
+
+// session multiplexes all calls to one ledger onto one stream per replica. Its
+// methods need its lock unless they take it themselves.
+type session struct {
+	client      *Client
+	ledger      label.LedgerID
+	streams     [proof.ReplicaCount]*stream
+	headerCache [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
+
+	mutex     sync.Mutex
+	now       time.Time // when the lock was taken
+	callbacks []func()  // run after the lock is released
+
+	lastTag     uint64
+	trackers    map[uint64]*tracker
+	readBatches map[uint64]*readBatch
+	queuedReads []readEntry
+	queries     map[uint64]*queryCall
+
+	view         uint64
+	suspect      *stream // the replica that was last slow or wrong; it is asked last
+	fatalError   error   // fails every call
+	needsRefresh bool
+	refreshedAt  time.Time
+
+	tickScheduled  bool
+	flushScheduled bool
+	flushedAt      time.Time
+	trackedAt      time.Time
+}
+
+func newSession(client *Client, ledger label.LedgerID) *session {
+	s := &session{
+		client: client, ledger: ledger,
+		trackers: map[uint64]*tracker{}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
+	}
+	for index := range s.streams {
+		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
+	}
+	s.suspect = s.streams[proof.ReplicaCount-1]
+	return s
+}
+
+func (s *session) lock() {
+	s.mutex.Lock()
+	s.now = time.Now()
+}
+
+func (s *session) unlock() {
+	callbacks := s.callbacks
+	s.callbacks = nil
+	s.mutex.Unlock()
+	if len(callbacks) > 0 {
+		s.client.inFlight.Add(-int64(len(callbacks)))
+	}
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// queueCallback ends one call: unlock frees its slot and runs callback.
+func (s *session) queueCallback(callback func()) { s.callbacks = append(s.callbacks, callback) }
+
+func (s *session) allocateTag() uint64 {
+	s.lastTag++
+	return s.lastTag
+}
+
+func (s *session) getLeader() *stream { return s.streams[proof.LeaderIndex(s.view)] }
+
+// getSpare returns the replica that is asked only when another one fails.
+func (s *session) getSpare() *stream {
+	for _, replica := range s.streams {
+		if replica.err != nil {
+			return replica
+		}
+	}
+	return s.suspect
+}
+
+// getWatcher returns a follower, which has more time than the leader to prove outcomes.
+func (s *session) getWatcher() *stream {
+	if next := s.streams[proof.LeaderIndex(s.view+1)]; next != s.getSpare() {
+		return next
+	}
+	return s.streams[proof.LeaderIndex(s.view+2)]
+}
+
+// explainDelay returns the most specific known cause of a call's timeout, or nil.
+func (s *session) explainDelay(lastError error) error { return cmp.Or(lastError, s.getSpare().err) }
+
+// reserveEntry returns the batch to which the caller appends an entry of size
+// bytes, or nil if replica is disconnected or its queue is full.
+func (s *session) reserveEntry(replica *stream, size int) *api.RequestBatch {
+	if replica.err != nil || replica.queuedBytes > maxQueuedBytes {
+		return nil
+	}
+	if replica.queued == nil {
+		replica.queued = &api.RequestBatch{}
+	}
+	replica.queuedBytes += size + entryOverheadBytes
+	s.scheduleFlush()
+	return replica.queued
+}
+
+// scheduleFlush flushes at once after a quiet period, and otherwise once per Linger.
+func (s *session) scheduleFlush() {
+	if !s.flushScheduled {
+		s.flushScheduled = true
+		time.AfterFunc(s.client.linger-s.now.Sub(s.flushedAt), s.flush)
+	}
+}
+
+func (s *session) flush() {
+	s.lock()
+	defer s.unlock()
+	s.sendQueuedReads()
+	s.flushScheduled, s.flushedAt = false, s.now
+	for _, replica := range s.streams {
+		if replica.queued != nil {
+			select {
+			case replica.flushed <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// activate keeps the timeout checks running. An idle session has no timer.
+func (s *session) activate() {
+	if !s.tickScheduled {
+		s.tickScheduled = true
+		time.AfterFunc(tickInterval, s.handleTick)
+	}
+}
+
+func (s *session) handleTick() {
+	s.lock()
+	defer s.unlock()
+	if s.client.ctx.Err() != nil {
+		s.fatalError = ErrClosed
+	}
+	if s.now.Sub(s.trackedAt) >= trackerInterval {
+		s.trackedAt = s.now
+		for _, t := range s.trackers {
+			s.advanceTracker(t)
+		}
+	}
+	for _, batch := range s.readBatches {
+		s.advanceReadBatch(batch)
+	}
+	for _, call := range s.queries {
+		s.advanceQuery(call)
+	}
+	s.maybeRefresh()
+	s.tickScheduled = false
+	if len(s.trackers)+len(s.readBatches)+len(s.queries) > 0 {
+		s.activate()
+	}
+}
+
+// handleConnectionState records that replica is connected (err is nil) or has
+// lost everything that was sent to it.
+func (s *session) handleConnectionState(replica *stream, err error) {
+	s.lock()
+	defer s.unlock()
+	wasUsable := replica.err == nil
+	replica.err = err
+	var refusing replicaSet
+	s.fatalError = nil
+	for _, other := range s.streams {
+		if errors.Is(other.err, ErrUnauthenticated) {
+			if refusing.add(other); refusing.hasHonestReplica() {
+				s.fatalError = other.err
+			}
+		}
+	}
+	if err == nil || !wasUsable {
+		return
+	}
+	replica.queued, replica.queuedBytes, s.suspect = nil, 0, replica
+	for _, t := range s.trackers {
+		if t.sent.contains(replica) {
+			t.sent.remove(replica)
+			s.advanceTracker(t)
+		}
+	}
+	for _, batch := range s.readBatches {
+		batch.sent.remove(replica)
+		s.advanceReadBatch(batch)
+	}
+	for _, call := range s.queries {
+		s.advanceQuery(call)
+	}
+}
+
+func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
+	s.learnKeys(batch)
+	outcomes := s.verifyOutcomes(batch)
+	s.lock()
+	defer s.unlock()
+	s.learnView(replica, batch.View)
+	for index := range outcomes {
+		s.handleOutcome(replica, &outcomes[index])
+	}
+	for _, tag := range batch.AcceptedTags {
+		s.handleAccepted(replica, tag)
+	}
+	for _, response := range batch.NotFound {
+		s.handleNotFound(replica, response)
+	}
+	for _, response := range batch.Reads {
+		s.handleReadResponse(replica, response.Tag, response.Views, nil)
+	}
+	for _, response := range batch.Queries {
+		s.completeQuery(replica, response.Tag, response.Body, nil)
+	}
+	for _, response := range batch.Errors {
+		s.handleError(replica, response)
+	}
+}
+
+func (s *session) handleError(replica *stream, response *api.Error) {
+	err := convertError(replica.id, response)
+	switch t := s.trackers[response.Tag]; {
+	case t == nil:
+		s.handleReadResponse(replica, response.Tag, nil, err)
+		s.completeQuery(replica, response.Tag, nil, err)
+	case response.Code == api.ErrorCode_EXPIRED:
+		s.switchToWatch(t, replica)
+		t.broadcast = true
+		s.advanceTracker(t)
+	default:
+		s.handleTrackerError(t, replica, err)
+	}
+}
+
+// learnView adopts the highest view that an honest replica must have reached.
+func (s *session) learnView(replica *stream, view uint64) {
+	if view == replica.view {
+		return
+	}
+	replica.view = view
+	var views [proof.ReplicaCount]uint64
+	for index, other := range s.streams {
+		views[index] = other.view
+	}
+	slices.Sort(views[:])
+	s.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
+	s.needsRefresh = s.needsRefresh || view > s.view
+}

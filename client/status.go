@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// requestPollInterval is the time between two searches for a request at one ledger.
+const requestPollInterval = time.Second
+
+// GetOutcome waits for the outcome of a request of which only the ID is known,
+// under the rules of Submit. Any ledger could certify an event with that ID, so
+// it first fetches the request, which names the ledger that decides it. Watch
+// is cheaper for a caller that still has the request.
+func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
+	searchContext, cancelSearch := context.WithCancel(ctx)
+	defer cancelSearch()
+	responses := askAllLedgers(c, func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
+	var lastError error
+	for range cap(responses) {
+		response := <-responses
+		if response.err == nil {
+			cancelSearch()
+			return c.Watch(ctx, response.value)
+		}
+		if !errors.Is(response.err, ErrNotFound) && (lastError == nil || !errors.Is(response.err, ctx.Err())) {
+			lastError = response.err
+		}
+	}
+	switch {
+	case lastError == nil && c.keyring.LedgerCount() > cap(responses):
+		return c.GetOutcome(ctx, id)
+	case lastError == nil:
+		return Outcome{OrderID: id, Status: Refused, Reason: message.ReasonExpired}, nil
+	case ctx.Err() != nil:
+		return Outcome{OrderID: id}, nil
+	}
+	return Outcome{OrderID: id}, lastError
+}
+
+// waitForRequest returns the request id once ledger has it, or ErrNotFound once
+// the request has expired there without a record.
+func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) (request *Request, err error) {
+	for {
+		err = c.Query(ctx, ledger, api.QueryRequest, id[:], func(answer []byte) error {
+			content, err := message.ParseRequest(answer)
+			if err != nil {
+				return err
+			}
+			if request = NewRequest(c.Network(), content); request.ID != id {
+				return fmt.Errorf("%w: a replica returned request %v, expected %v", ErrNotFound, request.ID, id)
+			}
+			return nil
+		})
+		if err == nil || ctx.Err() != nil {
+			return request, err
+		}
+		if err = c.checkExpiry(ctx, ledger, id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// checkExpiry watches id at ledger for requestPollInterval. It returns
+// ErrNotFound as soon as the ledger can no longer get a record of id.
+func (c *Client) checkExpiry(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) error {
+	ctx, cancel := context.WithTimeout(ctx, requestPollInterval)
+	defer cancel()
+	outcome, err := waitForResult(func(done func(Outcome, error)) {
+		c.startOperation(&operation{ctx: ctx, id: id, done: done}, label.Set{}, ledger)
+	})
+	if err != nil {
+		return err
+	}
+	if outcome.Status == Refused && outcome.certified == nil {
+		return ErrNotFound
+	}
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/api/service"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// flowControlWindowBytes is fixed, which spares the pings of gRPC's bandwidth estimator.
+const flowControlWindowBytes = 16 << 20
+
+// stream is the connection to one replica. Its session's lock guards it.
+type stream struct {
+	id proof.ReplicaID
+	// err is why the last connection failed. It is nil while the stream is open
+	// and during the first attempt to open it.
+	err         error
+	queued      *api.RequestBatch
+	queuedBytes int
+	flushed     chan struct{} // signals that queued is due
+	view        uint64        // as claimed by the replica
+	decidedAt   time.Time     // when the replica last reported a decision
+}
+
+// maintainStream reconnects to replica until the client is closed.
+func (s *session) maintainStream(replica *stream) {
+	for errorCount := 0; ; errorCount++ {
+		startedAt := time.Now()
+		cause, class := status.Convert(s.runStream(replica)), ErrUnavailable
+		if cause.Code() == codes.Unauthenticated {
+			class = ErrUnauthenticated
+		}
+		s.handleConnectionState(replica, fmt.Errorf("%w: replica %v: %.1000q", class, replica.id, cause.Message()))
+		if time.Since(startedAt) > maxBackoff {
+			errorCount = 0
+		}
+		select {
+		case <-s.client.ctx.Done():
+			return
+		case <-time.After(computeBackoff(errorCount) / 2):
+		}
+	}
+}
+
+// runStream exchanges batches with replica until the connection fails.
+func (s *session) runStream(replica *stream) error {
+	address := s.client.Manifest().Ledgers[s.ledger].Replicas[replica.id.Index].Address
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, s.client.credentials, replica.id))),
+		grpc.WithNoProxy(), grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(flowControlWindowBytes), grpc.WithStaticConnWindowSize(flowControlWindowBytes))
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	group, ctx := errgroup.WithContext(s.client.ctx)
+	exchange, err := service.NewReplicaClient(connection).Exchange(ctx,
+		grpc.ForceCodec(service.Codec{}), grpc.MaxCallRecvMsgSize(api.MaxResponseBatchBytes))
+	if err != nil {
+		return err
+	}
+	group.Go(func() error {
+		// After io.EOF, Recv returns the stream's status.
+		if err := s.sendBatches(ctx, replica, exchange); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error { return s.receiveBatches(replica, exchange) })
+	return group.Wait()
+}
+
+func (s *session) sendBatches(ctx context.Context, replica *stream, exchange service.Replica_ExchangeClient) error {
+	batch := &api.RequestBatch{Queries: []*api.Query{s.newRefreshQuery()}}
+	for {
+		if batch != nil {
+			if err := exchange.Send(batch); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-replica.flushed:
+		}
+		s.mutex.Lock()
+		batch, replica.queued, replica.queuedBytes = replica.queued, nil, 0
+		s.mutex.Unlock()
+	}
+}
+
+func (s *session) receiveBatches(replica *stream, exchange service.Replica_ExchangeClient) error {
+	for isFirst := true; ; isFirst = false {
+		batch, err := exchange.Recv()
+		if err != nil {
+			return err
+		}
+		if isFirst {
+			s.handleConnectionState(replica, nil)
+		}
+		s.handleResponses(replica, batch)
+	}
+}

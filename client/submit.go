@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// operation is one wait for the outcome of a request. It has one tracker at
+// each ledger involved, and the first final answer completes it.
+type operation struct {
+	ctx       context.Context
+	id        receipt.OrderID
+	request   *Request // nil if only the ID is known
+	encoded   []byte   // nil if the operation only watches
+	done      func(Outcome, error)
+	completed atomic.Bool
+}
+
+// Submit sends a signed request and waits for its outcome, retrying across
+// replicas and leaders. If ctx ends first, the outcome is Pending and the error
+// is nil. With a non-nil error the outcome is also Pending.
+func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
+	return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
+}
+
+// SubmitAsync is Submit without a goroutine or timer per request. It calls done
+// exactly once, possibly before it returns. done may start other asynchronous
+// calls but must not block, and request must not change until then. ctx is only
+// polled, so many calls can share one at no cost.
+func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Outcome, error)) {
+	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
+		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
+		return
+	}
+	encoded := request.AppendTo(make([]byte, 0, 224)) // fits a transfer of one receipt
+	if len(encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
+		done(Outcome{OrderID: request.ID},
+			fmt.Errorf("%w: size is %d bytes, limit is %d", ErrInvalidRequest, len(encoded), message.MaxRequestSize))
+		return
+	}
+	sources, decider := request.getRoute()
+	c.startOperation(&operation{ctx: ctx, id: request.ID, request: request, encoded: encoded, done: done}, sources, decider)
+}
+
+// Watch waits for the outcome of request like Submit, but does not send it.
+func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
+	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
+		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	sources, decider := request.getRoute()
+	return waitForResult(func(done func(Outcome, error)) {
+		c.startOperation(&operation{ctx: ctx, id: request.ID, request: request, done: done}, sources, decider)
+	})
+}
+
+func (c *Client) startOperation(op *operation, sources label.Set, decider label.LedgerID) {
+	if err := c.acquireSlot(); err != nil {
+		op.done(Outcome{OrderID: op.id}, err)
+		return
+	}
+	ledgers := sources
+	ledgers.Add(decider)
+	for ledger := range ledgers.All() {
+		entry := &tracker{operation: op, isDecider: ledger == decider, canRefuse: ledger == decider || sources.Len() == 1}
+		if op.encoded == nil || !sources.Contains(ledger) {
+			entry.watching = allReplicas
+		}
+		c.getSession(ledger).addTracker(entry)
+	}
+}
+
+// waitForResult turns an asynchronous call into a blocking one.
+func waitForResult[T any](start func(done func(T, error))) (result T, err error) {
+	completed := make(chan struct{})
+	start(func(value T, failure error) {
+		result, err = value, failure
+		close(completed)
+	})
+	<-completed
+	return result, err
+}

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// A request goes to one replica first. It goes to all after silenceTimeout if
+	// that replica has decided nothing meanwhile, and otherwise after
+	// broadcastDelay, so that a busy ledger's load is not multiplied early.
+	silenceTimeout = 300 * time.Millisecond
+	broadcastDelay = time.Second
+	// resendInterval repeats an entry that a replica may have dropped.
+	resendInterval = 5 * time.Second
+	// The delay after an error doubles from minBackoff to maxBackoff.
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// maxOverloadRetries bounds the retries to a leader that claims overload
+	// before the followers are asked to enforce the request.
+	maxOverloadRetries = 4
+)
+
+// tracker follows one operation at one ledger.
+type tracker struct {
+	*operation
+	tag       uint64
+	isDecider bool // this ledger's outcome is the operation's
+	canRefuse bool // a rejection or an expiry at this ledger is final
+
+	sent     replicaSet // have the entry, or have answered it for good
+	watching replicaSet // get a Watch instead of a Submit
+	accepted replicaSet // claim that this source has decided
+	expired  replicaSet // claim that the order expired without a record
+	pruned   replicaSet // claim that their archive no longer covers the order
+	invalid  replicaSet // claim a permanent error
+
+	broadcast  bool
+	errorCount int
+	lastError  error
+	startedAt  time.Time
+	retryAt    time.Time
+}
+
+func computeBackoff(errorCount int) time.Duration {
+	limit := min(minBackoff<<min(errorCount, 8), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+func (s *session) addTracker(t *tracker) {
+	s.lock()
+	defer s.unlock()
+	t.tag, t.startedAt = s.allocateTag(), s.now
+	s.trackers[t.tag] = t
+	s.activate()
+	s.advanceTracker(t)
+}
+
+// advanceTracker ends t or sends it to the replicas that are due.
+func (s *session) advanceTracker(t *tracker) {
+	switch {
+	case t.completed.Load():
+		delete(s.trackers, t.tag)
+		return
+	case t.ctx.Err() != nil:
+		s.completeTracker(t, Outcome{Cause: s.explainDelay(t.lastError)}, nil)
+		return
+	case s.fatalError != nil:
+		s.completeTracker(t, Outcome{}, s.fatalError)
+		return
+	case t.accepted.hasHonestReplica() || s.now.Before(t.retryAt):
+		return
+	}
+	primary := s.getLeader()
+	if t.watching == allReplicas {
+		primary = s.getWatcher()
+	}
+	age := s.now.Sub(t.startedAt)
+	if primary.err != nil || age > broadcastDelay || min(age, s.now.Sub(primary.decidedAt)) > silenceTimeout {
+		t.broadcast = true
+	}
+	if age > resendInterval {
+		t.sent, t.startedAt = t.accepted|t.expired, s.now
+	}
+	if !t.broadcast {
+		if t.sent == 0 {
+			s.sendTracker(t, primary)
+		}
+		return
+	}
+	for _, replica := range s.streams {
+		if !t.sent.contains(replica) {
+			s.sendTracker(t, replica)
+		}
+	}
+}
+
+func (s *session) sendTracker(t *tracker, replica *stream) {
+	if t.watching.contains(replica) {
+		if batch := s.reserveEntry(replica, len(t.id)); batch != nil {
+			batch.Watches = append(batch.Watches, &api.Watch{Tag: t.tag, OrderId: t.id[:]})
+			t.sent.add(replica)
+		}
+	} else if batch := s.reserveEntry(replica, len(t.encoded)); batch != nil {
+		batch.Submits = append(batch.Submits, &api.Submit{Tag: t.tag, Request: t.encoded})
+		t.sent.add(replica)
+	}
+}
+
+func (s *session) completeTracker(t *tracker, outcome Outcome, err error) {
+	delete(s.trackers, t.tag)
+	if t.completed.CompareAndSwap(false, true) {
+		outcome.OrderID = t.id
+		s.queueCallback(func() { t.done(outcome, err) })
+	}
+}
+
+func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
+	t := s.trackers[verified.tag]
+	if t == nil {
+		return
+	}
+	outcome, err := verified.outcome, verified.err
+	if err == nil && outcome.OrderID != t.id {
+		err = fmt.Errorf("%w: event is of request %v, expected %v", proof.ErrInvalidProof, outcome.OrderID, t.id)
+	}
+	if err != nil {
+		s.needsRefresh = s.needsRefresh || errors.Is(err, proof.ErrUnknownEpoch)
+		s.suspect = replica
+		s.handleTrackerError(t, replica, fmt.Errorf("outcome from replica %v: %w", replica.id, err))
+		return
+	}
+	replica.decidedAt = s.now
+	if watcher := s.getWatcher(); t.broadcast && t.watching == allReplicas && replica != watcher {
+		s.suspect = watcher
+	}
+	switch {
+	case outcome.Status == Refused && t.canRefuse:
+		s.completeTracker(t, outcome, nil)
+	case !t.isDecider:
+		t.accepted = allReplicas
+	default:
+		if t.request != nil && t.request.Kind == message.RequestOrder {
+			if err = checkOutputs(t.request, outcome.Receipts); err != nil {
+				outcome.Status, outcome.Receipts = Pending, nil
+			}
+		}
+		s.completeTracker(t, outcome, err)
+	}
+}
+
+func (s *session) handleAccepted(replica *stream, tag uint64) {
+	replica.decidedAt = s.now
+	switch t := s.trackers[tag]; {
+	case t == nil:
+	case !t.isDecider:
+		t.accepted.add(replica)
+	default:
+		s.switchToWatch(t, replica)
+	}
+}
+
+func (s *session) switchToWatch(t *tracker, replica *stream) {
+	if !t.watching.contains(replica) {
+		t.watching.add(replica)
+		t.sent.remove(replica)
+		s.sendTracker(t, replica)
+	}
+}
+
+func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
+	t := s.trackers[response.Tag]
+	switch {
+	case t == nil:
+	case response.Covered && t.canRefuse:
+		if t.expired.add(replica); t.expired.count() >= proof.QuorumSize {
+			s.completeTracker(t, Outcome{Status: Refused, Reason: message.ReasonExpired}, nil)
+		}
+	case t.isDecider:
+		if t.pruned.add(replica); t.pruned.hasHonestReplica() && (t.pruned|t.expired).count() >= proof.QuorumSize {
+			s.completeTracker(t, Outcome{}, fmt.Errorf("%w: the archive of ledger %d does not cover order %v", ErrPruned, s.ledger, t.id))
+		}
+	default:
+		t.accepted.add(replica) // This source has nothing to add to the decider's answer.
+	}
+	if t != nil {
+		t.broadcast = true
+		s.advanceTracker(t)
+	}
+}
+
+func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
+	if !t.sent.contains(replica) {
+		return // Unsolicited errors must not extend the backoff.
+	}
+	t.lastError = err
+	if isPermanent(err) {
+		if t.invalid.add(replica); t.invalid.hasHonestReplica() {
+			s.completeTracker(t, Outcome{}, err)
+			return
+		}
+	}
+	if !errors.Is(err, ErrOverloaded) || t.errorCount >= maxOverloadRetries {
+		t.broadcast = true
+		s.advanceTracker(t)
+	}
+	t.sent.remove(replica)
+	if !s.now.Before(t.retryAt) {
+		t.retryAt = s.now.Add(computeBackoff(t.errorCount))
+		t.errorCount++
+	}
+	if !t.broadcast {
+		t.startedAt = t.retryAt
+	}
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/display"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// describer writes receipts for people, with operator names and key names.
+type describer struct {
+	manifest *proof.Manifest
+	keyNames map[receipt.PublicKey]string
+}
+
+func (env *environment) newDescriber(manifest *proof.Manifest) *describer {
+	keyNames := map[receipt.PublicKey]string{}
+	keys, _ := identity.Profile{Directory: env.directory}.ListKeys() // Without names, owners appear as public keys.
+	for _, named := range keys {
+		keyNames[identity.GetPublicKey(named.Key)] = named.Name
+	}
+	return &describer{manifest: manifest, keyNames: keyNames}
+}
+
+func (s *session) newDescriber() *describer { return s.env.newDescriber(s.client.Manifest()) }
+
+func (d *describer) describeOwner(owner receipt.PublicKey) string {
+	if name, found := d.keyNames[owner]; found {
+		return name
+	}
+	return owner.String()
+}
+
+func (d *describer) describeStatus(view *message.ReceiptView) string {
+	status := view.Status.String()
+	switch {
+	case view.Status == message.StatusOutgoing || view.Status == message.StatusMoved:
+		status += " to " + d.manifest.DescribeLedger(view.MovedTo)
+	case view.Status == message.StatusConsumed:
+		status += " by a merge or split at " + d.manifest.DescribeLedger(view.MovedTo)
+	case view.Confirmed:
+		status += ", confirmed"
+	case view.Status == message.StatusActive:
+		status += ", not yet confirmed"
+	}
+	if !view.TaintedBy.IsEmpty() {
+		status += ", TAINTED"
+	}
+	if !view.Label.DisputedBy.IsEmpty() {
+		status += ", DISPUTED"
+	}
+	return status
+}
+
+func (d *describer) describeBacking(backing receipt.Backing) []string {
+	shares := make([]string, len(backing))
+	for index, share := range backing {
+		shares[index] = receipt.FormatQuantity(share.Quantity) + " at " + d.manifest.DescribeLedger(share.Issuer)
+	}
+	return shares
+}
+
+// appendRows appends one row per value, with name in the first.
+func appendRows(rows [][]string, name string, values ...string) [][]string {
+	for _, value := range values {
+		rows, name = append(rows, []string{name, value}), ""
+	}
+	return rows
+}
+
+// writeReceipt writes all fields of view and of warrant, which may be nil.
+func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, warrant *message.WarrantDetails) {
+	state := &view.State
+	rows := [][]string{{"Receipt", state.ID.String()}, {"Status", d.describeStatus(view)}}
+	if view.Status != message.StatusUnknown {
+		rows = appendRows(rows, "Version", strconv.FormatUint(state.Version, 10))
+	}
+	if view.Status == message.StatusOutgoing {
+		rows = appendRows(rows, "Open order", view.OrderID.String())
+	}
+	if view.Status.IsLive() {
+		rows = appendRows(rows, "Kind", state.Kind)
+		rows = appendRows(rows, "Quantity", receipt.FormatQuantity(state.Backing.Total()))
+		rows = appendRows(rows, "Backing", d.describeBacking(state.Backing)...)
+		rows = appendRows(rows, "Owner", d.describeOwner(state.Owner))
+		rows = appendRows(rows, "Controller", d.manifest.DescribeLedger(state.Controller))
+		rows = appendRows(rows, "Label", display.DescribeLedgers(d.manifest, view.Label.Ledgers()))
+		for _, edge := range view.Label.Edges() {
+			rows = appendRows(rows, "", d.manifest.DescribeLedger(edge.From)+" -> "+d.manifest.DescribeLedger(edge.To))
+		}
+	}
+	if warrant != nil {
+		rows = appendRows(rows, "Warrant", warrant.Number)
+		for _, attribute := range warrant.Attributes {
+			rows = appendRows(rows, "", attribute.Name+": "+attribute.Value)
+		}
+	}
+	writeTable(output, nil, rows)
+	if view.Status.IsLive() {
+		fmt.Fprintf(output, "\n%s\n", strings.Join(display.ExplainTrust(d.manifest, view), "\n"))
+	}
+}
+
+// writeReceiptTable writes one line per view.
+func (d *describer) writeReceiptTable(output io.Writer, views []message.ReceiptView) {
+	rows := make([][]string, len(views))
+	for index := range views {
+		view, state := &views[index], &views[index].State
+		rows[index] = []string{
+			state.ID.String(), state.Kind, receipt.FormatQuantity(state.Backing.Total()), d.describeOwner(state.Owner),
+			d.manifest.DescribeLedger(state.Controller), view.Label.Ledgers().String(), d.describeStatus(view),
+		}
+	}
+	writeTable(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "LABEL", "STATUS"}, rows)
+}
+
+// printOutcome prints outcome and returns the error that selects its exit code.
+func (s *session) printOutcome(outcome client.Outcome) error {
+	result := display.NewOutcome(&outcome)
+	err := s.env.printResult(result, func(output io.Writer) {
+		fmt.Fprintf(output, "%s  order %v\n", result.Outcome, result.OrderID)
+		if result.Reason != "" {
+			fmt.Fprintln(output, escapeText(result.Reason))
+		}
+		switch {
+		case outcome.Status == client.Pending:
+			fmt.Fprintf(output, "The order can still be saved. Check it with: tessera order status %v\n", result.OrderID)
+		case len(outcome.Receipts) == 1:
+			fmt.Fprintln(output)
+			s.newDescriber().writeReceipt(output, &outcome.Receipts[0], nil)
+		case len(outcome.Receipts) > 1:
+			fmt.Fprintln(output)
+			s.newDescriber().writeReceiptTable(output, outcome.Receipts)
+		}
+	})
+	switch {
+	case err != nil || outcome.Status == client.Saved:
+		return err
+	case outcome.Status == client.Refused:
+		return &exitError{code: exitRefused}
+	}
+	return &exitError{code: exitPending}
+}
+
+// submitRequest submits request and prints its outcome.
+func (s *session) submitRequest(ctx context.Context, request *client.Request) error {
+	outcome, err := s.client.Submit(ctx, request)
+	if err != nil {
+		return fmt.Errorf("order %v: %w", request.ID, err)
+	}
+	return s.printOutcome(outcome)
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/wallet"
+)
+
+func init() {
+	registerCommand(newIssueCommand)
+	registerCommand(newTransferCommand)
+	registerCommand(newMergeCommand)
+	registerCommand(newSplitCommand)
+	registerCommand(newRedeemCommand)
+	registerCommand(newEndorseCommand)
+}
+
+// setOperationAction makes command submit operation, after bind has stored the
+// positional arguments in it.
+func (env *environment) setOperationAction(command *cobra.Command, operation wallet.Operation, bind func(arguments []string)) *cobra.Command {
+	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		bind(arguments)
+		request, err := operation.BuildRequest(ctx, s.wallet)
+		if err != nil {
+			return err
+		}
+		return s.submitRequest(ctx, request)
+	})
+}
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func addLedgerNameFlag(command *cobra.Command, target *wallet.LedgerName, name, usage string) {
+	command.Flags().StringVar((*string)(target), name, "", usage+", by number or operator name")
+}
+
+func addTermsFlags(command *cobra.Command, terms *wallet.Terms) {
+	command.Flags().StringVar(&terms.Deadline, "deadline", cmp.Or(terms.Deadline, client.DefaultLifetime.String()),
+		"`duration` after which the order can no longer be saved, at most 1h")
+	command.Flags().StringVar(&terms.Reference, "reference", "", "free text recorded with the order, such as a trade number")
+}
+
+func addOrderTermsFlags(command *cobra.Command, terms *wallet.OrderTerms) {
+	addTermsFlags(command, &terms.Terms)
+	addLedgerNameFlag(command, &terms.FromLedger, "from-ledger", "controller of all inputs (default: search)")
+	flags := command.Flags()
+	flags.BoolVar(&terms.Confirmed, "confirmed", false, "settle only after the issuers have confirmed every input")
+	flags.BoolVar(&terms.AllowTainted, "allow-tainted", false, "accept tainted and disputed inputs")
+	flags.Func("trust", "refuse the order if a label or the destination is outside these comma-separated `ledgers`", func(value string) error {
+		for name := range strings.SplitSeq(value, ",") {
+			terms.Trust = append(terms.Trust, wallet.LedgerName(strings.TrimSpace(name)))
+		}
+		return nil
+	})
+}
+
+func addTransferFlags(command *cobra.Command, transfer *wallet.Transfer) {
+	addOrderTermsFlags(command, &transfer.OrderTerms)
+	addLedgerNameFlag(command, &transfer.ToLedger, "to-ledger", "destination ledger")
+	command.Flags().StringVar(&transfer.ToOwner, "to-owner", "", "new owner, by key name or public key (default: unchanged)")
+	markFlagsRequired(command, "to-ledger")
+}
+
+func newIssueCommand(env *environment) *cobra.Command {
+	issue := wallet.Issue{Attributes: map[string]string{}}
+	command := &cobra.Command{
+		Use: "issue", Short: "Issue a receipt for a warrant, as the ledger's operator", Args: cobra.NoArgs,
+		Example: "  tessera issue --ledger 0 --owner alice --kind copper/A --quantity 25t --warrant W-1001",
+	}
+	addTermsFlags(command, &issue.Terms)
+	addLedgerNameFlag(command, &issue.Ledger, "ledger", "issuing ledger")
+	flags := command.Flags()
+	flags.StringVar(&issue.Owner, "owner", "", "owner, by key name or public key")
+	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A")
+	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg")
+	flags.StringVar(&issue.Warrant, "warrant", "", "warrant number; a ledger issues each one once")
+	flags.Func("attribute", "`name=value` that describes the warrant (repeatable)", func(text string) error {
+		name, value, found := strings.Cut(text, "=")
+		if _, isRepeated := issue.Attributes[name]; !found || isRepeated {
+			return errors.New("expected name=value with a name that is not repeated")
+		}
+		issue.Attributes[name] = value
+		return nil
+	})
+	markFlagsRequired(command, "ledger", "owner", "kind", "quantity", "warrant")
+	return env.setOperationAction(command, &issue, func([]string) {})
+}
+
+func newTransferCommand(env *environment) *cobra.Command {
+	var transfer wallet.Transfer
+	command := &cobra.Command{
+		Use: "transfer ID...", Short: "Move receipts to a ledger or an owner, all or none", Args: cobra.MinimumNArgs(1),
+		Example: "  tessera transfer $ID --to-ledger 1 --to-owner bob",
+	}
+	addTransferFlags(command, &transfer)
+	return env.setOperationAction(command, &transfer, func(ids []string) { transfer.Receipts = ids })
+}
+
+func newMergeCommand(env *environment) *cobra.Command {
+	var merge wallet.Merge
+	command := &cobra.Command{
+		Use: "merge ID ID...", Short: "Merge receipts of one kind, from any ledgers, into a new one", Args: cobra.MinimumNArgs(2),
+	}
+	addTransferFlags(command, (*wallet.Transfer)(&merge))
+	return env.setOperationAction(command, &merge, func(ids []string) { merge.Receipts = ids })
+}
+
+func newSplitCommand(env *environment) *cobra.Command {
+	var split wallet.Split
+	command := &cobra.Command{
+		Use: "split ID", Short: "Split a receipt into new ones",
+		Example: "  tessera split $ID --quantity 10t --quantity 5t\n  tessera split $ID --by-issuer",
+	}
+	addOrderTermsFlags(command, &split.OrderTerms)
+	command.Flags().StringArrayVar(&split.Quantities, "quantity", nil, "mass of one output (repeatable); the remainder is the last output")
+	command.Flags().BoolVar(&split.ByIssuer, "by-issuer", false, "make one output per issuer; works while an issuer is down")
+	command.MarkFlagsOneRequired("quantity", "by-issuer")
+	command.MarkFlagsMutuallyExclusive("quantity", "by-issuer")
+	// One --quantity may be followed by further quantities.
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if len(split.Quantities) == 1 {
+			return cobra.MinimumNArgs(1)(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	return env.setOperationAction(command, &split, func(arguments []string) {
+		split.Receipt, split.Quantities = arguments[0], append(split.Quantities, arguments[1:]...)
+	})
+}
+
+func newRedeemCommand(env *environment) *cobra.Command {
+	var redeem wallet.Redeem
+	return newControllerCommand(env, "redeem ID", "Retire a receipt at its issuer, as its owner and that ledger's operator", &redeem, &redeem)
+}
+
+func newEndorseCommand(env *environment) *cobra.Command {
+	var endorse wallet.Endorse
+	return newControllerCommand(env, "endorse ID", "Reduce a confirmed receipt's label to its issuers and controller, as that operator",
+		&endorse, (*wallet.Redeem)(&endorse))
+}
+
+// newControllerCommand returns a command that acts on one receipt at its controller.
+func newControllerCommand(env *environment, use, summary string, operation wallet.Operation, fields *wallet.Redeem) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
+	addTermsFlags(command, &fields.Terms)
+	addLedgerNameFlag(command, &fields.Ledger, "ledger", "the receipt's controller (default: search)")
+	return env.setOperationAction(command, operation, func(ids []string) { fields.Receipt = ids[0] })
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const defaultOrderStatusTimeout = 10 * time.Second
+
+func init() { registerCommand(newOrderCommand) }
+
+func newOrderCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "order", Short: "Check an order, or prepare one that several owners sign"}
+	command.AddCommand(newOrderStatusCommand(env))
+	return command
+}
+
+func newOrderStatusCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "status ORDER_ID", Short: "Show the outcome of an order", Args: cobra.ExactArgs(1)}
+	return env.setSessionAction(command, defaultOrderStatusTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		id, err := receipt.ParseOrderID(arguments[0])
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		outcome, err := s.client.GetOutcome(ctx, id)
+		if err != nil {
+			return err
+		}
+		return s.printOutcome(outcome)
+	})
+}

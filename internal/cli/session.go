@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/wallet"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Default values of --timeout.
+const (
+	defaultReadTimeout = 15 * time.Second
+	// defaultOrderTimeout outlasts the default deadline, so that an order's outcome is final.
+	defaultOrderTimeout = client.DefaultLifetime + 15*time.Second
+)
+
+// session is one command's connection to the network of its profile.
+type session struct {
+	env     *environment
+	client  *client.Client
+	profile identity.Profile
+	wallet  *wallet.Wallet
+}
+
+func (env *environment) openSession() (*session, error) {
+	connection, err := client.Open(env.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; select a profile with --dir or TESSERA_DIR, or create one with 'tessera devnet up'", err)
+	} else if err != nil {
+		return nil, err
+	}
+	profile := identity.Profile{Directory: env.directory}
+	return &session{env: env, client: connection, profile: profile, wallet: &wallet.Wallet{Client: connection, Profile: profile}}, nil
+}
+
+// Close disconnects from the network.
+func (s *session) Close() { s.client.Close() }
+
+func (s *session) parseLedger(text string) (label.LedgerID, error) {
+	return s.wallet.ParseLedger(wallet.LedgerName(text))
+}
+
+func (s *session) parseOwner(text string) (receipt.PublicKey, error) {
+	return s.wallet.ParseOwner(text)
+}
+
+// setSessionAction makes command run action with a session, under --timeout.
+func (env *environment) setSessionAction(command *cobra.Command, defaultTimeout time.Duration,
+	action func(ctx context.Context, s *session, arguments []string) error,
+) *cobra.Command {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		s, err := env.openSession()
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		return action(command.Context(), s, arguments)
+	}
+	addTimeoutFlag(command, defaultTimeout)
+	return command
+}
+
+// addTimeoutFlag adds --timeout, which ends command.Context().
+func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) {
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for the result")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if *timeout <= 0 {
+			return newUsageError("--timeout is %v, expected a positive duration", *timeout)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		command.SetContext(ctx)
+		command.PostRun = func(*cobra.Command, []string) { cancel() }
+		return nil
+	}
+}

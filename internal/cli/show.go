@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/display"
+	"github.com/tevora-clearing/tessera/internal/wallet"
+)
+
+func init() { registerCommand(newShowCommand) }
+
+func newShowCommand(env *environment) *cobra.Command {
+	var ledger wallet.LedgerName
+	command := &cobra.Command{Use: "show ID", Short: "Show a receipt and whom its holder must trust", Args: cobra.ExactArgs(1)}
+	addLedgerNameFlag(command, &ledger, "ledger", "ledger to read (default: the controller)")
+	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		found, err := s.wallet.FindReceipts(ctx, ledger, arguments[0])
+		if err != nil {
+			return err
+		}
+		view := &found[0].ReceiptView
+		result := display.NewReceipt(view)
+		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) })
+	})
+}

@@ -1,0 +1,96 @@
+// Package display defines the JSON forms and the wording that the command line
+// and the gateway share.
+package display
+
+import (
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Receipt is the JSON form of a receipt. Owner and Controller are null unless
+// the receipt is live.
+type Receipt struct {
+	ID         receipt.ID         `json:"id"`
+	Version    uint64             `json:"version"`
+	Kind       string             `json:"kind"`
+	Quantity   uint64             `json:"quantity,string"`
+	Backing    receipt.Backing    `json:"backing"`
+	Owner      *receipt.PublicKey `json:"owner"`
+	Controller *label.LedgerID    `json:"controller"`
+	Status     string             `json:"status"`
+	Confirmed  bool               `json:"confirmed"`
+	Label      Label              `json:"label"`
+	TaintedBy  []int              `json:"tainted_by"`
+	DisputedBy []int              `json:"disputed_by"`
+	// MovedTo is the destination of the order that exported or consumed the receipt.
+	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
+	// OpenOrder is the order of an OUTGOING receipt.
+	OpenOrder receipt.OrderID `json:"open_order_id,omitzero"`
+	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
+	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
+}
+
+// Label is the JSON form of a label.
+type Label struct {
+	Ledgers []int        `json:"ledgers"`
+	Edges   []label.Edge `json:"edges"`
+	Removed []int        `json:"removed"`
+}
+
+func listLedgers(ledgers label.Set) []int {
+	numbers := make([]int, 0, ledgers.Len())
+	for ledger := range ledgers.All() {
+		numbers = append(numbers, int(ledger))
+	}
+	return numbers
+}
+
+// NewReceipt returns the JSON form of view, and shares its memory.
+func NewReceipt(view *message.ReceiptView) Receipt {
+	state := &view.State
+	result := Receipt{
+		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: receipt.Backing{},
+		Status: view.Status.String(), Confirmed: view.Confirmed, OpenOrder: view.OrderID,
+		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
+		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy),
+	}
+	if view.Status.IsLive() {
+		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller
+	}
+	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
+		result.MovedTo = &view.MovedTo
+	}
+	return result
+}
+
+// NewReceipts returns the JSON forms of views. The result is never nil.
+func NewReceipts(views []message.ReceiptView) []Receipt {
+	receipts := make([]Receipt, len(views))
+	for index := range views {
+		receipts[index] = NewReceipt(&views[index])
+	}
+	return receipts
+}
+
+// Outcome is the JSON form of an outcome.
+type Outcome struct {
+	Outcome string          `json:"outcome"`
+	OrderID receipt.OrderID `json:"order_id"`
+	// Reason starts with a stable identifier if the request is refused. For a
+	// pending one it is the last failure seen, if any.
+	Reason   string    `json:"reason"`
+	Receipts []Receipt `json:"receipts"`
+}
+
+// NewOutcome returns the JSON form of outcome.
+func NewOutcome(outcome *client.Outcome) Outcome {
+	result := Outcome{
+		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.Reason.Describe(), Receipts: NewReceipts(outcome.Receipts),
+	}
+	if outcome.Cause != nil {
+		result.Reason = outcome.Cause.Error()
+	}
+	return result
+}

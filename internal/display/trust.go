@@ -1,0 +1,40 @@
+package display
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// DescribeLedgers lists ledgers by operator name.
+func DescribeLedgers(manifest *proof.Manifest, ledgers label.Set) string {
+	if ledgers.IsEmpty() {
+		return "none"
+	}
+	var names []string
+	for ledger := range ledgers.All() {
+		names = append(names, manifest.DescribeLedger(ledger))
+	}
+	return strings.Join(names, ", ")
+}
+
+// ExplainTrust returns the sentences that say whom the holder of a live receipt must trust.
+func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentences []string) {
+	for _, statement := range []struct {
+		ledgers label.Set
+		format  string
+	}{
+		{view.TaintedBy, "TAINTED: the label names %s, known to be faulty. This receipt may be forged or a second copy."},
+		{view.Label.DisputedBy, "DISPUTED by %s: the issuer cannot trace this state to an issuance. A network partition can also cause this."},
+		{view.Label.Ledgers(), "The holder must trust %s. No other operator could have corrupted this receipt."},
+		{view.Label.Removed, "Endorsed away: %s. The issuers confirmed the receipt after it left there, so that trust is not needed."},
+	} {
+		if !statement.ledgers.IsEmpty() {
+			sentences = append(sentences, fmt.Sprintf(statement.format, DescribeLedgers(manifest, statement.ledgers)))
+		}
+	}
+	return sentences
+}

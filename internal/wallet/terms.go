@@ -1,0 +1,68 @@
+package wallet
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// LedgerName is a ledger number or an operator name.
+type LedgerName string
+
+// UnmarshalJSON accepts a number or a string.
+func (n *LedgerName) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, (*json.Number)(n)) == nil {
+		return nil
+	}
+	return json.Unmarshal(data, (*string)(n))
+}
+
+// Terms apply to every operation.
+type Terms struct {
+	Reference string `json:"reference"`
+	// Deadline is a duration from now, such as "30s". Empty selects the default.
+	Deadline string `json:"deadline"`
+}
+
+// OrderTerms apply to transfers, merges, splits and swaps.
+type OrderTerms struct {
+	Terms
+	// FromLedger, unless empty, controls all inputs, which saves the search for them.
+	FromLedger   LedgerName   `json:"from_ledger"`
+	Confirmed    bool         `json:"confirmed"`
+	Trust        []LedgerName `json:"trust"`
+	AllowTainted bool         `json:"allow_tainted"`
+}
+
+func (t *Terms) parseOptions() (client.Options, error) {
+	options := client.Options{Reference: t.Reference}
+	if t.Deadline == "" {
+		return options, nil
+	}
+	var err error
+	if options.Lifetime, err = time.ParseDuration(t.Deadline); err != nil || options.Lifetime <= 0 || options.Lifetime > message.MaxLifetime {
+		return options, newInputError("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime)
+	}
+	return options, nil
+}
+
+func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
+	options, err := terms.parseOptions()
+	if err != nil {
+		return options, err
+	}
+	if terms.Trust != nil && len(terms.Trust) == 0 {
+		return options, newInputError("trust is empty: name at least one ledger, or omit it to trust all")
+	}
+	for _, name := range terms.Trust {
+		ledger, err := w.ParseLedger(name)
+		if err != nil {
+			return options, err
+		}
+		options.Trusted.Add(ledger)
+	}
+	options.Confirmed, options.AllowTainted = terms.Confirmed, terms.AllowTainted
+	return options, nil
+}

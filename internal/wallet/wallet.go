@@ -1,0 +1,129 @@
+// Package wallet turns operations as users write them, with key names, operator
+// names and units, into requests signed with the keys of a profile directory.
+// The command line and the gateway share it.
+package wallet
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Wallet is a profile and a client of its network.
+type Wallet struct {
+	Client  *client.Client
+	Profile identity.Profile
+}
+
+func newInputError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", client.ErrInvalidRequest, fmt.Errorf(format, arguments...))
+}
+
+// ParseLedger resolves a ledger number or an operator name.
+func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
+	ledger, err := w.Client.Manifest().FindLedger(string(name))
+	if err != nil {
+		return 0, newInputError("%w", err)
+	}
+	return ledger, nil
+}
+
+// ParseOwner resolves a hexadecimal public key or the name of one of the profile's keys.
+func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
+	if publicKey, err := receipt.ParsePublicKey(text); err == nil {
+		return publicKey, nil
+	}
+	key, err := w.Profile.LoadKey(text)
+	if err != nil {
+		return receipt.PublicKey{}, newInputError("owner is neither a public key of 64 hexadecimal digits nor a key name: %w", err)
+	}
+	return identity.GetPublicKey(key), nil
+}
+
+// FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
+func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
+		return nil, newInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
+	}
+	ids := make([]receipt.ID, len(idTexts))
+	for index, text := range idTexts {
+		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
+			return nil, newInputError("%w", err)
+		}
+	}
+	if ledger == "" {
+		return w.Client.FindReceipts(ctx, ids...)
+	}
+	ledgerID, err := w.ParseLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	views, err := w.Client.Read(ctx, ledgerID, ids...)
+	found := make([]client.Receipt, len(views))
+	for index, view := range views {
+		found[index] = client.Receipt{ReceiptView: view, Ledger: ledgerID}
+	}
+	return found, err
+}
+
+// findInputs returns the current states of receipts that are live.
+func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
+	found, err := w.FindReceipts(ctx, ledger, idTexts...)
+	states := make([]receipt.State, len(found))
+	for index, input := range found {
+		switch {
+		case input.Status == message.StatusUnknown:
+			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, input.State.ID)
+		case !input.Status.IsLive():
+			return nil, newInputError("receipt %v is %v, expected ACTIVE", input.State.ID, input.Status)
+		}
+		states[index] = input.State
+	}
+	return states, err
+}
+
+// FindSigner returns the signer of publicKey, if the profile has its private key.
+func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) {
+	named, err := w.Profile.FindKey(publicKey)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewSigner(named.Key), nil
+}
+
+func (w *Wallet) signAsOwners(request *client.Request, owners ...receipt.PublicKey) error {
+	for _, owner := range owners {
+		signer, err := w.FindSigner(owner)
+		if err != nil {
+			return fmt.Errorf("sign as owner: %w", err)
+		}
+		request.Sign(signer)
+	}
+	return nil
+}
+
+// signOrder takes the results of one of the client's Build methods.
+func (w *Wallet) signOrder(request *client.Request, err error) (*client.Request, error) {
+	if err != nil {
+		return nil, err
+	}
+	return request, w.signAsOwners(request, request.Order.AppendOwners(nil)...)
+}
+
+func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error) {
+	manifest := w.Client.Manifest()
+	if err := request.Validate(len(manifest.Ledgers)); err != nil {
+		return nil, newInputError("%w", err)
+	}
+	signer, err := w.FindSigner(manifest.Ledgers[request.Ledger].OperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("sign as operator of %s: %w", manifest.DescribeLedger(request.Ledger), err)
+	}
+	request.SignAsOperator(signer)
+	return request, nil
+}
