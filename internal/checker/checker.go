@@ -80,18 +80,20 @@ type call struct {
 
 // Checker accumulates histories. The zero value is not usable; call New.
 type Checker struct {
-	fileNames []string
-	orders    []*order
-	orderByID map[receipt.OrderID]*order
-	chains    []*chain
-	chainByID map[receipt.ID]*chain
-	faults    []fault
-	result    Result
+	fileNames         []string
+	directRecordCount int32
+	orders            []*order
+	orderByID         map[receipt.OrderID]*order
+	chains            []*chain
+	chainByID         map[receipt.ID]*chain
+	faults            []fault
+	result            Result
 }
 
 // New returns a Checker without records.
 func New() *Checker {
 	return &Checker{
+		fileNames: []string{"record"},
 		orderByID: map[receipt.OrderID]*order{},
 		chainByID: map[receipt.ID]*chain{},
 		result:    Result{Violations: []Violation{}},
@@ -124,6 +126,12 @@ func (c *Checker) AddHistory(fileName string, input io.Reader) error {
 		return fmt.Errorf("%s: %w", fileName, err)
 	}
 	return nil
+}
+
+// AddRecord adds one record and retains it. Violations cite it as "record:N", counting from 1.
+func (c *Checker) AddRecord(record *history.Record) {
+	c.directRecordCount++
+	c.addRecord(call{start: record.Start, end: record.End, lineNumber: c.directRecordCount}, record)
 }
 
 // CheckPromises returns the verdict on all added records. Call it once. It

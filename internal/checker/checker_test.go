@@ -32,6 +32,7 @@ func newRead(start receipt.Timestamp, view history.Receipt) *history.Record {
 }
 
 func newOrder(start receipt.Timestamp, outcome string, destination label.LedgerID, item history.Item) *history.Record {
+	item.Owners = make([]receipt.PublicKey, 1)
 	return &history.Record{
 		Type: history.TypeOrder, Start: start, End: start + 9, OrderID: receipt.NewOrderID(start, [32]byte{byte(destination)}),
 		Ledger: destination, Outcome: outcome, Items: []history.Item{item},
@@ -125,7 +126,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"saved_output_lost", checker.SingleControl, func(r namedRecords) { r["final output"].Receipts[0].Status = history.Unknown }},
 		{"version_gap", checker.SingleControl, func(r namedRecords) { delete(r, "refused"); delete(r, "read restored") }},
 		{"wrong_source", checker.SingleControl, func(r namedRecords) { r["transfer"].Items[0].Inputs[0].Source = 2 }},
-		{"wrong_owner", checker.SingleControl, func(r namedRecords) { r["merge"].Items[0].Owner[0] = 1 }},
+		{"wrong_owner", checker.SingleControl, func(r namedRecords) { r["merge"].Items[0].Owners[0][0] = 1 }},
 		{"label_omits_source", checker.CompleteLabels, func(r namedRecords) { getOutput(r["merge"]).Ledgers = []int{0, 2, 3} }},
 		{"label_omits_ancestor", checker.CompleteLabels, func(r namedRecords) { getOutput(r["merge"]).Ledgers = []int{0, 1, 3} }},
 		{"label_omits_returning_ledger", checker.CompleteLabels, func(r namedRecords) { r["read restored"].Receipts[0].Ledgers = []int{0, 1} }},

@@ -156,14 +156,15 @@ func (c *Checker) applySavedStep(chain *chain, current *version, saved *step) bo
 func (c *Checker) appendSavedVersion(chain *chain, next version, item *history.Item) {
 	output, order := next.state, next.order
 	next.addController(order.destination)
-	hasInputs := len(item.Inputs) > 0
-	if output.Status != history.Active || output.Version != uint64(len(chain.versions)) ||
-		output.Controller != order.destination || (hasInputs && output.Owner != item.Owner) {
+	if output.Status != history.Active || output.Version != uint64(len(chain.versions)) || output.Controller != order.destination {
 		c.reportViolation(SingleControl, order.call,
-			"output %v is %s with version %d, controller %d and owner %v; expected ACTIVE, %d, %d and %v",
-			chain.id, output.Status, output.Version, output.Controller, output.Owner, len(chain.versions), order.destination, item.Owner)
+			"output %v is %s with version %d and controller %d; expected ACTIVE, %d and %d",
+			chain.id, output.Status, output.Version, output.Controller, len(chain.versions), order.destination)
 	}
-	if hasInputs && output == &item.Outputs[0] {
+	if len(item.Inputs) > 0 && output == &item.Outputs[0] {
+		if !slices.EqualFunc(item.Outputs, item.Owners, func(saved history.Receipt, owner receipt.PublicKey) bool { return saved.Owner == owner }) {
+			c.reportViolation(SingleControl, order.call, "the outputs of the %s do not have the requested owners %v", item.Type, item.Owners)
+		}
 		c.checkConservation(order, item)
 	}
 	c.checkLabel(order.call, output, next.ancestry)

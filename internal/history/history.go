@@ -82,9 +82,9 @@ type Record struct {
 type Item struct {
 	Type   string  `json:"type"`
 	Inputs []Input `json:"inputs"`
-	// Owner is the requested owner of all outputs.
-	Owner   receipt.PublicKey `json:"owner,omitzero"`
-	Outputs []Receipt         `json:"outputs,omitempty"`
+	// Owners holds the requested owner of each output.
+	Owners  []receipt.PublicKey `json:"owners,omitempty"`
+	Outputs []Receipt           `json:"outputs,omitempty"`
 }
 
 // Input is the state that a client asked to consume.
