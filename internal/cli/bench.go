@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/trace"
+)
+
+const maxTracePartCount = 256
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "bench", Short: "Generate and replay benchmark traces"}
+	command.AddCommand(newBenchGenerateCommand(env), newBenchRunCommand(env), newBenchSplitCommand(env), newBenchCombineCommand(env))
+	return command
+}
+
+func newBenchGenerateCommand(env *environment) *cobra.Command {
+	var workload trace.Workload
+	command := &cobra.Command{
+		Use:     "generate",
+		Short:   "Write the standard workload to standard output as a trace",
+		Example: "  tessera bench generate --ledgers 4 --receipts 100000 --rate 1000 --seconds 30 > trace.jsonl",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if err := workload.Validate(); err != nil {
+				return newUsageError("%w", err)
+			}
+			return trace.Generate(env.stdout, workload)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&workload.LedgerCount, "ledgers", 40, "number of ledgers")
+	flags.IntVar(&workload.ReceiptCount, "receipts", 1_000_000, "number of receipts to issue")
+	flags.IntVar(&workload.Rate, "rate", 5000, "transfers per second")
+	flags.IntVar(&workload.Seconds, "seconds", 60, "duration of the timed part")
+	flags.Uint64Var(&workload.Seed, "seed", 1, "random seed")
+	return command
+}
+
+// fileSet opens files and closes them together. After an error it opens no more.
+type fileSet struct {
+	files []*os.File
+	err   error
+}
+
+func (f *fileSet) addFile(open func(string) (*os.File, error), path string) (file *os.File) {
+	if f.err == nil {
+		if file, f.err = open(path); f.err == nil {
+			f.files = append(f.files, file)
+		}
+	}
+	return file
+}
+
+// createFile truncates or creates path, unless it is already in the set.
+func (f *fileSet) createFile(path string) *os.File {
+	existing, _ := os.Stat(path)
+	for _, file := range f.files {
+		if opened, _ := file.Stat(); os.SameFile(existing, opened) {
+			f.err = newUsageError("output file %s is also used as %s", path, file.Name())
+		}
+	}
+	return f.addFile(os.Create, path)
+}
+
+// closeFiles returns err together with any error from opening or closing a file.
+func (f *fileSet) closeFiles(err error) error {
+	for _, file := range f.files {
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(f.err, err)
+}
+
+func newBenchSplitCommand(env *environment) *cobra.Command {
+	var tracePath, outputDirectory string
+	var partCount int
+	command := &cobra.Command{
+		Use:   "split --trace FILE --parts N",
+		Short: "Split a trace into independent traces, one per load generator",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if tracePath == "" || partCount < 1 || partCount > maxTracePartCount {
+				return newUsageError("--trace and --parts (1 to %d) are required", maxTracePartCount)
+			}
+			files := fileSet{err: os.MkdirAll(outputDirectory, 0o750)}
+			input := files.addFile(os.Open, tracePath)
+			paths, outputs := make([]string, partCount), make([]io.Writer, partCount)
+			for index := range paths {
+				paths[index] = filepath.Join(outputDirectory, fmt.Sprintf("part-%d.jsonl", index))
+				outputs[index] = files.createFile(paths[index])
+			}
+			if files.err != nil {
+				return files.closeFiles(nil)
+			}
+			if err := files.closeFiles(trace.Partition(input, outputs)); err != nil {
+				return err
+			}
+			return env.printResult(map[string]any{"traces": paths}, func(output io.Writer) {
+				for _, path := range paths {
+					fmt.Fprintln(output, path)
+				}
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&tracePath, "trace", "", "trace file")
+	flags.IntVar(&partCount, "parts", 0, "number of load generators")
+	flags.StringVar(&outputDirectory, "output-directory", ".", "directory for part-0.jsonl, part-1.jsonl, ...")
+	return command
+}
+
+func newBenchCombineCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "combine PARTIAL_RESULT...",
+		Short: "Combine the partial results of several load generators into one report",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			var files fileSet
+			var inputs []io.Reader
+			for _, path := range paths {
+				inputs = append(inputs, files.addFile(os.Open, path))
+			}
+			if files.err != nil {
+				return files.closeFiles(nil)
+			}
+			report, err := loadgen.Combine(inputs)
+			return env.printBenchReport(report, files.closeFiles(err))
+		},
+	}
+}
+
+// printBenchReport prints report unless it is nil, and returns an error unless the run succeeded.
+func (env *environment) printBenchReport(report *loadgen.Report, runErr error) error {
+	if report == nil {
+		return runErr
+	}
+	if runErr == nil && report.FailedOperations > 0 {
+		runErr = fmt.Errorf("%d operations failed", report.FailedOperations)
+	}
+	return errors.Join(runErr, env.printResult(report, report.WriteText))
+}

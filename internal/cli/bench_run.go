@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/history"
+	"github.com/tevora-clearing/tessera/internal/loadgen"
+)
+
+// benchHeapHeadroom is how far the load generator's heap may grow between collections.
+const benchHeapHeadroom = 512 << 20
+
+type benchRunFlags struct {
+	options                                                   loadgen.Options
+	tracePath, historyPath, partialResultPath, cpuProfilePath string
+	startAtSeconds                                            int64
+}
+
+func newBenchRunCommand(env *environment) *cobra.Command {
+	var run benchRunFlags
+	command := &cobra.Command{
+		Use:   "run --trace FILE",
+		Short: "Replay a trace against the profile's network and check every answer",
+		Long: "Replay a trace against the profile's network, check every answer and read the final state back.\n" +
+			"It issues receipts, so use a test network whose operator keys are in the profile.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			switch {
+			case run.tracePath == "":
+				return newUsageError("--trace is required")
+			case run.options.Probes && run.historyPath == "":
+				return newUsageError("--probes needs --history")
+			case run.options.Deadline <= 0 || run.options.StallTimeout <= 0:
+				return newUsageError("--deadline and --timeout must be positive")
+			}
+			return env.printBenchReport(run.replayTrace(command.Context(), env))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&run.tracePath, "trace", "", "trace file, or - for standard input")
+	flags.StringVar(&run.historyPath, "history", "", "record every request and answer in this file, for 'tessera check'")
+	flags.BoolVar(&run.options.Probes, "probes", false, "add racing reads and double-spend attempts to the history")
+	flags.BoolVar(&run.options.Confirmed, "confirmed", false, "transfer in confirmed mode")
+	flags.DurationVar(&run.options.Deadline, "deadline", loadgen.DefaultDeadline, "lifetime of each order")
+	flags.DurationVar(&run.options.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
+	flags.Int64Var(&run.startAtSeconds, "start-at", 0, "start the timed part no earlier than this Unix time, in seconds")
+	flags.StringVar(&run.partialResultPath, "partial-result", "", "write this generator's input to 'tessera bench combine' to this file")
+	flags.StringVar(&run.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile of the timed part to this file")
+	return command
+}
+
+func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*loadgen.Report, error) {
+	s, err := env.openSession()
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	options, input := run.options, env.stdin
+	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
+	options.OnStart = setHeapHeadroom
+	var files fileSet
+	if run.tracePath != "-" {
+		input = files.addFile(os.Open, run.tracePath)
+	}
+	if run.historyPath != "" {
+		options.History = history.NewWriter(files.createFile(run.historyPath))
+	}
+	if run.partialResultPath != "" {
+		options.PartialResult = files.createFile(run.partialResultPath)
+	}
+	if run.cpuProfilePath != "" {
+		profile := files.createFile(run.cpuProfilePath)
+		options.OnFinish = pprof.StopCPUProfile
+		options.OnStart = func() {
+			setHeapHeadroom()
+			files.err = pprof.StartCPUProfile(profile)
+		}
+	}
+	if files.err != nil {
+		return nil, files.closeFiles(nil)
+	}
+	report, err := loadgen.Run(ctx, s.client, input, options)
+	if options.History != nil {
+		err = errors.Join(err, options.History.Flush())
+	}
+	return report, files.closeFiles(err)
+}
+
+// setHeapHeadroom replaces the collector's proportional headroom, which is too
+// small for a small trace and doubles the memory of a large one.
+func setHeapHeadroom() {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	debug.SetGCPercent(int(min(max(100*benchHeapHeadroom/statistics.HeapAlloc, 25), 400)))
+}

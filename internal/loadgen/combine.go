@@ -1,0 +1,107 @@
+package loadgen
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A partial result is one generator's share of a run: a line
+// "receipt,owner,ledger" per live receipt in ascending order, and then one
+// line with its Measurements in JSON.
+const maxPartialResultLineSize = 1 << 30
+
+// ErrInvalidPartialResult matches the errors of Combine about its inputs' contents.
+var ErrInvalidPartialResult = errors.New("invalid partial result")
+
+// finalState hashes the lines "receipt,owner,ledger\n" of the live receipts.
+type finalState struct {
+	hasher       hash.Hash
+	receiptCount int
+}
+
+func newFinalState() *finalState { return &finalState{hasher: sha256.New()} }
+
+func (f *finalState) addLine(line []byte) {
+	f.hasher.Write(line)
+	f.receiptCount++
+}
+
+func (f *finalState) computeDigest() string { return hex.EncodeToString(f.hasher.Sum(nil)) }
+
+type partialResultReader struct {
+	scanner *bufio.Scanner
+	// number is the receipt of the current line. It is valid until measurements is set.
+	number       int64
+	measurements *Measurements
+}
+
+func (p *partialResultReader) readLine() error {
+	if !p.scanner.Scan() {
+		return cmp.Or(p.scanner.Err(), fmt.Errorf("%w: it ends without measurements", ErrInvalidPartialResult))
+	}
+	var err error
+	if line := p.scanner.Text(); strings.HasPrefix(line, "{") {
+		err = json.Unmarshal(p.scanner.Bytes(), &p.measurements)
+	} else {
+		field, _, _ := strings.Cut(line, ",")
+		p.number, err = strconv.ParseInt(field, 10, 64)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPartialResult, err)
+	}
+	if p.measurements != nil && p.measurements.Start.IsZero() {
+		return fmt.Errorf("%w: its measurements have no start time", ErrInvalidPartialResult)
+	}
+	return nil
+}
+
+// Combine returns the report of a run from the partial results of all its generators.
+func Combine(partialResults []io.Reader) (*Report, error) {
+	var active []*partialResultReader
+	var parts []*Measurements
+	advanceReader := func(reader *partialResultReader) error {
+		err := reader.readLine()
+		if reader.measurements != nil {
+			parts = append(parts, reader.measurements)
+		} else {
+			active = append(active, reader)
+		}
+		return err
+	}
+	for _, input := range partialResults {
+		scanner := bufio.NewScanner(input)
+		scanner.Buffer(make([]byte, 1<<16), maxPartialResultLineSize)
+		if err := advanceReader(&partialResultReader{scanner: scanner}); err != nil {
+			return nil, err
+		}
+	}
+	state := newFinalState()
+	for previous := int64(-1); len(active) > 0; {
+		slices.SortFunc(active, func(a, b *partialResultReader) int { return cmp.Compare(b.number, a.number) })
+		lowest := active[len(active)-1]
+		if lowest.number <= previous {
+			return nil, fmt.Errorf("%w: receipt %d is repeated or out of order", ErrInvalidPartialResult, lowest.number)
+		}
+		previous, active = lowest.number, active[:len(active)-1]
+		state.addLine([]byte(lowest.scanner.Text() + "\n"))
+		if err := advanceReader(lowest); err != nil {
+			return nil, err
+		}
+	}
+	total := newMeasurements()
+	total.Start = slices.MinFunc(parts, func(a, b *Measurements) int { return a.Start.Compare(b.Start) }).Start
+	for _, part := range parts {
+		total.addMeasurements(part)
+	}
+	return total.buildReport(state), nil
+}

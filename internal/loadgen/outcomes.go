@@ -1,0 +1,131 @@
+package loadgen
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// The delay before a retry doubles from minRetryDelay, at most maxRetryDoublings times.
+const (
+	minRetryDelay     = 15 * time.Millisecond
+	maxRetryDoublings = 6
+)
+
+func computeRetryDelay(retryCount int) time.Duration {
+	return minRetryDelay << min(retryCount, maxRetryDoublings)
+}
+
+func (r *runner) handleOutcome(current *task, outputs []receipt.State, outcome *client.Outcome, err error) {
+	switch {
+	case err != nil:
+		r.finishBatch(current, err)
+	case outcome.Status == client.Saved:
+		err = r.applySavedOutcome(current, outputs, outcome.Receipts)
+		r.sendReadProbes(current, 0)
+		r.sendDoubleSpendProbe(current)
+		r.finishBatch(current, err)
+	case current.mayRetry(outcome.Reason) && time.Since(current.started) < maxRetryDuration:
+		r.countRetry(outcome.Reason.String())
+		r.retryWhenRestored(current, 0)
+	default:
+		r.finishBatch(current, fmt.Errorf("order %v is REFUSED: %s", outcome.OrderID, outcome.Reason.Describe()))
+	}
+}
+
+// maxRetryDuration limits how long one operation is retried after refusals.
+const maxRetryDuration = time.Hour
+
+// mayRetry reports whether honest ledgers can refuse a valid operation for reason.
+func (t *task) mayRetry(reason message.Reason) bool {
+	switch reason {
+	case message.ReasonExpired, message.ReasonDestinationUnresponsive, message.ReasonNotConfirmed, message.ReasonDisputed:
+		return true
+	case message.ReasonInputNotActive, message.ReasonInputMismatch:
+		// A source may export an earlier attempt after the destination has refused it.
+		return t.retryCount > 0
+	default:
+		return false
+	}
+}
+
+func (r *runner) countRetry(reason string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.measurements.RetryCounts[reason]++
+}
+
+// retryWhenRestored waits until the inputs from firstIndex on are ACTIVE again, and then restarts the task.
+func (r *runner) retryWhenRestored(current *task, firstIndex int) {
+	current.retryCount++
+	time.AfterFunc(computeRetryDelay(current.retryCount-1), func() { r.refreshInputs(current, firstIndex) })
+}
+
+func (r *runner) refreshInputs(current *task, index int) {
+	if index == len(current.inputs) {
+		r.ready <- current
+		return
+	}
+	expected := &current.inputs[index]
+	r.readReceipt(expected.state.Controller, expected.state.ID, func(view *message.ReceiptView, err error) {
+		if err == nil && view.Status == message.StatusOutgoing {
+			r.retryWhenRestored(current, index)
+			return
+		}
+		if err == nil {
+			if view.State.Version == expected.state.Version+1 {
+				expected.state.Version, expected.state.Origin = view.State.Version, view.State.Origin
+				expected.visited |= foldSet(label.NewSet(current.getDestination()))
+			}
+			err = expected.checkView(view)
+		}
+		if err != nil {
+			r.finishBatch(current, fmt.Errorf("after a refusal: %w", err))
+			return
+		}
+		r.model.storeExpectation(current.numbers[index], expected)
+		r.refreshInputs(current, index+1)
+	})
+}
+
+// applySavedOutcome checks views against the computed outputs and updates the model.
+func (r *runner) applySavedOutcome(current *task, outputs []receipt.State, views []message.ReceiptView) error {
+	operationType := current.operation.Type
+	if operationType == trace.Redeem {
+		if len(views) != 1 || views[0].Status != message.StatusRedeemed || views[0].State.ID != current.inputs[0].state.ID {
+			return fmt.Errorf("the saved outcome is %+v, expected one REDEEMED receipt", views)
+		}
+	} else if len(views) != len(outputs) {
+		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), len(outputs))
+	}
+	visited := foldSet(label.NewSet(current.getDestination()))
+	if operationType != trace.Transfer {
+		for index := range current.inputs {
+			visited |= current.inputs[index].visited
+			r.model.setStatus(current.numbers[index], recordRetired)
+		}
+	}
+	for index := range outputs {
+		expected := expectation{state: outputs[index], owner: r.model.findOwner(outputs[index].Owner), visited: visited}
+		var number int64
+		switch operationType {
+		case trace.Issue:
+			number = current.batch[index].numbers[0]
+		case trace.Transfer:
+			number, expected.visited = current.numbers[index], visited|current.inputs[index].visited
+		default:
+			number = current.numbers[current.inputCount+index]
+		}
+		if err := expected.checkView(&views[index]); err != nil {
+			return err
+		}
+		current.labelEntryCount = max(current.labelEntryCount, views[index].Label.Size())
+		r.model.storeExpectation(number, &expected)
+	}
+	return nil
+}
