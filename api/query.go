@@ -1,5 +1,13 @@
 package api
 
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
 // Query kinds that package client uses. Bodies are JSON unless noted.
 const (
 	// QueryKeys takes a KeysQuery and returns a KeysResult.
@@ -7,6 +15,21 @@ const (
 	// QueryRequest takes a 32-byte order ID and returns the encoded
 	// message.Request with that ID, if the ledger's archive has it.
 	QueryRequest = "request"
+	// QueryHeight takes no body and returns the committed height.
+	QueryHeight = "height"
+	// QueryHistory takes a HistoryQuery and returns an EventsResult.
+	QueryHistory = "history"
+	// QueryFeed takes a FeedQuery and returns an EventsResult.
+	QueryFeed = "feed"
+	// QueryHoldings takes a HoldingsQuery and returns a HoldingsResult.
+	QueryHoldings = "holdings"
+)
+
+const (
+	// MaxHistoryReceipts bounds HistoryQuery.ReceiptIDs.
+	MaxHistoryReceipts = 256
+	// HoldingsRangeSize is the number of table slots that one HoldingsQuery scans.
+	HoldingsRangeSize = 1 << 15
 )
 
 // KeysQuery says which keys the client knows.
@@ -20,4 +43,68 @@ type KeysQuery struct {
 type KeysResult struct {
 	Manifest   []byte `json:"manifest,omitempty"`
 	EpochChain []byte `json:"epoch_chain,omitempty"`
+}
+
+// HistoryQuery selects the events that changed ReceiptIDs or that issued Warrant.
+// Warrant numbers can be guessed, so only the operator and auditors may use one.
+type HistoryQuery struct {
+	ReceiptIDs []receipt.ID `json:"receipt_ids,omitempty"`
+	Warrant    string       `json:"warrant,omitempty"`
+	FromHeight uint64       `json:"from_height"`
+	// FirstOnly ends the search at the first block with a match.
+	FirstOnly bool `json:"first_only,omitempty"`
+}
+
+// OwnerAccess names an owner. Unless the client is an auditor or the ledger's
+// operator, it must also carry that owner's signature on its Digest.
+type OwnerAccess struct {
+	Owner     receipt.PublicKey `json:"owner"`
+	Expiry    receipt.Timestamp `json:"expiry"`
+	Signature receipt.Signature `json:"signature"`
+}
+
+// Digest returns what the owner signs. It covers ledger, so that a replica
+// cannot reuse the signature at another one.
+func (a *OwnerAccess) Digest(network receipt.NetworkID, ledger label.LedgerID) [32]byte {
+	buffer := append(append([]byte("tessera/owner-access\x00"), network[:]...), byte(ledger))
+	return sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(a.Expiry)))
+}
+
+// FeedQuery selects an owner's events from FromHeight to ToHeight, inclusive.
+type FeedQuery struct {
+	OwnerAccess
+	FromHeight uint64 `json:"from_height"`
+	ToHeight   uint64 `json:"to_height"`
+}
+
+// EventsResult is one page of events in ledger order. Honest replicas with the
+// same blocks return the same bytes.
+type EventsResult struct {
+	Events []ArchivedEvent `json:"events"`
+	// NextHeight is where the next page starts, or 0 after the last page.
+	NextHeight uint64 `json:"next_height"`
+	// Pruned reports that the archive lacks the ledger's first blocks.
+	Pruned bool `json:"pruned,omitempty"`
+}
+
+// ArchivedEvent is an encoded message.Event, reduced to one receipt or one item
+// of an order, so that it reveals nothing of the others. It has no proof.
+type ArchivedEvent struct {
+	Height uint64            `json:"height"`
+	Time   receipt.Timestamp `json:"time"`
+	Event  []byte            `json:"event"`
+}
+
+// HoldingsQuery selects an owner's live receipts in one range of the receipt
+// table, whose layout is the same on all replicas.
+type HoldingsQuery struct {
+	OwnerAccess
+	RangeIndex uint32 `json:"range_index"`
+}
+
+// HoldingsResult answers a HoldingsQuery.
+type HoldingsResult struct {
+	// ReceiptIDs holds concatenated 16-byte IDs.
+	ReceiptIDs  []byte `json:"receipt_ids"`
+	IsLastRange bool   `json:"is_last_range"`
 }

@@ -18,9 +18,9 @@ var (
 	ErrInvalidRequest   = errors.New("invalid request")
 	ErrNotFound         = errors.New("not found")
 	ErrPruned           = errors.New("history is pruned")
-	// ErrInvalidOutcome reports a certified outcome that contradicts its order,
-	// which only a dishonest ledger can produce.
-	ErrInvalidOutcome = errors.New("certified outcome contradicts the order")
+	ErrInvalidFile      = errors.New("invalid file")
+	// ErrDishonestLedger reports a quorum's answer that no honest ledger can give.
+	ErrDishonestLedger = errors.New("the ledger's answer violates the protocol")
 )
 
 var errorsByCode = map[api.ErrorCode]error{

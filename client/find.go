@@ -162,11 +162,15 @@ type ledgerResponse[T any] struct {
 	err    error
 }
 
-// askAllLedgers calls ask for each ledger concurrently. The capacity of the
-// result is the number of responses.
 func askAllLedgers[T any](c *Client, ask func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
-	responses := make(chan ledgerResponse[T], c.keyring.LedgerCount())
-	for ledger := range label.NewRangeSet(cap(responses)).All() {
+	return askLedgers(label.NewRangeSet(c.keyring.LedgerCount()), ask)
+}
+
+// askLedgers calls ask for each of ledgers concurrently. The capacity of the
+// result is the number of responses.
+func askLedgers[T any](ledgers label.Set, ask func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
+	responses := make(chan ledgerResponse[T], ledgers.Len())
+	for ledger := range ledgers.All() {
 		go func() {
 			value, err := ask(ledger)
 			responses <- ledgerResponse[T]{ledger, value, err}

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -57,11 +58,8 @@ func (o *Outcome) Event() message.Event {
 // checkOutputs checks a saved order's outputs against the order.
 func checkOutputs(request *Request, outputs []message.ReceiptView) error {
 	for index := range outputs {
-		required := outputs[index].State.Backing.Issuers()
-		required.Add(request.Order.Header.Destination)
-		if ledgers := outputs[index].Label.Ledgers(); !required.IsSubsetOf(ledgers) {
-			return fmt.Errorf("%w: order %v: label of output %d is %v, expected a superset of %v",
-				ErrInvalidOutcome, request.ID, index, ledgers, required)
+		if err := checkView(request.Order.Header.Destination, &outputs[index]); err != nil {
+			return err
 		}
 	}
 	if request.InputStates == nil {
@@ -69,16 +67,28 @@ func checkOutputs(request *Request, outputs []message.ReceiptView) error {
 	}
 	expected, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
 	if err != nil {
-		return fmt.Errorf("%w: order %v: %w", ErrInvalidOutcome, request.ID, err)
+		return fmt.Errorf("%w: order %v: %w", ErrDishonestLedger, request.ID, err)
 	}
 	if len(outputs) != len(expected) {
-		return fmt.Errorf("%w: order %v: output count is %d, expected %d", ErrInvalidOutcome, request.ID, len(outputs), len(expected))
+		return fmt.Errorf("%w: order %v: output count is %d, expected %d", ErrDishonestLedger, request.ID, len(outputs), len(expected))
 	}
 	for index := range expected {
 		if !outputs[index].State.Equal(&expected[index]) {
 			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v",
-				ErrInvalidOutcome, request.ID, index, outputs[index].State, expected[index])
+				ErrDishonestLedger, request.ID, index, outputs[index].State, expected[index])
 		}
+	}
+	return nil
+}
+
+// checkView checks that ledger has not omitted itself or an issuer from the
+// label of a receipt that it holds.
+func checkView(ledger label.LedgerID, view *message.ReceiptView) error {
+	required := view.State.Backing.Issuers()
+	required.Add(ledger)
+	if ledgers := view.Label.Ledgers(); view.Status.IsLive() && (view.State.Controller != ledger || !required.IsSubsetOf(ledgers)) {
+		return fmt.Errorf("%w: receipt %v has controller %d and label %v, expected %d and a superset of %v",
+			ErrDishonestLedger, view.State.ID, view.State.Controller, ledgers, ledger, required)
 	}
 	return nil
 }

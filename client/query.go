@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -14,7 +16,7 @@ import (
 )
 
 // nextReplicaDelay is how long Query waits for one replica before it also asks the next.
-const nextReplicaDelay = time.Second
+const nextReplicaDelay = 400 * time.Millisecond
 
 type queryCall struct {
 	ctx     context.Context
@@ -34,47 +36,89 @@ func (c *Client) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind
 // answer, returns nil. It retries replicas that are unavailable until ctx ends,
 // and gives up once a quorum has failed for any other reason.
 func (c *Client) Query(ctx context.Context, ledger label.LedgerID, kind string, body []byte, accept func(answer []byte) error) error {
+	return c.collectAnswers(ctx, ledger, kind, body, 1, func(_ uint8, answer []byte) error { return accept(answer) })
+}
+
+// QueryMatching returns an answer that f+1 replicas of ledger gave byte for
+// byte, and so at least one honest replica. It retries like Query.
+func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
+	answers := map[uint8][]byte{}
+	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
+		answers[replicaIndex] = answer
+		var agreeing replicaSet
+		for index, other := range answers {
+			if bytes.Equal(other, answer) {
+				agreeing |= 1 << index
+			}
+		}
+		if !agreeing.hasHonestReplica() {
+			return errTooFewAnswers
+		}
+		matching = answer
+		return nil
+	})
+	return matching, err
+}
+
+// errTooFewAnswers is the result of an accept function that keeps a valid
+// answer and needs those of further replicas.
+var errTooFewAnswers = fmt.Errorf("%w: too few replicas gave matching answers", ErrUnavailable)
+
+type queryResponse struct {
+	replica *stream
+	body    []byte
+	err     error
+}
+
+// collectAnswers implements Query. It starts with initialCount replicas at once.
+func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind string, body []byte, initialCount int,
+	accept func(replicaIndex uint8, answer []byte) error,
+) error {
 	if err := c.checkLedger(ledger); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type response struct {
-		replica *stream
-		body    []byte
-		err     error
-	}
 	s := c.getSession(ledger)
-	candidates, responses := s.rankReplicas(), make(chan response, proof.ReplicaCount)
-	first, timer := candidates[0], time.NewTimer(0)
+	candidates, responses := s.rankReplicas(), make(chan queryResponse, proof.ReplicaCount)
+	var waiting []*stream
+	timer := time.NewTimer(nextReplicaDelay)
 	defer timer.Stop()
+	askNext := func() {
+		if len(candidates) > 0 {
+			replica := candidates[0]
+			candidates, waiting = candidates[1:], append(waiting, replica)
+			c.startQuery(ctx, replica.id, kind, body, func(body []byte, err error) { responses <- queryResponse{replica, body, err} })
+			timer.Reset(nextReplicaDelay)
+		}
+	}
+	for range initialCount {
+		askNext()
+	}
 	var lastError error
-	for errorCount, finalCount := 0, 0; finalCount < proof.QuorumSize; {
+	for responseCount, finalCount := 0, 0; finalCount < proof.QuorumSize; {
 		select {
 		case <-ctx.Done():
 			return newTimeoutError(ctx, ledger, lastError)
 		case <-timer.C:
-			if len(candidates) > 0 {
-				replica := candidates[0]
-				candidates = candidates[1:]
-				c.startQuery(ctx, replica.id, kind, body, func(body []byte, err error) { responses <- response{replica, body, err} })
-				timer.Reset(nextReplicaDelay)
-			}
-		case received := <-responses:
-			if lastError = received.err; lastError == nil {
-				if lastError = accept(received.body); lastError == nil {
-					s.demoteUnless(received.replica == first, first)
+			askNext()
+		case response := <-responses:
+			waiting = slices.DeleteFunc(waiting, func(replica *stream) bool { return replica == response.replica })
+			if lastError = response.err; lastError == nil {
+				if lastError = accept(response.replica.id.Index, response.body); lastError == nil {
+					s.suspectFirst(waiting)
 					return nil
 				}
 			}
 			if errors.Is(lastError, ErrUnavailable) || errors.Is(lastError, ErrOverloaded) {
-				candidates = append(candidates, received.replica)
+				candidates = append(candidates, response.replica)
 			} else {
 				finalCount++
 			}
-			timer.Reset(0)
-			if errorCount++; errorCount >= proof.ReplicaCount {
-				timer.Reset(computeBackoff(errorCount/proof.ReplicaCount-1) / proof.ReplicaCount)
+			if responseCount++; responseCount >= proof.ReplicaCount {
+				timer.Reset(computeBackoff(responseCount/proof.ReplicaCount-1) / proof.ReplicaCount)
+			} else if responseCount >= initialCount || !errors.Is(lastError, errTooFewAnswers) {
+				askNext()
 			}
 		}
 	}
@@ -94,16 +138,17 @@ func encodeQuery(query any) []byte {
 func (s *session) rankReplicas() []*stream {
 	s.lock()
 	defer s.unlock()
-	first := s.getWatcher().id.Index
-	return append(append([]*stream{}, s.streams[first:]...), s.streams[:first]...)
+	first, spare := s.getWatcher().id.Index, s.getSpare()
+	ranked := slices.Concat(s.streams[first:], s.streams[:first])
+	return append(slices.DeleteFunc(ranked, func(replica *stream) bool { return replica == spare }), spare)
 }
 
-// demoteUnless makes replica the last choice of later calls unless it has answered.
-func (s *session) demoteUnless(hasAnswered bool, replica *stream) {
-	if !hasAnswered {
+// suspectFirst makes the first of slowReplicas, if any, the last choice of later calls.
+func (s *session) suspectFirst(slowReplicas []*stream) {
+	if len(slowReplicas) > 0 {
 		s.lock()
 		defer s.unlock()
-		s.suspect = replica
+		s.suspect = slowReplicas[0]
 	}
 }
 

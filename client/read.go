@@ -202,7 +202,11 @@ func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) 
 func (s *session) resolveRead(entry *readEntry, view *message.ReceiptView) {
 	call := entry.call
 	if view.State.ID != entry.id {
-		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrInvalidOutcome, s.ledger, view.State.ID, entry.id))
+		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrDishonestLedger, s.ledger, view.State.ID, entry.id))
+		return
+	}
+	if err := checkView(s.ledger, view); err != nil {
+		s.failRead(call, err)
 		return
 	}
 	call.views[entry.index], entry.call = *view, nil

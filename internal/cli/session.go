@@ -2,9 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,9 +30,7 @@ type session struct {
 
 func (env *environment) openSession() (*session, error) {
 	connection, err := client.Open(env.directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; select a profile with --dir or TESSERA_DIR, or create one with 'tessera devnet up'", err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	profile := identity.Profile{Directory: env.directory}

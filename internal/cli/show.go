@@ -23,6 +23,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		view := &found[0].ReceiptView
 		result := display.NewReceipt(view)
+		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
 		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) })
 	})
 }

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// MaxHistoryEvents is the event count at which GetHistory stops following ancestors.
+const MaxHistoryEvents = 100_000
+
+// Event is one step of one receipt, or one item of a settled order. Two replicas
+// of Ledger vouch for it.
+type Event struct {
+	Ledger  label.LedgerID
+	Height  uint64
+	Time    receipt.Timestamp
+	Details message.Event
+}
+
+// History is the past of a receipt and of those that were merged or split into it.
+type History struct {
+	// Events are in causal order, whatever the ledgers' clocks say.
+	Events []Event
+	// Pruned holds the ledgers whose archives may lack earlier events.
+	Pruned label.Set
+	// IsTruncated reports that MaxHistoryEvents cut off the oldest events.
+	IsTruncated bool
+}
+
+// GetHistory returns the history of id. It starts at the controller and asks
+// only the ledgers that the events name as sources.
+func (c *Client) GetHistory(ctx context.Context, id receipt.ID) (History, error) {
+	found, err := c.FindReceipts(ctx, id)
+	if err != nil {
+		return History{}, err
+	}
+	if found[0].Status == message.StatusUnknown {
+		return History{}, fmt.Errorf("%w: no ledger knows receipt %v", ErrNotFound, id)
+	}
+	return c.GetHistoryFrom(ctx, found[0].Ledger, id)
+}
+
+// GetHistoryFrom returns the history of id up to its last record at ledger.
+func (c *Client) GetHistoryFrom(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
+	visited := map[receipt.ID]label.Set{id: label.NewSet(ledger)}
+	frontier := map[label.LedgerID][]receipt.ID{ledger: {id}}
+	for len(frontier) > 0 && !history.IsTruncated {
+		current := frontier
+		frontier = map[label.LedgerID][]receipt.ID{}
+		responses := askAllLedgers(c, func(ledger label.LedgerID) (History, error) { return c.readHistory(ctx, ledger, current[ledger]) })
+		for range cap(responses) {
+			response := <-responses
+			if response.err != nil {
+				return History{}, response.err
+			}
+			history.Events = append(history.Events, response.value.Events...)
+			history.Pruned = history.Pruned.Union(response.value.Pruned)
+			for _, event := range response.value.Events {
+				for _, input := range event.Details.Inputs {
+					if !visited[input.ID].Contains(input.Source) {
+						visited[input.ID] = visited[input.ID].Union(label.NewSet(input.Source))
+						frontier[input.Source] = append(frontier[input.Source], input.ID)
+					}
+				}
+			}
+		}
+		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
+	}
+	history.Events = sortCausally(history.Events)
+	return history, nil
+}
+
+// readHistory returns the events of ids at one ledger.
+func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history History, err error) {
+	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
+		for query := (api.HistoryQuery{ReceiptIDs: chunk, FromHeight: 1}); query.FromHeight != 0 && len(history.Events) < MaxHistoryEvents; {
+			events, result, err := c.queryEvents(ctx, ledger, api.QueryHistory, query)
+			if err != nil {
+				return History{}, err
+			}
+			if history.Events, query.FromHeight = append(history.Events, events...), result.NextHeight; result.Pruned {
+				history.Pruned.Add(ledger)
+			}
+		}
+	}
+	return history, nil
+}
+
+func (c *Client) queryEvents(ctx context.Context, ledger label.LedgerID, kind string, query any) (events []Event, result api.EventsResult, err error) {
+	answer, err := c.QueryMatching(ctx, ledger, kind, encodeQuery(query))
+	if err != nil {
+		return nil, result, err
+	}
+	if err := json.Unmarshal(answer, &result); err != nil {
+		return nil, result, fmt.Errorf("events of ledger %d: %w", ledger, err)
+	}
+	for _, archived := range result.Events {
+		details, err := message.ParseEvent(archived.Event)
+		if err != nil {
+			return nil, result, fmt.Errorf("event of ledger %d at height %d: %w", ledger, archived.Height, err)
+		}
+		events = append(events, Event{Ledger: ledger, Height: archived.Height, Time: archived.Time, Details: details})
+	}
+	return events, result, nil
+}
+
+// sortCausally removes repeated events and orders the rest by time, except that
+// an event always follows those that produced or annotated a state that it uses.
+func sortCausally(events []Event) []Event {
+	seen := map[string]bool{}
+	events = slices.DeleteFunc(events, func(event Event) bool {
+		key := string(event.Details.AppendTo(fmt.Appendf(nil, "%d/%d/", event.Ledger, event.Height)))
+		isRepeated := seen[key]
+		seen[key] = true
+		return isRepeated
+	})
+	slices.SortStableFunc(events, func(a, b Event) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Height, b.Height))
+	})
+	producers, annotations := map[message.ReceiptVersion][]int{}, map[message.ReceiptVersion][]int{}
+	for index := range events {
+		for _, view := range events[index].Details.Receipts {
+			if version := (message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version}); view.Status.IsLive() {
+				producers[version] = append(producers[version], index)
+			}
+		}
+		for _, version := range events[index].Details.Versions {
+			annotations[version] = append(annotations[version], index)
+		}
+	}
+	sorted, isVisited := make([]Event, 0, len(events)), make([]bool, len(events))
+	var visit func(indexes ...int)
+	visit = func(indexes ...int) {
+		for _, index := range indexes {
+			if isVisited[index] {
+				continue
+			}
+			isVisited[index] = true
+			for _, version := range events[index].Details.Versions {
+				visit(producers[version]...)
+			}
+			for _, version := range listConsumedVersions(&events[index].Details) {
+				visit(producers[version]...)
+				visit(annotations[version]...)
+			}
+			sorted = append(sorted, events[index])
+		}
+	}
+	for index := range events {
+		visit(index)
+	}
+	return sorted
+}
+
+func listConsumedVersions(event *message.Event) (versions []message.ReceiptVersion) {
+	for _, input := range event.Inputs {
+		versions = append(versions, input.ReceiptVersion)
+	}
+	for _, view := range event.Receipts {
+		if event.Kind == message.EventRestored {
+			versions = append(versions, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version - 1})
+		} else if !view.Status.IsLive() {
+			versions = append(versions, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version})
+		}
+	}
+	return versions
+}
+
+// GetWarrant returns the number and attributes of the warrant that state's ID
+// was issued for. The output of a merge or split has none: ErrNotFound.
+func (c *Client) GetWarrant(ctx context.Context, state *receipt.State) (message.WarrantDetails, error) {
+	if len(state.Backing) != 1 {
+		return message.WarrantDetails{}, fmt.Errorf("%w: receipt %v has %d issuers, expected 1", ErrNotFound, state.ID, len(state.Backing))
+	}
+	issued, err := c.findIssuance(ctx, state.Backing[0].Issuer, api.HistoryQuery{ReceiptIDs: []receipt.ID{state.ID}})
+	if err != nil {
+		return message.WarrantDetails{}, err
+	}
+	return issued.Details.Warrants[0], nil
+}
+
+// FindWarrant returns the event that issued a warrant number at issuer. It needs
+// the certificate of that operator or of an auditor.
+func (c *Client) FindWarrant(ctx context.Context, issuer label.LedgerID, number string) (Event, error) {
+	return c.findIssuance(ctx, issuer, api.HistoryQuery{Warrant: number})
+}
+
+func (c *Client) findIssuance(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) (Event, error) {
+	query.FirstOnly = true
+	switch events, result, err := c.queryEvents(ctx, issuer, api.QueryHistory, query); {
+	case err != nil:
+		return Event{}, err
+	case len(events) > 0 && len(events[0].Details.Warrants) == 1:
+		return events[0], nil
+	case result.Pruned:
+		return Event{}, fmt.Errorf("%w: the archive of ledger %d has no such issuance", ErrPruned, issuer)
+	}
+	return Event{}, fmt.Errorf("%w: ledger %d has no such issuance", ErrNotFound, issuer)
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// ownerAccessLifetime is how long a replica accepts an owner's signature on a query.
+const ownerAccessLifetime = 10 * time.Minute
+
+// Owner selects whose receipts to list or follow. An auditor, or an operator on
+// its own ledger, needs no Signer; every other client must hold the owner's key.
+type Owner struct {
+	PublicKey receipt.PublicKey
+	Signer    Signer
+}
+
+func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess {
+	access := api.OwnerAccess{Owner: owner.PublicKey}
+	if owner.Signer != nil {
+		access.Expiry = receipt.NewTimestamp(time.Now().Add(ownerAccessLifetime))
+		access.Signature = owner.Signer.Sign(access.Digest(c.Network(), ledger))
+	}
+	return access
+}
+
+// HoldingsCursor is a position in one ledger's list of an owner's receipts. The
+// zero value is the start.
+type HoldingsCursor struct {
+	RangeIndex uint32     `json:"range_index"`
+	FromID     receipt.ID `json:"from_id"`
+}
+
+// ListHoldings returns the live receipts of owner on ledgers, ordered by ID. It
+// is not a snapshot: a receipt that moves during the call can be missing.
+func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) ([]message.ReceiptView, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses := askLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
+		for cursor := new(HoldingsCursor); cursor != nil && err == nil; {
+			var page []message.ReceiptView
+			page, cursor, err = c.ListHoldingsPage(ctx, owner, ledger, *cursor, api.HoldingsRangeSize)
+			pages = append(pages, page)
+		}
+		return pages, err
+	})
+	var pages [][]message.ReceiptView
+	for range cap(responses) {
+		response := <-responses
+		if response.err != nil {
+			return nil, response.err
+		}
+		pages = append(pages, response.value...)
+	}
+	return SortHoldings(slices.Concat(pages...)), nil
+}
+
+// SortHoldings orders views by ID and keeps only the highest version of each,
+// because a receipt that moves during a listing can be seen on two ledgers.
+func SortHoldings(views []message.ReceiptView) []message.ReceiptView {
+	// Views are large, so pointers are sorted instead.
+	pointers := make([]*message.ReceiptView, len(views))
+	for index := range views {
+		pointers[index] = &views[index]
+	}
+	slices.SortFunc(pointers, func(a, b *message.ReceiptView) int {
+		return cmp.Or(compareIDs(a.State.ID, b.State.ID), cmp.Compare(b.State.Version, a.State.Version))
+	})
+	sorted := make([]message.ReceiptView, 0, len(views))
+	for index, view := range pointers {
+		if index == 0 || view.State.ID != pointers[index-1].State.ID {
+			sorted = append(sorted, *view)
+		}
+	}
+	return sorted
+}
+
+func compareIDs(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
+
+// ListHoldingsPage returns up to limit live receipts of owner on ledger, and the
+// cursor of the next page, or nil. A page before the last can be empty.
+func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label.LedgerID, cursor HoldingsCursor, limit int,
+) (views []message.ReceiptView, next *HoldingsCursor, err error) {
+	if limit < 1 {
+		return nil, nil, fmt.Errorf("%w: limit is %d, expected at least 1", ErrInvalidRequest, limit)
+	}
+	ids, isLastRange, err := c.listCandidates(ctx, owner, ledger, cursor.RangeIndex)
+	if err != nil {
+		return nil, nil, err
+	}
+	start, _ := slices.BinarySearchFunc(ids, cursor.FromID, compareIDs)
+	if ids = ids[start:]; len(ids) > limit {
+		ids, next = ids[:limit], &HoldingsCursor{RangeIndex: cursor.RangeIndex, FromID: ids[limit]}
+	} else if !isLastRange {
+		next = &HoldingsCursor{RangeIndex: cursor.RangeIndex + 1}
+	}
+	if views, err = c.Read(ctx, ledger, ids...); err != nil {
+		return nil, nil, err
+	}
+	c.replaceSettledViews(ctx, views)
+	return slices.DeleteFunc(views, func(view message.ReceiptView) bool {
+		return !view.Status.IsLive() || view.State.Owner != owner.PublicKey
+	}), next, nil
+}
+
+// listCandidates returns the sorted union of the IDs that f+1 replicas list in
+// one range. A lying replica can add IDs, which the read removes, but not hide any.
+func (c *Client) listCandidates(ctx context.Context, owner Owner, ledger label.LedgerID, rangeIndex uint32) (ids []receipt.ID, isLastRange bool, err error) {
+	const idSize = len(receipt.ID{})
+	body := encodeQuery(api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: rangeIndex})
+	claims := map[bool]replicaSet{}
+	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
+		var result api.HoldingsResult
+		if err := json.Unmarshal(answer, &result); err != nil {
+			return err
+		}
+		if size := len(result.ReceiptIDs); size%idSize != 0 || size > api.HoldingsRangeSize*idSize {
+			return fmt.Errorf("receipt_ids has %d bytes, expected at most %d IDs of %d bytes", size, api.HoldingsRangeSize, idSize)
+		}
+		for id := range slices.Chunk(result.ReceiptIDs, idSize) {
+			ids = append(ids, receipt.ID(id))
+		}
+		isLastRange = result.IsLastRange
+		if claims[isLastRange] |= 1 << replicaIndex; !claims[isLastRange].hasHonestReplica() {
+			return errTooFewAnswers
+		}
+		return nil
+	})
+	slices.SortFunc(ids, compareIDs)
+	return slices.Compact(ids), isLastRange, err
+}
+
+// replaceSettledViews replaces each OUTGOING view whose destination has already
+// settled the order. A view stays if its destination does not answer promptly.
+func (c *Client) replaceSettledViews(ctx context.Context, views []message.ReceiptView) {
+	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
+	defer cancel()
+	var reads sync.WaitGroup
+	for index := range views {
+		if view := &views[index]; view.Status == message.StatusOutgoing {
+			reads.Add(1)
+			c.ReadAsync(ctx, view.MovedTo, view.State.ID, func(atDestination message.ReceiptView, err error) {
+				defer reads.Done()
+				if err == nil && isLater(&atDestination, view) {
+					*view = atDestination
+				}
+			})
+		}
+	}
+	reads.Wait()
+}
