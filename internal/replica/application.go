@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// application gives consensus its view of a Replica, without exporting these
+// methods from Replica itself.
+type application struct{ *Replica }
+
+// Send implements consensus.Network.
+func (a application) Send(to uint8, frame []byte) { a.sendToReplica(to, frame) }
+
+// BuildPayload implements consensus.Application.
+func (a application) BuildPayload(receipt.Timestamp) []byte {
+	inputs := &blockInputs{requests: a.pool.selectRequests(), deliveries: a.endpoint.SelectDeliveries(maxBlockDeliveryBytes)}
+	payload := Payload{Requests: make([][]byte, len(inputs.requests)), Deliveries: make([][]byte, len(inputs.deliveries))}
+	for index := range inputs.requests {
+		payload.Requests[index] = inputs.requests[index].Encoded
+	}
+	for index, delivery := range inputs.deliveries {
+		payload.Deliveries[index] = delivery.Encoded
+	}
+	inputs.payload = payload.Encode()
+	a.inputs = inputs
+	isFull := len(inputs.requests) < len(a.pool.queue) || len(inputs.payload) > maxBlockDeliveryBytes/2
+	a.pacer.recordProposal(a.now, isFull, &a.config.Options)
+	return inputs.payload
+}
+
+// CheckBlock implements consensus.Application.
+func (a application) CheckBlock(block *consensus.Block) error {
+	inputs, err := a.decodeInputs(block.Payload, true)
+	if err != nil {
+		return err
+	}
+	if err := a.checkInputs(inputs); err != nil {
+		return err
+	}
+	a.inputs = inputs
+	return nil
+}
+
+// ExecuteBlock implements consensus.Application.
+func (a application) ExecuteBlock(block *consensus.Block) proof.Header { return a.executeBlock(block) }
+
+// RevertBlock implements consensus.Application.
+func (a application) RevertBlock() { a.revertBlock() }
+
+// CommitBlock implements consensus.Application.
+func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) {
+	executed := a.executed
+	executed.events.setCertifiedHeader(certified)
+	a.store.AppendCommit(block.Height, int64(block.Time), executed.events.encodedHeader, executed.events.encoded, executed.indexKeys)
+	a.commitBlock(block)
+	if a.err != nil {
+		return
+	}
+	a.idleSyncAt = a.now.Add(idleSyncDelay)
+	a.pacer.recordCommit(a.now)
+	a.counters.RequestsCommitted += uint64(len(executed.inputs.requests))
+	a.counters.DeliveriesCommitted += uint64(len(executed.inputs.deliveries))
+	a.counters.PayloadBytesCommitted += uint64(len(block.Payload))
+
+	a.lookups.cacheBlock(executed.events)
+	a.resolveWatches(executed.events)
+	a.removeCommittedRequests(executed.inputs.requests)
+	// Consensus may execute the next block before it returns to Advance.
+	a.serveDeferredReads()
+	a.observeCommit(executed.inputs.deliveries)
+	executed.inputs.release()
+}
+
+// OldestPendingTime implements consensus.Application.
+func (a application) OldestPendingTime() (since receipt.Timestamp, found bool) {
+	since = a.getOldestPendingTime()
+	return since, since != never
+}
+
+// getOldestPendingTime returns since when a block has been necessary, or never.
+func (r *Replica) getOldestPendingTime() receipt.Timestamp {
+	since, found := r.endpoint.OldestPending()
+	if !found {
+		since = never
+	}
+	if len(r.pool.queue) > 0 {
+		since = min(since, r.pool.queue[0].arrivedAt)
+	}
+	switch {
+	case r.ledgerTimer <= r.committed.Header.Time:
+		since = min(since, r.committedAt)
+	case r.ledgerTimer <= r.now:
+		since = min(since, max(r.ledgerTimer, r.committedAt))
+	}
+	return since
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// parallelChunkSize is the number of requests or messages that is worth a thread's wake-up.
+	parallelChunkSize = 256
+	// receiptViewWeight estimates the event bytes that one receipt ID of a request causes.
+	receiptViewWeight = 256
+)
+
+// blockInputs is a payload after the stateless work of decoding and hashing.
+type blockInputs struct {
+	payload    []byte
+	requests   []ledger.PreparedRequest
+	deliveries []*proof.Delivery
+	// batches holds every batch of every delivery, in order. It is nil until prepareBatches.
+	batches []ledger.PreparedBatch
+}
+
+// isFor reports whether i was made from the memory of payload.
+func (i *blockInputs) isFor(payload []byte) bool {
+	return i != nil && len(payload) > 0 && len(i.payload) == len(payload) && &i.payload[0] == &payload[0]
+}
+
+// release recycles the memory of a committed block's inputs.
+func (i *blockInputs) release() {
+	for index := range i.requests {
+		i.requests[index].Release()
+	}
+	for index := range i.batches {
+		i.batches[index].Release()
+	}
+}
+
+// weighRequest bounds the size of a block's events along with that of its payload.
+func weighRequest(request *ledger.PreparedRequest) int {
+	return len(request.Encoded) + receiptViewWeight*len(request.Request().ReceiptIDs)
+}
+
+// decodeInputs decodes payload and, with verify, checks its request signatures.
+// A payload that does not decode yields empty inputs and an error.
+func (r *Replica) decodeInputs(encoded []byte, verify bool) (*blockInputs, error) {
+	inputs := &blockInputs{payload: encoded}
+	payload, err := ParsePayload(encoded)
+	if err != nil {
+		return inputs, err
+	}
+	if inputs.deliveries, err = payload.parseDeliveries(); err != nil {
+		return inputs, err
+	}
+	inputs.requests = r.prepareRequests(payload.Requests, verify)
+	return inputs, nil
+}
+
+// checkInputs reports why no honest leader would have proposed inputs.
+func (r *Replica) checkInputs(inputs *blockInputs) error {
+	weight := 0
+	for index := range inputs.requests {
+		request := &inputs.requests[index]
+		if request.Err != nil {
+			return fmt.Errorf("request %d: %w", index, request.Err)
+		}
+		weight += weighRequest(request)
+	}
+	if weight > maxBlockRequestWeight && len(inputs.requests) > 1 {
+		return fmt.Errorf("request weight is %d, limit is %d", weight, maxBlockRequestWeight)
+	}
+	return r.endpoint.VerifyDeliveries(inputs.deliveries)
+}
+
+func (r *Replica) prepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest {
+	chunkCount := len(encoded) / parallelChunkSize
+	if chunkCount < 2 {
+		return r.ledger.PrepareRequests(encoded, verify)
+	}
+	requests := make([]ledger.PreparedRequest, len(encoded))
+	r.host.RunParallel(chunkCount, func(chunk int) {
+		start, end := chunk*len(encoded)/chunkCount, (chunk+1)*len(encoded)/chunkCount
+		copy(requests[start:], r.ledger.PrepareRequests(encoded[start:end], verify))
+	})
+	return requests
+}
+
+// prepareBatches decodes the channel messages of inputs, once.
+func (r *Replica) prepareBatches(inputs *blockInputs) {
+	if inputs.batches != nil {
+		return
+	}
+	inputs.batches = make([]ledger.PreparedBatch, 0, 2*len(inputs.deliveries))
+	boundaries, messageCount := []int{0}, 0
+	for _, delivery := range inputs.deliveries {
+		for _, batch := range delivery.Batches {
+			if messageCount >= 2*parallelChunkSize {
+				boundaries, messageCount = append(boundaries, len(inputs.batches)), 0
+			}
+			messageCount += len(batch.Messages)
+			inputs.batches = append(inputs.batches, ledger.PreparedBatch{
+				Sender: delivery.Sender(), SendTime: batch.Time,
+				SenderHeight: delivery.Certified.Header.Height, Encoded: batch.Messages,
+			})
+		}
+	}
+	boundaries = append(boundaries, len(inputs.batches))
+	r.host.RunParallel(len(boundaries)-1, func(chunk int) {
+		r.ledger.PrepareBatches(inputs.batches[boundaries[chunk]:boundaries[chunk+1]])
+	})
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// burstBlocks is how many blocks a ledger that was idle commits without waiting.
+	burstBlocks = 8
+	// intervalPerCommitDuration stretches the block interval when commits are
+	// slow, so that a machine short of CPU spends it on requests and not on blocks.
+	intervalPerCommitDuration = 3
+)
+
+// pacer is the leader's token bucket for proposals. A block has a fixed cost
+// of milliseconds across the network, so a busy ledger makes few, large ones.
+type pacer struct {
+	// nextProposalAt is when the bucket next has a token.
+	nextProposalAt receipt.Timestamp
+	// proposedAt is the time of this replica's uncommitted proposal, or 0.
+	proposedAt receipt.Timestamp
+	// commitDuration is a moving average of the time from proposal to commit.
+	commitDuration time.Duration
+}
+
+// recordProposal takes a token. A full block takes none: waiting cannot make it larger.
+func (p *pacer) recordProposal(now receipt.Timestamp, isFull bool, options *Options) {
+	p.proposedAt = now
+	if isFull {
+		return
+	}
+	interval := min(max(options.BlockInterval, intervalPerCommitDuration*p.commitDuration), options.MaxBlockInterval)
+	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(interval)
+}
+
+func (p *pacer) recordCommit(now receipt.Timestamp) {
+	if p.proposedAt != 0 {
+		duration := min(max(now.Sub(p.proposedAt), 0), time.Second)
+		p.commitDuration += (duration - p.commitDuration) / 8
+		p.proposedAt = 0
+	}
+}
+
+// maybePropose proposes a block if one is due, and returns when to check again.
+func (r *Replica) maybePropose() receipt.Timestamp {
+	next := never
+	if r.ledgerTimer > r.now {
+		next = r.ledgerTimer
+	}
+	if !r.core.CanPropose() || (len(r.pool.arrivals) == 0 && r.getOldestPendingTime() == never) {
+		return next
+	}
+	// A longer wait means that the clock was set back.
+	if wait := r.pacer.nextProposalAt.Sub(r.now); wait > 0 && wait <= r.config.Options.MaxBlockInterval {
+		return r.pacer.nextProposalAt
+	}
+	if r.admitArrivals(); r.getOldestPendingTime() != never {
+		r.core.Propose(r.now)
+	}
+	return next
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/channel"
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Limits of one block. The leader leaves the rest for the next block, and a
+// follower does not prepare a block that exceeds them.
+const (
+	maxBlockRequests = 16384
+	// maxBlockRequestWeight bounds the sum of weighRequest, except for a single request.
+	maxBlockRequestWeight = 4 << 20
+	// maxBlockDeliveryBytes bounds the deliveries, except for a single one.
+	maxBlockDeliveryBytes = 8 << 20
+	// MaxPayloadBytes bounds an encoded Payload.
+	MaxPayloadBytes = 14 << 20
+)
+
+// Payload is the encoded input of one block.
+type Payload struct {
+	// Requests are encoded message.Request values.
+	Requests [][]byte
+	// Deliveries are encoded proof.Delivery values, in the order to apply them.
+	Deliveries [][]byte
+}
+
+// Encode returns the canonical encoding of p.
+func (p *Payload) Encode() []byte {
+	buffer := make([]byte, 0, measureList(p.Requests)+measureList(p.Deliveries))
+	return appendList(appendList(buffer, p.Requests), p.Deliveries)
+}
+
+// ParsePayload decodes exactly one Payload, which aliases encoded.
+func ParsePayload(encoded []byte) (Payload, error) {
+	reader := codec.NewReader(encoded)
+	if len(encoded) > MaxPayloadBytes {
+		reader.Failf("payload has %d bytes, limit is %d", len(encoded), MaxPayloadBytes)
+	}
+	payload := Payload{
+		Requests:   readList(&reader, "request", maxBlockRequests),
+		Deliveries: readList(&reader, "delivery", channel.MaxBlockDeliveries),
+	}
+	if err := reader.Finish(); err != nil {
+		return Payload{}, err
+	}
+	return payload, nil
+}
+
+// parseDeliveries decodes the deliveries of p.
+func (p *Payload) parseDeliveries() ([]*proof.Delivery, error) {
+	deliveries := make([]*proof.Delivery, len(p.Deliveries))
+	for index, encoded := range p.Deliveries {
+		delivery, err := proof.ParseDelivery(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("delivery %d: %w", index, err)
+		}
+		deliveries[index] = delivery
+	}
+	return deliveries, nil
+}
+
+// measureList returns an upper bound of the bytes that appendList appends.
+func measureList(values [][]byte) int {
+	size := binary.MaxVarintLen32 * (len(values) + 1)
+	for _, value := range values {
+		size += len(value)
+	}
+	return size
+}
+
+func appendList(buffer []byte, values [][]byte) []byte {
+	buffer = codec.AppendCount(buffer, len(values))
+	for _, value := range values {
+		buffer = codec.AppendBytes(buffer, value)
+	}
+	return buffer
+}
+
+func readList(reader *codec.Reader, name string, limit int) [][]byte {
+	values := make([][]byte, reader.ReadCount(name, limit))
+	for index := range values {
+		values[index] = reader.ReadBytes()
+	}
+	return values
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// entryOverheadBytes is charged for each unanswered entry, besides its body.
+	entryOverheadBytes = 512
+	// responseFlushBytes is the size at which a response batch leaves before the end of Advance.
+	responseFlushBytes = 4 << 20
+)
+
+// Role is what a client's certificate permits.
+type Role uint8
+
+// The roles.
+const (
+	// RoleParticipant reads receipts by ID, and lists only owners whose keys it holds.
+	RoleParticipant Role = iota
+	// RoleOperator also sees everything on the ledger of Client.Ledger.
+	RoleOperator
+	// RoleAuditor sees everything.
+	RoleAuditor
+)
+
+// Client is the authenticated identity of a client stream.
+type Client struct {
+	ID   ClientID
+	Role Role
+	// Ledger is the ledger of an operator.
+	Ledger label.LedgerID
+}
+
+// canSeeLedger reports whether c may list all the contents of ledger.
+func (c Client) canSeeLedger(ledger label.LedgerID) bool {
+	return c.Role == RoleAuditor || (c.Role == RoleOperator && c.Ledger == ledger)
+}
+
+// session accounts for one client stream, or for the requests from one replica.
+type session struct {
+	client Client
+	// isOpen is false for a replica and after the stream's end: responses are dropped.
+	isOpen               bool
+	pendingBytes         int
+	response             *api.ResponseBatch
+	responseBytes        int
+	backgroundQueryCount int
+}
+
+type sessions struct {
+	clients  map[ClientID]*session
+	replicas [proof.ReplicaCount]session
+	// responding lists the sessions that may have an unsent response.
+	responding           []*session
+	pendingBytes         int
+	backgroundQueryCount int
+}
+
+// charge adds size, which is negative for a refund, to the memory that s holds.
+func (all *sessions) charge(s *session, size int) {
+	s.pendingBytes += size
+	all.pendingBytes += size
+}
+
+// replyAddress identifies one entry of a client's request batch.
+type replyAddress struct {
+	session *session
+	tag     uint64
+}
+
+// HandleClientRequests records the entries of batch, and keeps batch.
+func (r *Replica) HandleClientRequests(now receipt.Timestamp, client Client, batch *api.RequestBatch) {
+	if r.now = now; r.err != nil {
+		return
+	}
+	s := r.sessions.clients[client.ID]
+	if s == nil {
+		s = &session{client: client, isOpen: true}
+		r.sessions.clients[client.ID] = s
+	}
+	for _, submit := range batch.Submits {
+		r.handleSubmit(replyAddress{s, submit.Tag}, submit.Request)
+	}
+	for _, entry := range batch.Watches {
+		r.handleWatch(replyAddress{s, entry.Tag}, entry.OrderId)
+	}
+	for _, read := range batch.Reads {
+		r.handleRead(replyAddress{s, read.Tag}, read.ReceiptIds)
+	}
+	for _, entry := range batch.Queries {
+		r.handleQuery(query{replyAddress: replyAddress{s, entry.Tag}, client: client, body: entry.Body}, entry.Kind)
+	}
+}
+
+// HandleClientClose forgets a client stream. Its submitted requests stay pending.
+func (r *Replica) HandleClientClose(client ClientID) {
+	if s := r.sessions.clients[client]; s != nil {
+		s.isOpen = false
+		delete(r.sessions.clients, client)
+	}
+}
+
+// reserveMemory charges size to the entry's session, or responds with an error.
+// A session holds at most as much as stays free, so a flood leaves room for others.
+func (r *Replica) reserveMemory(to replyAddress, size int) bool {
+	free := r.config.Options.MaxPendingBytes - r.sessions.pendingBytes
+	if to.session.pendingBytes+size > free {
+		r.counters.EntriesOverloaded++
+		r.respondWithError(to, api.ErrorCode_OVERLOADED, errOverloaded)
+		return false
+	}
+	r.sessions.charge(to.session, size)
+	return true
+}
+
+var errOverloaded = errors.New("this client's pending entries have reached their share of the replica's memory")
+
+// getResponse returns the unsent batch of s, to which the caller adds about size bytes.
+func (r *Replica) getResponse(s *session, size int) *api.ResponseBatch {
+	if s.responseBytes > responseFlushBytes {
+		r.flushSession(s)
+	}
+	if s.response == nil {
+		s.response = &api.ResponseBatch{}
+		r.sessions.responding = append(r.sessions.responding, s)
+	}
+	s.responseBytes += size
+	return s.response
+}
+
+func (r *Replica) respondWithError(to replyAddress, code api.ErrorCode, cause error) {
+	if to.session.isOpen {
+		text := strings.ToValidUTF8(cause.Error(), "?")
+		batch := r.getResponse(to.session, len(text))
+		batch.Errors = append(batch.Errors, &api.Error{Tag: to.tag, Code: code, Text: text})
+	}
+}
+
+func (r *Replica) flushSession(s *session) {
+	if s.response != nil && s.isOpen && r.err == nil {
+		s.response.View = r.core.View()
+		r.host.Respond(s.client.ID, s.response)
+	}
+	s.response, s.responseBytes = nil, 0
+}
+
+func (r *Replica) flushResponses() {
+	for _, s := range r.sessions.responding {
+		r.flushSession(s)
+	}
+	clear(r.sessions.responding)
+	r.sessions.responding = r.sessions.responding[:0]
+}

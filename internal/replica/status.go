@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/tevora-clearing/tessera/internal/channel"
+	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Counters count a replica's activity since its start.
+type Counters struct {
+	RequestsCommitted     uint64 `json:"requests_committed"`
+	DeliveriesCommitted   uint64 `json:"deliveries_committed"`
+	PayloadBytesCommitted uint64 `json:"payload_bytes_committed"`
+	RequestsInvalid       uint64 `json:"requests_invalid"`
+	EntriesOverloaded     uint64 `json:"entries_overloaded"`
+	ReceiptsRead          uint64 `json:"receipts_read"`
+}
+
+// Status describes a replica at one moment.
+type Status struct {
+	// Ready is false if the replica cannot take part in a commit, and Cause says why.
+	Ready      bool   `json:"ready"`
+	Cause      string `json:"cause,omitempty"`
+	Leader     bool   `json:"leader"`
+	Recovering bool   `json:"recovering"`
+	View       uint64 `json:"view"`
+	// Height and BlockTime are those of the last committed block.
+	Height          uint64            `json:"height"`
+	BlockTime       receipt.Timestamp `json:"block_time"`
+	PendingRequests int               `json:"pending_requests"`
+	PendingBytes    int               `json:"pending_bytes"`
+	StateBytes      int64             `json:"state_bytes"`
+	Counters
+	Consensus consensus.Counters `json:"-"`
+	Channel   channel.Counters   `json:"-"`
+}
+
+// Status returns the current status in constant time.
+func (r *Replica) Status() Status {
+	status := Status{
+		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
+		Height: r.committed.Header.Height, BlockTime: r.committed.Header.Time,
+		PendingRequests: len(r.pool.arrivals) + len(r.pool.queue), PendingBytes: r.sessions.pendingBytes,
+		StateBytes: r.tables.SizeBytes(),
+		Counters:   r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
+	}
+	if err := cmp.Or(r.err, r.core.CheckReady()); err != nil {
+		status.Ready, status.Cause = false, err.Error()
+	}
+	return status
+}
+
+// Committed returns the certified header of the last committed block, or the zero value at genesis.
+func (r *Replica) Committed() proof.CertifiedHeader { return r.committed }
+
+// GenesisState returns the durable state of a replica of a newly created ledger.
+func GenesisState() []byte { return consensus.GenesisState() }
