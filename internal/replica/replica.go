@@ -39,9 +39,16 @@ type Config struct {
 	// Seed must be unpredictable and fresh at each start.
 	Seed   [32]byte
 	Tables table.Options
+	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
+	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options
+}
+
+// Executor executes the inputs of a block, as ledger.Ledger does.
+type Executor interface {
+	ExecuteBlock(ledger.BlockContext, []ledger.PreparedRequest, []ledger.PreparedBatch, ledger.Output)
 }
 
 // Replica is one replica of one ledger. One thread calls all its methods, and
@@ -58,6 +65,7 @@ type Replica struct {
 
 	tables   *table.Store
 	ledger   *ledger.Ledger
+	executor Executor
 	channels *channel.State
 	endpoint *channel.Endpoint
 	// core is nil while New replays the log.
@@ -102,6 +110,9 @@ func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica
 		TombstoneMemoryBytes:  config.Options.TombstoneMemoryBytes,
 		ParkedStepMemoryBytes: config.Options.ParkedStepMemoryBytes,
 	}, r.tables, config.Verifier)
+	if r.executor = r.ledger; config.NewExecutor != nil {
+		r.executor = config.NewExecutor(r.ledger, r.tables)
+	}
 	r.channels = channel.NewState(r.tables, config.ID.Ledger,
 		func() int { return len(r.ledger.Manifest().Ledgers) }, config.Options.Channel)
 	r.endpoint = channel.NewEndpoint(channel.Config{
