@@ -122,7 +122,9 @@ type ReceiptVersion struct {
 // SettledInput is one input of a settled order.
 type SettledInput struct {
 	ReceiptVersion
-	Source label.LedgerID
+	// OwnerPrefix is the start of the input owner's key, by which an event feed finds a seller's settlements.
+	OwnerPrefix [12]byte
+	Source      label.LedgerID
 	// SourceHeight is the source's certified block that proved the Export.
 	SourceHeight uint64
 	// The input's item produced Event.Receipts[FirstOutput:][:OutputCount].
@@ -299,12 +301,14 @@ func (v *ReceiptVersion) decode(reader *codec.Reader) {
 }
 
 func (i *SettledInput) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(i.ReceiptVersion.appendTo(buffer), byte(i.Source)), i.SourceHeight)
+	buffer = append(i.ReceiptVersion.appendTo(buffer), i.OwnerPrefix[:]...)
+	buffer = binary.AppendUvarint(append(buffer, byte(i.Source)), i.SourceHeight)
 	return codec.AppendCount(codec.AppendCount(buffer, i.FirstOutput), i.OutputCount)
 }
 
 func (i *SettledInput) decode(reader *codec.Reader, outputCount int) {
 	i.ReceiptVersion.decode(reader)
+	reader.ReadInto(i.OwnerPrefix[:])
 	i.Source = label.LedgerID(reader.ReadUint8())
 	i.SourceHeight = reader.ReadUvarint()
 	i.FirstOutput = decodeBounded(reader, "first output index", outputCount)

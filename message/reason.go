@@ -30,6 +30,7 @@ const (
 	ReasonNotOnlyIssuer
 	ReasonStaleVersion
 	ReasonInvalidManifest
+	ReasonClockSkew
 	reasonCount
 )
 
@@ -53,6 +54,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonNotOnlyIssuer:           {"not_only_issuer", "a receipt can be redeemed only at its only issuer"},
 	ReasonStaleVersion:            {"stale_version", "the manifest version or key epoch does not follow the current one"},
 	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
+	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

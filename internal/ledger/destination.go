@@ -122,6 +122,9 @@ func (l *Ledger) checkExport(export *preparedMessage) message.Reason {
 	switch {
 	case l.block.Time > export.OrderID.Deadline():
 		return message.ReasonExpired
+	case l.block.Time.Add(2*message.MaxLifetime) < export.OrderID.Deadline():
+		// This bounds the part of the archive that must lack a settlement for the order to have expired.
+		return message.ReasonClockSkew
 	case l.faulty.Contains(export.Author):
 		return message.ReasonSourceFaulty
 	}

@@ -202,7 +202,8 @@ func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
 		joined.AddLedgers(state.Backing.Issuers())
 		joined.AddEdge(state.Controller, l.id)
 		s.eventInputs = append(s.eventInputs, message.SettledInput{
-			ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version}, Source: state.Controller,
+			ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version},
+			OwnerPrefix:    [12]byte(state.Owner[:]), Source: state.Controller,
 			SourceHeight: s.inputs[index].sourceHeight, FirstOutput: firstOutput, OutputCount: item.OutputCount(),
 		})
 		if item.Type == receipt.Transfer {
