@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -22,7 +23,7 @@ func (e *Evidence) Explain(keyring *Keyring) (string, error) {
 	var contradiction string
 	err := e.verifyProofs(keyring)
 	if err == nil {
-		contradiction, err = e.findContradiction(keyring.verifier)
+		contradiction, err = e.findContradiction(keyring)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %s: %w", ErrInvalidEvidence, e.Kind, err)
@@ -79,12 +80,12 @@ func (e *Evidence) verifyProofs(keyring *Keyring) error {
 }
 
 // findContradiction returns what the accused ledger did, as a predicate.
-func (e *Evidence) findContradiction(verifier signature.Verifier) (string, error) {
+func (e *Evidence) findContradiction(keyring *Keyring) (string, error) {
 	switch e.Kind {
 	case EvidenceFork:
 		return e.Fork.findDivergence()
 	case EvidenceInvalidStatement:
-		return findDefect(&e.Statements[0], verifier)
+		return findDefect(&e.Statements[0], keyring)
 	default:
 	}
 	first, firstErr := e.Statements[0].ParseStatement()
@@ -143,48 +144,44 @@ func findSettleAndReturn(first, second *message.Statement) (string, error) {
 	return fmt.Sprintf("both settled and returned order %s", first.OrderID), nil
 }
 
-func findDefect(proven *StatementProof, verifier signature.Verifier) (string, error) {
+func findDefect(proven *StatementProof, keyring *Keyring) (string, error) {
+	if defect := CheckStatement(keyring, proven.Author(), proven.Message); defect != nil {
+		return fmt.Sprintf("certified an %v", defect), nil
+	}
 	kind := message.PeekKind(proven.Message)
 	if !kind.IsStatement() {
 		return "", fmt.Errorf("the message is %s, expected a statement", kind)
 	}
-	statement, defect := proven.ParseStatement()
-	if defect == nil {
-		defect = CheckSteps(statement, verifier)
-	}
-	if defect == nil {
-		return "", fmt.Errorf("the %s of order %s is valid", kind, statement.OrderID)
-	}
-	return "certified an " + defect.Error(), nil
+	return "", fmt.Errorf("the %s is valid", kind)
 }
 
-// CheckSteps returns why a step of statement is invalid in itself, or nil if
-// none is. It verifies the owner signatures of an Export.
-func CheckSteps(statement *message.Statement, verifier signature.Verifier) error {
-	items, err := AppendOwnerSignatures(nil, statement)
-	if err == nil && !signature.VerifyAll(verifier, items) {
+// CheckStatement returns why an encoded statement is invalid in itself. It
+// returns nil for a valid statement and for any other message.
+func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) error {
+	if !message.PeekKind(encoded).IsStatement() {
+		return nil
+	}
+	statement, err := message.ParseStatement(keyring.Network(), author, encoded)
+	if err != nil {
+		return err
+	}
+	// An honest source verifies only the signatures of its own inputs' owners.
+	var items []signature.Item
+	isListed := make([]bool, len(statement.Signatures))
+	for _, step := range statement.Steps {
+		if step.Err != nil {
+			return step.Err
+		}
+		if statement.Kind == message.KindExport && !isListed[step.SignatureIndex] {
+			isListed[step.SignatureIndex] = true
+			signed := &statement.Signatures[step.SignatureIndex]
+			items = append(items, signature.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
+		}
+	}
+	if !signature.VerifyAll(keyring.verifier, items) {
 		return fmt.Errorf("%w: Export of order %s has an owner signature that does not verify", message.ErrInvalidStatement, statement.OrderID)
 	}
-	return err
-}
-
-// AppendOwnerSignatures is CheckSteps for a caller that verifies signatures in
-// batches: it appends those that statement needs instead of verifying them.
-func AppendOwnerSignatures(items []signature.Item, statement *message.Statement) ([]signature.Item, error) {
-	previous := -1
-	for index := range statement.Steps {
-		step := &statement.Steps[index]
-		if step.Err != nil {
-			return items, step.Err
-		}
-		if statement.Kind == message.KindExport && step.SignatureIndex != previous {
-			previous = step.SignatureIndex
-			items = append(items, signature.Item{
-				PublicKey: step.States[0].Owner, Digest: statement.OrderID, Signature: statement.Signatures[previous].Signature,
-			})
-		}
-	}
-	return items, nil
+	return nil
 }
 
 // FindEvidence returns the evidence that one or two proven statements amount
@@ -201,7 +198,10 @@ func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
 			evidence.Kind = EvidenceSettleAndReturn
 		}
 	}
-	if evidence.AttachEpochs(keyring); evidence.Verify(keyring) != nil {
+	if _, err := evidence.findContradiction(keyring); err != nil {
+		return nil
+	}
+	if evidence.AttachEpochs(keyring); evidence.verifyProofs(keyring) != nil {
 		return nil
 	}
 	return evidence

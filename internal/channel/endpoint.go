@@ -82,6 +82,16 @@ func (e *Endpoint) HandleCommit(now receipt.Timestamp, certified *proof.Certifie
 	e.pruneQueues(now)
 }
 
+// ListHeadBlocks returns the heights of the blocks that received each peer's highest header.
+func (e *Endpoint) ListHeadBlocks() (heights []uint64) {
+	for index := range e.peers {
+		if height := e.peers[index].linkedAtHeight; height > 0 {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
 // Backlog describes the channels with one peer.
 type Backlog struct {
 	Peer label.LedgerID `json:"peer"`

@@ -11,8 +11,12 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxQueuedDeliveries bounds what one replica can queue on one channel.
-const maxQueuedDeliveries = 1024
+// One replica can queue, on one channel, maxQueuedDeliveries with twice
+// WindowBytes plus queuedProofBytes. The window counts only messages.
+const (
+	maxQueuedDeliveries = 1024
+	queuedProofBytes    = 1 << 20
+)
 
 // ErrMisaddressed reports a delivery that is not from a known peer to this ledger.
 var ErrMisaddressed = errors.New("misaddressed delivery")
@@ -33,6 +37,9 @@ type queue struct {
 	// usage is by the replica that sent the entries: the peer's, then this
 	// ledger's. Each has its own limit, so a lying one displaces no other.
 	usage [2 * proof.ReplicaCount]struct{ count, bytes int }
+	// directSenders sent batches to this follower. It acknowledges them itself,
+	// since the leader may be the reason for their retransmission.
+	directSenders proof.SignerSet
 }
 
 func (q *queue) addUsage(e *entry, sign int) {
@@ -93,12 +100,15 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 	peer := e.getPeer(id)
 	if len(delivery.Batches) > 0 && delivery.EndSequence() <= peer.receivedCount {
 		if e.Counters.DuplicatesReceived++; !isForwarded {
-			e.senders[id].duplicateSenders |= 1 << from.Index
+			e.senders[id].waitingSenders |= 1 << from.Index
 			e.nextDue = min(e.nextDue, e.senders[id].repeatTime)
 		}
 	}
 	if isObsolete(peer, delivery) {
 		return nil
+	}
+	for len(e.queues) <= int(id) {
+		e.queues = append(e.queues, queue{})
 	}
 	added := &entry{Delivery: delivery, source: int(from.Index), readySince: Never}
 	if isForwarded {
@@ -111,15 +121,15 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 		}
 		if added.isVerified = true; !isForwarded {
 			e.forwardToLeader(delivery)
+			if len(delivery.Batches) > 0 {
+				e.queues[id].directSenders |= 1 << from.Index
+			}
 		}
 	}
 	if peer.isChangedBy(delivery) {
 		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
 	}
-	for len(e.queues) <= int(id) {
-		e.queues = append(e.queues, queue{})
-	}
-	if dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes); dropCount > 0 {
+	if dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes); dropCount > 0 {
 		e.Counters.DeliveriesRejected += uint64(dropCount)
 		e.pruneQueues(now)
 	}

@@ -37,8 +37,7 @@ type Options struct {
 	RetransmitTimeout time.Duration
 	// DeliveryBytes is the size at which a sender starts another delivery.
 	DeliveryBytes int
-	// WindowBytes limits the unacknowledged bytes in flight to one peer. A
-	// receiver queues at most twice as much from each replica.
+	// WindowBytes limits the unacknowledged bytes in flight to one peer.
 	WindowBytes int
 }
 

@@ -21,8 +21,9 @@ type peerState struct {
 	// waitingSince is when the outbox last shrank or ceased to be empty.
 	waitingSince                 receipt.Timestamp
 	receivedCount, receivedBytes uint64
-	// linkedHeight is the peer's highest header that delivered batches.
-	linkedHeight uint64
+	// linkedHeight is the peer's highest header that delivered batches, and
+	// linkedAtHeight the block of this ledger that received it.
+	linkedHeight, linkedAtHeight uint64
 	// view is the highest view among the peer's certificates.
 	view uint64
 
@@ -32,14 +33,14 @@ type peerState struct {
 
 var emptyPeer = peerState{upperLevels: new(accumulator).foldLevels(1)}
 
-func (p *peerState) listCounters() [10]*uint64 {
+func (p *peerState) listCounters() [11]*uint64 {
 	return [...]*uint64{
 		&p.sentCount, &p.sentBytes, &p.urgentCount, &p.acknowledgedCount, &p.acknowledgedBytes,
-		&p.acknowledgedHeight, &p.receivedCount, &p.receivedBytes, &p.linkedHeight, &p.view,
+		&p.acknowledgedHeight, &p.receivedCount, &p.receivedBytes, &p.linkedHeight, &p.linkedAtHeight, &p.view,
 	}
 }
 
-const peerStateSize = 11*8 + levelCount*32
+const peerStateSize = 12*8 + levelCount*32
 
 func (p *peerState) appendTo(buffer []byte) []byte {
 	for _, counter := range p.listCounters() {

@@ -39,13 +39,15 @@ type sender struct {
 	fallbackReceivers proof.SignerSet
 	peerView          uint64
 
-	// duplicateSenders are owed an acknowledgement, no earlier than repeatTime.
-	duplicateSenders proof.SignerSet
-	repeatTime       receipt.Timestamp
+	// waitingSenders are owed an acknowledgement, no earlier than repeatTime.
+	waitingSenders proof.SignerSet
+	repeatTime     receipt.Timestamp
+	// receivedCount is that of the previous commit.
+	receivedCount uint64
 }
 
 func (s *sender) getDueTime() receipt.Timestamp {
-	if s.duplicateSenders != 0 {
+	if s.waitingSenders != 0 {
 		return min(s.sendTime, s.retransmitTime, s.repeatTime)
 	}
 	return min(s.sendTime, s.retransmitTime)
@@ -76,6 +78,11 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 			sender.peerView, sender.fallbackEnd, sender.attemptCount, sender.retransmitTime = peer.view, 0, 0, Never
 			sender.rewindTo(peer)
 		}
+		if id < len(e.queues) && peer.receivedCount > sender.receivedCount {
+			sender.waitingSenders |= e.queues[id].directSenders
+			e.queues[id].directSenders = 0
+		}
+		sender.receivedCount = peer.receivedCount
 		e.updateRetransmitTimer(now, peer, sender)
 		if e.getRank() != 0 && now >= sender.fallbackEnd {
 			sender.sendTime = Never
@@ -155,9 +162,9 @@ func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
 		if now >= sender.retransmitTime {
 			e.retransmitOldest(now, id)
 		}
-		if sender.duplicateSenders != 0 && now >= sender.repeatTime {
-			e.sendFrame(id, sender.duplicateSenders, e.encodeAcknowledgement(id))
-			sender.duplicateSenders, sender.repeatTime = 0, now.Add(e.options.AcknowledgeDelay)
+		if sender.waitingSenders != 0 && now >= sender.repeatTime {
+			e.sendFrame(id, sender.waitingSenders, e.encodeAcknowledgement(id))
+			sender.waitingSenders, sender.repeatTime = 0, now.Add(e.options.AcknowledgeDelay)
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())
 	}

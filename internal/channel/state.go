@@ -100,8 +100,11 @@ func (s *State) ApplyDelivery(delivery *proof.Delivery) []proof.Batch {
 	id := delivery.Sender()
 	s.changedPeers.Add(id)
 	peer := s.ensurePeer(id)
-	previousCount := peer.acknowledgedCount
+	previousCount, previousHeight := peer.acknowledgedCount, peer.linkedHeight
 	batches := peer.advancePositions(delivery)
+	if peer.linkedHeight > previousHeight {
+		peer.linkedAtHeight = s.height
+	}
 	if peer.acknowledgedCount > previousCount {
 		last := s.readBatch(id, peer.acknowledgedCount)
 		peer.acknowledgedBytes, peer.acknowledgedHeight, peer.waitingSince = last.sentBytes, last.height, s.time

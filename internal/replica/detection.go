@@ -1,18 +1,164 @@
 package replica
 
 import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/gossip"
+	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/resolver"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// DetectionOptions configures detection.
-type DetectionOptions struct{}
+const (
+	// resubmitInterval is the period at which uncommitted evidence and manifests are submitted.
+	resubmitInterval = time.Second
+	// Deadlines of local requests are multiples of deadlineStep, so that the four
+	// replicas' copies of one payload have one request ID.
+	deadlineStep = 30 * time.Second
+	// recentBlockCount is how many of its last blocks a starting replica takes other ledgers' headers from.
+	recentBlockCount = 64
+)
 
-func defaultDetectionOptions() DetectionOptions { return DetectionOptions{} }
+// The byte after FrameDetection selects the component.
+const (
+	componentGossip byte = iota
+	componentResolver
+)
 
-type detection struct{}
+// DetectionOptions configures the detection of dishonest ledgers.
+type DetectionOptions struct {
+	Gossip   gossip.Options
+	Resolver resolver.Options
+}
 
-func (r *Replica) startDetection()                                        {}
-func (r *Replica) handleDetectionFrame(from proof.ReplicaID, body []byte) {}
-func (r *Replica) observeCommit(deliveries []*proof.Delivery)             {}
-func (r *Replica) advanceDetection() receipt.Timestamp                    { return never }
+func defaultDetectionOptions() DetectionOptions {
+	return DetectionOptions{Gossip: gossip.DefaultOptions(), Resolver: resolver.DefaultOptions()}
+}
+
+// detection finds evidence against other ledgers and gets it committed.
+type detection struct {
+	gossip   *gossip.Node
+	resolver *resolver.Resolver
+	archive  resolver.Archive
+	claims   claimCache
+
+	// faulty is the committed set. accusations holds verified evidence against other ledgers.
+	faulty      label.Set
+	accusations map[label.LedgerID]proof.Accusation
+	// refusedForwards holds, by accused ledger, the senders whose forwarded accusation is invalid.
+	refusedForwards map[label.LedgerID]label.Set
+	submittedAt     receipt.Timestamp
+}
+
+func (r *Replica) startDetection() {
+	host, options := detectionHost{r}, r.config.Options.Detection
+	archive := resolver.Archive{Keyring: r.config.Keyring, FindHeights: r.store.FindHeights, ReadBlock: host.readStatements}
+	r.detection = detection{
+		gossip:   gossip.NewNode(r.config.ID, r.config.Keyring, host, options.Gossip, r.now),
+		resolver: resolver.New(r.config.ID, archive, host, options.Resolver),
+		archive:  archive, faulty: r.ledger.FaultyLedgers(),
+		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
+	}
+	heights := r.endpoint.ListHeadBlocks()
+	for age := range min(r.committed.Header.Height, recentBlockCount) {
+		heights = append(heights, r.committed.Header.Height-age)
+	}
+	slices.Sort(heights)
+	for _, height := range slices.Compact(heights) {
+		// Without a pruned block, the sender's next delivery starts its chain.
+		deliveries, _ := readDeliveries(r.store, height)
+		for _, delivery := range deliveries {
+			r.detection.gossip.ObserveDelivery(delivery)
+		}
+	}
+}
+
+// checkDetectionReady returns why the replica must not propose or prepare a new block now.
+func (r *Replica) checkDetectionReady() error { return r.detection.gossip.CheckReady(r.now) }
+
+func (r *Replica) handleDetectionFrame(from proof.ReplicaID, body []byte) {
+	var err error
+	switch {
+	case len(body) == 0:
+	case body[0] == componentGossip:
+		err = r.detection.gossip.HandleMessage(r.now, from, body[1:])
+	case body[0] == componentResolver:
+		err = r.detection.resolver.HandleMessage(from, body[1:])
+	}
+	if err != nil {
+		r.logger.Debug("dropped a detection message", "from", from, "error", err)
+	}
+}
+
+// indexDeliveries runs before the commit of executed is appended to the log.
+func (r *Replica) indexDeliveries(height uint64, executed *executedBlock) {
+	executed.indexKeys = gossip.AppendIndexKeys(executed.indexKeys, executed.inputs.deliveries)
+	r.cacheClaims(height, executed.inputs)
+}
+
+func (r *Replica) observeCommit(deliveries []*proof.Delivery) {
+	for _, delivery := range deliveries {
+		r.detection.gossip.ObserveDelivery(delivery)
+	}
+	r.detection.resolver.HandleCommit()
+	r.inspectCommittedState()
+}
+
+// inspectCommittedState needs tables without an executed block. It returns when to call it again.
+func (r *Replica) inspectCommittedState() receipt.Timestamp {
+	d := &r.detection
+	for accused := range r.ledger.FaultyLedgers().Subtract(d.faulty).All() {
+		d.faulty.Add(accused)
+		delete(d.accusations, accused)
+		r.logger.Warn("a ledger is faulty; receipts whose labels name it are tainted", "faulty_ledger", accused)
+	}
+	r.ledger.ScanForwardedFaults(r.handleForwardedFault)
+	ledgerTime := r.getLedgerTime()
+	if next := d.resolver.Advance(ledgerTime, r.ledger); next != never {
+		return r.now + (next - ledgerTime)
+	}
+	return never
+}
+
+func (r *Replica) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {
+	host, refused := detectionHost{r}, r.detection.refusedForwards[fault.Accused]
+	if host.IsAccused(fault.Accused) || refused.Contains(sender) {
+		return true
+	}
+	accusation, err := proof.ParseAccusation(fault.Kind, slices.Clone(fault.Payload))
+	if err == nil {
+		_, err = accusation.Explain(r.config.Keyring)
+	}
+	if err == nil && accusation.Accused() == fault.Accused {
+		host.SubmitAccusation(accusation)
+		return true
+	}
+	refused.Add(sender)
+	r.detection.refusedForwards[fault.Accused] = refused
+	r.logger.Warn("refused a forwarded accusation", "sender", sender, "accused", fault.Accused, "error", err)
+	return true
+}
+
+func (r *Replica) advanceDetection() receipt.Timestamp {
+	d, host := &r.detection, detectionHost{r}
+	next := d.gossip.Advance(r.now)
+	if r.executed == nil {
+		next = min(next, r.inspectCommittedState())
+	}
+	// The gossip timer causes this call often enough.
+	if r.now.Sub(d.submittedAt).Abs() >= resubmitInterval {
+		d.submittedAt = r.now
+		for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
+			host.SubmitPayload(d.accusations[accused].RequestKind(), d.accusations[accused].AppendTo(nil))
+		}
+		if manifest := r.config.Keyring.Manifest(); manifest.Version > r.ledger.Manifest().Version {
+			host.SubmitPayload(message.RequestUpdateManifest, manifest.Encode())
+		}
+	}
+	return next
+}

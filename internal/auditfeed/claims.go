@@ -1,0 +1,80 @@
+// Package auditfeed defines the queries that auditors and incident commands
+// send to replicas, and the encodings of their answers.
+package auditfeed
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Claim says that a ledger received a statement that decides Subject. It
+// carries no proof: an auditor asks for one when two claims conflict.
+type Claim struct {
+	Author label.LedgerID
+	// Kind is KindExport, KindSettle or KindReturn.
+	Kind    message.Kind
+	Subject proof.Subject
+}
+
+// ClaimWriter encodes the claims of one block, batch by batch.
+type ClaimWriter struct {
+	// Receiver is the ledger of the block.
+	Receiver label.LedgerID
+	// Block is the result.
+	Block []byte
+	batch []byte
+}
+
+// AddStatement adds the claims of a received message to the current batch. It
+// omits the copies that only issuers get, so that an honest network has one
+// claim per exported receipt version.
+func (w *ClaimWriter) AddStatement(statement *message.Statement) {
+	switch kind := statement.Kind; {
+	case kind == message.KindExport && statement.Order.Header.Destination == w.Receiver:
+		for index := range statement.States {
+			state := &statement.States[index]
+			w.batch = binary.AppendUvarint(append(append(w.batch, byte(kind)), state.ID[:]...), state.Version)
+		}
+	case kind == message.KindSettleNotice || (kind == message.KindSettle && statement.Order.Sources().Contains(w.Receiver)):
+		w.batch = append(append(w.batch, byte(message.KindSettle)), statement.OrderID[:]...)
+	case kind == message.KindReturn:
+		w.batch = append(append(w.batch, byte(kind)), statement.OrderID[:]...)
+	}
+}
+
+// FinishBatch ends the batch that has the given sequence number on the channel from author.
+func (w *ClaimWriter) FinishBatch(author label.LedgerID, sequence uint64) {
+	if len(w.batch) > 0 {
+		w.Block = codec.AppendBytes(binary.AppendUvarint(append(w.Block, byte(author)), sequence), w.batch)
+		w.batch = w.batch[:0]
+	}
+}
+
+// VisitClaims decodes a ClaimWriter's block. A retransmission can put a batch in
+// several blocks, so it skips each encoded batch for which isNewBatch is false.
+func VisitClaims(block []byte, isNewBatch func(encoded []byte) bool, visit func(Claim)) error {
+	batches := codec.NewReader(block)
+	for batches.Len() > 0 {
+		start, author := batches.Offset(), label.LedgerID(batches.ReadUint8())
+		batches.ReadUvarint()
+		reader := codec.NewReader(batches.ReadBytes())
+		for isNew := isNewBatch(batches.SliceFrom(start)); isNew && reader.Len() > 0; {
+			claim := Claim{Author: author, Kind: message.Kind(reader.ReadUint8())}
+			if claim.Kind == message.KindExport {
+				reader.ReadInto(claim.Subject.Receipt[:])
+				claim.Subject.Version = reader.ReadUvarint()
+			} else {
+				reader.ReadInto(claim.Subject.Order[:])
+			}
+			if reader.Err() != nil {
+				return reader.Err()
+			}
+			visit(claim)
+		}
+	}
+	return batches.Err()
+}

@@ -1,0 +1,102 @@
+package gossip
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// A chain in memory grows to maxChainLength headers and then drops the older half.
+	maxChainLength = 256
+	// heightsPerIndexKey is how many of a sender's heights share an archive index key.
+	heightsPerIndexKey = 8
+)
+
+// Segment is a certified header with links to its ancestors.
+type Segment struct {
+	Certified proof.CertifiedHeader
+	Links     proof.Links
+}
+
+// appendHashes appends the hashes from the base height to the header's height.
+func (s *Segment) appendHashes(hashes []proof.Hash) []proof.Hash {
+	return append(s.Links.AppendHashes(hashes, &s.Certified.Header), s.Certified.Header.Hash())
+}
+
+// Covers reports whether s determines the hash at height.
+func (s *Segment) Covers(height uint64) bool {
+	return s.Links.BaseHeight(&s.Certified.Header) <= height && height <= s.Certified.Header.Height
+}
+
+// contradicts reports whether s has a hash other than the given one at height.
+func (s *Segment) contradicts(height uint64, hash proof.Hash) bool {
+	return s.Covers(height) && s.appendHashes(nil)[height-s.Links.BaseHeight(&s.Certified.Header)] != hash
+}
+
+// IndexKey returns the archive index key of the blocks that received a segment
+// that covers the given height of ledger.
+func IndexKey(ledger label.LedgerID, height uint64) uint64 {
+	// An odd multiplier spreads the keys, as the index expects of hashes.
+	return (height/heightsPerIndexKey<<8 | uint64(ledger) + 1<<63) * 0xd6e8feb86659fd93
+}
+
+// AppendIndexKeys appends the keys of the heights that each delivery with batches covers.
+func AppendIndexKeys(keys []uint64, deliveries []*proof.Delivery) []uint64 {
+	for _, delivery := range deliveries {
+		header := &delivery.Certified.Header
+		first := (delivery.Links.BaseHeight(header) + 1) / heightsPerIndexKey * heightsPerIndexKey
+		for height := first; height <= header.Height && len(delivery.Batches) > 0; height += heightsPerIndexKey {
+			keys = append(keys, IndexKey(header.Ledger, height))
+		}
+	}
+	return keys
+}
+
+// chain is the latest unbroken run of one ledger's headers that this ledger has received.
+type chain struct {
+	head proof.CertifiedHeader
+	// hashes and bodies end at the head. hashes starts one height earlier.
+	hashes, bodies []proof.Hash
+	// version is Node.version as of the last change of head.
+	version uint64
+}
+
+func (c *chain) getHeight() uint64 { return c.head.Header.Height }
+
+func (c *chain) getBaseHeight() uint64 { return c.getHeight() - uint64(len(c.bodies)) }
+
+// getHash returns the hash at a height from the base height to the head's.
+func (c *chain) getHash(height uint64) proof.Hash { return c.hashes[height-c.getBaseHeight()] }
+
+// cutSegment returns the head with links down to height.
+func (c *chain) cutSegment(height uint64) *Segment {
+	segment := &Segment{Certified: c.head}
+	if height+1 < c.getHeight() {
+		segment.Links = proof.Links{Base: c.getHash(height), Bodies: slices.Clone(c.bodies[height-c.getBaseHeight() : len(c.bodies)-1])}
+	}
+	return segment
+}
+
+// extendTo makes a higher segment the head. It reports false, and changes
+// nothing, if the segment contradicts the current head.
+func (c *chain) extendTo(segment *Segment) bool {
+	var storage [16]proof.Hash
+	header, hashes, bodies := &segment.Certified.Header, segment.appendHashes(storage[:0]), segment.Links.Bodies
+	if len(c.hashes) > 0 && segment.Covers(c.getHeight()) {
+		offset := c.getHeight() - segment.Links.BaseHeight(header)
+		if hashes[offset] != c.getHash(c.getHeight()) {
+			return false
+		}
+		hashes, bodies = hashes[offset+1:], bodies[offset:]
+	} else {
+		c.hashes, c.bodies = c.hashes[:0], c.bodies[:0]
+	}
+	c.head, c.hashes, c.bodies = segment.Certified, append(c.hashes, hashes...), append(append(c.bodies, bodies...), header.BodyDigest())
+	if len(c.hashes) >= maxChainLength {
+		dropCount := len(c.hashes) - maxChainLength/2
+		c.hashes, c.bodies = slices.Clone(c.hashes[dropCount:]), slices.Clone(c.bodies[dropCount:])
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package gossip
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// ObserveDelivery records the verified header of a committed delivery.
+func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
+	ledger := delivery.Sender()
+	if int(ledger) >= len(n.chains) {
+		n.followKeyring()
+	}
+	// An acknowledgement alone has no links, and would break the chain.
+	if len(delivery.Batches) == 0 || int(ledger) >= len(n.chains) {
+		return
+	}
+	chain, segment := &n.chains[ledger], Segment{Certified: delivery.Certified, Links: delivery.Links}
+	if segment.Certified.Header.Height > chain.getHeight() && chain.extendTo(&segment) {
+		n.version++
+		chain.version = n.version
+	} else {
+		n.compareSegment(segment, n.keyring.EncodeEpochChain(ledger))
+	}
+}
+
+func (n *Node) handleSegment(segment *Segment, epochChain []byte) error {
+	header := &segment.Certified.Header
+	if err := segment.Links.Verify(header); err != nil {
+		return err
+	}
+	if header.Ledger == n.id.Ledger {
+		n.host.HandleOwnCertificate(segment.Certified)
+	} else if int(header.Ledger) < len(n.chains) {
+		n.compareSegment(*segment, epochChain)
+	}
+	return nil
+}
+
+// compareSegment submits evidence if other is certified and diverges from this replica's chain.
+func (n *Node) compareSegment(other Segment, epochChain []byte) {
+	header := &other.Certified.Header
+	switch chain := &n.chains[header.Ledger]; {
+	case chain.getHeight() == 0 || n.host.IsAccused(header.Ledger):
+	case header.Height >= chain.getBaseHeight():
+		n.maybeSubmitFork(chain.cutSegment(header.Height), &other, epochChain)
+	case !n.searchedLedgers.Contains(header.Ledger):
+		n.searchedLedgers.Add(header.Ledger)
+		n.host.FindSegment(header.Ledger, header.Height, func(own *Segment) {
+			if n.searchedLedgers.Remove(header.Ledger); own != nil {
+				n.maybeSubmitFork(own, &other, epochChain)
+			}
+		})
+	}
+}
+
+func (n *Node) maybeSubmitFork(own, other *Segment, otherEpochs []byte) {
+	low, high := own, other
+	epochChains := [2][]byte{n.keyring.EncodeEpochChain(own.Certified.Header.Ledger), otherEpochs}
+	if low.Certified.Header.Height > high.Certified.Header.Height {
+		low, high, epochChains[0], epochChains[1] = high, low, epochChains[1], epochChains[0]
+	}
+	evidence := &proof.Evidence{
+		Kind: proof.EvidenceFork, Fork: proof.Fork{Low: low.Certified, High: high.Certified, Links: high.Links}, EpochChains: epochChains,
+	}
+	if high.contradicts(low.Certified.Header.Height, low.Certified.Header.Hash()) && evidence.Verify(n.keyring) == nil {
+		n.host.SubmitAccusation(evidence)
+	}
+}
+
+func (n *Node) recordHeads(peer *peer, heads []head) {
+	var changed label.Set
+	for _, reported := range heads {
+		if int(reported.ledger) >= len(n.chains) || reported.height == 0 {
+			continue
+		}
+		peer.heads = append(peer.heads, make([]head, len(n.chains)-len(peer.heads))...)
+		if peer.heads[reported.ledger] != reported {
+			peer.heads[reported.ledger] = reported
+			changed.Add(reported.ledger)
+		}
+	}
+	if peer.unchecked = peer.unchecked.Union(changed); !changed.IsEmpty() {
+		n.checkHeads(peer, true)
+	}
+}
+
+// checkHeads compares the heads of peer with this replica's chains. A head is
+// only a claim, so on a mismatch the peer, which has the certificate, gets this
+// replica's segment. A head above the chain waits for the chain to reach it.
+func (n *Node) checkHeads(peer *peer, maySearch bool) {
+	for ledger := range peer.unchecked.All() {
+		switch reported, chain := peer.heads[ledger], &n.chains[ledger]; {
+		case reported.height > chain.getHeight():
+		case n.host.IsAccused(ledger):
+			peer.unchecked.Remove(ledger)
+		case reported.height < chain.getBaseHeight():
+			if maySearch && !peer.isSearching {
+				n.checkArchivedHead(peer, reported)
+			}
+		case chain.getHash(reported.height) == reported.hash:
+			peer.unchecked.Remove(ledger)
+		default:
+			n.sendSummary(peer, false, chain.cutSegment(reported.height))
+			return // One segment per round bounds the cost of false heads.
+		}
+	}
+}
+
+func (n *Node) checkArchivedHead(peer *peer, reported head) {
+	peer.isSearching = true
+	n.host.FindSegment(reported.ledger, reported.height, func(own *Segment) {
+		peer.isSearching = false
+		if own != nil && own.contradicts(reported.height, reported.hash) {
+			n.sendSummary(peer, false, own)
+		} else if peer.heads[reported.ledger] == reported {
+			peer.unchecked.Remove(reported.ledger)
+		}
+	})
+}

@@ -1,0 +1,233 @@
+// Package gossip exchanges, outside consensus, what replicas know about other
+// ledgers: their latest headers, which exposes forks; their key epochs; the
+// manifest; and their clocks. It does no I/O.
+//
+// A replica talks to the replica with its own index in every other ledger, and
+// to its own ledger's replicas. The four take turns, so two ledgers compare
+// heads once per Interval, and one lying replica in each spoils at most two of
+// four turns. Replicas whose knowledge has been acknowledged send nothing.
+package gossip
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxEpochChainBytes is the size at which a summary takes no further ledger's epochs.
+const maxEpochChainBytes = 1 << 20
+
+// Host is what a Node needs from its replica.
+type Host interface {
+	// SendGossip queues a message for another replica's Node, and may drop it.
+	SendGossip(to proof.ReplicaID, encoded []byte)
+	// SubmitAccusation gets verified evidence committed.
+	SubmitAccusation(accusation proof.Accusation)
+	// IsAccused reports whether ledger is faulty or SubmitAccusation has evidence against it.
+	IsAccused(ledger label.LedgerID) bool
+	// HandleOwnCertificate takes an unverified certificate of this replica's own ledger.
+	HandleOwnCertificate(certified proof.CertifiedHeader)
+	// FindSegment searches the archive for a received segment that covers the
+	// height of ledger, and later calls done, on the Node's thread, with it or nil.
+	FindSegment(ledger label.LedgerID, height uint64, done func(*Segment))
+}
+
+// Options holds a Node's timers.
+type Options struct {
+	// Interval is the time between two comparisons of a pair of ledgers.
+	Interval time.Duration
+	// ProbeTimeout is how long a replica waits for other ledgers after a start or a clock step.
+	ProbeTimeout time.Duration
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options { return Options{Interval: time.Second, ProbeTimeout: 2 * time.Second} }
+
+// peer is the state of the exchange with one replica.
+type peer struct {
+	id proof.ReplicaID
+	// acknowledged is the last Node.version that the peer has received.
+	acknowledged uint64
+	// version, manifestVersion and epochs are from its last summary, if hasReplied.
+	hasReplied, isOwedAcknowledgement bool
+	version, manifestVersion          uint64
+	epochs                            []uint64
+	// heads holds its heads by ledger. Those in unchecked have not matched this replica's chain.
+	heads       []head
+	unchecked   label.Set
+	isSearching bool
+}
+
+// Node is one replica's gossip state. It is not safe for concurrent use.
+type Node struct {
+	id      proof.ReplicaID
+	keyring *proof.Keyring
+	host    Host
+	options Options
+
+	now, nextRound receipt.Timestamp
+	chains         []chain // By ledger.
+	// peers holds this ledger's replicas by index, then the other ledgers by ID.
+	peers []*peer
+	// version increases with each change of a chain or of keyringVersion. It starts
+	// at the clock's value, so that it differs from the versions before a restart.
+	version, keyringVersion uint64
+	// searchedLedgers are those whose old header is being compared with the archive.
+	searchedLedgers label.Set
+	readiness
+}
+
+// NewNode returns the Node of a starting replica. The first Advance probes all peers.
+func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now receipt.Timestamp) *Node {
+	n := &Node{id: id, keyring: keyring, host: host, options: options, now: now, nextRound: now, version: uint64(now)}
+	n.probeEnd = now.Add(options.ProbeTimeout)
+	for index := range uint8(proof.ReplicaCount) {
+		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
+	}
+	n.followKeyring()
+	n.silentLedgers = label.NewRangeSet(len(n.chains)).Subtract(label.NewSet(id.Ledger))
+	return n
+}
+
+// followKeyring adds admitted ledgers and notices new keys.
+func (n *Node) followKeyring() {
+	manifest := n.keyring.Manifest()
+	for len(n.chains) < len(manifest.Ledgers) {
+		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: label.LedgerID(len(n.chains)), Index: n.id.Index}})
+		n.chains = append(n.chains, chain{})
+	}
+	version := manifest.Version
+	for ledger := range n.chains {
+		version += uint64(n.keyring.CurrentEpoch(label.LedgerID(ledger)))
+	}
+	if version != n.keyringVersion {
+		n.keyringVersion = version
+		n.version++
+	}
+}
+
+func (n *Node) findPeer(id proof.ReplicaID) *peer {
+	switch {
+	case id.Ledger == n.id.Ledger:
+		return n.peers[id.Index]
+	case id.Index == n.id.Index && int(id.Ledger) < len(n.chains):
+		return n.peers[proof.ReplicaCount+int(id.Ledger)]
+	default:
+		return nil
+	}
+}
+
+// Advance runs a round if one is due, and returns the time of the next.
+func (n *Node) Advance(now receipt.Timestamp) receipt.Timestamp {
+	if n.setTime(now); now < n.nextRound {
+		return n.nextRound
+	}
+	// Each ledger has its own phase, so that the network's rounds are spread over the interval.
+	interval := n.options.Interval.Microseconds()
+	phase := interval * int64(n.id.Ledger) / int64(len(n.chains))
+	round := (int64(now) - phase) / interval
+	n.nextRound = receipt.Timestamp((round+1)*interval + phase)
+	n.followKeyring()
+	for index, peer := range n.peers {
+		if peer.id == n.id {
+			continue
+		}
+		hasTurn := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
+		n.checkHeads(peer, hasTurn)
+		if isProbe := n.needsProbe(peer); isProbe || (hasTurn && (peer.isOwedAcknowledgement || n.hasUpdatesFor(peer))) {
+			n.sendSummary(peer, isProbe || !peer.hasReplied, nil)
+		}
+	}
+	return n.nextRound
+}
+
+func (n *Node) hasUpdatesFor(peer *peer) bool {
+	return peer.acknowledged != n.version ||
+		peer.manifestVersion < n.keyring.Manifest().Version || len(n.encodeMissingEpochs(peer)) > 0
+}
+
+func (n *Node) encodeMissingEpochs(peer *peer) (chain []byte) {
+	for ledger, epoch := range peer.epochs {
+		if epoch < uint64(n.keyring.CurrentEpoch(label.LedgerID(ledger))) && len(chain) < maxEpochChainBytes {
+			chain = append(chain, n.keyring.EncodeEpochChain(label.LedgerID(ledger))...)
+		}
+	}
+	return chain
+}
+
+// sendSummary sends peer what it has not acknowledged, and segment unless it is nil.
+func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
+	manifest := n.keyring.Manifest()
+	outgoing := summary{
+		isProbe: isProbe, time: n.now, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
+		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
+	}
+	for index := range n.chains {
+		ledger, chain := label.LedgerID(index), &n.chains[index]
+		outgoing.epochs = append(outgoing.epochs, uint64(n.keyring.CurrentEpoch(ledger)))
+		if chain.version <= peer.acknowledged || peer.id.Ledger == n.id.Ledger {
+			continue
+		}
+		if ledger != peer.id.Ledger {
+			outgoing.heads = append(outgoing.heads, head{ledger, chain.getHeight(), chain.getHash(chain.getHeight())})
+		} else if segment == nil {
+			outgoing.segment = &Segment{Certified: chain.head}
+		}
+	}
+	if segment != nil {
+		outgoing.segmentEpochs = n.keyring.EncodeEpochChain(segment.Certified.Header.Ledger)
+	}
+	if peer.hasReplied && peer.manifestVersion < manifest.Version {
+		outgoing.manifest = manifest.Encode()
+	}
+	peer.isOwedAcknowledgement = false
+	n.host.SendGossip(peer.id, outgoing.appendTo(nil))
+}
+
+// HandleMessage applies a message from another replica's Node. An error only
+// explains which part of it was ignored.
+func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+	n.setTime(now)
+	received, err := parseSummary(encoded)
+	if err != nil {
+		return err
+	}
+	err = n.learnKeys(received)
+	peer := n.findPeer(from)
+	if peer == nil {
+		return err
+	}
+	peer.isOwedAcknowledgement = peer.isOwedAcknowledgement || received.needsAcknowledgement
+	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
+	if peer.acknowledged = received.acknowledged; received.isProbe || received.acknowledged > n.version {
+		peer.acknowledged = 0
+	}
+	if received.segment != nil {
+		err = errors.Join(err, n.handleSegment(received.segment, received.segmentEpochs))
+	}
+	if from.Ledger != n.id.Ledger {
+		n.recordReply(from.Ledger, received.time)
+		n.recordHeads(peer, received.heads)
+	}
+	if received.isProbe {
+		n.sendSummary(peer, false, nil)
+	}
+	return err
+}
+
+func (n *Node) learnKeys(received *summary) error {
+	defer n.followKeyring()
+	if len(received.manifest) > 0 && received.manifestVersion > n.keyring.Manifest().Version {
+		manifest, err := proof.ParseManifest(received.manifest)
+		if err != nil {
+			return err
+		}
+		if err := n.keyring.UpdateManifest(manifest); err != nil {
+			return err
+		}
+	}
+	return n.keyring.AddEpochChain(received.epochChain)
+}

@@ -1,0 +1,84 @@
+package gossip
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// maxClockLead is how far a replica's clock may be ahead of every other ledger's.
+	maxClockLead = time.Minute
+	// clockSampleRounds is the number of rounds for which another ledger's time counts.
+	clockSampleRounds = 5
+)
+
+// Errors of Node.CheckReady.
+var (
+	ErrWaitingForLedgers = errors.New("waiting for other ledgers")
+	ErrClockAhead        = errors.New("the clock is ahead of every reachable ledger")
+)
+
+// readiness records what other ledgers have said about this replica's past and clock.
+type readiness struct {
+	// Until probeEnd, the replica waits for silentLedgers, which have not replied
+	// since its start, and for one ledger whose clock is not far behind its own.
+	probeEnd      receipt.Timestamp
+	silentLedgers label.Set
+	// agreedUntil and aheadUntil end the validity of the last time from another
+	// ledger that was within maxClockLead, and of the last that was behind by clockLead.
+	agreedUntil, aheadUntil receipt.Timestamp
+	clockLead               time.Duration
+}
+
+// setTime detects clock steps, which make earlier comparisons meaningless.
+func (n *Node) setTime(now receipt.Timestamp) {
+	switch elapsed := now.Sub(n.now); {
+	case elapsed > maxClockLead:
+		n.readiness = readiness{probeEnd: now.Add(n.options.ProbeTimeout)}
+	case elapsed < -n.options.Interval:
+		n.readiness = readiness{probeEnd: n.probeEnd.Add(elapsed), silentLedgers: n.silentLedgers}
+		n.nextRound = now
+	}
+	n.now = now
+}
+
+func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) {
+	n.silentLedgers.Remove(ledger)
+	validUntil := n.now.Add(clockSampleRounds * n.options.Interval)
+	if ledgerTime >= n.now.Add(-maxClockLead) {
+		n.agreedUntil = validUntil
+		return
+	}
+	if n.now >= max(n.agreedUntil, n.aheadUntil) {
+		n.nextRound = n.now // Ask the others at once: this ledger's clock may be the wrong one.
+	}
+	n.aheadUntil, n.clockLead = validUntil, n.now.Sub(ledgerTime)
+}
+
+// needsProbe renews an agreement two rounds before it ends, so that a ledger
+// whose clock is behind does not interrupt this one.
+func (n *Node) needsProbe(peer *peer) bool {
+	isClockInDoubt := n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
+	return peer.id.Ledger != n.id.Ledger && (isClockInDoubt || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger)))
+}
+
+// CheckReady returns why the replica must not prepare a new block now. Block
+// time never decreases, so a block from a clock that is far ahead would expire
+// all orders until that time. And a ledger restored from an old backup must
+// hear of its later certificates before it signs a different block.
+func (n *Node) CheckReady(now receipt.Timestamp) error {
+	switch n.setTime(now); {
+	case len(n.chains) == 1:
+	case now >= n.agreedUntil && now < n.aheadUntil:
+		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
+	case now < n.probeEnd && !n.silentLedgers.IsEmpty():
+		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
+	case now < n.probeEnd && now >= n.agreedUntil:
+		return fmt.Errorf("%w: none has confirmed a clock step of over %v", ErrWaitingForLedgers, maxClockLead)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/resolver"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// auditScanReceiptCount bounds the receipts that one query visits on the replica's thread.
+const auditScanReceiptCount = 8192
+
+func init() {
+	registerQuery(auditfeed.QueryFaults, func(r *Replica, q query) { r.respondWithJSON(q, r.detection.faulty) })
+	registerStateQuery(auditfeed.QueryFault, (*Replica).handleFaultQuery)
+	registerStateQuery(auditfeed.QueryReceipts, (*Replica).handleReceiptScanQuery)
+	registerStateQuery(auditfeed.QueryTotals, (*Replica).handleTotalsQuery)
+	registerQuery(auditfeed.QueryDecisions, (*Replica).handleDecisionsQuery)
+	registerQuery(auditfeed.QuerySettlements, (*Replica).handleSettlementsQuery)
+}
+
+func (r *Replica) handleFaultQuery(q query) {
+	var accused label.LedgerID
+	if !r.parseQuery(q, &accused) {
+		return
+	}
+	if fault, found := r.ledger.FindFault(accused); found {
+		r.respondWithJSON(q, auditfeed.Fault{Kind: fault.Kind, Payload: fault.Payload, Time: fault.Time})
+	} else {
+		r.respondWithError(q.replyAddress, api.ErrorCode_INVALID, fmt.Errorf("ledger %d has no evidence against ledger %d", r.config.ID.Ledger, accused))
+	}
+}
+
+func (r *Replica) handleReceiptScanQuery(q query) {
+	var scan auditfeed.ReceiptScan
+	if !r.requireLedgerAccess(q) || !r.parseQuery(q, &scan) {
+		return
+	}
+	page, visitedCount := auditfeed.Page{Height: r.committed.Header.Height}, 0
+	var buffer []byte
+	page.Cursor, page.IsLast = r.ledger.ScanReceipts(scan.Cursor, func(view *message.ReceiptView) bool {
+		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
+			buffer = view.AppendTo(buffer)
+			page.Items = append(page.Items, buffer[start:])
+		}
+		visitedCount++
+		return visitedCount < auditScanReceiptCount && len(buffer) < auditfeed.PageBytes
+	})
+	r.respondToQuery(q, page.Encode())
+}
+
+func (r *Replica) handleTotalsQuery(q query) {
+	if !r.requireLedgerAccess(q) {
+		return
+	}
+	totals := auditfeed.Totals{Height: r.committed.Header.Height, Outstanding: map[string]*big.Int{}}
+	for _, total := range r.ledger.ListIssuerTotals() {
+		totals.Outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
+	}
+	r.respondWithJSON(q, totals)
+}
+
+func (r *Replica) handleDecisionsQuery(q query) {
+	var subject proof.Subject
+	if r.requireLedgerAccess(q) && r.parseQuery(q, &subject) {
+		r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
+			relay := proof.Relay{Statements: r.detection.archive.FindDecisions(subject, resolver.MaxSearchBlocks)}
+			return relay.AppendTo(nil), 0, nil
+		})
+	}
+}
+
+func (r *Replica) handleSettlementsQuery(q query) {
+	var orders []receipt.OrderID
+	if !r.requireLedgerAccess(q) || !r.parseQuery(q, &orders) {
+		return
+	}
+	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
+		if len(orders) > auditfeed.MaxSettlementOrders {
+			return nil, api.ErrorCode_INVALID, fmt.Errorf("order count is %d, limit is %d", len(orders), auditfeed.MaxSettlementOrders)
+		}
+		heights, err := findSettlementHeights(r.store, orders)
+		if err != nil {
+			return nil, api.ErrorCode_PRUNED, err
+		}
+		body, err := json.Marshal(heights)
+		return body, api.ErrorCode_INTERNAL, err
+	})
+}
+
+func findSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
+	results := make([]uint64, len(orders))
+	for index, order := range orders {
+		heights, err := store.FindHeightsSince(message.IndexKeyOfOrder(order), int64(order.Deadline().Add(-2*message.MaxLifetime)))
+		if err != nil {
+			return nil, err
+		}
+		for _, height := range heights {
+			_, encoded, err := store.ReadCommit(height)
+			if err != nil {
+				return nil, err
+			}
+			events, err := SplitEvents(encoded)
+			if err != nil {
+				return nil, err
+			}
+			for _, event := range events {
+				if kind, id, _ := message.PeekOutcome(event); kind == message.EventSettled && id == order {
+					results[index] = height
+				}
+			}
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// claimCacheBlocks bounds the claimCache, which is filled for claimCacheLifetime after a query.
+	claimCacheBlocks   = 64
+	claimCacheLifetime = 5 * time.Second
+)
+
+// claimCache holds the claims of the blocks up to lastHeight. Execution has
+// decoded their statements anyway, so an auditor that keeps up causes no
+// archive reads and no hashing.
+type claimCache struct {
+	blocks     [][]byte
+	lastHeight uint64
+	queriedAt  receipt.Timestamp
+	writer     auditfeed.ClaimWriter
+}
+
+func init() {
+	registerQuery(auditfeed.QueryClaims, (*Replica).handleClaimsQuery)
+	registerQuery(auditfeed.QueryEvents, (*Replica).handleAuditEventsQuery)
+}
+
+func (r *Replica) cacheClaims(height uint64, inputs *blockInputs) {
+	cache := &r.detection.claims
+	isUnused := r.now.Sub(cache.queriedAt).Abs() > claimCacheLifetime
+	if isUnused || height != cache.lastHeight+1 {
+		cache.blocks = nil
+	}
+	if cache.lastHeight = height; isUnused {
+		return
+	}
+	writer, batches := &cache.writer, inputs.batches
+	writer.Receiver, writer.Block = r.config.ID.Ledger, writer.Block[:0]
+	for _, delivery := range inputs.deliveries {
+		for sequence := delivery.FirstSequence; sequence < delivery.EndSequence(); sequence, batches = sequence+1, batches[1:] {
+			batches[0].VisitStatements(writer.AddStatement)
+			writer.FinishBatch(delivery.Sender(), sequence)
+		}
+	}
+	cache.blocks = append(cache.blocks[max(0, len(cache.blocks)+1-claimCacheBlocks):], slices.Clone(writer.Block))
+}
+
+// readClaims is safe on any thread.
+func (r *Replica) readClaims(height uint64) ([]byte, error) {
+	deliveries, err := readDeliveries(r.store, height)
+	writer := auditfeed.ClaimWriter{Receiver: r.config.ID.Ledger}
+	var statement message.Statement
+	for _, delivery := range deliveries {
+		for index, batch := range delivery.Batches {
+			for _, encoded := range batch.Messages {
+				if statement.Parse(r.config.Genesis.Network, delivery.Sender(), encoded) == nil {
+					writer.AddStatement(&statement)
+				}
+			}
+			writer.FinishBatch(delivery.Sender(), delivery.FirstSequence+uint64(index))
+		}
+	}
+	return writer.Block, err
+}
+
+// parseHeightRange returns the committed part of the range in q, within one page.
+func (r *Replica) parseHeightRange(q query) (heights auditfeed.HeightRange, ok bool) {
+	ok = r.requireLedgerAccess(q) && r.parseQuery(q, &heights)
+	heights.After = min(heights.After, r.committed.Header.Height)
+	heights.Through = max(heights.After, min(heights.Through, r.committed.Header.Height, heights.After+auditfeed.MaxPageBlocks))
+	return heights, ok
+}
+
+func fillPage(page *auditfeed.Page, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) error {
+	for height, size := heights.After+1, 0; height <= heights.Through && size < auditfeed.PageBytes; height++ {
+		item, err := readItem(height)
+		if err != nil {
+			return err
+		}
+		page.Items, size = append(page.Items, item), size+len(item)
+	}
+	return nil
+}
+
+func (r *Replica) answerFromArchive(q query, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) {
+	page := auditfeed.Page{Height: r.committed.Header.Height}
+	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
+		err := fillPage(&page, heights, readItem)
+		return page.Encode(), api.ErrorCode_PRUNED, err
+	})
+}
+
+func (r *Replica) handleClaimsQuery(q query) {
+	heights, ok := r.parseHeightRange(q)
+	if !ok {
+		return
+	}
+	cache := &r.detection.claims
+	cache.queriedAt = r.now
+	beforeCache := cache.lastHeight - uint64(len(cache.blocks))
+	if heights.After < heights.Through && (heights.After < beforeCache || heights.Through > cache.lastHeight) {
+		r.answerFromArchive(q, heights, r.readClaims)
+		return
+	}
+	page := auditfeed.Page{Height: r.committed.Header.Height}
+	_ = fillPage(&page, heights, func(height uint64) ([]byte, error) { return cache.blocks[height-beforeCache-1], nil })
+	r.respondToQuery(q, page.Encode())
+}
+
+func (r *Replica) handleAuditEventsQuery(q query) {
+	if heights, ok := r.parseHeightRange(q); ok {
+		r.answerFromArchive(q, heights, func(height uint64) ([]byte, error) {
+			_, events, err := r.store.ReadCommit(height)
+			return events, err
+		})
+	}
+}
