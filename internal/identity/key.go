@@ -69,3 +69,13 @@ func readPEMFile(path, blockType string) ([]byte, error) {
 	}
 	return block.Bytes, nil
 }
+
+// EnsureKeyFile returns the key in path, which it generates if path is missing.
+func EnsureKeyFile(path string) (ed25519.PrivateKey, error) {
+	key, err := ReadKeyFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		key = GenerateKey()
+		err = WriteKeyFile(path, key)
+	}
+	return key, err
+}

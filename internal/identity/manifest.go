@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
+	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -34,4 +36,24 @@ func (p Profile) LoadManifest() (*proof.Manifest, error) {
 		return nil, fmt.Errorf("%s is not a profile directory (set --dir, or run 'tessera devnet up'): %w", p.Directory, err)
 	}
 	return manifest, err
+}
+
+// InstallManifest makes next the profile's manifest. It must be a valid update
+// of the present one, if any. Every version is also kept as manifests/N.json,
+// because a new replica needs the version that its ledger was created with.
+func (p Profile) InstallManifest(next *proof.Manifest) error {
+	current, err := ReadManifestFile(p.ManifestPath())
+	if err == nil && current.Digest() != next.Digest() {
+		err = current.CheckUpdate(next)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := next.Verify(signature.NewVerifier()); err != nil {
+		return err
+	}
+	if err := WriteManifestFile(filepath.Join(p.Directory, "manifests", fmt.Sprintf("%d.json", next.Version)), next); err != nil {
+		return err
+	}
+	return WriteManifestFile(p.ManifestPath(), next)
 }

@@ -139,3 +139,12 @@ func (p Profile) KeyPath(name string) (string, error) {
 	}
 	return filepath.Join(p.Directory, "keys", name+keyFileSuffix), nil
 }
+
+// EnsureKey returns the key called name, which it generates if it is missing.
+func (p Profile) EnsureKey(name string) (ed25519.PrivateKey, error) {
+	path, err := p.KeyPath(name)
+	if err != nil {
+		return nil, err
+	}
+	return EnsureKeyFile(path)
+}

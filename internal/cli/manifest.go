@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/server"
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+func init() { registerCommand(newManifestCommand) }
+
+func newManifestCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "manifest", Short: "Assemble, sign and distribute the network's manifest"}
+	command.AddCommand(
+		&cobra.Command{
+			Use: "create LEDGER_FILE...", Short: "Start a network from its operators' ledger descriptions (authority)",
+			Args: cobra.MinimumNArgs(1), RunE: env.createManifest,
+		},
+		&cobra.Command{
+			Use: "add-ledger LEDGER_FILE...", Short: "Admit ledgers (authority)", Args: cobra.MinimumNArgs(1),
+			RunE: func(_ *cobra.Command, paths []string) error {
+				return env.updateManifest(func(manifest *proof.Manifest) error { return appendLedgers(manifest, paths) })
+			},
+		},
+		newSetAddressCommand(env),
+		env.setSessionAction(&cobra.Command{
+			Use: "publish", Short: "Make every running ledger adopt the profile's manifest", Args: cobra.NoArgs,
+		}, defaultReadTimeout, publishManifest),
+		&cobra.Command{
+			Use: "install FILE", Short: "Check a manifest from the authority and save it in the profile",
+			Args: cobra.ExactArgs(1), RunE: env.installManifest,
+		},
+		&cobra.Command{
+			Use: "show", Short: "Check and print the profile's manifest", Args: cobra.NoArgs,
+			RunE: func(*cobra.Command, []string) error {
+				manifest, err := env.getProfile().LoadManifest()
+				if err != nil {
+					return err
+				}
+				return env.printManifest(manifest)
+			},
+		})
+	return command
+}
+
+func (env *environment) getProfile() identity.Profile {
+	return identity.Profile{Directory: env.directory}
+}
+
+func (env *environment) createManifest(_ *cobra.Command, paths []string) error {
+	profile := env.getProfile()
+	if _, err := os.Stat(profile.ManifestPath()); err == nil {
+		return fmt.Errorf("%s exists; use 'manifest add-ledger', or another --dir for a new network", profile.ManifestPath())
+	}
+	manifest := &proof.Manifest{Version: 1}
+	_, _ = rand.Read(manifest.Network[:]) // crypto/rand.Read never returns an error.
+	if err := appendLedgers(manifest, paths); err != nil {
+		return err
+	}
+	authorityKey, err := profile.EnsureKey(identity.AuthorityKeyName)
+	if err != nil {
+		return err
+	}
+	manifest.Sign(signature.NewSigner(authorityKey))
+	return env.saveManifest(manifest)
+}
+
+func (env *environment) installManifest(_ *cobra.Command, paths []string) error {
+	manifest, err := identity.ReadManifestFile(paths[0])
+	if err != nil {
+		return err
+	}
+	return env.saveManifest(manifest)
+}
+
+func (env *environment) saveManifest(manifest *proof.Manifest) error {
+	if err := env.getProfile().InstallManifest(manifest); err != nil {
+		return err
+	}
+	return env.printManifest(manifest)
+}
+
+// loadAuthority returns the profile's manifest and the key that signs it.
+func (env *environment) loadAuthority() (*proof.Manifest, identity.NamedKey, error) {
+	manifest, err := env.getProfile().LoadManifest()
+	if err != nil {
+		return nil, identity.NamedKey{}, err
+	}
+	authority, err := env.getProfile().FindKey(manifest.AuthorityKey)
+	if err != nil {
+		return nil, identity.NamedKey{}, fmt.Errorf("this command needs the network authority's key: %w", err)
+	}
+	return manifest, authority, nil
+}
+
+// updateManifest signs and saves the next version of the profile's manifest.
+func (env *environment) updateManifest(change func(*proof.Manifest) error) error {
+	current, authority, err := env.loadAuthority()
+	if err != nil {
+		return err
+	}
+	next := current.Clone()
+	if err := change(next); err != nil {
+		return err
+	}
+	if next.Digest() != current.Digest() {
+		next.Version++
+	}
+	next.Sign(signature.NewSigner(authority.Key))
+	if err := env.saveManifest(next); err != nil {
+		return err
+	}
+	env.printProgress("The change takes effect after 'tessera manifest publish'.")
+	return nil
+}
+
+func newSetAddressCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "set-address HOST:PORT", Short: "Change a replica's address (authority)", Args: cobra.ExactArgs(1)}
+	flags := addReplicaFlags(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		return env.updateManifest(func(manifest *proof.Manifest) error {
+			id, err := flags.findReplica(manifest)
+			if err != nil {
+				return err
+			}
+			manifest.Ledgers[id.Ledger].Replicas[id.Index].Address = arguments[0]
+			return checkAddresses(manifest.Ledgers)
+		})
+	}
+	return command
+}
+
+func appendLedgers(manifest *proof.Manifest, paths []string) error {
+	for _, path := range paths {
+		ledger, err := readLedgerFile(path)
+		if err != nil {
+			return err
+		}
+		manifest.Ledgers = append(manifest.Ledgers, ledger)
+	}
+	return checkAddresses(manifest.Ledgers)
+}
+
+func checkAddresses(ledgers []proof.LedgerInfo) error {
+	isUsed := make(map[string]bool)
+	for _, ledger := range ledgers {
+		for index, replica := range ledger.Replicas {
+			err := server.CheckAddress(replica.Address)
+			if isUsed[replica.Address] {
+				err = fmt.Errorf("another replica has address %q", replica.Address)
+			}
+			if isUsed[replica.Address] = true; err != nil {
+				return fmt.Errorf("replica %d of %q: %w", index, ledger.Operator, err)
+			}
+		}
+	}
+	return nil
+}
+
+// replicaFlags select one replica of a manifest.
+type replicaFlags struct {
+	ledger string
+	index  uint8
+}
+
+func addReplicaFlags(command *cobra.Command) *replicaFlags {
+	flags := new(replicaFlags)
+	command.Flags().StringVar(&flags.ledger, "ledger", "", "ledger number or operator name")
+	command.Flags().Uint8Var(&flags.index, "replica", 0, "the replica's index, 0 to 3")
+	markFlagsRequired(command, "ledger", "replica")
+	return flags
+}
+
+func (f *replicaFlags) findReplica(manifest *proof.Manifest) (proof.ReplicaID, error) {
+	ledger, err := manifest.FindLedger(f.ledger)
+	if err != nil {
+		return proof.ReplicaID{}, newUsageError("--ledger: %w", err)
+	}
+	if f.index >= proof.ReplicaCount {
+		return proof.ReplicaID{}, newUsageError("--replica is %d, expected 0 to %d", f.index, proof.ReplicaCount-1)
+	}
+	return proof.ReplicaID{Ledger: ledger, Index: f.index}, nil
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/server"
+)
+
+func init() { registerCommand(newReplicaCommand) }
+
+var replicaCommandConstructors []func(*environment) *cobra.Command
+
+// registerReplicaCommand adds a subcommand of "replica". Call it from init.
+func registerReplicaCommand(constructor func(*environment) *cobra.Command) {
+	replicaCommandConstructors = append(replicaCommandConstructors, constructor)
+}
+
+func newReplicaCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "replica", Short: "Run and maintain one replica of a ledger"}
+	command.AddCommand(newReplicaStartCommand())
+	for _, constructor := range replicaCommandConstructors {
+		command.AddCommand(constructor(env))
+	}
+	return command
+}
+
+func newReplicaStartCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "start --config FILE",
+		Short: "Run a replica until it gets SIGINT or SIGTERM",
+		Long: "Run a replica until it gets SIGINT or SIGTERM. It logs JSON lines to standard error.\n" +
+			"With an empty or damaged data directory, it recovers from its peers before it votes or answers.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := server.LoadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			return server.Run(command.Context(), config, server.Dependencies{})
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "replica.toml", "the replica's configuration file")
+	return command
+}

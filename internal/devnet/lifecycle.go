@@ -1,0 +1,122 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	readinessPollInterval = 100 * time.Millisecond
+	// maxStartAttempts allows for a killed process that still holds its port.
+	maxStartAttempts = 3
+)
+
+// Start starts each process that is not running, and returns once all replicas
+// are ready. The processes keep running until Stop, also after an error.
+func (n *Network) Start(ctx context.Context) error {
+	processes := n.listProcesses()
+	if len(processes) == 0 {
+		return fmt.Errorf("the devnet in %s has no replica on host %q", n.Directory, n.Host)
+	}
+	attemptCounts := make([]int, len(processes))
+	return n.pollReadiness(ctx, func() error {
+		for index, process := range processes {
+			if attemptCounts[index] == maxStartAttempts && process.findPID() == 0 {
+				return process.describeExit()
+			}
+			isStarted, err := process.start()
+			if err != nil {
+				return err
+			}
+			if isStarted {
+				attemptCounts[index]++
+			}
+		}
+		return nil
+	})
+}
+
+// WaitUntilReady returns once each replica has been ready.
+func (n *Network) WaitUntilReady(ctx context.Context) error {
+	return n.pollReadiness(ctx, func() error { return nil })
+}
+
+func (n *Network) pollReadiness(ctx context.Context, beforePoll func() error) error {
+	var cause string
+	for waiting := n.ListReplicas(); ; {
+		if err := beforePoll(); err != nil {
+			return err
+		}
+		statuses := n.getStatuses(ctx, waiting)
+		if statuses = slices.DeleteFunc(statuses, func(status ReplicaStatus) bool { return status.Ready }); len(statuses) == 0 {
+			return nil
+		}
+		if ctx.Err() == nil {
+			cause = fmt.Sprintf("replica %s: %s", statuses[0].ReplicaID, statuses[0].Cause)
+		}
+		waiting = waiting[:0]
+		for _, status := range statuses {
+			waiting = append(waiting, status.ReplicaID)
+		}
+		select {
+		case <-time.After(readinessPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%d replicas are not ready (%s): %w", len(waiting), cause, ctx.Err())
+		}
+	}
+}
+
+// Stop stops all processes and keeps their data.
+func (n *Network) Stop() error {
+	var group errgroup.Group
+	for _, process := range n.listProcesses() {
+		group.Go(func() error { return process.stop(syscall.SIGTERM, syscall.SIGKILL) })
+	}
+	return group.Wait()
+}
+
+// StartReplica starts a replica unless it is running. It does not wait.
+func (n *Network) StartReplica(id proof.ReplicaID) error {
+	_, err := n.newReplicaProcess(id).start()
+	return err
+}
+
+// KillReplica sends SIGKILL to a replica, and waits for its exit.
+func (n *Network) KillReplica(id proof.ReplicaID) error {
+	return n.newReplicaProcess(id).stop(syscall.SIGKILL)
+}
+
+// FindPID returns the process ID of a running replica, or zero.
+func (n *Network) FindPID(id proof.ReplicaID) int { return n.newReplicaProcess(id).findPID() }
+
+func (n *Network) listProcesses() []process {
+	var processes []process
+	for _, id := range n.ListReplicas() {
+		processes = append(processes, n.newReplicaProcess(id))
+	}
+	return processes
+}
+
+func (n *Network) newReplicaProcess(id proof.ReplicaID) process {
+	return process{
+		name:        "replica " + id.String(),
+		directory:   n.replicaDirectory(id),
+		command:     slices.Concat([]string{n.Executable}, n.ReplicaArguments, []string{n.ConfigPath(id)}),
+		environment: []string{"GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())},
+	}
+}
+
+// chooseThreadCount lets the busiest ledger's replicas fill the machine between
+// them. More threads would only add spinning and garbage collection workers.
+func chooseThreadCount() int {
+	return max(2, runtime.GOMAXPROCS(0)/proof.ReplicaCount)
+}

@@ -1,0 +1,126 @@
+package devnet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+const (
+	logFileName = "output.log"
+	pidFileName = "pid"
+
+	exitPollInterval = 10 * time.Millisecond
+	// exitTimeout is how long a process gets to exit after a signal.
+	exitTimeout        = 10 * time.Second
+	maxLogExcerptBytes = 1500
+)
+
+// process is a background process that outlives its launcher. It inherits a
+// lock on its PID file, so the lock tells whether it is alive, and a reused PID
+// is never signaled.
+type process struct {
+	name        string
+	directory   string
+	command     []string
+	environment []string
+}
+
+// findPID returns the ID of the running process, or zero.
+func (p process) findPID() int {
+	file, err := os.Open(filepath.Join(p.directory, pidFileName))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	if !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		// Closing alone would not unlock while a concurrent fork holds the descriptor.
+		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+		return 0
+	}
+	pid := 0
+	_, _ = fmt.Fscan(file, &pid) // The file is empty while the process is being started.
+	return max(pid, 0)
+}
+
+// start starts the process unless it is running, and reports whether it did.
+func (p process) start() (isStarted bool, err error) {
+	if err := os.MkdirAll(p.directory, 0o700); err != nil {
+		return false, err
+	}
+	pidFile, err := os.OpenFile(filepath.Join(p.directory, pidFileName), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return false, err
+	}
+	defer pidFile.Close()
+	// findPID holds the lock for a moment too, so one failure proves nothing.
+	isLocked := false
+	waitUntil(func() bool {
+		isLocked = syscall.Flock(int(pidFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil
+		return isLocked || p.findPID() != 0
+	})
+	if !isLocked {
+		return false, nil
+	}
+	if err := pidFile.Truncate(0); err != nil {
+		return false, err
+	}
+	logFile, err := os.OpenFile(filepath.Join(p.directory, logFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return false, err
+	}
+	defer logFile.Close()
+	command := exec.Command(p.command[0], p.command[1:]...)
+	// Later entries win, so the user's environment overrides the defaults.
+	command.Env = append(p.environment, os.Environ()...)
+	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := command.Start(); err != nil {
+		return false, fmt.Errorf("start %s: %w", p.name, err)
+	}
+	go func() { _ = command.Wait() }() // Reaps the process. Its log has the cause of the exit.
+	if _, err := pidFile.WriteString(strconv.Itoa(command.Process.Pid) + "\n"); err != nil {
+		return false, errors.Join(err, command.Process.Kill())
+	}
+	return true, nil
+}
+
+// stop sends each signal in turn until the process has exited.
+func (p process) stop(signals ...syscall.Signal) error {
+	pid := p.findPID()
+	if pid == 0 {
+		return nil
+	}
+	for _, signal := range signals {
+		if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+			return fmt.Errorf("signal %s (process %d): %w", p.name, pid, err)
+		}
+		_ = syscall.Kill(pid, syscall.SIGCONT) // A paused process cannot handle SIGTERM.
+		if waitUntil(func() bool { return p.findPID() != pid }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s (process %d) did not exit within %s", p.name, pid, exitTimeout)
+}
+
+func (p process) describeExit() error {
+	path := filepath.Join(p.directory, logFileName)
+	content, _ := os.ReadFile(path) // The excerpt is optional.
+	return fmt.Errorf("%s exited; %s ends with:\n%s", p.name, path, bytes.TrimSpace(content[max(len(content)-maxLogExcerptBytes, 0):]))
+}
+
+// waitUntil polls condition for up to exitTimeout, and returns its last result.
+func waitUntil(condition func() bool) bool {
+	for deadline := time.Now().Add(exitTimeout); !condition(); time.Sleep(exitPollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

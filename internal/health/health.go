@@ -1,0 +1,163 @@
+// Package health collects what the replicas of a network claim about their
+// readiness and their unfinished work. Nothing in it is certified.
+package health
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const queryTimeout = 3 * time.Second
+
+// Replica is one replica's status. An unreachable one is not ready.
+type Replica struct {
+	Index     uint8 `json:"replica"`
+	Reachable bool  `json:"reachable"`
+	api.StatusResult
+}
+
+// Ledger is one ledger's health.
+type Ledger struct {
+	Ledger   label.LedgerID `json:"ledger"`
+	Operator string         `json:"operator"`
+	// Ready reports that a quorum of Replicas is ready.
+	Ready    bool                        `json:"ready"`
+	Replicas [proof.ReplicaCount]Replica `json:"replicas"`
+
+	// BacklogError says why the fields below it are unknown. Only the ledger's
+	// operator and auditors may see them.
+	BacklogError    string               `json:"backlog_error,omitempty"`
+	Channels        []api.ChannelBacklog `json:"channels"`
+	OpenOrderCount  int                  `json:"open_order_count"`
+	StuckOrders     []api.OpenOrder      `json:"stuck_orders"`
+	ParkedStepCount int                  `json:"parked_step_count"`
+	FaultyLedgers   label.Set            `json:"faulty_ledgers"`
+}
+
+// Collect runs CollectLedger for each of ledgers at once. Nil selects all.
+func Collect(ctx context.Context, connection *client.Client, ledgers []label.LedgerID, minAge time.Duration) []Ledger {
+	if ledgers == nil {
+		for ledger := range connection.Manifest().Ledgers {
+			ledgers = append(ledgers, label.LedgerID(ledger))
+		}
+	}
+	results := make([]Ledger, len(ledgers))
+	var group sync.WaitGroup
+	for index, ledger := range ledgers {
+		group.Go(func() { results[index] = CollectLedger(ctx, connection, ledger, minAge) })
+	}
+	group.Wait()
+	return results
+}
+
+// CollectLedger returns the health of ledger. An order is stuck if it waits for
+// the same thing in two samples minAge apart; a ledger without open orders is
+// sampled once.
+func CollectLedger(ctx context.Context, connection *client.Client, ledger label.LedgerID, minAge time.Duration) Ledger {
+	result := Ledger{
+		Ledger: ledger, Operator: connection.Manifest().Ledgers[ledger].Operator, Replicas: CollectReplicas(ctx, connection, ledger),
+		Channels: []api.ChannelBacklog{}, StuckOrders: []api.OpenOrder{},
+	}
+	result.Ready = result.CountReadyReplicas() >= proof.QuorumSize
+	if err := result.collectBacklog(ctx, connection, minAge); err != nil {
+		result.BacklogError = err.Error()
+	}
+	return result
+}
+
+// CollectReplicas asks each replica of ledger for its status.
+func CollectReplicas(ctx context.Context, connection *client.Client, ledger label.LedgerID) (replicas [proof.ReplicaCount]Replica) {
+	var group sync.WaitGroup
+	for index := range uint8(proof.ReplicaCount) {
+		group.Go(func() {
+			status, err := queryReplica[api.StatusResult](ctx, connection, proof.ReplicaID{Ledger: ledger, Index: index}, api.QueryStatus)
+			if err != nil {
+				status = api.StatusResult{Cause: err.Error()}
+			}
+			replicas[index] = Replica{Index: index, Reachable: err == nil, StatusResult: status}
+		})
+	}
+	group.Wait()
+	return replicas
+}
+
+// CountReadyReplicas returns how many replicas say that they are ready.
+func (l *Ledger) CountReadyReplicas() (count int) {
+	for _, replica := range l.Replicas {
+		if replica.Ready {
+			count++
+		}
+	}
+	return count
+}
+
+// FindLatestReplica returns the reachable replica with the greatest height.
+func (l *Ledger) FindLatestReplica() (latest Replica, found bool) {
+	reachable := slices.DeleteFunc(slices.Clone(l.Replicas[:]), func(replica Replica) bool { return !replica.Reachable })
+	if len(reachable) == 0 {
+		return Replica{}, false
+	}
+	return slices.MaxFunc(reachable, func(a, b Replica) int { return cmp.Compare(a.Height, b.Height) }), true
+}
+
+func (l *Ledger) collectBacklog(ctx context.Context, connection *client.Client, minAge time.Duration) error {
+	latest, found := l.FindLatestReplica()
+	if !found {
+		return fmt.Errorf("no replica of ledger %d is reachable", l.Ledger)
+	}
+	source := proof.ReplicaID{Ledger: l.Ledger, Index: latest.Index}
+	backlog, err := queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
+	if err != nil {
+		return err
+	}
+	wasOpen := make(map[api.OpenOrder]bool)
+	for _, order := range backlog.OpenOrders {
+		wasOpen[order] = true
+	}
+	if len(wasOpen) > 0 && minAge > 0 {
+		select {
+		case <-time.After(minAge):
+		case <-ctx.Done():
+		}
+		if backlog, err = queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog); err != nil {
+			return err
+		}
+	}
+	l.StuckOrders = append(l.StuckOrders, slices.DeleteFunc(backlog.OpenOrders, func(order api.OpenOrder) bool { return !wasOpen[order] })...)
+	l.Channels, l.OpenOrderCount = append(l.Channels, backlog.Channels...), backlog.OpenOrderCount
+	l.ParkedStepCount, l.FaultyLedgers = backlog.ParkedStepCount, backlog.FaultyLedgers
+	return nil
+}
+
+// DescribeWait says in words what order waits for.
+func DescribeWait(manifest *proof.Manifest, order api.OpenOrder) string {
+	if order.WaitsFor == api.WaitOtherOrder {
+		return "the outcome of another order for the same receipt"
+	}
+	var names []string
+	for ledger := range order.Ledgers.All() {
+		names = append(names, manifest.DescribeLedger(ledger))
+	}
+	return fmt.Sprintf("the %s of %s", order.WaitsFor, strings.Join(names, ", "))
+}
+
+func queryReplica[Result any](ctx context.Context, connection *client.Client, replica proof.ReplicaID, kind string) (result Result, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	answer, err := connection.QueryReplica(ctx, replica, kind, nil)
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, err
+}

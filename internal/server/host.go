@@ -1,0 +1,57 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Send implements replica.Host. Like Respond, it is safe for concurrent use.
+func (s *server) Send(to proof.ReplicaID, frame []byte) { s.transport.Send(to, frame) }
+
+// Respond implements replica.Host.
+func (s *server) Respond(client replica.ClientID, batch *api.ResponseBatch) {
+	if queue := s.streams.findQueue(client); queue != nil {
+		queue.push(batch)
+	}
+}
+
+// RunParallel implements replica.Host. The caller works too, and waits only for
+// indexes that a helper has claimed, never for a helper that has no CPU yet.
+func (s *server) RunParallel(count int, work func(index int)) {
+	var nextIndex atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(count)
+	runWorker := func() {
+		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+			work(int(index))
+			unfinished.Done()
+		}
+	}
+	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+		go runWorker()
+	}
+	runWorker()
+	unfinished.Wait()
+}
+
+// RunInBackground implements replica.Host. The replica bounds the number of tasks.
+func (s *server) RunInBackground(work func(), done func(now receipt.Timestamp)) {
+	s.backgroundTasks.Add(1)
+	go func() {
+		work()
+		s.backgroundTasks.Done()
+		s.loop.submit(done)
+	}()
+}
+
+func (s *server) receiveFrame(from proof.ReplicaID, frame []byte) {
+	s.loop.submitFrom(&s.peerQuotas[from.Ledger][from.Index], len(frame), func(now receipt.Timestamp) {
+		s.machine.HandlePeerMessage(now, from, frame)
+	})
+}

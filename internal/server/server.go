@@ -1,0 +1,176 @@
+// Package server runs one replica as a process: the event loop around package
+// replica, the gRPC service, the configuration file and the monitoring endpoints.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/internal/storage"
+	"github.com/tevora-clearing/tessera/internal/transport"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// heapBallastBytes sets the least allocation between two garbage collections.
+// The tables are outside the Go heap, which would otherwise be so small that
+// the collector ran every few blocks. The ballast itself is never resident.
+const heapBallastBytes = 32 << 20
+
+// Machine is what the server calls on a *replica.Replica, one call at a time.
+type Machine interface {
+	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
+	HandleClientClose(client replica.ClientID)
+	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
+	Status() replica.Status
+	Close()
+}
+
+// Dependencies are what a server takes from its process. A nil field selects
+// the production one.
+type Dependencies struct {
+	// FS replaces Config.DataDirectory.
+	FS    storage.FS
+	Clock func() time.Time
+	// Logger replaces JSON lines on standard error.
+	Logger *slog.Logger
+	// NewReplica replaces replica.New. The Host's Send and Respond are safe for
+	// concurrent use.
+	NewReplica func(replica.Config, replica.Host, *storage.Store, receipt.Timestamp) (Machine, error)
+}
+
+func (d Dependencies) applyDefaults(config Config) Dependencies {
+	if d.FS == nil {
+		d.FS = storage.NewDirectoryFS(config.DataDirectory)
+	}
+	if d.Clock == nil {
+		d.Clock = time.Now
+	}
+	if d.Logger == nil {
+		d.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	}
+	if d.NewReplica == nil {
+		d.NewReplica = func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (Machine, error) {
+			return replica.New(config, host, store, now)
+		}
+	}
+	return d
+}
+
+type server struct {
+	identity  *identity.Replica
+	logger    *slog.Logger
+	loop      *eventLoop
+	transport *transport.Transport
+	streams   streamTable
+
+	backgroundTasks sync.WaitGroup
+	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
+
+	// Only the event loop uses these.
+	machine         Machine
+	manifestVersion uint64
+}
+
+// Run serves as the configured replica until ctx ends or the replica fails. An
+// empty data directory never means a new ledger: the replica then recovers from
+// its peers. CreateDataDirectory creates a ledger.
+func Run(ctx context.Context, config Config, dependencies Dependencies) (err error) {
+	ballast := make([]byte, heapBallastBytes)
+	defer runtime.KeepAlive(ballast)
+
+	dependencies = dependencies.applyDefaults(config)
+	self, genesis, err := config.loadIdentity()
+	if err != nil {
+		return err
+	}
+	// The lock precedes the listener, so that a second process reports the lock.
+	store, err := storage.Open(dependencies.FS, config.StorageOptions(genesis))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, store.Close()) }()
+
+	s := &server{identity: self, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	closeListeners, err := s.startListeners(config)
+	if err != nil {
+		return err
+	}
+	defer closeListeners()
+	defer s.loop.stop()
+
+	replicaConfig := replica.Config{
+		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key),
+		Verifier: self.Keyring.Verifier(), Logger: s.logger, Options: replica.DefaultOptions(),
+	}
+	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
+	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
+		return fmt.Errorf("start replica %s: %w", self.ID, err)
+	}
+	return s.runMachine(ctx)
+}
+
+func (s *server) runMachine(ctx context.Context) (err error) {
+	s.logger.Info("replica started", "height", s.machine.Status().Height)
+	s.loop.start(s.advance)
+	select {
+	case <-ctx.Done():
+		s.logger.Info("replica is stopping")
+	case err = <-s.loop.failure:
+		s.logger.Error("replica failed", "error", err)
+	}
+	s.loop.stop()
+	s.backgroundTasks.Wait()
+	s.machine.Close()
+	return err
+}
+
+func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
+	next, err := s.machine.Advance(now)
+	if manifest := s.identity.Keyring.Manifest(); manifest.Version != s.manifestVersion {
+		s.manifestVersion = manifest.Version
+		s.streams.endRevokedStreams(manifest, now.Time())
+	}
+	return next, err
+}
+
+func (s *server) startListeners(config Config) (closeListeners func(), err error) {
+	id := s.identity.ID
+	address := cmp.Or(config.ListenAddress, s.identity.Keyring.Manifest().Ledgers[id.Ledger].Replicas[id.Index].Address)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
+	}
+	clients := newClientListener(s, listener.Addr())
+	s.transport = transport.New(transport.Config{
+		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, AcceptClient: clients.addConnection, Logger: s.logger,
+	})
+	closeMonitor, err := s.startMonitor(config)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	service := s.newGRPCServer()
+	go s.transport.Serve()
+	go func() { _ = service.Serve(clients) }() // It returns only once it is stopped.
+	s.logger.Info("listening", "address", address, "monitor_address", config.MonitorAddress)
+	return func() {
+		_ = s.transport.Close()
+		service.Stop()
+		closeMonitor()
+	}, nil
+}
