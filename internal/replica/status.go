@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/channel"
 	"github.com/tevora-clearing/tessera/internal/consensus"
@@ -48,7 +49,7 @@ func (r *Replica) Status() Status {
 		Counters:   r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
 	if err := cmp.Or(r.err, r.core.CheckReady()); err != nil {
-		status.Ready, status.Cause = false, err.Error()
+		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 	}
 	return status
 }

@@ -31,6 +31,7 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /ready", s.serveReadiness)
 	routes.HandleFunc("GET /status", s.serveStatus)
+	routes.Handle("GET /metrics", s.newMetricsHandler(config))
 	if config.Profiling {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -42,7 +43,7 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 }
 
 func (s *server) serveReadiness(response http.ResponseWriter, _ *http.Request) {
-	if status := s.getStatus(); !status.Ready {
+	if status, _ := s.sampleReplica(); !status.Ready {
 		http.Error(response, "not ready: "+status.Cause, http.StatusServiceUnavailable)
 		return
 	}
@@ -51,24 +52,32 @@ func (s *server) serveReadiness(response http.ResponseWriter, _ *http.Request) {
 
 func (s *server) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	response.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(response).Encode(s.getStatus()) // It fails only if the client has left.
+	sample, _ := s.sampleReplica()
+	_ = json.NewEncoder(response).Encode(sample.Status) // It fails only if the client has left.
 }
 
-// getStatus asks the replica through the event loop, so that a replica that is
-// stuck in a disk write is not ready.
-func (s *server) getStatus() replica.Status {
-	statistics := s.loop.getStatistics()
-	if statistics.roundCount == 0 {
-		return replica.Status{Cause: "the replica is loading its snapshot and log"}
+type replicaSample struct {
+	replica.Status
+	replica.Statistics
+}
+
+// sampleReplica asks the replica through the event loop, so that a replica that
+// is stuck in a disk write is not ready. Without an answer, only Cause is set.
+func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
+	loop := s.loop.getStatistics()
+	if loop.roundCount == 0 {
+		sample.Cause = "the replica is loading its snapshot and log"
+		return sample, false
 	}
-	if statistics.roundAge < blockedLoopTimeout {
-		result := make(chan replica.Status, 1)
-		go s.loop.submit(func(receipt.Timestamp) { result <- s.machine.Status() })
+	if loop.roundAge < blockedLoopTimeout {
+		result := make(chan replicaSample, 1)
+		go s.loop.submit(func(receipt.Timestamp) { result <- replicaSample{s.machine.Status(), s.machine.Statistics()} })
 		select {
-		case status := <-result:
-			return status
+		case sample = <-result:
+			return sample, true
 		case <-time.After(blockedLoopTimeout):
 		}
 	}
-	return replica.Status{Cause: fmt.Sprintf("the event loop has been blocked for over %s, probably by a disk write", blockedLoopTimeout)}
+	sample.Cause = fmt.Sprintf("the event loop has been blocked for over %s, probably by a disk write", blockedLoopTimeout)
+	return sample, false
 }

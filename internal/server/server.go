@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -38,6 +39,7 @@ type Machine interface {
 	HandleClientClose(client replica.ClientID)
 	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
 	Status() replica.Status
+	Statistics() replica.Statistics
 	Close()
 }
 
@@ -83,8 +85,8 @@ type server struct {
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
-	machine         Machine
-	manifestVersion uint64
+	machine     Machine
+	keyringFile keyringFile
 }
 
 // Run serves as the configured replica until ctx ends or the replica fails. An
@@ -107,6 +109,10 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	defer func() { err = cmp.Or(err, store.Close()) }()
 
 	s := &server{identity: self, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
+	if err := s.keyringFile.load(); err != nil {
+		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
+	}
 	closeListeners, err := s.startListeners(config)
 	if err != nil {
 		return err
@@ -142,9 +148,11 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 
 func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
 	next, err := s.machine.Advance(now)
-	if manifest := s.identity.Keyring.Manifest(); manifest.Version != s.manifestVersion {
-		s.manifestVersion = manifest.Version
-		s.streams.endRevokedStreams(manifest, now.Time())
+	if s.keyringFile.checkForChange() {
+		keyring := s.identity.Keyring
+		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
+		s.streams.endRevokedStreams(keyring.Manifest(), now.Time())
+		err = cmp.Or(err, s.keyringFile.save())
 	}
 	return next, err
 }

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const keyringFileName = "keyring.json"
+
+// keyringFile keeps the manifest and key epochs that a replica has learned, so
+// that a restart does not revive a retired key or a revoked certificate. Its
+// contents are signed, and peers present them again if it is lost.
+type keyringFile struct {
+	path    string
+	keyring *proof.Keyring
+	// revision is the last result of computeRevision.
+	revision uint64
+}
+
+type keyringContents struct {
+	Manifest    *proof.Manifest `json:"manifest"`
+	EpochChains [][]byte        `json:"epoch_chains"`
+}
+
+// load verifies the file's contents and adds them to the keyring.
+func (f *keyringFile) load() error {
+	defer f.checkForChange()
+	encoded, err := os.ReadFile(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var contents keyringContents
+	if err == nil {
+		err = json.Unmarshal(encoded, &contents)
+	}
+	if err == nil && contents.Manifest != nil {
+		err = f.keyring.UpdateManifest(contents.Manifest)
+	}
+	for _, chain := range contents.EpochChains {
+		err = errors.Join(err, f.keyring.AddEpochChain(chain))
+	}
+	return err
+}
+
+// checkForChange reports whether the keyring has learned anything since the last call.
+func (f *keyringFile) checkForChange() bool {
+	previous := f.revision
+	f.revision = f.computeRevision()
+	return f.revision != previous
+}
+
+// computeRevision sums numbers that never decrease.
+func (f *keyringFile) computeRevision() uint64 {
+	revision := f.keyring.Manifest().Version
+	for ledger := range f.keyring.LedgerCount() {
+		revision += uint64(f.keyring.CurrentEpoch(label.LedgerID(ledger)))
+	}
+	return revision
+}
+
+func (f *keyringFile) save() error {
+	contents := keyringContents{Manifest: f.keyring.Manifest()}
+	for ledger := range contents.Manifest.Ledgers {
+		if chain := f.keyring.EncodeEpochChain(label.LedgerID(ledger)); len(chain) > 0 {
+			contents.EpochChains = append(contents.EpochChains, chain)
+		}
+	}
+	encoded, err := json.Marshal(contents)
+	if err != nil {
+		return err
+	}
+	return identity.ReplaceFile(f.path, encoded, 0o600)
+}
