@@ -32,6 +32,9 @@ func (a application) BuildPayload(receipt.Timestamp) []byte {
 
 // CheckBlock implements consensus.Application.
 func (a application) CheckBlock(block *consensus.Block) error {
+	if err := a.checkDetectionReady(); err != nil {
+		return err
+	}
 	inputs, err := a.decodeInputs(block.Payload, true)
 	if err != nil {
 		return err
@@ -53,6 +56,7 @@ func (a application) RevertBlock() { a.revertBlock() }
 func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) {
 	executed := a.executed
 	executed.events.setCertifiedHeader(certified)
+	a.indexDeliveries(block.Height, executed)
 	a.store.AppendCommit(block.Height, int64(block.Time), executed.events.encodedHeader, executed.events.encoded, executed.indexKeys)
 	a.commitBlock(block)
 	if a.err != nil {
