@@ -58,7 +58,7 @@ func ParseStatement(network receipt.NetworkID, author label.LedgerID, encoded []
 // and computes its OrderID and Steps. It fails if the message as a whole is
 // invalid in itself. It verifies no signature.
 func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, encoded []byte) error {
-	s.Author, s.Steps, s.digests, s.outputs = author, s.Steps[:0], s.digests[:0], s.outputs[:0]
+	s.Author, s.Steps = author, s.Steps[:0]
 	reader := codec.NewReader(encoded)
 	s.Decode(&reader)
 	err := reader.Finish()
@@ -70,12 +70,19 @@ func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, enco
 	if err != nil {
 		return fmt.Errorf("%w: %v from ledger %d: %w", ErrInvalidStatement, s.Kind, author, err)
 	}
+	s.ComputeSteps()
+	return nil
+}
+
+// ComputeSteps sets Steps from Author and from a valid Message with its
+// OrderID. Parse calls it; an author can call it on its own message instead.
+func (s *Statement) ComputeSteps() {
+	s.Steps, s.digests, s.outputs = s.Steps[:0], s.digests[:0], s.outputs[:0]
 	if s.Kind == KindSettle {
 		s.addItemSteps()
 	} else if s.Kind.IsStatement() {
 		s.addStateSteps()
 	}
-	return nil
 }
 
 func (s *Statement) validate() error {

@@ -127,8 +127,8 @@ func BenchmarkTransfer(b *testing.B) {
 		receiptCount int
 	}{
 		{"three_ledgers/receipts=10000", [2]label.LedgerID{1, 2}, 10_000},
-		{"three_ledgers/receipts=1000000", [2]label.LedgerID{1, 2}, 1_000_000},
-		{"issuer_is_party/receipts=1000000", [2]label.LedgerID{1, 0}, 1_000_000},
+		{"three_ledgers/receipts=250000", [2]label.LedgerID{1, 2}, 250_000},
+		{"issuer_is_party/receipts=250000", [2]label.LedgerID{1, 0}, 250_000},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			t := &transferBenchmark{

@@ -20,6 +20,7 @@ type IssuerTotal struct {
 
 // handleIssue creates a registered, confirmed receipt for each new warrant number.
 func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
+	l.prefetchIssuedStates(request.issued)
 	for index := range request.issued {
 		if l.hasAnyRecord(request.issued[index].state.ID) {
 			l.rejectRequest(id, message.ReasonConflict)

@@ -7,6 +7,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -72,6 +74,8 @@ type Ledger struct {
 	settlement    settlement
 	step          registryStep
 	awakenedSteps []byte
+	blockMessages []*preparedMessage
+	prefetchKeys  prefetchKeys
 }
 
 // New declares the ledger's tables in store and returns the ledger.
@@ -87,23 +91,41 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.refreshCache()
 	l.block, l.output = block, output
 	l.advanceChannelClock(l.id, block.Time)
+	messageCount := l.applyBatches(batches)
+	for window := range slices.Chunk(requests, prefetchWindow) {
+		l.prefetchRequests(window)
+		for index := range window {
+			if request := &window[index]; l.CheckRequest(request, block.Time) == nil {
+				l.handleRequest(request)
+				l.drainLocalWork()
+			}
+		}
+	}
+	l.fireTimers(messageCount + len(requests))
+	l.flushChannels()
+	l.output = nil
+}
+
+func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
+	messages := l.blockMessages[:0]
+	for index := range batches {
+		messages = append(messages, batches[index].messages...)
+	}
 	for index := range batches {
 		batch := &batches[index]
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
 		for _, prepared := range batch.messages {
+			if messageCount%prefetchWindow == 0 {
+				l.prefetchMessages(messages[messageCount:min(messageCount+prefetchWindow, len(messages))])
+			}
+			messageCount++
 			l.handleMessage(prepared, batch.SenderHeight)
 			l.drainLocalWork()
 		}
 	}
-	for index := range requests {
-		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
-			l.handleRequest(request)
-			l.drainLocalWork()
-		}
-	}
-	l.fireTimers(len(requests), batches)
-	l.flushChannels()
-	l.output = nil
+	l.blockMessages = messages
+	clear(messages)
+	return messageCount
 }
 
 func (l *Ledger) handleRequest(prepared *PreparedRequest) {

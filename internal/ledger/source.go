@@ -13,6 +13,8 @@ type exportBuffers struct {
 	records []record
 	states  []receipt.State
 	labels  []label.Label
+	// ownStatement shares the slices above, so nothing is decoded into it.
+	ownStatement preparedMessage
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
@@ -39,13 +41,21 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *requestBody) {
 	l.emitEvent(&message.Event{Kind: message.EventExported, ID: orderID, Ledger: destination, Versions: l.versions})
 
 	export := message.Message{
-		Kind: message.KindExport, Order: receipt.PartialOrder{Order: *order},
+		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
 		States: states, Labels: labels, Signatures: request.Signatures,
 	}
 	l.sendMessage(destination, &export, true)
 	export.Labels = nil
 	issuers := collectIssuers(states)
 	issuers.Remove(destination)
+	if issuers.Contains(l.id) {
+		// A message to itself would be encoded, decoded and hashed again.
+		own := &l.export.ownStatement
+		own.Author, own.Message = l.id, export
+		own.ComputeSteps()
+		l.registerStatement(own)
+		issuers.Remove(l.id)
+	}
 	l.sendToIssuers(&export, issuers, l.needsConfirmation(&order.Header, l.id))
 }
 

@@ -37,6 +37,16 @@ type timerBatch struct {
 	timers []byte
 }
 
+func (b timerBatch) iterateTimers(yield func(kind timerKind, argument []byte) bool) {
+	for timers := b.timers; len(timers) > 0; {
+		end := 2 + int(timers[1])
+		if !yield(timerKind(timers[0]), timers[2:end]) {
+			return
+		}
+		timers = timers[end:]
+	}
+}
+
 // timerQueue is a replicated priority queue of timers that cannot be cancelled.
 // Due times are rounded up to the resolution, and the timers that one block
 // sets for one due time share a record, so a timer costs no table operation.
@@ -48,6 +58,7 @@ type timerQueue struct {
 	// added holds the current block's batches, and addedIndexes the open one per due time.
 	added        []timerBatch
 	addedIndexes map[receipt.Timestamp]int
+	popped       []byte
 }
 
 func declareTimerQueue(store *table.Store, name string, resolution time.Duration) timerQueue {
@@ -87,19 +98,14 @@ func (q *timerQueue) flushTimers(height uint64) {
 	clear(q.addedIndexes)
 }
 
-// fireTimers removes the timers that are due at now and calls fire for each.
-// It starts no further batch after limit timers.
-func (q *timerQueue) fireTimers(now receipt.Timestamp, limit int, fire func(timerKind, []byte, receipt.Timestamp)) {
-	for limit > 0 && len(q.keys) > 0 && q.keys[0].getDueTime() <= now {
-		key := q.keys[0]
-		heap.Pop(&q.keys)
-		for timers, _ := q.batches.Get(key[:]); len(timers) > 0; limit-- {
-			end := 2 + int(timers[1])
-			fire(timerKind(timers[0]), timers[2:end], key.getDueTime())
-			timers = timers[end:]
-		}
-		q.batches.Delete(key[:])
-	}
+// popBatch removes the earliest batch. It is valid until the next call.
+func (q *timerQueue) popBatch() timerBatch {
+	key := q.keys[0]
+	heap.Pop(&q.keys)
+	timers, _ := q.batches.Get(key[:])
+	q.popped = append(q.popped[:0], timers...)
+	q.batches.Delete(key[:])
+	return timerBatch{key.getDueTime(), q.popped}
 }
 
 func (q *timerQueue) getNextDueTime() receipt.Timestamp {

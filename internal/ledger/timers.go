@@ -47,18 +47,27 @@ func (l *Ledger) NextTimer() receipt.Timestamp {
 	return next
 }
 
-func (l *Ledger) fireTimers(inputCount int, batches []PreparedBatch) {
-	for index := range batches {
-		inputCount += len(batches[index].messages)
-	}
+func (l *Ledger) fireTimers(inputCount int) {
 	pruningLimit := idlePruningLimit
 	if inputCount > 0 {
 		pruningLimit = basePruningLimit + prunedPerInput*inputCount
 	}
-	l.deadlines.fireTimers(l.block.Time, math.MaxInt, l.handleTimer)
-	l.retention.fireTimers(l.block.Time, pruningLimit, l.handleTimer)
+	l.fireQueueTimers(&l.deadlines, math.MaxInt)
+	l.fireQueueTimers(&l.retention, pruningLimit)
 	l.deadlines.flushTimers(l.block.Height)
 	l.retention.flushTimers(l.block.Height)
+}
+
+// fireQueueTimers handles the due timers of queue. It starts no further batch after limit timers.
+func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
+	for limit > 0 && queue.getNextDueTime() <= l.block.Time {
+		batch := queue.popBatch()
+		l.prefetchTimers(batch)
+		for kind, argument := range batch.iterateTimers {
+			l.handleTimer(kind, argument, batch.due)
+			limit--
+		}
+	}
 }
 
 func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timestamp) {
