@@ -85,8 +85,6 @@ type network struct {
 	checker   *soundness.Checker
 	onEvent   func(at label.LedgerID, event *message.Event)
 	onMessage func(from label.LedgerID, sent sentMessage)
-	// isCheckDeferred skips the soundness check after each block, which takes linear time.
-	isCheckDeferred bool
 }
 
 func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, memoryBytes int) *network {
@@ -125,7 +123,7 @@ func (n *network) getBlockTime(id label.LedgerID) receipt.Timestamp {
 	return max(n.nodes[id].blockTime, n.now.Add(n.nodes[id].clockOffset))
 }
 
-func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
+func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) {
 	target := n.nodes[id]
 	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
 	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive}
@@ -157,10 +155,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		}
 		n.onEvent(id, &event)
 	}
-	if !n.isCheckDeferred {
-		n.requireNoError(n.checker.CheckSafety(n.honest))
-	}
-	return output
+	n.requireNoError(n.checker.CheckSafety(n.honest))
 }
 
 func (n *network) enqueueMessage(from label.LedgerID, sent sentMessage) {

@@ -137,12 +137,17 @@ func (s *script) forgeMessage(a *arguments) {
 }
 
 func (s *script) relayStatement(a *arguments) {
-	statement := proof.StatementProof{Message: s.buildMessage(a)}
-	statement.Certified.Header = proof.Header{Network: networkID, Ledger: a.getLedger("from"), Height: 1}
+	s.submitToLedger(a, buildRelay(a.getLedger("from"), s.buildMessage(a)))
+}
+
+// buildRelay returns a Relay request whose proof decodes but does not verify.
+func buildRelay(author label.LedgerID, encoded []byte) *message.Request {
+	statement := proof.StatementProof{Message: encoded}
+	statement.Certified.Header = proof.Header{Network: networkID, Ledger: author, Height: 1}
 	statement.MessagePath.LeafCount, statement.LeafPath.LeafCount = 1, 1
 	for index := range uint8(proof.QuorumSize) {
 		statement.Certified.Certificate.AddSignature(index, [64]byte{})
 	}
 	relay := proof.Relay{Statements: []proof.StatementProof{statement}}
-	s.submitToLedger(a, &message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)})
+	return &message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)}
 }

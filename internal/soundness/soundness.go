@@ -100,6 +100,11 @@ func (c *Checker) CheckDetection(honest Ledgers) error {
 			if view.Label.Ledgers().IsSubsetOf(honestIDs) && !view.Confirmed {
 				return fmt.Errorf("has label %v and is not confirmed", view.Label)
 			}
+			for issuer := range view.State.Backing.Issuers().Intersect(honestIDs).All() {
+				if isUnflagged(view) && !honest[issuer].IsRegistered(view.State.Digest()) {
+					return fmt.Errorf("is not in the registry of issuer %d, and is neither tainted nor disputed", issuer)
+				}
+			}
 			return nil
 		}),
 	)
