@@ -96,4 +96,6 @@ type Fault struct {
 type Totals struct {
 	Height      uint64              `json:"height"`
 	Outstanding map[string]*big.Int `json:"outstanding"`
+	// PeerHeights holds, by ledger, the highest block from which this ledger has applied messages.
+	PeerHeights []uint64 `json:"peer_heights"`
 }

@@ -60,7 +60,7 @@ func (r *Replica) handleTotalsQuery(q query) {
 	if !r.requireLedgerAccess(q) {
 		return
 	}
-	totals := auditfeed.Totals{Height: r.committed.Header.Height, Outstanding: map[string]*big.Int{}}
+	totals := auditfeed.Totals{Height: r.committed.Header.Height, Outstanding: map[string]*big.Int{}, PeerHeights: r.endpoint.ListPeerHeights()}
 	for _, total := range r.ledger.ListIssuerTotals() {
 		totals.Outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
 	}

@@ -1,0 +1,105 @@
+package auditor
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+const (
+	// Sizes of the tracker's tables of orders and of batches.
+	maxTrackedOrders  = 1 << 21
+	maxTrackedBatches = 1 << 19
+	// versionWindow is how many of a receipt's latest versions are remembered.
+	versionWindow = 64
+)
+
+// recentMap keeps at least the capacity/2 entries that were set last.
+type recentMap[V any] struct {
+	capacity          int
+	current, previous map[uint64]V
+}
+
+func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
+	if value, found = m.current[key]; !found {
+		value, found = m.previous[key]
+	}
+	return value, found
+}
+
+func (m *recentMap[V]) setValue(key uint64, value V) {
+	if len(m.current) >= m.capacity/2 {
+		m.current, m.previous = m.previous, m.current
+		clear(m.current)
+	}
+	if m.current == nil {
+		m.current = map[uint64]V{}
+	}
+	m.current[key] = value
+}
+
+// exportedVersions has bit i set if version highest-i has been exported.
+type exportedVersions struct{ highest, bits uint64 }
+
+// addVersion reports whether version may have been added before.
+func (e *exportedVersions) addVersion(version uint64) (isRepeated bool) {
+	if version > e.highest {
+		e.highest, e.bits = version, e.bits<<(version-e.highest)
+	}
+	age := e.highest - version
+	isRepeated = age >= versionWindow || e.bits>>age&1 != 0
+	e.bits |= 1 << age
+	return isRepeated
+}
+
+// tracker finds the claims that may conflict with an earlier one. Its memory is
+// per receipt, not per transfer. It is safe for concurrent use.
+type tracker struct {
+	mutex sync.Mutex
+	// seed is secret, so that no ledger can choose IDs whose keys collide.
+	seed     maphash.Seed
+	batches  recentMap[struct{}]
+	receipts recentMap[exportedVersions]
+	outcomes recentMap[message.Kind]
+}
+
+func newTracker(maxReceipts int) *tracker {
+	t := &tracker{seed: maphash.MakeSeed()}
+	t.batches.capacity, t.receipts.capacity, t.outcomes.capacity = maxTrackedBatches, maxReceipts, maxTrackedOrders
+	return t
+}
+
+// addBlock adds the claims of one block of receiver. It returns their count and those that may conflict.
+func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (claimCount int, suspects []auditfeed.Claim, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNewBatch := func(encoded []byte) bool {
+		key := maphash.Bytes(t.seed, encoded) + uint64(receiver)
+		_, found := t.batches.getValue(key)
+		t.batches.setValue(key, struct{}{})
+		return !found
+	}
+	err = auditfeed.VisitClaims(block, isNewBatch, func(claim auditfeed.Claim) {
+		if claimCount++; t.addClaim(&claim) {
+			suspects = append(suspects, claim)
+		}
+	})
+	return claimCount, suspects, err
+}
+
+func (t *tracker) addClaim(claim *auditfeed.Claim) (isSuspect bool) {
+	if claim.Kind == message.KindExport {
+		key := maphash.Bytes(t.seed, claim.Subject.Receipt[:])
+		versions, _ := t.receipts.getValue(key)
+		isSuspect = versions.addVersion(claim.Subject.Version)
+		t.receipts.setValue(key, versions)
+		return isSuspect
+	}
+	key := maphash.Bytes(t.seed, claim.Subject.Order[:]) + uint64(claim.Author)
+	previous, found := t.outcomes.getValue(key)
+	t.outcomes.setValue(key, claim.Kind)
+	return found && previous != claim.Kind
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/auditor"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+func init() { registerCommand(newAuditCommand) }
+
+func newAuditCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Follow all ledgers and submit evidence of double spends",
+		Long: "Follows the statements that every ledger receives, and submits evidence when one ledger contradicts itself.\n" +
+			"It needs an auditor certificate and runs until it is stopped.",
+		Args: cobra.NoArgs,
+	}
+	options, flags := auditor.DefaultOptions(), command.Flags()
+	flags.Uint8Var(&options.FirstReplica, "first-replica", 0, "first of the two replicas of each ledger to follow")
+	flags.Uint64Var(&options.HistoryBlocks, "history-blocks", options.HistoryBlocks, "earlier blocks of each ledger to check")
+	flags.IntVar(&options.MaxReceipts, "max-receipts", options.MaxReceipts, "receipts whose exports are remembered")
+	metricsAddress := flags.String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`/metrics")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.FirstReplica >= proof.ReplicaCount || options.MaxReceipts < 2 {
+			return newUsageError("--first-replica is %d and --max-receipts is %d, expected less than %d and at least 2",
+				options.FirstReplica, options.MaxReceipts, proof.ReplicaCount)
+		}
+		s, err := env.openSession()
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		registry := prometheus.NewRegistry()
+		if *metricsAddress != "" {
+			listener, err := net.Listen("tcp", *metricsAddress)
+			if err != nil {
+				return fmt.Errorf("--metrics-address: %w", err)
+			}
+			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 5 * time.Second}
+			defer func() { _ = server.Close() }()
+			go func() { _ = server.Serve(listener) }()
+		}
+		return auditor.Run(command.Context(), s.client, options, slog.New(slog.NewJSONHandler(env.stderr, nil)), registry)
+	}
+	return command
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/incident"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// defaultScanTimeout is for commands that read every receipt of the network.
+const defaultScanTimeout = 10 * time.Minute
+
+func init() { registerCommand(newExposureCommand) }
+
+var exposureHeadings = []struct {
+	class incident.Class
+	text  string
+}{
+	{incident.ClassEndorsable, "Can be endorsed clean now"},
+	{incident.ClassUnconfirmed, "Can be endorsed clean only if the issuers confirm them"},
+	{incident.ClassControlled, "Cannot be endorsed clean: the ledger controls them"},
+	{incident.ClassIssued, "Cannot be endorsed clean: the ledger issued them"},
+}
+
+func newExposureCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "exposure LEDGER", Short: "List the live receipts whose labels name a ledger", Args: cobra.ExactArgs(1)}
+	isCSV := command.Flags().Bool("csv", false, "write the receipts as CSV")
+	isTotalsOnly := command.Flags().Bool("totals", false, "write only the totals")
+	command.MarkFlagsMutuallyExclusive("csv", "totals")
+	return env.setSessionAction(command, defaultScanTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		if *isCSV && env.jsonOutput {
+			return newUsageError("--csv and --json exclude each other")
+		}
+		ledger, err := s.parseLedger(arguments[0])
+		if err != nil {
+			return err
+		}
+		exposure, manifest := incident.MeasureExposure(ctx, s.client, ledger), s.client.Manifest()
+		receiptCount := len(exposure.Receipts)
+		if *isTotalsOnly {
+			exposure.Receipts = exposure.Receipts[:0]
+		}
+		return errors.Join(env.printResult(exposure, func(output io.Writer) {
+			if *isCSV {
+				writeExposureCSV(output, manifest, exposure.Receipts)
+				return
+			}
+			fmt.Fprintf(output, "Live receipts whose labels name %s: %d\n", manifest.DescribeLedger(ledger), receiptCount)
+			writeExposureTables(output, manifest, &exposure)
+		}), s.reportFailures(exposure.Failures))
+	})
+}
+
+func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *incident.Exposure) {
+	for _, heading := range exposureHeadings {
+		var totals, receipts [][]string
+		for _, total := range slices.Concat(exposure.TotalsByKind, exposure.TotalsByOwner) {
+			if owner := total.Owner.String(); total.Class == heading.class {
+				if total.Owner == (receipt.PublicKey{}) {
+					owner = "all"
+				}
+				totals = append(totals, []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), formatSum(total.Quantity)})
+			}
+		}
+		for index := range exposure.Receipts {
+			if exposed := &exposure.Receipts[index]; exposed.Class == heading.class {
+				receipts = append(receipts, []string{
+					exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller), exposed.Status,
+				})
+			}
+		}
+		if len(totals) > 0 {
+			fmt.Fprintf(output, "\n%s\n", heading.text)
+			writeTable(output, []string{"KIND", "OWNER", "RECEIPTS", "QUANTITY"}, totals)
+		}
+		if len(receipts) > 0 {
+			fmt.Fprintln(output)
+			writeTable(output, []string{"RECEIPT", "KIND", "QUANTITY", "CONTROLLER", "STATUS"}, receipts)
+		}
+	}
+}
+
+func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) {
+	writer := csv.NewWriter(output) // A write error is sticky in printResult's buffer.
+	defer writer.Flush()
+	_ = writer.Write([]string{"id", "class", "kind", "quantity_mg", "owner", "controller", "operator", "status"})
+	for index := range receipts {
+		exposed := &receipts[index]
+		_ = writer.Write([]string{
+			escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), strconv.FormatUint(exposed.Quantity, 10),
+			escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
+		})
+	}
+}
+
+func formatSum(sum *incident.Quantity) string {
+	magnitude := new(big.Int).Abs(&sum.Int)
+	if !magnitude.IsUint64() {
+		return sum.String() + " mg"
+	}
+	return strings.Repeat("-", max(0, -sum.Sign())) + receipt.FormatQuantity(magnitude.Uint64())
+}
+
+// escapeCell prefixes an apostrophe to text that a spreadsheet would take for a formula or a number.
+func escapeCell(text string) string {
+	_, err := strconv.ParseFloat(text, 64)
+	if !errors.Is(err, strconv.ErrSyntax) || strings.IndexAny(strings.TrimSpace(text), "=+-@") == 0 {
+		return "'" + text
+	}
+	return text
+}
