@@ -35,21 +35,9 @@ type History struct {
 	IsTruncated bool
 }
 
-// GetHistory returns the history of id. It starts at the controller and asks
-// only the ledgers that the events name as sources.
-func (c *Client) GetHistory(ctx context.Context, id receipt.ID) (History, error) {
-	found, err := c.FindReceipts(ctx, id)
-	if err != nil {
-		return History{}, err
-	}
-	if found[0].Status == message.StatusUnknown {
-		return History{}, fmt.Errorf("%w: no ledger knows receipt %v", ErrNotFound, id)
-	}
-	return c.GetHistoryFrom(ctx, found[0].Ledger, id)
-}
-
-// GetHistoryFrom returns the history of id up to its last record at ledger.
-func (c *Client) GetHistoryFrom(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
+// GetHistory returns the history of id. It starts at ledger, which FindReceipts
+// gives, and asks only the ledgers that the events name as sources.
+func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
 	visited := map[receipt.ID]label.Set{id: label.NewSet(ledger)}
 	frontier := map[label.LedgerID][]receipt.ID{ledger: {id}}
 	for len(frontier) > 0 && !history.IsTruncated {

@@ -15,7 +15,8 @@ func init() { registerCommand(newOrderCommand) }
 
 func newOrderCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "order", Short: "Check an order, or prepare one that several owners sign"}
-	command.AddCommand(newOrderStatusCommand(env))
+	command.AddCommand(newOrderStatusCommand(env), newOrderCreateCommand(env), newOrderShowCommand(env),
+		newOrderSignCommand(env), newOrderSubmitCommand(env))
 	return command
 }
 

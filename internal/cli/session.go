@@ -16,6 +16,7 @@ import (
 // Default values of --timeout.
 const (
 	defaultReadTimeout = 15 * time.Second
+	defaultListTimeout = time.Minute
 	// defaultOrderTimeout outlasts the default deadline, so that an order's outcome is final.
 	defaultOrderTimeout = client.DefaultLifetime + 15*time.Second
 )

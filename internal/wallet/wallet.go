@@ -5,9 +5,7 @@ package wallet
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/identity"
@@ -15,8 +13,6 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-const warrantTimeout = time.Second
 
 // Wallet is a profile and a client of its network.
 type Wallet struct {
@@ -75,28 +71,22 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 	return found, err
 }
 
-// LookUpWarrant returns the warrant that view was issued for. It returns nil for
-// the output of a merge or split, and if the issuer does not answer promptly: a
-// receipt stays readable while its issuer is down.
-func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *message.WarrantDetails {
-	ctx, cancel := context.WithTimeout(ctx, warrantTimeout)
-	defer cancel()
-	warrant, err := w.Client.GetWarrant(ctx, &view.State)
-	if err != nil {
-		return nil
+func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.FindReceipts(ctx, ledger, idTexts...)
+	for _, record := range found {
+		if record.Status == message.StatusUnknown {
+			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
+		}
 	}
-	return &warrant
+	return found, err
 }
 
 // findInputs returns the current states of receipts that are live.
 func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
-	found, err := w.FindReceipts(ctx, ledger, idTexts...)
+	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
-		switch {
-		case input.Status == message.StatusUnknown:
-			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, input.State.ID)
-		case !input.Status.IsLive():
+		if !input.Status.IsLive() {
 			return nil, newInputError("receipt %v is %v, expected ACTIVE", input.State.ID, input.Status)
 		}
 		states[index] = input.State
@@ -111,26 +101,6 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 		return nil, err
 	}
 	return client.NewSigner(named.Key), nil
-}
-
-// FindOwner resolves text like ParseOwner, with the signer if the profile has the key.
-func (w *Wallet) FindOwner(text string) (owner client.Owner, err error) {
-	if owner.PublicKey, err = w.ParseOwner(text); err != nil {
-		return owner, err
-	}
-	if owner.Signer, err = w.FindSigner(owner.PublicKey); errors.Is(err, identity.ErrKeyNotFound) {
-		return owner, nil
-	}
-	return owner, err
-}
-
-// ParseLedgers resolves name to one ledger or, if it is empty, to all.
-func (w *Wallet) ParseLedgers(name LedgerName) (label.Set, error) {
-	if name == "" {
-		return label.NewRangeSet(w.Client.Keyring().LedgerCount()), nil
-	}
-	ledger, err := w.ParseLedger(name)
-	return label.NewSet(ledger), err
 }
 
 func (w *Wallet) signAsOwners(request *client.Request, owners ...receipt.PublicKey) error {

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/display"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/wallet"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func newOrderCreateCommand(env *environment) *cobra.Command {
+	var draft wallet.Draft
+	draft.Deadline = wallet.DefaultDraftDeadline
+	command := &cobra.Command{
+		Use: "create", Short: "Write an unsigned order, such as a swap, to a file", Args: cobra.NoArgs,
+		Example: "  tessera order create --transfer $COPPER=bob --transfer $GOLD=alice --to-ledger 0 --output swap.json",
+	}
+	addOrderTermsFlags(command, &draft.OrderTerms)
+	addLedgerNameFlag(command, &draft.ToLedger, "to-ledger", "destination ledger")
+	command.Flags().Func("transfer", "`ID=OWNER`: give a receipt to a key name or public key (repeatable)", func(text string) error {
+		id, owner, found := strings.Cut(text, "=")
+		if !found {
+			return errors.New("expected ID=OWNER")
+		}
+		draft.Transfers = append(draft.Transfers, wallet.DraftTransfer{Receipt: id, ToOwner: owner})
+		return nil
+	})
+	path := command.Flags().String("output", "", "order file to create")
+	markFlagsRequired(command, "to-ledger", "transfer", "output")
+	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
+		request, err := s.wallet.BuildDraft(ctx, &draft)
+		if err != nil {
+			return err
+		}
+		return env.saveOrder(s.client.Manifest(), request, *path, identity.CreateFile)
+	})
+}
+
+func newOrderShowCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use: "show FILE", Short: "Show what a signature on an order file agrees to (offline)", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			manifest, request, err := env.loadOrder(arguments[0])
+			if err != nil {
+				return err
+			}
+			return env.printOrder(manifest, request)
+		},
+	}
+}
+
+func newOrderSignCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "sign FILE", Short: "Add an owner's signature to an order file (offline)", Args: cobra.ExactArgs(1)}
+	keyName := command.Flags().String("key", "", "key to sign with (default: the only one in the profile that owns an input)")
+	path := command.Flags().String("output", "", "file to write (default: FILE)")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation in a terminal")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		manifest, request, err := env.loadOrder(arguments[0])
+		if err != nil {
+			return err
+		}
+		if input, isFile := env.stdin.(*os.File); !*isConfirmed && isFile && term.IsTerminal(int(input.Fd())) {
+			if err := env.confirmOrder(manifest, request); err != nil {
+				return err
+			}
+		}
+		keys := wallet.Wallet{Profile: identity.Profile{Directory: env.directory}}
+		if err := keys.SignDraft(request, *keyName); err != nil {
+			return err
+		}
+		return env.saveOrder(manifest, request, cmp.Or(*path, arguments[0]), identity.ReplaceFile)
+	}
+	return command
+}
+
+func newOrderSubmitCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{Use: "submit FILE", Short: "Submit an order file that all owners have signed", Args: cobra.ExactArgs(1)}
+	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		_, request, err := env.loadOrder(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := wallet.CheckSignatures(request); err != nil {
+			return err
+		}
+		return s.submitRequest(ctx, request)
+	})
+}
+
+func (env *environment) loadOrder(path string) (*proof.Manifest, *client.Request, error) {
+	manifest, err := identity.Profile{Directory: env.directory}.LoadManifest()
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	request, err := client.ParseOrderFile(manifest, encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, request, nil
+}
+
+func (env *environment) saveOrder(manifest *proof.Manifest, request *client.Request, path string, write func(string, []byte, os.FileMode) error) error {
+	encoded, err := client.EncodeOrderFile(manifest.Network, request)
+	if err != nil {
+		return err
+	}
+	if err := write(path, encoded, 0o600); err != nil {
+		return err
+	}
+	return env.printOrder(manifest, request)
+}
+
+func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.Request) error {
+	prompt := environment{directory: env.directory, stdout: env.stderr}
+	if err := prompt.printOrder(manifest, request); err != nil {
+		return err
+	}
+	fmt.Fprint(env.stderr, "\nSign this order? [y/N] ")
+	answer, _ := bufio.NewReader(env.stdin).ReadString('\n') // An error leaves the answer "no".
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return errors.New("the order was not signed")
+	}
+	return nil
+}
+
+func (env *environment) printOrder(manifest *proof.Manifest, request *client.Request) error {
+	order, err := display.NewOrder(request)
+	if err != nil {
+		return err
+	}
+	return env.printResult(order, func(output io.Writer) { env.newDescriber(manifest).writeOrder(output, &order) })
+}
+
+func (d *describer) writeOrder(output io.Writer, order *display.Order) {
+	trusted := "all ledgers"
+	if !order.Trusted.IsEmpty() {
+		trusted = display.DescribeLedgers(d.manifest, order.Trusted)
+	}
+	rows := [][]string{
+		{"Order", order.OrderID.String()}, {"Reference", order.Reference}, {"Destination", d.manifest.DescribeLedger(order.Destination)},
+		{"Deadline", order.Deadline.Format(time.RFC3339)}, {"Mode", order.Mode}, {"Trusted", trusted},
+		{"Allow tainted", strconv.FormatBool(order.AllowTainted)},
+	}
+	for _, owner := range order.MissingSigners {
+		rows = appendRows(rows, "Not signed by", d.describeOwner(owner))
+	}
+	writeTable(output, nil, rows)
+	rows = nil
+	appendStates := func(item, role string, states []receipt.State) {
+		for _, state := range states {
+			rows = append(rows, []string{
+				item, d.describeOwner(state.Owner), role, state.Kind, strings.Join(d.describeBacking(state.Backing), " + "), state.ID.String(),
+			})
+		}
+	}
+	for index, item := range order.Items {
+		appendStates(fmt.Sprintf("%d %s", index+1, item.Type), "gives", item.Inputs)
+		appendStates("", "receives", item.Outputs)
+	}
+	fmt.Fprintln(output)
+	writeTable(output, []string{"ITEM", "OWNER", "", "KIND", "BACKING", "RECEIPT"}, rows)
+}

@@ -1,0 +1,133 @@
+package display
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Event is the JSON form of an event of a history or a feed.
+type Event struct {
+	// Type is the kind in lower case, such as "settled".
+	Type        string          `json:"type"`
+	Description string          `json:"description"`
+	Ledger      label.LedgerID  `json:"ledger"`
+	Height      uint64          `json:"height"`
+	Time        time.Time       `json:"time"`
+	OrderID     receipt.OrderID `json:"order_id,omitzero"`
+	// Inputs are the states that the event consumed or refers to, and Receipts those that it produced.
+	Inputs      []Input                 `json:"inputs,omitempty"`
+	Receipts    []Receipt               `json:"receipts,omitempty"`
+	Destination *label.LedgerID         `json:"destination,omitempty"`
+	Reason      string                  `json:"reason,omitempty"`
+	Warrant     *message.WarrantDetails `json:"warrant,omitempty"`
+	// An endorsement dropped Dropped from the label, relying on ConfirmedBy.
+	Dropped     label.Set `json:"dropped,omitzero"`
+	ConfirmedBy label.Set `json:"confirmed_by,omitzero"`
+	// Adopted holds the ledgers whose earlier endorsements a settlement took over.
+	Adopted    label.Set `json:"adopted,omitzero"`
+	DisputedBy label.Set `json:"disputed_by,omitzero"`
+}
+
+// Input identifies one state of a receipt and its controller.
+type Input struct {
+	ID      receipt.ID     `json:"id"`
+	Version uint64         `json:"version"`
+	Ledger  label.LedgerID `json:"ledger"`
+}
+
+// History is the JSON form of a history.
+type History struct {
+	Events        []Event   `json:"events"`
+	PrunedLedgers label.Set `json:"pruned_ledgers"`
+	Truncated     bool      `json:"truncated"`
+}
+
+// NewHistory returns the JSON form of history.
+func NewHistory(manifest *proof.Manifest, history *client.History) History {
+	return History{Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, Truncated: history.IsTruncated}
+}
+
+// NewEvents returns the JSON forms of events. The result is never nil.
+func NewEvents(manifest *proof.Manifest, events []client.Event) []Event {
+	results := make([]Event, len(events))
+	for index := range events {
+		results[index] = newEvent(manifest, &events[index])
+	}
+	return results
+}
+
+func newEvent(manifest *proof.Manifest, source *client.Event) Event {
+	details := &source.Details
+	event := Event{
+		Type: strings.ToLower(details.Kind.String()), Ledger: source.Ledger, Height: source.Height, Time: source.Time.Time(),
+		OrderID: details.ID, Receipts: NewReceipts(details.Receipts), Reason: details.Reason.Describe(),
+	}
+	for _, input := range details.Inputs {
+		event.Inputs = append(event.Inputs, Input{ID: input.ID, Version: input.Version, Ledger: input.Source})
+	}
+	for _, version := range details.Versions {
+		event.Inputs = append(event.Inputs, Input{ID: version.ID, Version: version.Version, Ledger: source.Ledger})
+	}
+	switch kind := details.Kind; {
+	case kind == message.EventIssued && len(details.Warrants) > 0:
+		event.Warrant = &details.Warrants[0]
+		event.Description = fmt.Sprintf("%s of %s for warrant %q", receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind, event.Warrant.Number)
+	case kind == message.EventSettled && len(event.Inputs) > 0 && len(event.Receipts) > 0:
+		event.Adopted = details.Ledgers
+		event.Description = describeSettlement(manifest, &event)
+	case kind == message.EventExported:
+		event.Destination = &details.Ledger
+		event.Description = "to " + manifest.DescribeLedger(details.Ledger)
+	case kind == message.EventRestored:
+		event.Destination = &details.Ledger
+		event.Description = fmt.Sprintf("%s refused the order: %v", manifest.DescribeLedger(details.Ledger), details.Reason)
+	case kind == message.EventEndorsed:
+		event.Dropped, event.ConfirmedBy = details.Ledgers, details.ConfirmedBy
+		event.Description = fmt.Sprintf("dropped %s, relying on the confirmation of %s",
+			DescribeLedgers(manifest, event.Dropped), DescribeLedgers(manifest, event.ConfirmedBy))
+	case kind == message.EventDisputed:
+		event.DisputedBy = label.NewSet(details.Ledger)
+		event.Description = "by the issuer " + manifest.DescribeLedger(details.Ledger)
+	case kind == message.EventRedeemed:
+		event.Description = "retired at its issuer"
+	default:
+		event.Description = event.Reason
+	}
+	return event
+}
+
+func describeSettlement(manifest *proof.Manifest, event *Event) string {
+	var sources label.Set
+	for _, input := range event.Inputs {
+		sources.Add(input.Ledger)
+	}
+	switch {
+	case len(event.Inputs) > 1:
+		return fmt.Sprintf("merge of %d receipts into %s, from %s",
+			len(event.Inputs), receipt.FormatQuantity(event.Receipts[0].Quantity), DescribeLedgers(manifest, sources))
+	case event.Inputs[0].ID != event.Receipts[0].ID:
+		return fmt.Sprintf("split into %d receipts", len(event.Receipts))
+	}
+	return "transfer from " + DescribeLedgers(manifest, sources)
+}
+
+// ProvenReceipt is the JSON form of a verified proof.
+type ProvenReceipt struct {
+	Receipt
+	// CertifiedBy certified the receipt in its block at Height, at the time AsOf.
+	CertifiedBy label.LedgerID `json:"certified_by"`
+	Height      uint64         `json:"height"`
+	AsOf        time.Time      `json:"as_of"`
+}
+
+// NewProvenReceipt returns the JSON form of proven.
+func NewProvenReceipt(proven *client.ProvenReceipt) ProvenReceipt {
+	return ProvenReceipt{Receipt: NewReceipt(&proven.ReceiptView), CertifiedBy: proven.Ledger, Height: proven.Height, AsOf: proven.Time.Time()}
+}

@@ -1,0 +1,47 @@
+package display
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Order is the JSON form of everything that a signature on an order agrees to.
+type Order struct {
+	OrderID        receipt.OrderID     `json:"order_id"`
+	Reference      string              `json:"reference"`
+	Destination    label.LedgerID      `json:"destination"`
+	Deadline       time.Time           `json:"deadline"`
+	Mode           string              `json:"mode"`
+	Trusted        label.Set           `json:"trusted"`
+	AllowTainted   bool                `json:"allow_tainted"`
+	Items          []OrderItem         `json:"items"`
+	MissingSigners []receipt.PublicKey `json:"missing_signers"`
+}
+
+// OrderItem is one transfer, merge or split.
+type OrderItem struct {
+	Type    string          `json:"type"`
+	Inputs  []receipt.State `json:"inputs"`
+	Outputs []receipt.State `json:"outputs"`
+}
+
+// NewOrder returns the JSON form of request, an order with its input states.
+func NewOrder(request *client.Request) (Order, error) {
+	header, inputs := &request.Order.Header, request.InputStates
+	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, inputs)
+	if err != nil {
+		return Order{}, err
+	}
+	order := Order{
+		OrderID: request.ID, Reference: header.Reference, Destination: header.Destination, Deadline: header.Deadline.Time(),
+		Mode: header.Mode.String(), Trusted: header.Trusted, AllowTainted: header.AllowTainted, MissingSigners: request.ListMissingSigners(),
+	}
+	for _, item := range request.Order.Items {
+		order.Items = append(order.Items, OrderItem{Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()]})
+		inputs, outputs = inputs[len(item.Inputs):], outputs[item.OutputCount():]
+	}
+	return order, nil
+}

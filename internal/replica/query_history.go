@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxPageEvents ends a page of events at the next block boundary.
+const maxPageEvents = 512
+
+func init() { registerStateQuery(api.QueryHistory, (*Replica).handleHistoryQuery) }
+
+func (r *Replica) handleHistoryQuery(q query) {
+	var parameters api.HistoryQuery
+	if !r.parseQuery(q, &parameters) || parameters.Warrant != "" && !r.requireLedgerAccess(q) {
+		return
+	}
+	if count := len(parameters.ReceiptIDs); count > api.MaxHistoryReceipts {
+		r.respondWithError(q.replyAddress, api.ErrorCode_INVALID, fmt.Errorf("receipt_ids has %d IDs, limit is %d", count, api.MaxHistoryReceipts))
+		return
+	}
+	r.answerWithEvents(q, func(result *api.EventsResult) error { return searchHistory(r.store, &parameters, result) })
+}
+
+// answerWithEvents responds to q with what search finds, on another thread.
+func (r *Replica) answerWithEvents(q query, search func(*api.EventsResult) error) {
+	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
+		var result api.EventsResult
+		if err := search(&result); err != nil {
+			return nil, api.ErrorCode_UNAVAILABLE, err
+		}
+		body, err := json.Marshal(result)
+		return body, api.ErrorCode_INTERNAL, err
+	})
+}
+
+func searchHistory(store Store, parameters *api.HistoryQuery, result *api.EventsResult) error {
+	firstHeight, _ := store.FirstHeight()
+	var keys, heights []uint64
+	if parameters.Warrant != "" {
+		keys = append(keys, message.IndexKeyOfWarrant(parameters.Warrant))
+	}
+	isSelected := map[receipt.ID]bool{}
+	for _, id := range parameters.ReceiptIDs {
+		keys, isSelected[id] = append(keys, message.IndexKeyOfReceipt(id)), true
+	}
+	for _, key := range keys {
+		found, err := store.FindHeightsSince(key, 0)
+		if err != nil {
+			return err
+		}
+		heights = append(heights, found...)
+	}
+	matches := func(part *message.Event) bool {
+		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return isSelected[view.State.ID] }) ||
+			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return isSelected[input.ID] }) ||
+			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
+			len(part.Warrants) > 0 && part.Warrants[0].Number == parameters.Warrant
+	}
+	slices.Sort(heights)
+	for _, height := range slices.Compact(heights) {
+		if height < parameters.FromHeight {
+			continue
+		}
+		if _, err := appendMatchingEvents(store, height, matches, result); err != nil {
+			return err
+		}
+		// The page's end must not depend on the index, whose false positives differ between replicas.
+		if count := len(result.Events); count >= maxPageEvents || count > 0 && parameters.FirstOnly {
+			result.NextHeight = height + 1
+			break
+		}
+	}
+	// Pruning shrinks the archive during the search, and recovery extends it.
+	lastFirstHeight, _ := store.FirstHeight()
+	result.Pruned = max(firstHeight, lastFirstHeight) > 1
+	return nil
+}
+
+// appendMatchingEvents adds the matching parts of the events at height to result,
+// and returns the size of all its events.
+func appendMatchingEvents(store Store, height uint64, matches func(*message.Event) bool, result *api.EventsResult) (byteCount int, err error) {
+	commit, err := readCommit(store, height)
+	if err != nil {
+		return 0, err
+	}
+	encodedEvents, err := SplitEvents(commit.encoded)
+	if err != nil {
+		return 0, err
+	}
+	var event, part message.Event
+	for _, encoded := range encodedEvents {
+		reader := codec.NewReader(encoded)
+		if event.Decode(&reader); reader.Finish() != nil {
+			return 0, reader.Err()
+		}
+		divideEvent(&event, &part, func() {
+			if matches(&part) {
+				result.Events = append(result.Events, api.ArchivedEvent{Height: height, Time: commit.certified.Header.Time, Event: part.AppendTo(nil)})
+			}
+		})
+	}
+	return len(commit.encoded), nil
+}
+
+// divideEvent sets part to each receipt or settled item of event in turn, and
+// calls visit. Knowing one ID thus reveals no other receipt of a basket or an import.
+func divideEvent(event, part *message.Event, visit func()) {
+	*part = *event
+	part.AlreadyIssued = nil
+	switch event.Kind {
+	case message.EventRejected:
+		visit()
+	case message.EventSettled:
+		for inputs := event.Inputs; len(inputs) > 0; {
+			first, count := inputs[0], 0
+			for ; count < len(inputs) && inputs[count].FirstOutput == first.FirstOutput; count++ {
+				inputs[count].FirstOutput = 0
+			}
+			part.Inputs, part.Receipts, inputs = inputs[:count], event.Receipts[first.FirstOutput:][:first.OutputCount], inputs[count:]
+			visit()
+		}
+	case message.EventIssued, message.EventRestored, message.EventRedeemed:
+		for index := range event.Receipts {
+			if part.Receipts = event.Receipts[index : index+1]; event.Kind == message.EventIssued {
+				part.Warrants = event.Warrants[index : index+1]
+			}
+			visit()
+		}
+	default:
+		for index := range event.Versions {
+			part.Versions = event.Versions[index : index+1]
+			visit()
+		}
+	}
+}
