@@ -1,0 +1,181 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/trace"
+)
+
+const (
+	tesseraSystem = "tessera"
+	peerSystem    = "cometbft"
+
+	maxP99Milliseconds = 1000
+	// A trial has a growing backlog if it achieves less than this share of its rate.
+	minRateShare = 0.9
+	minRate      = 100
+	// trialTimeout bounds a trial's set-up, backlog and final read.
+	trialTimeout = 3 * time.Minute
+)
+
+// report is the part of a run's report that both systems produce.
+type report struct {
+	loadgen.TransferFigures
+	FinalDigest string `json:"final_digest"`
+	// CPUCores is the peer's mean CPU use during the timed part.
+	CPUCores float64 `json:"cpu_cores"`
+}
+
+// checkCriteria returns why a trial at rate does not count, or nil.
+func (r *report) checkCriteria(rate int, expectedDigest string) error {
+	switch {
+	case r.FailedOperations > 0:
+		return fmt.Errorf("%d operations failed or did not finish", r.FailedOperations)
+	case r.FinalDigest != expectedDigest:
+		return fmt.Errorf("final digest is %q, expected %q", r.FinalDigest, expectedDigest)
+	case r.TransferLatency.P99 > maxP99Milliseconds:
+		return fmt.Errorf("p99 exceeds %d ms", maxP99Milliseconds)
+	case r.TransfersPerSecond < minRateShare*float64(rate):
+		return errors.New("the backlog grows")
+	}
+	return nil
+}
+
+type comparison struct {
+	workload       trace.Workload
+	startRates     map[string]int
+	bisectionCount int
+	peerArguments  []string
+	directory      string
+}
+
+func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err error) {
+	for system, rate := range c.startRates {
+		if (system != tesseraSystem && system != peerSystem) || rate < minRate {
+			return fmt.Errorf("--start-rates has %s=%d, expected %s or %s and a rate of at least %d",
+				system, rate, tesseraSystem, peerSystem, minRate)
+		}
+	}
+	if c.directory, err = os.MkdirTemp("", "tessera-peer-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(c.directory)
+	if _, err := runCommand(ctx, "go", "build", "-C", "..", "-o", c.getPath(tesseraSystem), "./cmd/tessera"); err != nil {
+		return fmt.Errorf("build Tessera (the working directory must be bench): %w", err)
+	}
+	highestRates := map[string]int{}
+	for _, system := range slices.Sorted(maps.Keys(c.startRates)) {
+		highestRates[system], err = findHighestRate(c.startRates[system], c.bisectionCount, func(rate int) (bool, error) {
+			return c.runTrial(ctx, output, system, rate)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, system := range slices.Sorted(maps.Keys(highestRates)) {
+		fmt.Fprintf(output, "highest rate of %s with %d ledgers: %d/s\n", system, c.workload.LedgerCount, highestRates[system])
+	}
+	if len(highestRates) == 2 && highestRates[peerSystem] > 0 {
+		fmt.Fprintf(output, "ratio: %.2f\n", float64(highestRates[tesseraSystem])/float64(highestRates[peerSystem]))
+	}
+	return nil
+}
+
+// findHighestRate doubles or halves rate until one rate has passed and one has
+// failed, and then bisects. It returns 0 if no rate of at least minRate passes.
+func findHighestRate(rate, bisectionCount int, runTrial func(rate int) (bool, error)) (int, error) {
+	passingRate, failingRate := 0, 0
+	for rate >= minRate && bisectionCount >= 0 {
+		switch hasPassed, err := runTrial(rate); {
+		case err != nil:
+			return 0, err
+		case hasPassed:
+			passingRate, rate = rate, 2*rate
+		default:
+			failingRate, rate = rate, rate/2
+		}
+		if passingRate > 0 && failingRate > 0 {
+			rate = int(math.Sqrt(float64(passingRate) * float64(failingRate)))
+			bisectionCount--
+		}
+	}
+	return passingRate, nil
+}
+
+func (c *comparison) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+// runTrial replays the standard workload at rate on a new network.
+func (c *comparison) runTrial(ctx context.Context, output io.Writer, system string, rate int) (hasPassed bool, err error) {
+	workload, tracePath, dataDirectory := c.workload, c.getPath("trace.jsonl"), c.getPath("data")
+	workload.Rate = rate
+	expected, err := generatePlan(tracePath, workload)
+	if err != nil {
+		return false, err
+	}
+	expectedDigest := computeDigest(expected.finalState)
+	defer os.RemoveAll(dataDirectory)
+	trialContext, cancel := context.WithTimeout(ctx, time.Duration(workload.Seconds)*time.Second+trialTimeout)
+	defer cancel()
+
+	var result report
+	encoded, failure := c.replayTrace(trialContext, system, tracePath, dataDirectory)
+	if failure == nil {
+		if err := json.Unmarshal(encoded, &result); err != nil {
+			return false, fmt.Errorf("parse the report of %s: %w", system, err)
+		}
+		failure = result.checkCriteria(rate, expectedDigest)
+	}
+	verdict := "pass"
+	if failure != nil {
+		verdict = "fail: " + failure.Error()
+	}
+	fmt.Fprintf(output, "%s at %d/s: %.0f/s, p50 %.0f ms, p99 %.0f ms: %s\n",
+		system, rate, result.TransfersPerSecond, result.TransferLatency.P50, result.TransferLatency.P99, verdict)
+	return failure == nil, ctx.Err()
+}
+
+// replayTrace returns the JSON report of system.
+func (c *comparison) replayTrace(ctx context.Context, system, tracePath, directory string) (encoded []byte, err error) {
+	if system == peerSystem {
+		executable, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		return runCommand(ctx, executable, append([]string{peerSystem, tracePath, directory}, c.peerArguments...)...)
+	}
+	runTessera := func(ctx context.Context, arguments ...string) ([]byte, error) {
+		return runCommand(ctx, c.getPath(tesseraSystem), append(arguments, "--json", "--dir", directory)...)
+	}
+	defer func() {
+		_, stopErr := runTessera(context.WithoutCancel(ctx), "devnet", "down")
+		err = errors.Join(err, stopErr)
+	}()
+	if _, err := runTessera(ctx, "devnet", "up", "--detach", "--ledgers", strconv.Itoa(c.workload.LedgerCount)); err != nil {
+		return nil, err
+	}
+	return runTessera(ctx, "bench", "run", "--trace", tracePath)
+}
+
+func runCommand(ctx context.Context, name string, arguments ...string) ([]byte, error) {
+	const maxQuotedBytes = 200
+	output, err := exec.CommandContext(ctx, name, arguments...).Output()
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		tail := bytes.TrimSpace(exit.Stderr[max(len(exit.Stderr)-maxQuotedBytes, 0):])
+		return nil, fmt.Errorf("%s %s: %w: %q", filepath.Base(name), arguments[0], err, tail)
+	}
+	return output, err
+}
