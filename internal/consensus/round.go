@@ -108,7 +108,7 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	leader.proposal = nil
-	if c.isOfCurrentRound(leader.lock) || c.isOfCurrentRound(c.lock) {
+	if c.isOfCurrentRound(leader.lock) {
 		return // The others have prepared it, so the check of its signatures is not needed.
 	}
 	if c.rejection = c.checkProposal(proposal, leader.proposalTime); c.rejection == nil {
@@ -149,7 +149,8 @@ func (c *Core) parentTime() receipt.Timestamp {
 }
 
 func (c *Core) canPrepare() bool {
-	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() && !c.hasSigned(&c.round.prepares)
+	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() &&
+		!c.hasSigned(&c.round.prepares) && !c.isOfCurrentRound(c.lock)
 }
 
 // syncParent puts the parent block on disk, so that the prepare limit of the

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/replica"
+)
+
+// Coverage counts events by name. A zero entry is a branch that was not reached.
+type Coverage map[string]uint64
+
+// Add adds the counts of other.
+func (c Coverage) Add(other Coverage) {
+	for name, count := range other {
+		c[name] += count
+	}
+}
+
+// ListUnreached returns the names whose count is zero, in order.
+func (c Coverage) ListUnreached() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return c[name] > 0 })
+}
+
+// addStatus adds the counters in each named struct field of status.
+func (c Coverage) addStatus(status replica.Status) {
+	for group, counters := range reflect.ValueOf(status).Fields() {
+		if counters.Kind() != reflect.Struct || group.Anonymous {
+			continue
+		}
+		for field, value := range counters.Fields() {
+			if value.CanUint() {
+				c[strings.ToLower(group.Name)+"."+field.Name] += value.Uint()
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/byzantine"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// The size of one random run.
+const (
+	seedOrderCount   = 100
+	minFaultCount    = 6
+	maxFaultCount    = 16
+	faultPhase       = 8 * time.Second
+	maxFaultDuration = 6 * time.Second
+)
+
+// RunSeed runs the random workload and faults that seed determines, with a liar
+// in each ledger, and then the healed phase. trace may be nil.
+func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: seed %d: panic: %v\n%s", ErrViolation, seed, cause, debug.Stack())
+		}
+	}()
+	options := drawOptions(seed)
+	options.Trace = trace
+	s := New(options)
+	defer s.Close()
+	s.StartWorkload(seedOrderCount, faultPhase)
+	targets := s.drawTargets()
+	openFaultCount := minFaultCount + s.Random.IntN(maxFaultCount-minFaultCount+1)
+	// Faults concentrate on one ledger, so that they overlap.
+	favorite := drawElement(s.Random, targets...)
+	for range openFaultCount {
+		s.Schedule(s.DrawDuration(0, faultPhase), func() {
+			drawElement(s.Random, favorite, drawElement(s.Random, targets...)).injectFault(func() { openFaultCount-- })
+		})
+	}
+	s.RunUntil(faultPhase+maxFaultDuration, func() bool { return openFaultCount == 0 })
+	s.Tracef("the healed phase starts")
+	for _, t := range targets {
+		// A recovering replica needs the three others. Otherwise the liar keeps lying.
+		if t.unreliable.HasLostData && t.unreliable != t.liar {
+			t.liar.Kill()
+			t.liar.Behavior = 0
+		}
+	}
+	return s.Coverage, s.Finish()
+}
+
+func drawOptions(seed uint64) Options {
+	random := rand.New(rand.NewPCG(seed, 1))
+	options := DefaultOptions(seed)
+	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
+	options.Liars = map[proof.ReplicaID]byzantine.Behavior{}
+	for ledger := range label.NewRangeSet(options.LedgerCount).All() {
+		options.Policies = append(options.Policies, proof.Policies{ManualEndorsement: random.IntN(4) == 0, RequireConfirmed: random.IntN(6) == 0})
+		behavior := 1 + byzantine.Behavior(random.UintN(uint(byzantine.AllBehaviors)))
+		if random.IntN(20) == 0 {
+			behavior = byzantine.Silent
+		}
+		options.Liars[proof.ReplicaID{Ledger: ledger, Index: uint8(random.IntN(proof.ReplicaCount))}] = behavior
+	}
+	return options
+}
+
+func (s *Simulation) drawTargets() (targets []target) {
+	for _, node := range s.Nodes {
+		if node.IsFaulty {
+			nodes := s.Replicas(node.ID.Ledger)
+			unreliable := drawElement(s.Random, node, drawElement(s.Random, nodes...), drawElement(s.Random, nodes...))
+			targets = append(targets, target{Simulation: s, nodes: nodes, liar: node, unreliable: unreliable})
+		}
+	}
+	return targets
+}
+
+// injectFault draws faults until one applies to t, and calls onHealed after its end.
+func (t target) injectFault(onHealed func()) {
+	drawn := drawElement(t.Random, faults...)
+	t.Tracef("fault %s in ledger %d", drawn.name, t.liar.ID.Ledger)
+	heal := drawn.inject(t)
+	if heal == nil {
+		t.injectFault(onHealed)
+		return
+	}
+	t.Coverage["fault."+drawn.name]++
+	t.Schedule(t.DrawDuration(0, drawElement(t.Random, 500*time.Millisecond, maxFaultDuration, maxFaultDuration)), func() {
+		t.Tracef("fault %s in ledger %d ends", drawn.name, t.liar.ID.Ledger)
+		heal()
+		onHealed()
+	})
+}
