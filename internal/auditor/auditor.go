@@ -52,10 +52,7 @@ type auditor struct {
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount prometheus.Counter
 }
 
-// Run audits the network of connection, whose certificate must have the auditor
-// role, until ctx ends. It returns early only if the replicas refuse that certificate.
-func Run(ctx context.Context, connection *client.Client, options Options, logger *slog.Logger, registry prometheus.Registerer) error {
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tessera_auditor_", registry))
+func newAuditor(connection *client.Client, options Options, logger *slog.Logger, factory promauto.Factory) *auditor {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -70,6 +67,14 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	for author := range a.suspects {
 		a.suspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
 	}
+	return a
+}
+
+// Run audits the network of connection, whose certificate must have the auditor
+// role, until ctx ends. It returns early only if the replicas refuse that certificate.
+func Run(ctx context.Context, connection *client.Client, options Options, logger *slog.Logger, registry prometheus.Registerer) error {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tessera_auditor_", registry))
+	a := newAuditor(connection, options, logger, factory)
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var group sync.WaitGroup

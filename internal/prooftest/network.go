@@ -62,7 +62,7 @@ type Chain struct {
 	epoch   uint32
 }
 
-func (c *Chain) addBlock(eventsRoot, channelsRoot proof.Hash) proof.CertifiedHeader {
+func (c *Chain) appendHeader(eventsRoot, channelsRoot proof.Hash) proof.Header {
 	header := proof.Header{
 		Network: Network, Ledger: c.Ledger, Epoch: c.epoch, Height: uint64(len(c.Headers) + 1),
 		EventsRoot: eventsRoot, ChannelsRoot: channelsRoot,
@@ -70,14 +70,20 @@ func (c *Chain) addBlock(eventsRoot, channelsRoot proof.Hash) proof.CertifiedHea
 	if len(c.Headers) > 0 {
 		header.Parent = c.Headers[len(c.Headers)-1].Hash()
 	}
-	c.Headers = append(slices.Clip(c.Headers), header)
-	return CertifyHeader(header, 0)
+	c.Headers = append(c.Headers, header)
+	return header
+}
+
+func (c *Chain) addBlock(eventsRoot, channelsRoot proof.Hash) proof.CertifiedHeader {
+	c.Headers = slices.Clip(c.Headers) // A copy of c may share the array.
+	return CertifyHeader(c.appendHeader(eventsRoot, channelsRoot), 0)
 }
 
 // AddEmptyBlocks certifies count blocks without messages.
 func (c *Chain) AddEmptyBlocks(count int) {
+	c.Headers = slices.Clip(c.Headers)
 	for range count {
-		c.addBlock(proof.Hash{}, proof.Hash{})
+		c.appendHeader(proof.Hash{}, proof.Hash{})
 	}
 }
 

@@ -1,0 +1,107 @@
+package auditor
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/prooftest"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+func encodeClaims(t testing.TB, author, receiver label.LedgerID, sequence uint64, encoded []byte) []byte {
+	t.Helper()
+	statement, err := message.ParseStatement(prooftest.Network, author, encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writer := auditfeed.ClaimWriter{Receiver: receiver}
+	writer.AddStatement(statement)
+	writer.FinishBatch(author, sequence)
+	return writer.Block
+}
+
+func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
+	tracker := newTracker(100)
+	expectSuspects := func(expected int, author, receiver label.LedgerID, sequence int, encoded []byte) {
+		t.Helper()
+		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, receiver, uint64(sequence), encoded)); err != nil || len(suspects) != expected {
+			t.Fatalf("suspects are %v and error is %v, expected %d suspects", suspects, err, expected)
+		}
+	}
+	// The receipt alternates between ledgers 0 and 1. Ledger 2 gets an issuer's copies.
+	hops := []prooftest.Transfer{prooftest.NewTransfer(prooftest.NewState(0, 1), 1)}
+	for len(hops) < 2*versionWindow {
+		state := hops[len(hops)-1].Settled
+		hops = append(hops, prooftest.NewTransfer(state, 1-state.Controller))
+	}
+	for start := 0; start < len(hops); start += versionWindow {
+		for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(versionWindow) {
+			hop := hops[start+offset]
+			for destination, retransmission := hop.Settled.Controller, 0; retransmission < 2; retransmission++ {
+				expectSuspects(0, 1-destination, destination, start+offset, hop.Export)
+				expectSuspects(0, 1-destination, 2, start+offset, hop.Export)
+				expectSuspects(0, destination, 1-destination, start+offset, hop.SettleNotice)
+			}
+		}
+	}
+	expectSuspects(1, 1, 2, 999, prooftest.NewTransfer(hops[len(hops)-2].Settled, 2).Export)
+	expectSuspects(1, 1, 0, 1000, prooftest.NewTransfer(hops[0].Settled, 0).Export)
+	expectSuspects(1, 1, 0, 1001, hops[0].Return)
+	expectSuspects(0, 0, 2, 1002, prooftest.NewTransfer(hops[len(hops)-1].Settled, 2).Export)
+}
+
+func TestRecentMapIsBounded(t *testing.T) {
+	recent := recentMap[int]{capacity: 10}
+	for key := range uint64(103) {
+		recent.setValue(key, 0)
+	}
+	if _, found := recent.getValue(98); !found || len(recent.current)+len(recent.previous) > 10 {
+		t.Fatalf("entries are %v and %v, expected the last 5 to 10", recent.current, recent.previous)
+	}
+}
+
+func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
+	state := prooftest.NewState(0, 1)
+	export := prooftest.NewTransfer(state, 1).Export
+	blocks := [][]byte{encodeClaims(t, 0, 1, 0, export), encodeClaims(t, 0, 1, 1, export)}
+	honest := auditfeed.Page{Height: 2, Items: blocks}
+	for name, lie := range map[string]auditfeed.Page{
+		"hidden_claim":   {Height: 2, Items: [][]byte{blocks[0], nil}},
+		"hidden_block":   {Height: 1, Items: blocks[:1]},
+		"invented_claim": {Height: 2, Items: [][]byte{blocks[0], encodeClaims(t, 0, 1, 7, export)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			factory := promauto.With(nil)
+			f := newFollower(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), factory), 1, factory)
+			f.height = 0
+			f.auditPages(&honest, &lie, time.Now())
+			rest := auditfeed.Page{Height: 2, Items: blocks[1:]}
+			lie.Items = lie.Items[1:]
+			if f.auditPages(&rest, &lie, time.Now()); f.height != 1 || f.firstReplica == 0 || len(f.suspects[0]) != 0 {
+				t.Fatalf("height is %d and first replica is %d, expected 1 and another pair, without suspects", f.height, f.firstReplica)
+			}
+			if f.auditPages(&rest, &rest, time.Now()); len(f.suspects[0]) != 1 {
+				t.Fatalf("suspect count is %d, expected 1", len(f.suspects[0]))
+			}
+		})
+	}
+}
+
+func FuzzParseClaims(f *testing.F) {
+	transfer := prooftest.NewTransfer(prooftest.NewState(0, 1), 1)
+	f.Add((&auditfeed.Page{Items: [][]byte{encodeClaims(f, 0, 1, 0, transfer.Export), encodeClaims(f, 1, 0, 0, transfer.Return)}}).Encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		page, _ := auditfeed.ParsePage(encoded)
+		for _, block := range page.Items {
+			if claimCount, suspects, _ := newTracker(4).addBlock(0, block); len(suspects) > claimCount {
+				t.Fatalf("%d claims have %d suspects", claimCount, len(suspects))
+			}
+		}
+	})
+}
