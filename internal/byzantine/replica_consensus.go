@@ -81,6 +81,9 @@ func (r *Replica) substituteVariant(to proof.ReplicaID, proposal *consensus.Prop
 	own, v := proposal.Block, &r.variant
 	if v.block == nil || v.lock.View() != proposal.View || v.lock.Height != own.Height {
 		v.block = &consensus.Block{Height: own.Height, Parent: own.Parent, Time: own.Time + 1, Payload: own.Payload}
+		if len(own.Payload) > 0 && r.drawLie(Corrupt, 2) {
+			v.block.Payload = r.flipBit(own.Payload)
+		}
 		v.lock = consensus.Lock{Height: own.Height, BlockHash: v.block.Hash(), Prepares: proof.Certificate{View: proposal.View}}
 		v.lock.Prepares.AddSignature(r.config.ID.Index, r.signPrepare(proposal.View, v.block).Signature)
 		v.receivers = proof.SignerSet(r.random.Uint32())

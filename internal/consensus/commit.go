@@ -162,6 +162,9 @@ func (c *Core) updateKeys() {
 	if keys == c.keys {
 		return
 	}
+	// An operator who sees this commit may restart the replicas with keys that
+	// could not certify it again.
+	c.syncLog()
 	c.keys = keys
 	c.buffer.dropCertificatesBefore(epoch)
 	if c.highest.Header.Epoch < epoch {

@@ -85,8 +85,9 @@ func (c *Client) sendBatch(node *Node, batch *api.RequestBatch) {
 }
 
 func (c *Client) handleResponses(from *Node, batch *api.ResponseBatch) {
-	if c.simulation.hasRotated && !authenticate(c.keyring, from) {
-		return
+	// The SDK queries the epoch chain when it sees a header of an unknown epoch.
+	if c.simulation.hasRotated && c.keyring.AddEpochChain(from.keyring.EncodeEpochChain(from.ID.Ledger)) != nil {
+		c.simulation.Failf("replica %s has an epoch chain that does not verify", from)
 	}
 	for _, outcome := range batch.Outcomes {
 		if event := c.verifyOutcome(from, batch.Headers, outcome); event != nil {

@@ -41,6 +41,7 @@ var faults = []fault{
 	{"CorruptDisk", target.corruptDisk},
 	{"StaleDisk", target.rollBackDisk},
 	{"DuplicateProcess", target.duplicateProcess},
+	{"KeyRotation", func(t target) func() { return func() { t.RotateKeys(t.drawNodes()[0]) } }},
 	{"ReplicaClockSkew", func(t target) func() { return t.skewClocks([]*Node{t.unreliable}, 24*time.Hour) }},
 	{"LedgerClockSkew", func(t target) func() { return t.skewClocks(t.nodes, 10*time.Second) }},
 }

@@ -108,7 +108,7 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	case *consensus.Proposal:
 		share = consensus.Share{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
-		if status, isStatus := sent.(*consensus.Status); isStatus && status.Recovering && !node.HasLostData && !s.hasRotated {
+		if status, isStatus := sent.(*consensus.Status); isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
 			s.Failf("replica %s is recovering, although its disk lost no synced data", node)
 		}
 		return

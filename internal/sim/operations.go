@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -66,38 +65,36 @@ func (s *Simulation) ReadReceipt(ledger label.LedgerID, id receipt.ID) (view mes
 	return view
 }
 
-// RotateKeys commits new keys for nodes, which are of one ledger, and restarts the running ones with them.
-func (s *Simulation) RotateKeys(nodes ...*Node) {
+// RotateKeys submits new keys for nodes, which are of one ledger. Once the
+// client has the outcome, the running ones restart with their new keys.
+func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 	ledger := nodes[0].ID.Ledger
-	request := message.Request{Kind: message.RequestChangeReplicaKeys, Ledger: ledger, Epoch: 1}
+	request := message.Request{
+		Kind: message.RequestChangeReplicaKeys, Ledger: ledger, Epoch: 1, Keys: s.Manifest.Ledgers[ledger].GenesisKeys(),
+	}
 	for _, event := range s.Events(ledger) {
 		if event.Kind == message.EventKeysChanged {
-			request.Epoch++
+			request.Epoch, request.Keys = event.Epoch+1, event.Keys
 		}
 	}
-	for index, node := range s.Replicas(ledger) {
-		request.Keys[index] = node.Signer.PublicKey()
+	newSigner := func(node *Node) symbolic.Signer {
+		return symbolic.NewSigner(fmt.Sprint("replica ", node, " epoch ", request.Epoch))
 	}
-	signers := make([]signature.Signer, len(nodes))
-	for index, node := range nodes {
-		signers[index] = symbolic.NewSigner(fmt.Sprint("replica ", node, " epoch ", request.Epoch))
-		request.Keys[node.ID.Index] = signers[index].PublicKey()
+	for _, node := range nodes {
+		request.Keys[node.ID.Index] = newSigner(node).PublicKey()
 	}
 	s.hasRotated = true
 	call := s.Client.Submit(request, nil)
-	s.WaitUntil(LivenessTimeout, func() error {
-		if !s.hasEvent(ledger, call.ID) {
-			return fmt.Errorf("ledger %d has not committed key epoch %d", ledger, request.Epoch)
-		}
-		return nil
-	})
-	for index, node := range nodes {
-		if node.Signer = signers[index]; node.IsRunning() {
-			node.Kill()
-			node.Start()
+	call.OnDone = func() {
+		for _, node := range nodes {
+			if !call.IsSaved() || node.keyEpoch > request.Epoch {
+				continue
+			}
+			if node.Signer, node.keyEpoch = newSigner(node), request.Epoch; node.IsRunning() {
+				node.Kill()
+				node.Start()
+			}
 		}
 	}
-	if !s.Await(call).IsSaved() {
-		s.Failf("ledger %d did not start key epoch %d", ledger, request.Epoch)
-	}
+	return call
 }

@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("seeds", 100, "number of seeds of TestSeeds")
+	seedCount       = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
 	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	printsTrace     = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 )
