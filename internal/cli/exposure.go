@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/incident"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -38,16 +39,21 @@ func newExposureCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "exposure LEDGER", Short: "List the live receipts whose labels name a ledger", Args: cobra.ExactArgs(1)}
 	isCSV := command.Flags().Bool("csv", false, "write the receipts as CSV")
 	isTotalsOnly := command.Flags().Bool("totals", false, "write only the totals")
+	controllers := command.Flags().StringSlice("controller", nil, "scan only these `LEDGERS`, such as the one that an operator's certificate covers")
 	command.MarkFlagsMutuallyExclusive("csv", "totals")
 	return env.setSessionAction(command, defaultScanTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		if *isCSV && env.jsonOutput {
 			return newUsageError("--csv and --json exclude each other")
 		}
-		ledger, err := s.parseLedger(arguments[0])
-		if err != nil {
-			return err
+		var ledgers []label.LedgerID
+		for _, name := range slices.Concat(arguments, *controllers) {
+			ledger, err := s.parseLedger(name)
+			if err != nil {
+				return err
+			}
+			ledgers = append(ledgers, ledger)
 		}
-		exposure, manifest := incident.MeasureExposure(ctx, s.client, ledger), s.client.Manifest()
+		exposure, manifest := incident.MeasureExposure(ctx, s.client, ledgers[0], ledgers[1:]...), s.client.Manifest()
 		receiptCount := len(exposure.Receipts)
 		if *isTotalsOnly {
 			exposure.Receipts = exposure.Receipts[:0]
@@ -57,7 +63,7 @@ func newExposureCommand(env *environment) *cobra.Command {
 				writeExposureCSV(output, manifest, exposure.Receipts)
 				return
 			}
-			fmt.Fprintf(output, "Live receipts whose labels name %s: %d\n", manifest.DescribeLedger(ledger), receiptCount)
+			fmt.Fprintf(output, "Live receipts whose labels name %s: %d\n", manifest.DescribeLedger(exposure.Ledger), receiptCount)
 			writeExposureTables(output, manifest, &exposure)
 		}), s.reportFailures(exposure.Failures))
 	})

@@ -84,10 +84,13 @@ type Exposure struct {
 	Failures []Failure `json:"failures"`
 }
 
-// MeasureExposure scans all controllers. It lists every receipt that stays at
-// one controller during the call; one that moves meanwhile may be missing.
-func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID) Exposure {
+// MeasureExposure scans the given controllers, or else all. It lists every receipt
+// that stays at one of them during the call; one that moves meanwhile may be missing.
+func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers ...label.LedgerID) Exposure {
 	parts, errs := CallLedgers(c.Keyring().LedgerCount(), func(controller label.LedgerID) ([]ExposedReceipt, error) {
+		if len(controllers) > 0 && !slices.Contains(controllers, controller) {
+			return nil, nil
+		}
 		return listExposedReceipts(ctx, c, controller, ledger)
 	})
 	receipts := slices.Concat(parts...)

@@ -162,8 +162,8 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
 			if index < 0 {
 				selected = append(selected, step)
-			} else if other := &selected[index]; cmp.Or(previous.count-r.attempts[other.Key].count, cmp.Compare(step.ParkedAt, other.ParkedAt)) < 0 {
-				*other = step // The earliest step is the likeliest cause of the later ones.
+			} else if r.isMoreUrgent(&step, &selected[index]) {
+				selected[index] = step
 			}
 		}
 		return remaining > 0
@@ -185,6 +185,16 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 		return cmp.Compare(r.lastExamined[a.Author], r.lastExamined[b.Author])
 	})
 	return selected
+}
+
+// isMoreUrgent orders one author's steps. Its Exports usually just follow its other
+// parked steps, and an earlier step is the likelier cause of a later one.
+func (r *Resolver) isMoreUrgent(step, other *ledger.ParkedStep) bool {
+	return cmp.Or(
+		cmp.Compare(r.attempts[step.Key].count, r.attempts[other.Key].count),
+		cmp.Compare(other.Kind, step.Kind), // KindExport is the lowest.
+		cmp.Compare(step.ParkedAt, other.ParkedAt),
+	) < 0
 }
 
 // isWorthExamining is false for an Export whose author is already accused, and
