@@ -1,21 +1,168 @@
 package replica
 
 import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/statesync"
+	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// SnapshotOptions configures snapshots.
-type SnapshotOptions struct{}
+// blockOverheadBytes charges each block for its certificate, its lock and the
+// fixed cost of its replay.
+const blockOverheadBytes = 1024
 
-func defaultSnapshotOptions() SnapshotOptions { return SnapshotOptions{} }
+// logBytesKey is the key of the only record of snapshots.logBytes.
+var logBytesKey = []byte{0}
 
-type snapshotStore interface{}
+// SnapshotOptions configures snapshots. The replicas of a ledger can vouch for
+// each other's snapshots only if their options are equal.
+type SnapshotOptions struct {
+	// Period is the length of the windows of block time whose first block may take
+	// a snapshot. It bounds the disk bandwidth of snapshots.
+	Period time.Duration
+	// A snapshot is due each time the log has grown by half the size of the state,
+	// but at least MinLogBytes and at most MaxLogBytes, which bounds replay time.
+	MinLogBytes, MaxLogBytes int64
+	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
+	ChunkBytes int
+	// MaxLagBlocks is how many blocks a replica fetches rather than a snapshot.
+	MaxLagBlocks uint64
+}
 
-type snapshots struct{}
+func defaultSnapshotOptions() SnapshotOptions {
+	return SnapshotOptions{
+		Period: 30 * time.Second, MinLogBytes: 8 << 20, MaxLogBytes: 128 << 20, ChunkBytes: table.ChunkSize, MaxLagBlocks: 256,
+	}
+}
 
-func (r *Replica) loadSnapshot() error                         { return nil }
-func (r *Replica) maybeTakeSnapshot(block *consensus.Block)    {}
-func (r *Replica) recordBlockSize(block *consensus.Block)      {}
-func (r *Replica) handleSnapshotFrame(from uint8, body []byte) {}
-func (r *Replica) advanceSnapshots() receipt.Timestamp         { return never }
+type snapshotStore interface {
+	statesync.Store
+	// CreateSnapshot starts the snapshot of the state after entry, on any thread.
+	CreateSnapshot(entry archive.Entry, epochChain []byte) (archive.SnapshotWriter, error)
+	// DiscardSnapshot removes the latest snapshot.
+	DiscardSnapshot() error
+	// SkipToEntry durably commits entry and leaves a gap below it.
+	SkipToEntry(entry archive.Entry) error
+	// SetPruneLimit protects height and all higher ones from pruning.
+	SetPruneLimit(height uint64)
+	// Err returns the failure of an earlier write or task.
+	Err() error
+}
+
+type snapshots struct {
+	// logBytes holds the replicated total size of all blocks and their events.
+	logBytes *table.Table
+	// window is that of the last committed block, and windowLogBytes the total
+	// after its first block.
+	window, windowLogBytes int64
+	// captured awaits the end of the write in progress.
+	captured       *table.Snapshot
+	capturedHeight uint64
+	isWriting      bool
+
+	syncer      *statesync.Syncer
+	isRestoring bool
+}
+
+func (s *snapshots) getLogBytes() int64 {
+	if value, found := s.logBytes.Get(logBytesKey); found {
+		return int64(binary.BigEndian.Uint64(value))
+	}
+	return 0
+}
+
+// recordBlockSize runs inside the block's transaction.
+func (r *Replica) recordBlockSize(block *consensus.Block) {
+	total := r.snapshots.getLogBytes() + int64(blockOverheadBytes+len(block.Payload)+len(r.executed.events.encoded))
+	var value [8]byte
+	binary.BigEndian.PutUint64(value[:], uint64(total))
+	r.snapshots.logBytes.Put(logBytesKey, value[:])
+}
+
+// computeSnapshotWindow returns the window of the committed block. Ledgers have
+// different phases, so that those on one disk do not write at once.
+func (r *Replica) computeSnapshotWindow() int64 {
+	period := max(r.config.Options.Snapshot.Period.Microseconds(), 1)
+	phase := period * int64(uint8(r.config.ID.Ledger)*157) / 256
+	return (int64(r.committed.Header.Time) + phase) / period
+}
+
+// maybeTakeSnapshot runs after each commit. Its decision depends only on committed
+// blocks, and not on earlier snapshots, so all replicas select the same heights.
+func (r *Replica) maybeTakeSnapshot(block *consensus.Block) {
+	s, options, window := &r.snapshots, &r.config.Options.Snapshot, r.computeSnapshotWindow()
+	if window == s.window {
+		return
+	}
+	previousBytes := s.windowLogBytes
+	s.window, s.windowLogBytes = window, s.getLogBytes()
+	interval := max(min(r.tables.SizeBytes()/2, options.MaxLogBytes), options.MinLogBytes)
+	if s.windowLogBytes/interval != previousBytes/interval {
+		s.releaseCaptured()
+		s.captured, s.capturedHeight = r.tables.Snapshot(), block.Height
+	}
+}
+
+func (s *snapshots) releaseCaptured() {
+	if s.captured != nil {
+		s.captured.Release()
+		s.captured = nil
+	}
+}
+
+func (r *Replica) maybeWriteSnapshot() {
+	s := &r.snapshots
+	if s.captured == nil || s.isWriting {
+		return
+	}
+	captured, height, startedAt := s.captured, s.capturedHeight, r.now
+	s.captured, s.isWriting = nil, true
+	var err error
+	r.host.RunInBackground(func() { err = r.writeSnapshot(captured, height) }, func(now receipt.Timestamp) {
+		switch s.isWriting = false; {
+		case err == nil:
+			r.logger.Info("wrote a snapshot", "height", height, "duration", now.Sub(startedAt))
+		case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrPruned):
+			r.logger.Warn("skipped a snapshot whose block is unreadable", "height", height, "error", err)
+		default:
+			r.halt(fmt.Errorf("write the snapshot at height %d: %w", height, err))
+		}
+	})
+}
+
+// writeSnapshot runs in the background.
+func (r *Replica) writeSnapshot(captured *table.Snapshot, height uint64) error {
+	defer captured.Release()
+	entry, err := r.store.ReadEntry(height)
+	if err != nil {
+		return err
+	}
+	writer, err := r.store.CreateSnapshot(entry, r.config.Keyring.EncodeEpochChain(r.config.ID.Ledger))
+	if err != nil {
+		return err
+	}
+	err = captured.WriteChunks(func(data []byte) error {
+		for chunk := range slices.Chunk(data, r.config.Options.Snapshot.ChunkBytes) {
+			if err := writer.AppendChunk(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = writer.Commit()
+	}
+	return errors.Join(err, writer.Close())
+}
+
+func (r *Replica) closeSnapshots() {
+	r.snapshots.releaseCaptured()
+	r.snapshots.syncer.Close()
+}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/archive"
 )
 
 // AppendState replaces the consensus state, which must not be empty. Like every
@@ -146,7 +148,7 @@ func (s *Store) SyncIdle() error {
 
 // rollOverSegment closes the active segment, and continues at firstHeight with
 // the given entries, the state and the uncommitted blocks above them.
-func (s *Store) rollOverSegment(firstHeight uint64, entries ...Entry) error {
+func (s *Store) rollOverSegment(firstHeight uint64, entries ...archive.Entry) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
@@ -168,7 +170,7 @@ func (s *Store) rollOverSegment(firstHeight uint64, entries ...Entry) error {
 
 // startSegment atomically creates a segment that is sufficient for a restart,
 // and makes it the active one.
-func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...Entry) error {
+func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...archive.Entry) error {
 	created, output, err := createSegment(s.directory, firstHeight, s.options.Identity)
 	if err != nil {
 		return err
@@ -201,7 +203,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...Ent
 
 // SkipToEntry durably commits entry, the block of an installed snapshot, and
 // leaves a gap in the archive below it. The state is kept.
-func (s *Store) SkipToEntry(entry Entry) error {
+func (s *Store) SkipToEntry(entry archive.Entry) error {
 	if entry.Height < s.active.endHeight() {
 		return fmt.Errorf("%w: entry height is %d, expected at least %d", ErrSequence, entry.Height, s.active.endHeight())
 	}

@@ -1,54 +1,30 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/archive"
 )
 
-// Entry is everything that the archive holds for one committed height. Replicas
-// agree on every field except CertifiedHeader, whose signers may differ.
-type Entry struct {
-	Height          uint64
-	Time            int64
-	Block           []byte
-	CertifiedHeader []byte
-	Events          []byte
-	// Fingerprints is the stored form of the index keys.
-	Fingerprints []byte
-}
-
-// AppendTo appends the canonical encoding.
-func (e *Entry) AppendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Time))
-	for _, field := range [...][]byte{e.Block, e.CertifiedHeader, e.Events, e.Fingerprints} {
-		buffer = codec.AppendBytes(buffer, field)
-	}
-	return buffer
-}
-
-// Decode reads the canonical encoding, aliasing the input.
-func (e *Entry) Decode(r *codec.Reader) {
-	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes()}
-}
-
 // ReadEntry returns the entry at a committed height. It is concurrent.
-func (s *Store) ReadEntry(height uint64) (Entry, error) {
+func (s *Store) ReadEntry(height uint64) (archive.Entry, error) {
 	if committed := s.CommittedHeight(); height > committed {
-		return Entry{}, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, committed)
+		return archive.Entry{}, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, committed)
 	}
 	block, _, err := s.ReadBlock(height)
 	if err != nil {
-		return Entry{}, err
+		return archive.Entry{}, err
 	}
 	commit, err := s.readRecord(height, recordCommit)
-	return Entry{height, commit.time, block, commit.fields[0], commit.fields[1], commit.fields[2]}, err
+	return archive.Entry{
+		Height: height, Time: commit.time, Block: block,
+		CertifiedHeader: commit.fields[0], Events: commit.fields[1], Fingerprints: commit.fields[2],
+	}, err
 }
 
-func appendEntries(target *segment, output *appender, entries []Entry) {
+func appendEntries(target *segment, output *appender, entries []archive.Entry) {
 	for _, entry := range entries {
 		block := record{kind: recordBlock, height: entry.Height, fields: [3][]byte{entry.Block}}
 		commit := record{recordCommit, entry.Height, entry.Time, [3][]byte{entry.CertifiedHeader, entry.Events, entry.Fingerprints}}
@@ -71,7 +47,7 @@ func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
 
 // FillGap durably adds one segment with entries, which must be consecutive,
 // verified, and missing from the archive. It is concurrent.
-func (s *Store) FillGap(entries []Entry) error {
+func (s *Store) FillGap(entries []archive.Entry) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	if err := s.checkGapEntries(entries); err != nil {
@@ -91,7 +67,7 @@ func (s *Store) FillGap(entries []Entry) error {
 	return nil
 }
 
-func (s *Store) checkGapEntries(entries []Entry) error {
+func (s *Store) checkGapEntries(entries []archive.Entry) error {
 	if len(entries) == 0 || len(entries) > MaxSegmentCommits {
 		return fmt.Errorf("%w: entry count is %d, expected 1 to %d", ErrSequence, len(entries), MaxSegmentCommits)
 	}

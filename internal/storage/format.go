@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/archive"
 )
 
 // FormatVersion is the version of the files that this package reads and writes.
@@ -18,9 +20,9 @@ var (
 	ErrExists   = errors.New("data directory is not empty")
 	ErrVersion  = errors.New("unsupported storage format version")
 	ErrIdentity = errors.New("data directory belongs to another ledger")
-	ErrCorrupt  = errors.New("stored data is corrupt")
-	ErrNotFound = errors.New("height is not stored yet")
-	ErrPruned   = errors.New("height is not in this replica's archive")
+	ErrCorrupt  = archive.ErrCorrupt
+	ErrNotFound = archive.ErrNotFound
+	ErrPruned   = archive.ErrPruned
 	ErrSequence = errors.New("height is out of sequence")
 )
 
@@ -37,7 +39,8 @@ const (
 	segmentSuffix  = ".log"
 	indexSuffix    = ".index"
 	snapshotSuffix = ".snapshot"
-	downloadSuffix = ".download"
+
+	downloadFileName = "snapshot.download"
 
 	checksumBytes       = 4
 	envelopePrefixBytes = 12

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/internal/storage"
 )
 
@@ -105,4 +106,64 @@ func listFiles(t testing.TB, directory storage.FS, suffix string) []string {
 	names, err := directory.List()
 	requireNoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
+func makeChunks(height uint64) [][]byte {
+	return slices.Collect(slices.Chunk(bytes.Repeat(makeField("snapshot", height), 500), 3001))
+}
+
+func writeSnapshot(store *storage.Store, height uint64) error {
+	entry, err := store.ReadEntry(height)
+	if err != nil {
+		return err
+	}
+	writer, err := store.CreateSnapshot(entry, nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(finishSnapshot(writer, height), writer.Close())
+}
+
+func finishSnapshot(writer archive.SnapshotWriter, height uint64) error {
+	for _, chunk := range makeChunks(height)[writer.ChunkCount():] {
+		if err := writer.AppendChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return writer.Commit()
+}
+
+func verifySnapshot(store *storage.Store, height uint64) error {
+	reader, err := store.OpenSnapshot(height)
+	if err != nil {
+		return err
+	}
+	return errors.Join(verifyChunks(reader, height), reader.Close())
+}
+
+func verifyChunks(reader archive.SnapshotReader, height uint64) error {
+	for index, expected := range makeChunks(height) {
+		chunk, err := reader.ReadChunk(index)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(chunk, expected) || !bytes.Equal(reader.Snapshot().Entry.Block, makeBlock(height)) {
+			return fmt.Errorf("snapshot %d has unexpected contents at chunk %d", height, index)
+		}
+	}
+	return nil
+}
+
+func fillGaps(t testing.TB, store, peer *storage.Store) {
+	t.Helper()
+	for firstHeight, lastHeight, found := store.FindGap(); found; firstHeight, lastHeight, found = store.FindGap() {
+		var entries []archive.Entry
+		for height := max(firstHeight+4, lastHeight) - 4; height <= lastHeight; height++ {
+			entry, err := peer.ReadEntry(height)
+			requireNoError(t, err)
+			entries = append(entries, entry)
+		}
+		requireNoError(t, store.FillGap(entries))
+		runTasks(store)
+	}
 }

@@ -14,6 +14,14 @@ func (s *Store) SetPruneLimit(height uint64) {
 	s.pruneLimit = height
 }
 
+// SetLeasedHeight protects height and all higher ones for a peer that is catching
+// up, but only until the log has twice the retention size. It is concurrent.
+func (s *Store) SetLeasedHeight(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leasedHeight = height
+}
+
 // ArchiveBytes returns the size of all log segments. It is concurrent.
 func (s *Store) ArchiveBytes() int64 {
 	s.mutex.Lock()
@@ -59,8 +67,11 @@ func (s *Store) selectStep() func() error {
 		return nil
 	}
 	oldest := s.closedSegments[0]
-	if s.options.RetentionBytes > 0 && oldest.endHeight() <= min(s.pruneLimit, s.snapshotHeight) &&
-		s.sumSegmentBytes() > s.options.RetentionBytes {
+	limitBytes := s.options.RetentionBytes
+	if oldest.endHeight() > s.leasedHeight {
+		limitBytes *= 2
+	}
+	if limitBytes > 0 && oldest.endHeight() <= min(s.pruneLimit, s.snapshotHeight) && s.sumSegmentBytes() > limitBytes {
 		s.prunedHeight = max(s.prunedHeight, oldest.endHeight())
 		return func() error { return s.removeClosedSegment(oldest) }
 	}

@@ -53,6 +53,9 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	if err := s.directory.SyncDirectory(); err != nil {
 		return err
 	}
+	if err := s.removeOldSnapshots(slices.Max(append(parseFileHeights(names, snapshotSuffix), 0))); err != nil {
+		return err
+	}
 	if slices.Contains(names, recoveryFileName) {
 		data, err := readFile(s.directory, recoveryFileName, 0)
 		if err != nil {

@@ -68,6 +68,7 @@ type Store struct {
 	output         *appender
 	pendingBlocks  map[uint64]extent
 	pruneLimit     uint64
+	leasedHeight   uint64
 	prunedHeight   uint64 // lower heights were pruned since Open
 	snapshotHeight uint64
 	taskRunning    bool
@@ -88,7 +89,10 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
-	return &Store{directory: directory, options: options.applyDefaults(), lock: lock, pruneLimit: math.MaxUint64}, names, nil
+	return &Store{
+		directory: directory, options: options.applyDefaults(), lock: lock,
+		pruneLimit: math.MaxUint64, leasedHeight: math.MaxUint64,
+	}, names, nil
 }
 
 // Create initializes the directory of a new ledger with its first consensus

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/archive"
+	"github.com/tevora-clearing/tessera/internal/statesync"
+	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+var errBlocksSkipped = errors.New("the replica skipped blocks by installing a snapshot")
+
+// loadSnapshot installs the latest snapshot at start. It discards a corrupt one;
+// the log or the peers then supply the state.
+func (r *Replica) loadSnapshot() error {
+	r.snapshots.logBytes = r.tables.NewTable("replica.log_bytes", len(logBytesKey), 8)
+	r.snapshots.syncer = statesync.New(r.config.ID.Index, r.store, transferHost{r})
+	height := r.store.SnapshotHeight()
+	if height == 0 {
+		return nil
+	}
+	restorer := r.tables.NewRestorer()
+	defer restorer.Abort()
+	snapshot, err := restoreSnapshot(r.store, height, restorer)
+	if errors.Is(err, archive.ErrCorrupt) {
+		r.logger.Error("discarding a corrupt snapshot", "height", height, "error", err)
+		return r.store.DiscardSnapshot()
+	}
+	if err != nil {
+		return fmt.Errorf("load the snapshot at height %d: %w", height, err)
+	}
+	return r.installSnapshot(snapshot, restorer)
+}
+
+// restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
+func restoreSnapshot(store Store, height uint64, restorer *table.Restorer) (_ *archive.Snapshot, err error) {
+	reader, err := store.OpenSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	for index := range reader.Snapshot().ChunkHashes {
+		chunk, err := reader.ReadChunk(index)
+		if err == nil {
+			err = restorer.AddChunk(chunk)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return reader.Snapshot(), restorer.Finish()
+}
+
+func (r *Replica) installSnapshot(snapshot *archive.Snapshot, restorer *table.Restorer) (err error) {
+	if err := r.config.Keyring.AddEpochChain(snapshot.EpochChain); err != nil {
+		return err
+	}
+	if r.store.CommittedHeight() < snapshot.Entry.Height {
+		if err := r.store.SkipToEntry(snapshot.Entry); err != nil {
+			return err
+		}
+	}
+	if err := r.tables.Install(restorer); err != nil {
+		return err
+	}
+	r.committed, err = proof.ParseCertifiedHeader(snapshot.Entry.CertifiedHeader)
+	r.snapshots.window, r.snapshots.windowLogBytes = r.computeSnapshotWindow(), r.snapshots.getLogBytes()
+	return err
+}
+
+// maybeRestoreFetched installs a snapshot that the Syncer has fetched. Blocks
+// keep committing while its tables are built.
+func (r *Replica) maybeRestoreFetched() {
+	s, height := &r.snapshots, r.store.SnapshotHeight()
+	if s.isRestoring || height <= r.committed.Header.Height {
+		return
+	}
+	s.isRestoring = true
+	restorer := r.tables.NewRestorer()
+	var snapshot *archive.Snapshot
+	var err error
+	r.host.RunInBackground(func() { snapshot, err = restoreSnapshot(r.store, height, restorer) }, func(now receipt.Timestamp) {
+		defer restorer.Abort()
+		switch r.now, s.isRestoring = now, false; {
+		case r.err != nil || height <= r.committed.Header.Height || height < r.store.SnapshotHeight():
+		case err != nil:
+			r.halt(fmt.Errorf("load the fetched snapshot at height %d: %w", height, err))
+		default:
+			r.continueFromSnapshot(snapshot, restorer)
+		}
+	})
+}
+
+func (r *Replica) continueFromSnapshot(snapshot *archive.Snapshot, restorer *table.Restorer) {
+	r.core.RevertExecution()
+	if r.halt(r.installSnapshot(snapshot, restorer)); r.err != nil {
+		return
+	}
+	r.inputs = nil
+	r.adoptState()
+	r.failWatches(errBlocksSkipped)
+	r.core.InstallSnapshot(r.now, r.committed)
+	r.logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Height, "bytes", snapshot.SizeBytes)
+}
