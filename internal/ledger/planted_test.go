@@ -1,0 +1,71 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/planted"
+)
+
+// TestPlantedBugs puts each unsound rule and known design defect into the
+// ledger, and expects the named script, or else the random schedules, to fail.
+func TestPlantedBugs(t *testing.T) {
+	const unsound, different = "soundness violation", "output didn't match|found:"
+	var bugs []planted.Bug
+	for _, bug := range []struct{ name, script, expectedOutput, file, old, new string }{
+		{
+			"holder_validates_history", "unsound_holder_validates_history", unsound, "endorsement.go",
+			"holder.isOutgoing || !holder.isConfirmed() ||", "holder.isOutgoing ||",
+		},
+		{
+			"loop_erasure", "unsound_loop_erasure", unsound, "settle.go", "joined.AddEdge(state.Controller, l.id)",
+			"joined.AddEdge(state.Controller, l.id)\n" +
+				"if _, hasLeft := l.getTombstone(state.ID); hasLeft { joined.Endorse(state.Backing.Issuers(), l.id) }",
+		},
+		{"input_matches_by_id_alone", "input_id_mismatch", different, "source.go", "!input.Matches(&destination.state)", "false"},
+		{
+			"confirm_before_return_is_lost", "confirm_overtakes_return", unsound, "confirmation.go",
+			"holder.outgoing.returnConfirmedBy.Add(confirm.Author)", "",
+		},
+		{"confirm_before_export_is_lost", "confirm_overtakes_export", different, "confirmation.go", "l.storeEarlyConfirm(confirm)", ""},
+		{
+			"one_step_parks_its_statement", "fake_item_in_statement", different + "|" + unsound, "registry.go",
+			"l.parkStep(&l.step, missing)", "l.parkStep(&l.step, missing)\nreturn",
+		},
+		{"new_id_overwrites_record", "id_squatting", different, "settle.go", "output.Version == 0 &&", "false &&"},
+		{"idle_channel_has_no_tick", "idle_channel_pruning", different, "source.go", "l.scheduleTick(destination, orderID.Deadline())", ""},
+		{"late_export_reopens_order", "reopened_order", different, "destination.go", "clock <= deadline &&", ""},
+		{"channel_clock_goes_back", "reopened_order", different, "clock.go", "max(state.clock, sendTime)", "sendTime"},
+		{"version_is_unbounded", "version_overflow", different, "../../receipt/apply.go", "uint64 = 1<<63 - 1", "uint64 = 1<<64 - 2"},
+		{"outgoing_receipt_is_redeemed", "redeem_outgoing", unsound, "source.go", " || destination.isOutgoing", ""},
+		{"empty_backing_is_valid", "empty_backing", different, "../../receipt/backing.go", "if len(b) == 0 {", "if false {"},
+		{"any_ledger_disputes", "false_confirm_and_dispute", different, "confirmation.go", "holder.pendingIssuers.Contains(m.Author) &&", ""},
+		{
+			"split_output_needs_all_issuers", "silent_issuer_in_merge", different, "settle.go",
+			"input.pendingIssuers.Intersect(output.state.Backing.Issuers())", "input.pendingIssuers",
+		},
+		{"abbreviated_return_counts", "abbreviated_return", different, "source.go", " || !returned.Order.IsComplete()", ""},
+		{"issuer_ignores_own_registry", "issuer_waits_for_own_registry", unsound, "settle.go", "missing.Add(l.id)", ""},
+		{"stall_causes_dispute", "stalled_issuer", different, "parking.go", "l.block.Time > due.Add(stallThreshold) ||", ""},
+		{"backlog_causes_dispute", "backlogged_issuer", different, "parking.go", " || l.hasBacklog(l.step.sentAt)", ""},
+
+		{"label_omits_source", "", unsound, "settle.go", "joined.AddEdge(state.Controller, l.id)", "joined.AddLedger(l.id)"},
+		{"label_omits_issuer", "", unsound, "settle.go", "joined.AddLedgers(state.Backing.Issuers())", ""},
+		{"confirm_ignores_digest", "", unsound, "confirmation.go", " && holder.transit == m.Transit", ""},
+		{"registry_keeps_consumed_digest", "", unsound + "|has records", "registry.go", "l.registry.Delete(step.", "hasKey(l.registry, step."},
+		{"issuer_skips_signatures", "", unsound, "prepare_message.go", "p.verifyExportSignatures(messages)", ""},
+		{"relay_skips_signatures", "theft", unsound, "prepare_request.go", "p.verifyExportSignatures(body.relayed)", ""},
+		{"restore_is_never_disputed", "", unsound, "parking.go", "!step.producesTransit()", "step.kind == message.KindSettle"},
+		{"tombstone_is_ignored", "", "exported twice", "settle.go", "found && retired.version >= state.Version", "found && retired.version == 1<<62"},
+		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},
+	} {
+		pattern := "TestScripts/^" + bug.script + "$"
+		if bug.script == "" {
+			pattern = "TestRandomSchedules"
+		}
+		bugs = append(bugs, planted.Bug{
+			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, ExpectedOutput: bug.expectedOutput,
+			TestArguments: []string{".", "-failfast", "-run", pattern, "-schedules", "1000"},
+		})
+	}
+	planted.Run(t, bugs)
+}
