@@ -167,11 +167,12 @@ func (c *devnetCommand) startNetwork(ctx context.Context, network *devnet.Networ
 	startContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	c.env.printProgress("Waiting for %d replicas", len(network.ListReplicas()))
+	network.AuditorArguments = []string{"audit"}
 	if err := network.Start(startContext); err != nil {
 		return err
 	}
 	replicas := network.GetStatus(ctx)
-	return c.env.printResult(map[string]any{"replicas": replicas}, func(output io.Writer) {
+	return c.env.printResult(map[string]any{"replicas": replicas, "auditors": network.ListAuditors()}, func(output io.Writer) {
 		fmt.Fprintf(output, "%d replicas are ready. The profile directory is %s\n", len(replicas), c.env.directory)
 	})
 }
@@ -182,7 +183,7 @@ func (c *devnetCommand) runStatus(command *cobra.Command, _ []string) error {
 		return err
 	}
 	replicas := network.GetStatus(command.Context())
-	return c.env.printResult(map[string]any{"replicas": replicas}, func(output io.Writer) {
+	return c.env.printResult(map[string]any{"replicas": replicas, "auditors": network.ListAuditors()}, func(output io.Writer) {
 		var rows [][]string
 		for _, status := range replicas {
 			rows = append(rows, []string{
@@ -191,6 +192,11 @@ func (c *devnetCommand) runStatus(command *cobra.Command, _ []string) error {
 			})
 		}
 		writeTable(output, []string{"REPLICA", "OPERATOR", "PID", "HEIGHT", "STATE"}, rows)
+		for _, auditor := range network.ListAuditors() {
+			if auditor.PID == 0 {
+				fmt.Fprintf(output, "Auditor %d is not running.\n", auditor.Index)
+			}
+		}
 	})
 }
 

@@ -45,7 +45,7 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 		writeTable(output, nil, failures)
 	})
 	if err == nil && len(failures) > 0 {
-		return &exitError{code: exitPending, err: fmt.Errorf("%d ledgers have not adopted the manifest; publish it again once they are back", len(failures))}
+		return &exitError{code: exitPending, err: fmt.Errorf("%d ledgers have not adopted the manifest yet; they get it from any ledger that has", len(failures))}
 	}
 	return err
 }

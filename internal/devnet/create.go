@@ -48,7 +48,7 @@ type Options struct {
 	// Sites lists the hosts of each site. Ledgers are dealt to the sites in turn,
 	// and a site's replicas to its hosts. Nil means this machine only.
 	Sites [][]string
-	// BasePort is the first of two ports per replica. Zero selects free ones.
+	// BasePort starts two ports per replica and one per auditor. Zero selects free ones.
 	BasePort int
 }
 
@@ -70,7 +70,7 @@ func Create(directory string, options Options) (*Network, error) {
 	}
 	authorityDigest := sha256.Sum256(authorityKey[ed25519.SeedSize:])
 	manifest := &proof.Manifest{Network: receipt.NetworkID(authorityDigest[:]), Version: 1, Ledgers: make([]proof.LedgerInfo, options.LedgerCount)}
-	network, err := newNetwork(directory, manifest)
+	network, err := newNetwork(directory, manifest, manifest)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@
 //
 //	replicas/L-R/   key, configuration, log and process ID of replica R of ledger L
 //	data/L-R/       its data directory, unless Options.DataRoot is set
+//	auditors/N/     log and process ID of an auditor
 package devnet
 
 import (
@@ -31,6 +32,11 @@ type Network struct {
 	Executable string
 	// ReplicaArguments precede the path of the replica's configuration file.
 	ReplicaArguments []string
+	// AuditorArguments precede the flags of "tessera audit". If they are nil,
+	// Start runs no auditors.
+	AuditorArguments []string
+
+	genesis *proof.Manifest
 }
 
 // Open returns the devnet in directory. If there is none, the error matches
@@ -40,20 +46,21 @@ func Open(directory string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(directory, genesisFileName)); err != nil {
-		return nil, fmt.Errorf("%s is a profile but not a devnet: it has no %s", directory, genesisFileName)
+	genesis, err := identity.ReadManifestFile(filepath.Join(directory, genesisFileName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is a profile but not a devnet: %s", directory, err.Error())
 	}
-	return newNetwork(directory, manifest)
+	return newNetwork(directory, genesis, manifest)
 }
 
-func newNetwork(directory string, manifest *proof.Manifest) (*Network, error) {
+func newNetwork(directory string, genesis, manifest *proof.Manifest) (*Network, error) {
 	absoluteDirectory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
 	executable, err := os.Executable()
 	return &Network{
-		Directory: absoluteDirectory, Manifest: manifest, Host: LoopbackHost,
+		Directory: absoluteDirectory, Manifest: manifest, Host: LoopbackHost, genesis: genesis,
 		Executable: executable, ReplicaArguments: []string{"replica", "start", "--config"},
 	}, err
 }

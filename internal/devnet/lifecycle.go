@@ -3,9 +3,7 @@ package devnet
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -23,9 +21,12 @@ const (
 // Start starts each process that is not running, and returns once all replicas
 // are ready. The processes keep running until Stop, also after an error.
 func (n *Network) Start(ctx context.Context) error {
-	processes := n.listProcesses()
+	processes := n.listReplicaProcesses()
 	if len(processes) == 0 {
 		return fmt.Errorf("the devnet in %s has no replica on host %q", n.Directory, n.Host)
+	}
+	if n.AuditorArguments != nil {
+		processes = append(processes, n.listAuditorProcesses()...)
 	}
 	attemptCounts := make([]int, len(processes))
 	return n.pollReadiness(ctx, func() error {
@@ -78,7 +79,7 @@ func (n *Network) pollReadiness(ctx context.Context, beforePoll func() error) er
 // Stop stops all processes and keeps their data.
 func (n *Network) Stop() error {
 	var group errgroup.Group
-	for _, process := range n.listProcesses() {
+	for _, process := range append(n.listAuditorProcesses(), n.listReplicaProcesses()...) {
 		group.Go(func() error { return process.stop(syscall.SIGTERM, syscall.SIGKILL) })
 	}
 	return group.Wait()
@@ -95,10 +96,24 @@ func (n *Network) KillReplica(id proof.ReplicaID) error {
 	return n.newReplicaProcess(id).stop(syscall.SIGKILL)
 }
 
+// StopReplica stops a replica cleanly, and waits for its exit.
+func (n *Network) StopReplica(id proof.ReplicaID) error {
+	return n.newReplicaProcess(id).stop(syscall.SIGTERM, syscall.SIGKILL)
+}
+
+// SignalReplica sends signal to a running replica.
+func (n *Network) SignalReplica(id proof.ReplicaID, signal syscall.Signal) error {
+	pid := n.FindPID(id)
+	if pid == 0 {
+		return fmt.Errorf("replica %s is not running", id)
+	}
+	return syscall.Kill(pid, signal)
+}
+
 // FindPID returns the process ID of a running replica, or zero.
 func (n *Network) FindPID(id proof.ReplicaID) int { return n.newReplicaProcess(id).findPID() }
 
-func (n *Network) listProcesses() []process {
+func (n *Network) listReplicaProcesses() []process {
 	var processes []process
 	for _, id := range n.ListReplicas() {
 		processes = append(processes, n.newReplicaProcess(id))
@@ -108,15 +123,8 @@ func (n *Network) listProcesses() []process {
 
 func (n *Network) newReplicaProcess(id proof.ReplicaID) process {
 	return process{
-		name:        "replica " + id.String(),
-		directory:   n.replicaDirectory(id),
-		command:     slices.Concat([]string{n.Executable}, n.ReplicaArguments, []string{n.ConfigPath(id)}),
-		environment: []string{"GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())},
+		name:      "replica " + id.String(),
+		directory: n.replicaDirectory(id),
+		command:   slices.Concat([]string{n.Executable}, n.ReplicaArguments, []string{n.ConfigPath(id)}),
 	}
-}
-
-// chooseThreadCount lets the busiest ledger's replicas fill the machine between
-// them. More threads would only add spinning and garbage collection workers.
-func chooseThreadCount() int {
-	return max(2, runtime.GOMAXPROCS(0)/proof.ReplicaCount)
 }

@@ -40,7 +40,7 @@ func newPlacement(options Options) (result placement, err error) {
 			return result, fmt.Errorf("site %d has hosts %q, expected one or more host names", index, hosts)
 		}
 	}
-	portCount := options.LedgerCount * proof.ReplicaCount * portsPerReplica
+	portCount := options.LedgerCount*proof.ReplicaCount*portsPerReplica + auditorCount
 	if result.basePort == 0 {
 		result.basePort, err = FindFreePorts(portCount)
 	} else if result.basePort < 0 || result.basePort > math.MaxUint16-portCount {

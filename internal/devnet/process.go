@@ -7,9 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -26,10 +29,9 @@ const (
 // lock on its PID file, so the lock tells whether it is alive, and a reused PID
 // is never signaled.
 type process struct {
-	name        string
-	directory   string
-	command     []string
-	environment []string
+	name      string
+	directory string
+	command   []string
 }
 
 // findPID returns the ID of the running process, or zero.
@@ -78,7 +80,7 @@ func (p process) start() (isStarted bool, err error) {
 	defer logFile.Close()
 	command := exec.Command(p.command[0], p.command[1:]...)
 	// Later entries win, so the user's environment overrides the defaults.
-	command.Env = append(p.environment, os.Environ()...)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
@@ -89,6 +91,12 @@ func (p process) start() (isStarted bool, err error) {
 		return false, errors.Join(err, command.Process.Kill())
 	}
 	return true, nil
+}
+
+// chooseThreadCount lets the busiest ledger's replicas fill the machine between
+// them. More threads would only add spinning and garbage collection workers.
+func chooseThreadCount() int {
+	return max(2, runtime.GOMAXPROCS(0)/proof.ReplicaCount)
 }
 
 // stop sends each signal in turn until the process has exited.

@@ -71,7 +71,7 @@ func (n *Network) GetReplicaStatus(ctx context.Context, id proof.ReplicaID) Repl
 	}
 	reported := replica.Status{Cause: "not running"}
 	if err == nil && status.PID != 0 {
-		reported, err = fetchStatus(ctx, config.MonitorAddress)
+		reported, err = FetchStatus(ctx, config.MonitorAddress)
 	}
 	if err != nil {
 		reported = replica.Status{Cause: err.Error()}
@@ -81,7 +81,8 @@ func (n *Network) GetReplicaStatus(ctx context.Context, id proof.ReplicaID) Repl
 	return status
 }
 
-func fetchStatus(ctx context.Context, monitorAddress string) (status replica.Status, err error) {
+// FetchStatus returns what the replica with monitorAddress reports.
+func FetchStatus(ctx context.Context, monitorAddress string) (status replica.Status, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+monitorAddress+"/status", nil)
 	if err != nil {
 		return status, err

@@ -128,16 +128,16 @@ func (r *Replica) NewDialConfig(target proof.ReplicaID) *tls.Config {
 }
 
 // NewListenConfig returns the configuration of r's port. The handshake proves
-// only that the peer holds its certificate's key. The caller must pass that
-// certificate to VerifyReplica or VerifyClient, and can then tell a rejected
-// client the cause, which a TLS alert cannot.
+// only that the peer holds the key of its certificate, if it sent one. The
+// caller must pass it to VerifyReplica or VerifyClient, and can then tell a
+// rejected client the cause, which a TLS alert cannot.
 func (r *Replica) NewListenConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{ProtocolReplica, ProtocolClient},
 		DynamicRecordSizingDisabled: true,
 		SessionTicketsDisabled:      true,
-		ClientAuth:                  tls.RequireAnyClientCert,
+		ClientAuth:                  tls.RequestClientCert,
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.getCertificate() },
 	}
 }

@@ -48,7 +48,7 @@ func (r *Replica) Status() Status {
 		StateBytes: r.tables.SizeBytes(),
 		Counters:   r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
-	if err := cmp.Or(r.err, r.core.CheckReady()); err != nil {
+	if err := cmp.Or(r.err, r.core.CheckReady(), r.checkDetectionReady()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 	}
 	return status

@@ -95,7 +95,24 @@ func parseConfig(content []byte) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return config, config.Validate()
+	return config, errors.Join(checkDistinctKeys(content), config.Validate())
+}
+
+// checkDistinctKeys rejects keys that differ only in case. The decoder would
+// silently keep the last of them.
+func checkDistinctKeys(content []byte) error {
+	var values map[string]any
+	if err := toml.Unmarshal(content, &values); err != nil {
+		return err
+	}
+	isSet := make(map[string]bool)
+	for key := range values {
+		if key = strings.ToLower(key); isSet[key] {
+			return fmt.Errorf("key %q is set twice", key)
+		}
+		isSet[key] = true
+	}
+	return nil
 }
 
 // Validate returns an error that names the first invalid keys.
@@ -105,6 +122,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("key \"ledger\" must be set to a number from 0 to %d", label.MaxLedgers-1)
 	case c.Replica < 0 || c.Replica >= proof.ReplicaCount:
 		return fmt.Errorf("key \"replica\" must be set to a number from 0 to %d", proof.ReplicaCount-1)
+	}
+	// The decoder assigns a bare integer without calling Set.
+	if err := c.RetentionSize.Set(c.RetentionSize.String()); err != nil {
+		return fmt.Errorf("key \"retention_size\": %w", err)
 	}
 	return errors.Join(
 		checkPath("key_file", c.KeyFile), checkPath("genesis_file", c.GenesisFile), checkPath("data_directory", c.DataDirectory),

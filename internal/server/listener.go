@@ -55,7 +55,7 @@ func newClientListener(s *server, address net.Addr) *clientListener {
 }
 
 func (l *clientListener) addConnection(secured *tls.Conn) {
-	client, err := identity.VerifyClient(l.server.identity.Keyring.Manifest(), secured.ConnectionState().PeerCertificates[0], l.server.loop.clock())
+	client, err := l.authenticateClient(secured)
 	connection := &clientConnection{Conn: secured, client: client, authenticationErr: err}
 	// Forged certificates all have the zero key, and so share one limit.
 	connection.release = sync.OnceFunc(func() { l.addConnectionCount(client.PublicKey, -1) })
@@ -73,6 +73,14 @@ func (l *clientListener) addConnection(secured *tls.Conn) {
 	case <-l.closed:
 		_ = connection.Close()
 	}
+}
+
+func (l *clientListener) authenticateClient(secured *tls.Conn) (identity.Client, error) {
+	certificates := secured.ConnectionState().PeerCertificates
+	if len(certificates) == 0 {
+		return identity.Client{}, fmt.Errorf("%w: the connection has no client certificate", identity.ErrUnauthenticated)
+	}
+	return identity.VerifyClient(l.server.identity.Keyring.Manifest(), certificates[0], l.server.loop.clock())
 }
 
 func (l *clientListener) addConnectionCount(key receipt.PublicKey, difference int) int {

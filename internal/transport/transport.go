@@ -121,6 +121,9 @@ func (t *Transport) acceptConnection(accepted net.Conn) error {
 		t.config.AcceptClient(secured)
 		return nil
 	case identity.ProtocolReplica:
+		if len(state.PeerCertificates) == 0 {
+			return errors.New("the peer sent no certificate")
+		}
 		from, err := identity.VerifyReplica(t.config.Identity.Keyring, state.PeerCertificates[0])
 		if err != nil {
 			return err

@@ -1,0 +1,66 @@
+# Prometheus alert rules. They assume a scrape job named "tessera".
+groups:
+  - name: tessera
+    rules:
+      - alert: TesseraProcessDown
+        expr: up{job="tessera"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: TesseraReplicaNotReady
+        expr: tessera_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} is not ready; its /ready endpoint gives the cause."
+      - alert: TesseraLedgerWithoutQuorum
+        # The second operand keeps the alert firing when no replica answers.
+        expr: sum by (ledger) (tessera_ready or 0 * last_over_time(tessera_ready[1d])) < 3
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} has fewer than three ready replicas and settles nothing."
+      - alert: TesseraFrequentViewChanges
+        expr: delta(tessera_view[10m]) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} keeps replacing its leader; check disks, clocks and the network."
+      - alert: TesseraChannelStalled
+        expr: min by (ledger, peer) (tessera_channel_stalled_seconds) > 60
+        labels: { severity: warning }
+        annotations:
+          summary: "Ledger {{ $labels.peer }} does not acknowledge ledger {{ $labels.ledger }}; 'tessera status' lists the stuck orders."
+      - alert: TesseraOverloaded
+        expr: rate(tessera_replica_events_total{kind="entries_overloaded"}[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} refuses requests because of overload."
+      - alert: TesseraDiskFilling
+        expr: predict_linear(tessera_disk_free_bytes[1h], 24 * 3600) < 0 or tessera_disk_free_bytes < 2^32
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of replica {{ $labels.ledger }}/{{ $labels.replica }} has under 4 GiB free, or will fill within a day."
+      - alert: TesseraStepsParked
+        expr: min_over_time(tessera_records{kind="parked_steps"}[10m]) > 1000
+        labels: { severity: warning }
+        annotations:
+          summary: "Issuer {{ $labels.ledger }} holds many statements that it cannot apply."
+      - alert: TesseraNewFaultyLedger
+        expr: delta(tessera_faulty_ledgers[1d]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} has learned of a faulty ledger; run 'tessera evidence list'."
+      - alert: TesseraAuditorBehind
+        expr: tessera_auditor_lag_seconds > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The auditor is behind on ledger {{ $labels.ledger }}."
+      - alert: TesseraAuditorAlarm
+        expr: increase(tessera_auditor_alarms_total[1d]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The auditor found a receipt that is live twice; its log names the receipt."

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func startIdleLoop(t *testing.T) *eventLoop {
+	loop := newEventLoop(time.Now)
+	loop.start(func(receipt.Timestamp) (receipt.Timestamp, error) { return math.MaxInt64, nil })
+	t.Cleanup(loop.stop)
+	return loop
+}
+
+func TestLoopRunsInputsSeriallyAndInSourceOrder(t *testing.T) {
+	const sourceCount, inputCount = 8, 5000
+	loop := startIdleLoop(t)
+	var unfinished sync.WaitGroup
+	var activeCount atomic.Int32
+	unfinished.Add(sourceCount * inputCount)
+	for range sourceCount {
+		go func() {
+			var quota sourceQuota
+			expectedIndex := 0
+			for index := range inputCount {
+				loop.submitFrom(&quota, 1<<16, func(receipt.Timestamp) {
+					defer unfinished.Done()
+					defer activeCount.Add(-1)
+					if count := activeCount.Add(1); count != 1 || index != expectedIndex {
+						t.Errorf("input %d ran among %d, expected input %d alone", index, count, expectedIndex)
+					}
+					expectedIndex++
+				})
+			}
+		}()
+	}
+	unfinished.Wait()
+}
+
+func TestFloodingSourceBlocksOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, release := startIdleLoop(t), make(chan struct{})
+		go loop.submit(func(receipt.Timestamp) { <-release })
+		synctest.Wait()
+		var submittedCount atomic.Int32
+		go func() {
+			var quota sourceQuota
+			for range 100 {
+				loop.submitFrom(&quota, maxSourceBytes/4, func(receipt.Timestamp) {})
+				submittedCount.Add(1)
+			}
+		}()
+		synctest.Wait()
+		loop.submitFrom(&sourceQuota{}, 1, func(receipt.Timestamp) {})
+		blockedCount := submittedCount.Load()
+		close(release)
+		if synctest.Wait(); blockedCount != 4 || submittedCount.Load() != 100 {
+			t.Errorf("the source queued %d inputs, then %d, expected 4, then 100", blockedCount, submittedCount.Load())
+		}
+	})
+}
+
+func TestLoopAdvancesOnTimeAndStopsOnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, expectedErr := newEventLoop(time.Now), errors.New("sync failed")
+		dueTime := loop.readClock().Add(4321 * time.Millisecond)
+		loop.start(func(now receipt.Timestamp) (receipt.Timestamp, error) {
+			if now >= dueTime {
+				return 0, expectedErr
+			}
+			return dueTime, nil
+		})
+		if err := <-loop.failure; !errors.Is(err, expectedErr) || loop.readClock() != dueTime {
+			t.Errorf("failure is %v at %v, expected %v at %v", err, loop.readClock(), expectedErr, dueTime)
+		}
+		loop.submit(func(receipt.Timestamp) { t.Error("an input ran after the failure") })
+	})
+}
