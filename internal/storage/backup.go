@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 )
 
 const (
@@ -124,8 +125,18 @@ func writeCopy(target FS, replace bool, copyFiles func() error, finish func(Summ
 	return finish(summary)
 }
 
+// selectContentFiles keeps the names that a copy creates, so that no other file
+// is ever removed.
 func selectContentFiles(names []string) []string {
-	return slices.DeleteFunc(names, func(name string) bool { return name == lockFileName || name == recoveryFileName })
+	return slices.DeleteFunc(names, func(name string) bool {
+		name = strings.TrimSuffix(name, temporarySuffix)
+		for _, suffix := range []string{segmentSuffix, indexSuffix, snapshotSuffix} {
+			if len(parseFileHeights([]string{name}, suffix)) > 0 {
+				return false
+			}
+		}
+		return name != positionFileName && name != backupFileName
+	})
 }
 
 func removeContentFiles(directory FS) error {

@@ -28,7 +28,7 @@ func Open(directory FS, options Options) (*Store, error) {
 }
 
 func (s *Store) loadDirectory(names []string) (err error) {
-	temporaryNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	temporaryNames := slices.DeleteFunc(selectContentFiles(slices.Clone(names)), func(name string) bool {
 		return !strings.HasSuffix(name, temporarySuffix)
 	})
 	if err := removeFiles(s.directory, temporaryNames...); err != nil {

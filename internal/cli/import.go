@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/importer"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxPreviewRows bounds the table of --dry-run. With --json, it prints every row.
+const maxPreviewRows = 20
+
+func init() { registerCommand(newImportCommand) }
+
+type importCommand struct {
+	*environment
+	ledger, decimal string
+	dryRun          bool
+	timeout         time.Duration
+	options         importer.Options
+}
+
+func newImportCommand(env *environment) *cobra.Command {
+	c := &importCommand{environment: env}
+	command := &cobra.Command{
+		Use:   "import FILE --ledger L",
+		Short: "Issue a receipt for each warrant in a CSV file",
+		Long: "Issue a receipt for each warrant in a CSV file, or in standard input if FILE is -.\n" +
+			"The columns warrant, commodity, grade, quantity, unit and owner are required; others become attributes.\n" +
+			"Nothing is issued unless every row is valid. Warrant numbers that the ledger has issued are skipped,\n" +
+			"so an interrupted import can be run again.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return c.importFile(command.Context(), arguments[0])
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&c.ledger, "ledger", "", "the issuing ledger, whose operator key the profile must have")
+	flags.StringVar(&c.decimal, "decimal", "", "the decimal mark, point or comma, if the quantities do not determine it")
+	flags.StringVar(&c.options.Encoding, "encoding", "utf-8", "the encoding of a file without a byte-order mark")
+	flags.BoolVar(&c.options.RoundDown, "round-down", false, "round quantities down to whole milligrams")
+	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
+	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")
+	_ = command.MarkFlagRequired("ledger") // The flag exists.
+	return command
+}
+
+func (c *importCommand) importFile(ctx context.Context, path string) error {
+	mark, isValid := map[string]byte{"": 0, "point": '.', "comma": ','}[c.decimal]
+	if !isValid {
+		return newUsageError("--decimal is %q, expected point or comma", c.decimal)
+	}
+	if c.timeout <= 0 {
+		return newUsageError("--timeout is %v, expected a positive duration", c.timeout)
+	}
+	s, err := c.openSession()
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	ledger, err := s.parseLedger(c.ledger)
+	if err != nil {
+		return err
+	}
+	c.options.DecimalMark, c.options.ResolveOwner = mark, s.parseOwner
+	file, err := c.parseFile(path)
+	if err != nil {
+		return fmt.Errorf("nothing was issued: %w", err)
+	}
+	if file.RoundedCount > 0 {
+		c.printProgress("Quantities rounded down by less than 1 mg each: %d", file.RoundedCount)
+	}
+	if c.dryRun {
+		return c.printWarrants(file.Warrants)
+	}
+	addProgress, endProgress := c.startProgressBar("Issuing", len(file.Warrants))
+	result, err := importer.IssueWarrants(ctx, file.Warrants, func(ctx context.Context, batch []message.Warrant) (client.Outcome, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		return s.wallet.IssueWarrants(ctx, ledger, batch)
+	}, addProgress)
+	endProgress()
+	return c.printImportResult(result, len(file.Warrants), err)
+}
+
+func (c *importCommand) parseFile(path string) (*importer.File, error) {
+	if path == "-" {
+		return importer.Parse(c.stdin, c.options)
+	}
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	c.printProgress("Checking %s", escapeText(path))
+	file, err := importer.Parse(input, c.options)
+	return file, errors.Join(err, input.Close())
+}
+
+func (c *importCommand) printImportResult(result importer.Result, warrantCount int, err error) error {
+	if err == nil {
+		return c.printResult(result, func(output io.Writer) {
+			fmt.Fprintf(output, "Issued: %d\nAlready issued, and left unchanged: %d\n", result.Issued, result.AlreadyIssued)
+		})
+	}
+	err = fmt.Errorf("stopped after %d of %d warrants; run the same command to continue: %w", result.Issued+result.AlreadyIssued, warrantCount, err)
+	switch {
+	case errors.Is(err, importer.ErrPending):
+		return &exitError{code: exitPending, err: err}
+	case errors.Is(err, importer.ErrRefused):
+		return &exitError{code: exitRefused, err: err}
+	default:
+		return err
+	}
+}
+
+func (c *importCommand) printWarrants(warrants []message.Warrant) error {
+	type warrantRow struct {
+		message.WarrantDetails
+		Kind     string            `json:"kind"`
+		Quantity uint64            `json:"quantity,string"`
+		Owner    receipt.PublicKey `json:"owner"`
+	}
+	rows := make([]warrantRow, len(warrants))
+	for index, warrant := range warrants {
+		rows[index] = warrantRow{warrant.Details(), warrant.Kind, warrant.Quantity, warrant.Owner}
+	}
+	return c.printResult(map[string]any{"warrants": rows}, func(output io.Writer) {
+		var cells [][]string
+		for _, row := range rows[:min(len(rows), maxPreviewRows)] {
+			cells = append(cells, []string{row.Number, row.Kind, receipt.FormatQuantity(row.Quantity), row.Owner.String()})
+		}
+		writeTable(output, []string{"WARRANT", "KIND", "QUANTITY", "OWNER"}, cells)
+		fmt.Fprintf(output, "\nValid warrants: %d (%d shown). Nothing was issued.\n", len(rows), len(cells))
+	})
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/rebuild"
+	"github.com/tevora-clearing/tessera/internal/server"
+	"github.com/tevora-clearing/tessera/internal/storage"
+)
+
+func init() {
+	registerReplicaCommand(newBackupCommand)
+	registerReplicaCommand(newRestoreCommand)
+	registerReplicaCommand(newRebuildCommand)
+}
+
+// loadStorageIdentity returns a replica's configuration and the identity of its ledger's disks.
+func loadStorageIdentity(configPath string) (config server.Config, identity string, err error) {
+	if config, err = server.LoadConfig(configPath); err != nil {
+		return config, "", err
+	}
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return config, "", err
+	}
+	return config, config.StorageOptions(genesis).Identity, nil
+}
+
+type copyFunc func(data, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error)
+
+// setCopyAction makes command copy between a replica's data directory and the
+// backup directory that backupFlag names.
+func (env *environment) setCopyAction(command *cobra.Command, backupFlag string, copyData copyFunc) *cobra.Command {
+	configPath := command.Flags().String("config", "replica.toml", "the replica's configuration file")
+	backupPath := command.Flags().String(backupFlag, "", "the backup's directory")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *backupPath == "" {
+			return newUsageError("--%s is required", backupFlag)
+		}
+		config, identity, err := loadStorageIdentity(*configPath)
+		if err != nil {
+			return err
+		}
+		addProgress, endProgress := env.startProgressBar("Copying", -1)
+		summary, err := copyData(storage.NewDirectoryFS(config.DataDirectory), storage.NewDirectoryFS(*backupPath), identity, addProgress)
+		if endProgress(); err != nil {
+			return fmt.Errorf("%s of %s with --%s %s: %w", command.Name(), config.DataDirectory, backupFlag, *backupPath, err)
+		}
+		return env.printResult(summary, func(output io.Writer) {
+			fmt.Fprintf(output, "Copied and verified heights %d to %d of %s.\n", summary.FirstHeight, summary.Height, escapeText(summary.Identity))
+		})
+	}
+	return command
+}
+
+func newBackupCommand(env *environment) *cobra.Command {
+	return env.setCopyAction(&cobra.Command{
+		Use:   "backup --config FILE --output DIRECTORY",
+		Short: "Copy a running or stopped replica's data to a new or empty directory",
+	}, "output", func(data, backup storage.FS, _ string, reportBytes func(int)) (storage.Summary, error) {
+		return storage.Backup(data, backup, reportBytes)
+	})
+}
+
+func newRestoreCommand(env *environment) *cobra.Command {
+	return env.setCopyAction(&cobra.Command{
+		Use:   "restore --config FILE --input DIRECTORY",
+		Short: "Fill a replica's missing or empty data directory from a backup",
+		Long: "Fill a replica's missing or empty data directory from a backup of any replica of its ledger.\n" +
+			"The replica then signs nothing until it has caught up with the other three, so it cannot fork the ledger.",
+	}, "input", func(data, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error) {
+		return storage.Restore(backup, data, identity, reportBytes)
+	})
+}
+
+func newRebuildCommand(env *environment) *cobra.Command {
+	var intactPaths, lostPaths []string
+	command := &cobra.Command{
+		Use:   "rebuild --intact FILE --intact FILE --lost FILE --lost FILE",
+		Short: "Recreate two lost replicas from the two intact ones",
+		Long: "Recreate two lost replicas from the two intact ones. Each FILE is a replica's configuration.\n" +
+			"All four replicas must be stopped, and their data directories reachable from this machine.",
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if len(intactPaths) != 2 || len(lostPaths) != 2 {
+				return newUsageError("got %d --intact and %d --lost, expected 2 of each", len(intactPaths), len(lostPaths))
+			}
+			disks, identity, err := loadLedgerDisks(slices.Concat(intactPaths, lostPaths))
+			if err != nil {
+				return err
+			}
+			addProgress, endProgress := env.startProgressBar("Copying", -1)
+			result, err := rebuild.RecreateReplicas([2]rebuild.Disk(disks), [2]rebuild.Disk(disks[2:]), identity, addProgress)
+			if endProgress(); err != nil {
+				return err
+			}
+			return env.printResult(result, func(output io.Writer) {
+				fmt.Fprintf(output, "Rebuilt both replicas from %s at height %d. Start all four replicas.\n", result.Source, result.Height)
+			})
+		},
+	}
+	command.Flags().StringArrayVar(&intactPaths, "intact", nil, "the configuration of a replica with its latest data (twice)")
+	command.Flags().StringArrayVar(&lostPaths, "lost", nil, "the configuration of a replica whose data will be replaced (twice)")
+	return command
+}
+
+// loadLedgerDisks checks that configPaths are of distinct replicas of one ledger.
+func loadLedgerDisks(configPaths []string) (disks []rebuild.Disk, ledgerIdentity string, err error) {
+	var configs []server.Config
+	for _, path := range configPaths {
+		config, identity, err := loadStorageIdentity(path)
+		if err != nil {
+			return nil, "", err
+		}
+		if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+			return nil, "", err
+		}
+		for index, other := range configs {
+			if identity != ledgerIdentity || other.ID() == config.ID() || other.DataDirectory == config.DataDirectory {
+				return nil, "", newUsageError("%s and %s must be different replicas of one ledger, with different data directories", configPaths[index], path)
+			}
+		}
+		configs, ledgerIdentity = append(configs, config), identity
+		disks = append(disks, rebuild.Disk{Name: config.DataDirectory, Directory: storage.NewDirectoryFS(config.DataDirectory)})
+	}
+	return disks, ledgerIdentity, nil
+}

@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// These limits keep an import's share of a block small, so that the ledger's
+// transfers continue.
+const (
+	maxBatchWarrants   = 1024
+	maxBatchBytes      = message.MaxRequestSize / 2
+	maxBatchesInFlight = 6
+)
+
+// Result counts the warrants whose outcome is certified.
+type Result struct {
+	Issued        int `json:"issued"`
+	AlreadyIssued int `json:"already_issued"`
+}
+
+// SubmitFunc signs and submits one Issue request. It is called concurrently.
+type SubmitFunc func(ctx context.Context, warrants []message.Warrant) (client.Outcome, error)
+
+// IssueWarrants submits warrants in batches. The ledger issues a warrant number
+// only once, so repeating the call after an error is safe.
+func IssueWarrants(ctx context.Context, warrants []message.Warrant, submit SubmitFunc, reportProgress func(count int)) (Result, error) {
+	var result Result
+	var mutex sync.Mutex
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxBatchesInFlight)
+	for len(warrants) > 0 && groupContext.Err() == nil {
+		batch := warrants[:computeBatchLength(warrants)]
+		warrants = warrants[len(batch):]
+		group.Go(func() error {
+			outcome, err := submit(groupContext, batch)
+			if err == nil {
+				err = checkOutcome(&outcome)
+			}
+			if err != nil {
+				return fmt.Errorf("warrants %q to %q: %w", batch[0].Number, batch[len(batch)-1].Number, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.Issued += len(outcome.Receipts)
+			result.AlreadyIssued += len(batch) - len(outcome.Receipts)
+			reportProgress(len(batch))
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || len(warrants) == 0 {
+		return result, err
+	}
+	return result, ctx.Err()
+}
+
+// Errors for a batch that was not saved.
+var (
+	ErrPending = errors.New("the outcome is PENDING")
+	ErrRefused = errors.New("the outcome is REFUSED")
+)
+
+func checkOutcome(outcome *client.Outcome) error {
+	switch {
+	case outcome.Status == client.Pending:
+		return errors.Join(ErrPending, outcome.Cause)
+	case outcome.Status == client.Refused && outcome.Reason != message.ReasonWarrantIssued:
+		return fmt.Errorf("%w: %v", ErrRefused, outcome.Reason)
+	}
+	return nil
+}
+
+func computeBatchLength(warrants []message.Warrant) int {
+	// Upper bounds of the encoded size, besides the text.
+	const warrantOverheadBytes, attributeOverheadBytes = 64, 4
+	size := 0
+	for index, warrant := range warrants {
+		size += warrantOverheadBytes + len(warrant.Number) + len(warrant.Kind)
+		for _, attribute := range warrant.Attributes {
+			size += attributeOverheadBytes + len(attribute.Name) + len(attribute.Value)
+		}
+		if index == maxBatchWarrants || (index > 0 && size > maxBatchBytes) {
+			return index
+		}
+	}
+	return len(warrants)
+}
