@@ -1,12 +1,20 @@
 package signature
 
 import (
+	"crypto/ed25519"
+	"slices"
+
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
-// maxLibraryCachedKeys bounds the cache of expanded public keys.
-const maxLibraryCachedKeys = 1024
+const (
+	// maxLibraryCachedKeys bounds the cache of expanded public keys.
+	maxLibraryCachedKeys = 1024
+	// maxLibraryBatchSize bounds how many signatures the library checks again,
+	// one by one, because of one invalid signature.
+	maxLibraryBatchSize = 64
+)
 
 var zip215Options = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
@@ -25,11 +33,30 @@ func (v *libraryVerifier) VerifyBatch(items []Item, valid []bool) {
 		valid[0] = v.keys.VerifyWithOptions(item.PublicKey[:], item.Digest[:], item.Signature[:], zip215Options)
 		return
 	}
-	batch := voi.NewBatchVerifierWithCapacity(len(items))
-	for index := range items {
-		item := &items[index]
-		v.keys.AddWithOptions(batch, item.PublicKey[:], item.Digest[:], item.Signature[:], zip215Options)
+	for group := range slices.Chunk(items, maxLibraryBatchSize) {
+		batch := voi.NewBatchVerifierWithCapacity(len(group))
+		for index := range group {
+			item := &group[index]
+			v.keys.AddWithOptions(batch, item.PublicKey[:], item.Digest[:], item.Signature[:], zip215Options)
+		}
+		_, results := batch.Verify(nil)
+		valid = valid[copy(valid, results):]
 	}
-	_, results := batch.Verify(nil)
-	copy(valid, results)
+}
+
+// librarySigner is the portable Signer.
+type librarySigner struct {
+	privateKey voi.PrivateKey
+}
+
+func newLibrarySigner(privateKey ed25519.PrivateKey) *librarySigner {
+	return &librarySigner{privateKey: voi.PrivateKey(slices.Clone(privateKey))}
+}
+
+func (s *librarySigner) PublicKey() [32]byte {
+	return [32]byte(s.privateKey[ed25519.SeedSize:])
+}
+
+func (s *librarySigner) Sign(digest [32]byte) [64]byte {
+	return [64]byte(voi.Sign(s.privateKey, digest[:]))
 }

@@ -5,6 +5,8 @@
 // Replicas need that to agree on signatures crafted by a hostile signer.
 package signature
 
+import "crypto/ed25519"
+
 // Item is one signature to verify.
 type Item struct {
 	PublicKey [32]byte
@@ -28,7 +30,13 @@ type Signer interface {
 // NewVerifier returns the fastest Verifier for this processor. A Verifier
 // caches public keys, so a process should share one.
 func NewVerifier() Verifier {
-	return newLibraryVerifier()
+	return newPlatformVerifier()
+}
+
+// NewSigner returns a Signer for privateKey, which must have
+// ed25519.PrivateKeySize bytes.
+func NewSigner(privateKey ed25519.PrivateKey) Signer {
+	return newPlatformSigner(privateKey)
 }
 
 // Verify reports whether item is valid.
