@@ -110,22 +110,6 @@ func (c *Checker) CheckDetection(honest Ledgers) error {
 	)
 }
 
-// CheckUniqueness checks that no receipt ID is ACTIVE without taint or dispute
-// at two ledgers. With a dishonest issuer, only the auditor can bring that about.
-func (c *Checker) CheckUniqueness(honest Ledgers) error {
-	controllers := map[receipt.ID]label.LedgerID{}
-	return c.scanLiveReceipts(honest, func(view *message.ReceiptView) error {
-		if !isUnflagged(view) {
-			return nil
-		}
-		if other, found := controllers[view.State.ID]; found {
-			return fmt.Errorf("is also ACTIVE at ledger %d, and neither copy is tainted or disputed", other)
-		}
-		controllers[view.State.ID] = view.State.Controller
-		return nil
-	})
-}
-
 func isUnflagged(view *message.ReceiptView) bool {
 	return view.Status == message.StatusActive && view.TaintedBy.IsEmpty() && view.Label.DisputedBy.IsEmpty()
 }

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// channelObserver sees every delivery and tries to make evidence from them, as
+// an auditor would against a dishonest ledger and a liar would against an honest one.
+type channelObserver struct {
+	network *dishonestNetwork
+	// isAuditor submits the evidence against dishonest ledgers. Without it, only the ledgers detect lies.
+	isAuditor bool
+
+	// observedCounts is the number of batches seen, by sender and receiver.
+	observedCounts map[[2]label.LedgerID]uint64
+	statements     map[statementSubject][]proof.StatementProof
+	latestHeaders  map[label.LedgerID]proof.CertifiedHeader
+}
+
+// statementSubject groups the statements of one author about one receipt or one order.
+type statementSubject struct {
+	author  label.LedgerID
+	receipt receipt.ID
+	order   receipt.OrderID
+}
+
+func newChannelObserver(network *dishonestNetwork) *channelObserver {
+	observer := &channelObserver{
+		network: network, observedCounts: map[[2]label.LedgerID]uint64{},
+		statements: map[statementSubject][]proof.StatementProof{}, latestHeaders: map[label.LedgerID]proof.CertifiedHeader{},
+	}
+	network.AddRule(observer.observePacket)
+	return observer
+}
+
+func (o *channelObserver) observePacket(packet *Packet) {
+	if len(packet.Frame) == 0 || packet.Frame[0] != replica.FrameDelivery {
+		return
+	}
+	delivery, err := proof.ParseDelivery(packet.Frame[1:])
+	if err != nil {
+		return
+	}
+	channel := [2]label.LedgerID{delivery.Sender(), delivery.Receiver}
+	observedCount := o.observedCounts[channel]
+	if delivery.EndSequence() <= observedCount || delivery.VerifyInclusion() != nil || o.network.Client.keyring.VerifyCertificate(&delivery.Certified) != nil {
+		return
+	}
+	o.observedCounts[channel] = delivery.EndSequence()
+	if previous, found := o.latestHeaders[delivery.Sender()]; found && o.network.honest.Contains(delivery.Sender()) {
+		fork := &proof.Evidence{Kind: proof.EvidenceFork, Fork: proof.Fork{Low: previous, High: delivery.Certified, Links: delivery.Links}}
+		if fork.Verify(o.network.Client.keyring) == nil {
+			o.reportEvidence(fork)
+		}
+	}
+	o.latestHeaders[delivery.Sender()] = delivery.Certified
+	for batchIndex, batch := range delivery.Batches {
+		for index, encoded := range batch.Messages {
+			kind := message.PeekKind(encoded)
+			if delivery.FirstSequence+uint64(batchIndex) >= observedCount && (kind.IsStatement() || kind == message.KindSettleNotice) {
+				o.observeStatement(delivery.ProveMessage(batchIndex, index))
+			}
+		}
+	}
+}
+
+func (o *channelObserver) observeStatement(proven proof.StatementProof) {
+	keyring := o.network.Client.keyring
+	truncated := proven
+	truncated.Message = proven.Message[:len(proven.Message)-1]
+	o.reportEvidence(proof.FindEvidence(keyring, truncated))
+	o.reportEvidence(proof.FindEvidence(keyring, proven))
+	statement, err := proven.ParseStatement()
+	if err != nil {
+		return
+	}
+	subject := statementSubject{author: proven.Author(), order: statement.OrderID}
+	if statement.Kind == message.KindExport {
+		subject = statementSubject{author: proven.Author(), receipt: statement.States[0].ID}
+	}
+	// The author's latest Return is about an unrelated order.
+	latestReturn := statementSubject{author: proven.Author()}
+	for _, earlier := range slices.Concat(o.statements[subject], o.statements[latestReturn]) {
+		o.reportEvidence(proof.FindEvidence(keyring, earlier, proven))
+	}
+	if o.statements[subject] = append(o.statements[subject], proven); statement.Kind == message.KindReturn {
+		o.statements[latestReturn] = []proof.StatementProof{proven}
+	}
+}
+
+func (o *channelObserver) reportEvidence(evidence *proof.Evidence) {
+	switch d := o.network; {
+	case evidence == nil:
+	case d.honest.Contains(evidence.Accused()):
+		d.Failf("%s evidence against honest ledger %d verifies", evidence.Kind, evidence.Accused())
+	case o.isAuditor && !d.provedFaulty.Contains(evidence.Accused()):
+		d.provedFaulty.Add(evidence.Accused())
+		d.Coverage["auditor."+evidence.Kind.String()]++
+		d.Client.Submit(message.Request{Kind: message.RequestEvidence, Ledger: d.drawMember(d.honest), Payload: evidence.AppendTo(nil)}, nil)
+	}
+}
