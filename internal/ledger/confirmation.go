@@ -20,6 +20,9 @@ func (l *Ledger) handleConfirm(confirm *preparedMessage) {
 	switch {
 	case isLive && confirm.isAwaitedBy(holder):
 		holder.setPendingIssuers(holder.pendingIssuers.Subtract(label.NewSet(confirm.Author)))
+		if holder.isConfirmed() && !holder.isOutgoing {
+			l.unpinHeight(holder.pinnedHeight)
+		}
 		l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
 		l.storeRecord(holder)
 	case isLive && holder.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(holder):

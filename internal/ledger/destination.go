@@ -13,6 +13,8 @@ import (
 // waitingOrder is an undecided order for which this destination holds an Export.
 type waitingOrder struct {
 	sources, exported label.Set
+	// firstHeight is the block that received the first Export. It is pinned until the decision.
+	firstHeight uint64
 	// The remaining fields are set once all sources have exported. The order
 	// is evaluated again when missingConfirmCount reaches 0.
 	missingConfirmCount uint32
@@ -51,7 +53,9 @@ func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
 	if waiting.exported.Contains(export.Author) {
 		return
 	}
-	waiting.sources = export.sources
+	if !isWaiting {
+		waiting.sources, waiting.firstHeight = export.sources, l.block.Height
+	}
 	reason := l.checkExport(export)
 	if reason == message.ReasonNone && export.sources.Len() == 1 {
 		// Most orders settle here, without a round trip through the tables of waiting orders.
@@ -59,6 +63,9 @@ func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
 		if isSettled, reason = l.maybeSettleOrder([]heldExport{{export, sourceHeight}}, &waiting); isSettled {
 			return
 		}
+	}
+	if !isWaiting {
+		l.pinHeight(waiting.firstHeight)
 	}
 	waiting.exported.Add(export.Author)
 	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], sourceHeight), export.encoded...)
@@ -108,7 +115,7 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	}
 	switch isSettled, reason := l.maybeSettleOrder(exports, &waiting); {
 	case isSettled:
-		l.deleteHeldExports(orderID, waiting.exported)
+		l.deleteHeldExports(orderID, &waiting)
 		l.waitingOrders.Delete(orderID[:])
 	case reason != message.ReasonNone:
 		l.refuseOrder(orderID, &waiting, reason)
@@ -155,7 +162,7 @@ func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, rea
 		l.sendReturn(export.preparedMessage, reason)
 	}
 	releaseHeldExports(exports)
-	l.deleteHeldExports(orderID, waiting.exported)
+	l.deleteHeldExports(orderID, waiting)
 	if waiting.exported == waiting.sources {
 		l.waitingOrders.Delete(orderID[:])
 	} else {
@@ -186,8 +193,11 @@ func releaseHeldExports(exports []heldExport) {
 	}
 }
 
-func (l *Ledger) deleteHeldExports(orderID receipt.OrderID, sources label.Set) {
-	for source := range sources.All() {
+func (l *Ledger) deleteHeldExports(orderID receipt.OrderID, waiting *waitingOrder) {
+	if !waiting.exported.IsEmpty() {
+		l.unpinHeight(waiting.firstHeight)
+	}
+	for source := range waiting.exported.All() {
 		l.heldExports.Delete(append(orderID[:], byte(source)))
 	}
 }
@@ -202,7 +212,7 @@ func (l *Ledger) getWaitingOrder(orderID receipt.OrderID) (waitingOrder, bool) {
 
 func decodeWaitingOrder(value []byte) waitingOrder {
 	reader := codec.NewReader(value)
-	waiting := waitingOrder{missingConfirmCount: reader.ReadUint32()}
+	waiting := waitingOrder{missingConfirmCount: reader.ReadUint32(), firstHeight: reader.ReadUvarint()}
 	waiting.sources.Decode(&reader)
 	waiting.exported.Decode(&reader)
 	waiting.missingIssuers.Decode(&reader)
@@ -211,7 +221,7 @@ func decodeWaitingOrder(value []byte) waitingOrder {
 }
 
 func (l *Ledger) putWaitingOrder(orderID receipt.OrderID, waiting *waitingOrder) {
-	buffer := binary.BigEndian.AppendUint32(l.valueBuffer[:0], waiting.missingConfirmCount)
+	buffer := binary.AppendUvarint(binary.BigEndian.AppendUint32(l.valueBuffer[:0], waiting.missingConfirmCount), waiting.firstHeight)
 	l.valueBuffer = waiting.missingIssuers.AppendTo(waiting.exported.AppendTo(waiting.sources.AppendTo(buffer)))
 	l.waitingOrders.Put(orderID[:], l.valueBuffer)
 }

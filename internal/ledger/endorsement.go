@@ -8,10 +8,13 @@ import (
 
 // activateRecords endorses and stores new ACTIVE records, then emits event with
 // their views, followed by their endorsements.
-func (l *Ledger) activateRecords(records []record, event *message.Event) {
+func (l *Ledger) activateRecords(records []record, receivedHeight uint64, event *message.Event) {
 	dropped := make([]label.Set, 0, 4)
 	l.views = l.views[:0]
 	for index := range records {
+		if records[index].pinnedHeight = receivedHeight; !records[index].isConfirmed() {
+			l.pinHeight(receivedHeight)
+		}
 		dropped = append(dropped, l.maybeEndorseRecord(&records[index]))
 		l.storeRecord(&records[index])
 		l.appendView(&records[index])

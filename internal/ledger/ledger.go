@@ -62,6 +62,8 @@ type Ledger struct {
 	localMessages [][]byte
 	// readyOrders holds the waiting orders to evaluate again.
 	readyOrders []receipt.OrderID
+	// pinChanges holds the block's changes to archivePins, sorted by height.
+	pinChanges []pinChange
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record        record
@@ -103,6 +105,7 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	}
 	l.fireTimers(messageCount + len(requests))
 	l.flushChannels()
+	l.flushPinChanges()
 	l.output = nil
 }
 

@@ -21,7 +21,7 @@ func TestPlantedBugs(t *testing.T) {
 			"joined.AddEdge(state.Controller, l.id)\n" +
 				"if _, hasLeft := l.getTombstone(state.ID); hasLeft { joined.Endorse(state.Backing.Issuers(), l.id) }",
 		},
-		{"input_matches_by_id_alone", "input_id_mismatch", different, "source.go", "!input.Matches(&destination.state)", "false"},
+		{"input_matches_by_id_alone", "input_id_mismatch", `"r2" is not ACTIVE`, "source.go", "!input.Matches(&destination.state)", "false"},
 		{
 			"confirm_before_return_is_lost", "confirm_overtakes_return", unsound, "confirmation.go",
 			"holder.outgoing.returnConfirmedBy.Add(confirm.Author)", "",
@@ -36,7 +36,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"late_export_reopens_order", "reopened_order", different, "destination.go", "clock <= deadline &&", ""},
 		{"channel_clock_goes_back", "reopened_order", different, "clock.go", "max(state.clock, sendTime)", "sendTime"},
 		{"version_is_unbounded", "version_overflow", different, "../../receipt/apply.go", "uint64 = 1<<63 - 1", "uint64 = 1<<64 - 2"},
-		{"outgoing_receipt_is_redeemed", "redeem_outgoing", unsound, "source.go", " || destination.isOutgoing", ""},
+		{"outgoing_receipt_is_redeemed", "redeem_outgoing", different, "source.go", " || destination.isOutgoing", ""},
 		{"empty_backing_is_valid", "empty_backing", different, "../../receipt/backing.go", "if len(b) == 0 {", "if false {"},
 		{"any_ledger_disputes", "false_confirm_and_dispute", different, "confirmation.go", "holder.pendingIssuers.Contains(m.Author) &&", ""},
 		{

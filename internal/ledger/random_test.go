@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -254,6 +255,9 @@ func (s *schedule) checkConservation() {
 		total, counts := issuer.ListIssuerTotals()[0], issuer.CountRecords()
 		if outstanding := new(big.Int).Sub(total.Issued, total.Redeemed).Uint64(); quantities[id] != outstanding {
 			s.t.Errorf("receipts hold %d of issuer %d, expected %d", quantities[id], id, outstanding)
+		}
+		if height := issuer.OldestNeededHeight(); height != math.MaxUint64 {
+			s.t.Errorf("ledger %d still needs the block at height %d", id, height)
 		}
 		expected := ledger.RecordCounts{Receipts: counts.Receipts, Tombstones: counts.Tombstones, RegisteredDigests: digestCounts[id]}
 		if counts != expected || issuer.NextTimer() != ledger.NoTimer {

@@ -27,6 +27,9 @@ type record struct {
 	// pendingIssuers have not confirmed transit, the digest that state was produced from.
 	pendingIssuers label.Set
 	transit        receipt.Digest
+	// pinnedHeight is set while the receipt is unconfirmed. The statement that
+	// produced transit arrived no earlier. An open export takes the pin over.
+	pinnedHeight uint64
 
 	isOutgoing bool
 	outgoing   outgoingInput
@@ -76,6 +79,7 @@ func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
 	if destination.pendingIssuers = (label.Set{}); flags&flagUnconfirmed != 0 {
 		destination.pendingIssuers.Decode(&reader)
 		reader.ReadInto(destination.transit[:])
+		destination.pinnedHeight = reader.ReadUvarint()
 	}
 	if destination.isOutgoing = flags&flagOutgoing != 0; destination.isOutgoing {
 		outgoing := &destination.outgoing
@@ -92,7 +96,7 @@ func (l *Ledger) storeRecord(source *record) {
 	buffer := source.label.AppendTo(source.state.AppendTo(l.recordBuffer[:0]))
 	if !source.isConfirmed() {
 		head[0] |= flagUnconfirmed
-		buffer = append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...)
+		buffer = binary.AppendUvarint(append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...), source.pinnedHeight)
 	}
 	if outgoing := &source.outgoing; source.isOutgoing {
 		head[0] |= flagOutgoing

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -181,6 +182,29 @@ func TestFindDecision(t *testing.T) {
 			t.Errorf("decision is %d at height %d, expected %+v", state, height, test)
 		}
 	}
+}
+
+func TestArchiveKeepsTheExportOfAnUnconfirmedReceipt(t *testing.T) {
+	n := newNetwork(t, make([]proof.Policies, 3), label.Set{}, 0)
+	states, holder := n.settleOrder(1, n.issueStates(0, 1)), n.nodes[2]
+	expectNeeded := func(isNeeded bool) {
+		t.Helper()
+		if height := holder.OldestNeededHeight(); (height > 900 && height <= 1000) != isNeeded || (height == math.MaxUint64) == isNeeded {
+			t.Errorf("oldest needed height is %d; height 1000 is needed: %t", height, isNeeded)
+		}
+	}
+	n.blocked[route{0, 2}], holder.height = true, 999
+	_, request := n.buildOrder(2, states)
+	n.requireNoError(n.submitRequest(1, request, true))
+	n.deliverMessages()
+	expectNeeded(true)
+
+	holder.height = 2000
+	_, request = n.buildOrder(1, []receipt.State{holder.ReadReceipt(states[0].ID).State})
+	n.requireNoError(n.submitRequest(2, request, true))
+	expectNeeded(true)
+	n.deliverMessages()
+	expectNeeded(false)
 }
 
 func TestStateBytesPerReceipt(t *testing.T) {

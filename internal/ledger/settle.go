@@ -98,7 +98,7 @@ func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (
 	if isBlocked || waiting.missingConfirmCount > 0 {
 		return false, message.ReasonNone
 	}
-	l.settleOrder(s, waiting.sources)
+	l.settleOrder(s, waiting.sources, waiting.firstHeight)
 	return true, message.ReasonNone
 }
 
@@ -163,7 +163,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 }
 
 // settleOrder is the commit point of an order.
-func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
+func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight uint64) {
 	l.putDecision(l.orderDecisions, &s.orderID, DecisionSettled, message.ReasonNone)
 	l.scheduleDecisionPruning(s.orderID, sources)
 	s.records, s.eventInputs = s.records[:0], s.eventInputs[:0]
@@ -172,7 +172,7 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 		l.settleItem(s, &s.order.Items[index])
 		adopted = adopted.Union(s.records[len(s.records)-1].label.Removed)
 	}
-	l.activateRecords(s.records, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.eventInputs, Ledgers: adopted})
+	l.activateRecords(s.records, receivedHeight, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.eventInputs, Ledgers: adopted})
 
 	issuers := collectIssuers(s.states)
 	if issuers.Contains(l.id) {

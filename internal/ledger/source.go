@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
@@ -26,16 +27,15 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *requestBody) {
 		return
 	}
 	states, labels := l.export.states[:0], l.export.labels[:0]
-	l.versions, l.valueBuffer = l.versions[:0], append(l.valueBuffer[:0], byte(destination))
+	l.versions = l.versions[:0]
 	for index := range l.export.records {
 		input := &l.export.records[index]
 		l.storeRecord(input)
 		states, labels = append(states, input.state), append(labels, input.label)
 		l.versions = append(l.versions, message.ReceiptVersion{ID: input.state.ID, Version: input.state.Version})
-		l.valueBuffer = append(l.valueBuffer, input.state.ID[:]...)
 	}
 	l.export.states, l.export.labels = states, labels
-	l.openExports.Put(orderID[:], l.valueBuffer)
+	l.openExport(orderID, destination, l.export.records)
 	l.decideRequest(&orderID, DecisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
 	l.emitEvent(&message.Event{Kind: message.EventExported, ID: orderID, Ledger: destination, Versions: l.versions})
@@ -130,6 +130,23 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, reas
 	l.rejectRequest(orderID, reason)
 }
 
+// openExportPrefixSize covers the destination and the pinned height.
+const openExportPrefixSize = 9
+
+func (l *Ledger) openExport(orderID receipt.OrderID, destination label.LedgerID, inputs []record) {
+	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
+	for index := range inputs {
+		if value = append(value, inputs[index].state.ID[:]...); !inputs[index].isConfirmed() {
+			pinnedHeight = min(pinnedHeight, inputs[index].pinnedHeight)
+			l.unpinHeight(inputs[index].pinnedHeight)
+		}
+	}
+	value[0], l.valueBuffer = byte(destination), value
+	binary.BigEndian.PutUint64(value[1:], pinnedHeight)
+	l.openExports.Put(orderID[:], value)
+	l.pinHeight(pinnedHeight)
+}
+
 // findOpenExport returns the packed IDs of the OUTGOING inputs of the order
 // that decision is about. It returns nil unless the order's destination sent it.
 func (l *Ledger) findOpenExport(decision *preparedMessage) []byte {
@@ -137,10 +154,12 @@ func (l *Ledger) findOpenExport(decision *preparedMessage) []byte {
 	if !found || label.LedgerID(value[0]) != decision.Author {
 		return nil
 	}
-	return value[1:]
+	return value[openExportPrefixSize:]
 }
 
 func (l *Ledger) closeExport(orderID receipt.OrderID) {
+	value, _ := l.openExports.Get(orderID[:])
+	l.unpinHeight(binary.BigEndian.Uint64(value[1:]))
 	l.openExports.Delete(orderID[:])
 	l.valueBuffer = l.blockedOrders.takeValues(l.valueBuffer[:0], orderID)
 	for blocked := range slices.Chunk(l.valueBuffer, orderIDSize) {
@@ -187,7 +206,7 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 		input.label.AddEdge(returned.Author, l.id)
 		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))
 	}
-	l.activateRecords(l.export.records, &message.Event{
+	l.activateRecords(l.export.records, l.block.Height, &message.Event{
 		Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
 	})
 	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}

@@ -43,7 +43,7 @@ type tables struct {
 	tombstones   *table.Table // receipt ID -> tombstone
 
 	requestDecisions *table.Table // request ID, or order ID at a source -> Decision
-	openExports      *table.Table // order ID -> destination, IDs of the OUTGOING inputs
+	openExports      *table.Table // order ID -> destination, pinned height, IDs of the OUTGOING inputs
 
 	orderDecisions *table.Table // order ID at its destination -> Decision
 	waitingOrders  *table.Table // order ID -> waitingOrder
@@ -61,6 +61,8 @@ type tables struct {
 	faults            *table.Table // faulty ledger -> Fault
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
 	invalidStatements *table.Table // author -> height of its first invalid statement
+
+	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
 
 	deadlines timerQueue // timers that need a block when they are due
 	retention timerQueue // pruning, which can wait for a block
@@ -97,6 +99,8 @@ func declareTables(config *Config, store *table.Store) tables {
 		faults:            store.NewBlobTable("faults", 1),
 		forwardedFaults:   store.NewBlobTable("forwarded_faults", 2),
 		invalidStatements: store.NewTable("invalid_statements", 1, 8),
+
+		archivePins: store.NewTable("archive_pins", 8, 8),
 
 		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution),
 		retention: declareTimerQueue(store, "retention", retentionResolution),
