@@ -38,12 +38,10 @@ const (
 	ErrorCode_OVERLOADED ErrorCode = 3
 	// The replica is starting, recovering or without a quorum.
 	ErrorCode_UNAVAILABLE ErrorCode = 4
-	// The submitted request's deadline has passed. A Watch finds its outcome.
-	ErrorCode_EXPIRED ErrorCode = 5
 	// The queried item does not exist.
-	ErrorCode_NOT_FOUND ErrorCode = 6
+	ErrorCode_NOT_FOUND ErrorCode = 5
 	// The queried history is older than the replica's archive.
-	ErrorCode_PRUNED ErrorCode = 7
+	ErrorCode_PRUNED ErrorCode = 6
 )
 
 // Enum value maps for ErrorCode.
@@ -54,9 +52,8 @@ var (
 		2: "PERMISSION_DENIED",
 		3: "OVERLOADED",
 		4: "UNAVAILABLE",
-		5: "EXPIRED",
-		6: "NOT_FOUND",
-		7: "PRUNED",
+		5: "NOT_FOUND",
+		6: "PRUNED",
 	}
 	ErrorCode_value = map[string]int32{
 		"INTERNAL":          0,
@@ -64,9 +61,8 @@ var (
 		"PERMISSION_DENIED": 2,
 		"OVERLOADED":        3,
 		"UNAVAILABLE":       4,
-		"EXPIRED":           5,
-		"NOT_FOUND":         6,
-		"PRUNED":            7,
+		"NOT_FOUND":         5,
+		"PRUNED":            6,
 	}
 )
 
@@ -167,8 +163,8 @@ func (x *RequestBatch) GetQueries() []*Query {
 	return nil
 }
 
-// Submit asks the ledger to commit a request. The response is an Outcome, an
-// entry of ResponseBatch.accepted_tags, or an Error. Submitting is idempotent.
+// Submit asks the ledger to commit a request. The response is that of a Watch
+// of the request's ID. Submitting is idempotent.
 type Submit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -224,7 +220,7 @@ func (x *Submit) GetRequest() []byte {
 
 // Watch waits for this ledger's decision on a request. The response is an
 // Outcome, an entry of ResponseBatch.accepted_tags (the ledger is a source that
-// exported the order), a NotFound, or an Error.
+// exported the order to another ledger), a NotFound, or an Error.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -925,18 +921,17 @@ const file_api_api_proto_rawDesc = "" +
 	"\x05Error\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.tessera.v1.ErrorCodeR\x04code\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\tR\x04text*\x86\x01\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text*y\n" +
 	"\tErrorCode\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x03\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x04\x12\v\n" +
-	"\aEXPIRED\x10\x05\x12\r\n" +
-	"\tNOT_FOUND\x10\x06\x12\n" +
+	"\vUNAVAILABLE\x10\x04\x12\r\n" +
+	"\tNOT_FOUND\x10\x05\x12\n" +
 	"\n" +
-	"\x06PRUNED\x10\aB(Z&github.com/tevora-clearing/tessera/apib\x06proto3"
+	"\x06PRUNED\x10\x06B(Z&github.com/tevora-clearing/tessera/apib\x06proto3"
 
 var (
 	file_api_api_proto_rawDescOnce sync.Once

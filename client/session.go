@@ -260,17 +260,11 @@ func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 
 func (s *session) handleError(replica *stream, response *api.Error) {
 	err := convertError(replica.id, response)
-	switch t := s.trackers[response.Tag]; {
-	case t == nil:
-		s.handleReadResponse(replica, response.Tag, nil, err)
-		s.completeQuery(replica, response.Tag, nil, err)
-	case response.Code == api.ErrorCode_EXPIRED:
-		s.switchToWatch(t, replica)
-		t.broadcast = true
-		s.advanceTracker(t)
-	default:
+	if t := s.trackers[response.Tag]; t != nil {
 		s.handleTrackerError(t, replica, err)
 	}
+	s.handleReadResponse(replica, response.Tag, nil, err)
+	s.completeQuery(replica, response.Tag, nil, err)
 }
 
 // learnView adopts the highest view that an honest replica must have reached.

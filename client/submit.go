@@ -66,11 +66,10 @@ func (c *Client) startOperation(op *operation, sources label.Set, decider label.
 	ledgers := sources
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {
-		entry := &tracker{operation: op, isDecider: ledger == decider, canRefuse: ledger == decider || sources.Len() == 1}
-		if op.encoded == nil || !sources.Contains(ledger) {
-			entry.watching = allReplicas
-		}
-		c.getSession(ledger).addTracker(entry)
+		c.getSession(ledger).addTracker(&tracker{
+			operation: op, isDecider: ledger == decider, canRefuse: ledger == decider || sources.Len() == 1,
+			isWatch: op.encoded == nil || !sources.Contains(ledger),
+		})
 	}
 }
 

@@ -32,10 +32,10 @@ type tracker struct {
 	*operation
 	tag       uint64
 	isDecider bool // this ledger's outcome is the operation's
+	isWatch   bool // the request is not submitted to this ledger
 	canRefuse bool // a rejection or an expiry at this ledger is final
 
 	sent     replicaSet // have the entry, or have answered it for good
-	watching replicaSet // get a Watch instead of a Submit
 	accepted replicaSet // claim that this source has decided
 	expired  replicaSet // claim that the order expired without a record
 	pruned   replicaSet // claim that their archive no longer covers the order
@@ -78,7 +78,7 @@ func (s *session) advanceTracker(t *tracker) {
 		return
 	}
 	primary := s.getLeader()
-	if t.watching == allReplicas {
+	if t.isWatch {
 		primary = s.getWatcher()
 	}
 	age := s.now.Sub(t.startedAt)
@@ -102,7 +102,7 @@ func (s *session) advanceTracker(t *tracker) {
 }
 
 func (s *session) sendTracker(t *tracker, replica *stream) {
-	if t.watching.contains(replica) {
+	if t.isWatch {
 		if batch := s.reserveEntry(replica, len(t.id)); batch != nil {
 			batch.Watches = append(batch.Watches, &api.Watch{Tag: t.tag, OrderId: t.id[:]})
 			t.sent.add(replica)
@@ -137,7 +137,7 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 		return
 	}
 	replica.decidedAt = s.now
-	if watcher := s.getWatcher(); t.broadcast && t.watching == allReplicas && replica != watcher {
+	if watcher := s.getWatcher(); t.broadcast && t.isWatch && replica != watcher {
 		s.suspect = watcher
 	}
 	switch {
@@ -157,20 +157,8 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 
 func (s *session) handleAccepted(replica *stream, tag uint64) {
 	replica.decidedAt = s.now
-	switch t := s.trackers[tag]; {
-	case t == nil:
-	case !t.isDecider:
+	if t := s.trackers[tag]; t != nil && !t.isDecider {
 		t.accepted.add(replica)
-	default:
-		s.switchToWatch(t, replica)
-	}
-}
-
-func (s *session) switchToWatch(t *tracker, replica *stream) {
-	if !t.watching.contains(replica) {
-		t.watching.add(replica)
-		t.sent.remove(replica)
-		s.sendTracker(t, replica)
 	}
 }
 

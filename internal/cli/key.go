@@ -5,16 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/display"
 	"github.com/tevora-clearing/tessera/internal/identity"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func init() { registerCommand(newKeyCommand) }
-
-type keyResult struct {
-	Name      string            `json:"name"`
-	PublicKey receipt.PublicKey `json:"public_key"`
-}
 
 func newKeyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "key", Short: "Manage the signing keys of the profile"}
@@ -25,7 +20,7 @@ func newKeyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := keyResult{Name: arguments[0], PublicKey: identity.GetPublicKey(key)}
+			result := display.NewKeys(identity.NamedKey{Name: arguments[0], Key: key})[0]
 			return env.printResult(result, func(output io.Writer) { writeKeys(output, result) })
 		},
 	}, &cobra.Command{
@@ -35,17 +30,14 @@ func newKeyCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			results := make([]keyResult, len(keys))
-			for index, named := range keys {
-				results[index] = keyResult{Name: named.Name, PublicKey: identity.GetPublicKey(named.Key)}
-			}
+			results := display.NewKeys(keys...)
 			return env.printResult(map[string]any{"keys": results}, func(output io.Writer) { writeKeys(output, results...) })
 		},
 	})
 	return command
 }
 
-func writeKeys(output io.Writer, keys ...keyResult) {
+func writeKeys(output io.Writer, keys ...display.Key) {
 	rows := make([][]string, len(keys))
 	for index, key := range keys {
 		rows[index] = []string{key.Name, key.PublicKey.String()}

@@ -52,7 +52,7 @@ func (w *Wallet) SignDraft(request *client.Request, owner string) error {
 			return err
 		}
 		if !slices.Contains(candidates, publicKey) {
-			return newInputError("%s owns no input of order %v", owner, request.ID)
+			return NewInputError("%s owns no input of order %v", owner, request.ID)
 		}
 		return w.signAsOwners(request, publicKey)
 	}
@@ -63,7 +63,7 @@ func (w *Wallet) SignDraft(request *client.Request, owner string) error {
 		}
 	}
 	if len(signers) != 1 {
-		return newInputError("the profile holds the keys of %d owners of order %v, expected 1: name the key to sign with", len(signers), request.ID)
+		return NewInputError("the profile holds the keys of %d owners of order %v, expected 1: name the key to sign with", len(signers), request.ID)
 	}
 	request.Sign(signers[0])
 	return nil
@@ -72,7 +72,7 @@ func (w *Wallet) SignDraft(request *client.Request, owner string) error {
 // CheckSignatures returns an error unless every owner has signed the order request.
 func CheckSignatures(request *client.Request) error {
 	if missing := request.ListMissingSigners(); len(missing) > 0 {
-		return newInputError("order %v lacks the signatures of %v", request.ID, missing)
+		return NewInputError("order %v lacks the signatures of %v", request.ID, missing)
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, err
 		return nil, err
 	}
 	if warrant.Quantity, err = receipt.ParseQuantity(i.Quantity); err != nil {
-		return nil, newInputError("%w", err)
+		return nil, NewInputError("%w", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
 		warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: name, Value: i.Attributes[name]})
@@ -125,7 +125,7 @@ func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	}
 	owners := slices.Compact(resolved.newOwners)
 	if len(owners) > 1 {
-		return nil, newInputError("the inputs have different owners: name the owner of the merged receipt")
+		return nil, NewInputError("the inputs have different owners: name the owner of the merged receipt")
 	}
 	return w.signOrder(w.Client.BuildMerge(resolved.states, resolved.destination, owners[0], resolved.options))
 }
@@ -141,7 +141,7 @@ type Split struct {
 // BuildRequest implements Operation.
 func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
 	if s.ByIssuer == (len(s.Quantities) > 0) {
-		return nil, newInputError("a split needs either quantities or by_issuer")
+		return nil, NewInputError("a split needs either quantities or by_issuer")
 	}
 	options, err := w.parseOrderOptions(&s.OrderTerms)
 	if err != nil {
@@ -150,7 +150,7 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	quantities := make([]uint64, len(s.Quantities))
 	for index, text := range s.Quantities {
 		if quantities[index], err = receipt.ParseQuantity(text); err != nil {
-			return nil, newInputError("%w", err)
+			return nil, NewInputError("%w", err)
 		}
 	}
 	states, err := w.findInputs(ctx, s.FromLedger, s.Receipt)

@@ -43,7 +43,7 @@ func (t *Terms) parseOptions() (client.Options, error) {
 	}
 	var err error
 	if options.Lifetime, err = time.ParseDuration(t.Deadline); err != nil || options.Lifetime <= 0 || options.Lifetime > message.MaxLifetime {
-		return options, newInputError("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime)
+		return options, NewInputError("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime)
 	}
 	return options, nil
 }
@@ -54,7 +54,7 @@ func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
 		return options, err
 	}
 	if terms.Trust != nil && len(terms.Trust) == 0 {
-		return options, newInputError("trust is empty: name at least one ledger, or omit it to trust all")
+		return options, NewInputError("trust is empty: name at least one ledger, or omit it to trust all")
 	}
 	for _, name := range terms.Trust {
 		ledger, err := w.ParseLedger(name)

@@ -6,6 +6,7 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/identity"
@@ -18,9 +19,12 @@ import (
 type Wallet struct {
 	Client  *client.Client
 	Profile identity.Profile
+	// signers caches FindSigner, which otherwise reads every key file.
+	signers sync.Map
 }
 
-func newInputError(format string, arguments ...any) error {
+// NewInputError returns an error in a user's input, which matches client.ErrInvalidRequest.
+func NewInputError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", client.ErrInvalidRequest, fmt.Errorf(format, arguments...))
 }
 
@@ -28,7 +32,7 @@ func newInputError(format string, arguments ...any) error {
 func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
 	ledger, err := w.Client.Manifest().FindLedger(string(name))
 	if err != nil {
-		return 0, newInputError("%w", err)
+		return 0, NewInputError("%w", err)
 	}
 	return ledger, nil
 }
@@ -40,7 +44,7 @@ func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
 	}
 	key, err := w.Profile.LoadKey(text)
 	if err != nil {
-		return receipt.PublicKey{}, newInputError("owner is neither a public key of 64 hexadecimal digits nor a key name: %w", err)
+		return receipt.PublicKey{}, NewInputError("owner is neither a public key of 64 hexadecimal digits nor a key name: %w", err)
 	}
 	return identity.GetPublicKey(key), nil
 }
@@ -48,12 +52,12 @@ func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
 // FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
 func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
 	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
-		return nil, newInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
+		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
 	}
 	ids := make([]receipt.ID, len(idTexts))
 	for index, text := range idTexts {
 		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
-			return nil, newInputError("%w", err)
+			return nil, NewInputError("%w", err)
 		}
 	}
 	if ledger == "" {
@@ -87,7 +91,7 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
 		if !input.Status.IsLive() {
-			return nil, newInputError("receipt %v is %v, expected ACTIVE", input.State.ID, input.Status)
+			return nil, NewInputError("receipt %v is %v, expected ACTIVE", input.State.ID, input.Status)
 		}
 		states[index] = input.State
 	}
@@ -96,11 +100,16 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 
 // FindSigner returns the signer of publicKey, if the profile has its private key.
 func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) {
+	if cached, found := w.signers.Load(publicKey); found {
+		return cached.(client.Signer), nil
+	}
 	named, err := w.Profile.FindKey(publicKey)
 	if err != nil {
 		return nil, err
 	}
-	return client.NewSigner(named.Key), nil
+	signer := client.NewSigner(named.Key)
+	w.signers.Store(publicKey, signer)
+	return signer, nil
 }
 
 func (w *Wallet) signAsOwners(request *client.Request, owners ...receipt.PublicKey) error {
@@ -125,7 +134,7 @@ func (w *Wallet) signOrder(request *client.Request, err error) (*client.Request,
 func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error) {
 	manifest := w.Client.Manifest()
 	if err := request.Validate(len(manifest.Ledgers)); err != nil {
-		return nil, newInputError("%w", err)
+		return nil, NewInputError("%w", err)
 	}
 	signer, err := w.FindSigner(manifest.Ledgers[request.Ledger].OperatorKey)
 	if err != nil {

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/gateway"
+)
+
+const (
+	gatewayHeaderTimeout   = 10 * time.Second
+	gatewayIdleTimeout     = 2 * time.Minute
+	gatewayShutdownTimeout = 5 * time.Second
+)
+
+func init() { registerCommand(newGatewayCommand) }
+
+func newGatewayCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use: "gateway", Short: "Serve the HTTP API and the web console", Args: cobra.NoArgs,
+		Long: "Serves the HTTP API and the web console. Whoever has the token can sign with every key of the profile.",
+	}
+	flags := command.Flags()
+	address := flags.String("listen", "127.0.0.1:8480", "`address` to listen on; any but a loopback address needs TLS")
+	tokenFile := flags.String("token-file", "", "`file` with the bearer token, created if missing (default: gateway/token in the profile)")
+	certificateFile := flags.String("tls-certificate", "", "PEM `file` with the server's certificate chain")
+	keyFile := flags.String("tls-key", "", "PEM `file` with the server's private key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		s, err := env.openSession()
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		listener, url, err := listenForGateway(*address, *certificateFile, *keyFile)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		tokenPath := cmp.Or(*tokenFile, filepath.Join(env.directory, "gateway", "token"))
+		token, err := gateway.LoadOrCreateToken(tokenPath)
+		if err != nil {
+			return err
+		}
+		if err := env.printResult(map[string]string{"url": url, "token_file": tokenPath}, func(output io.Writer) {
+			writeTable(output, nil, [][]string{{"Console", url + "/"}, {"API description", url + "/openapi.yaml"}, {"Token file", tokenPath}})
+		}); err != nil {
+			return err
+		}
+		return serveGateway(command.Context(), listener, gateway.NewHandler(s.wallet, token))
+	}
+	return command
+}
+
+func listenForGateway(address, certificateFile, keyFile string) (listener net.Listener, url string, err error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	switch {
+	case err != nil:
+		return nil, "", newUsageError("--listen: %w", err)
+	case certificateFile == "" && !resolved.IP.IsLoopback():
+		return nil, "", newUsageError("--listen %s is not a loopback address, so the token needs --tls-certificate and --tls-key", address)
+	}
+	if listener, err = net.ListenTCP("tcp", resolved); err != nil {
+		return nil, "", err
+	}
+	if certificateFile == "" {
+		return listener, "http://" + listener.Addr().String(), nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		listener.Close()
+		return nil, "", fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), "https://" + listener.Addr().String(), nil
+}
+
+// serveGateway serves until ctx ends. Orders in progress are then answered as PENDING.
+func serveGateway(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), gatewayShutdownTimeout)
+	defer cancel()
+	return server.Shutdown(shutdownContext)
+}

@@ -1,0 +1,43 @@
+import { fetchResource } from "./api.js";
+
+export let networkId = "";
+/** @type {string[]} */
+export let operatorNames = [];
+/** The names of the gateway's keys, by public key. @type {Map<string, string>} */
+export let keyNames = new Map();
+
+export async function loadNames() {
+  /** @type {{network: string, ledgers: {operator: string}[]}} */
+  const network = await fetchResource(["network"]);
+  /** @type {{keys: {name: string, public_key: string}[]}} */
+  const { keys } = await fetchResource(["keys"], { limit: "10000" });
+  networkId = network.network;
+  operatorNames = network.ledgers.map((ledger) => ledger.operator);
+  keyNames = new Map(keys.map((key) => [key.public_key, key.name]));
+}
+
+/** @param {number} ledger */
+export function formatLedger(ledger) {
+  return operatorNames[ledger] ?? `ledger ${ledger}`;
+}
+
+/** @param {number[]} ledgers */
+export function formatLedgers(ledgers) {
+  return new Intl.ListFormat("en-GB").format(ledgers.map(formatLedger));
+}
+
+/** @param {string | null} publicKey */
+export function formatOwner(publicKey) {
+  return publicKey === null ? "" : (keyNames.get(publicKey) ?? publicKey);
+}
+
+/**
+ * Formats a decimal string exactly, in the largest metric unit that it reaches.
+ * @param {string} milligrams
+ */
+export function formatQuantity(milligrams) {
+  const unitIndex = Math.min(Math.floor((milligrams.length - 1) / 3), 3);
+  const pointIndex = milligrams.length - 3 * unitIndex;
+  const fraction = milligrams.slice(pointIndex).replace(/0+$/, "");
+  return `${milligrams.slice(0, pointIndex)}${fraction && `.${fraction}`} ${["mg", "g", "kg", "t"][unitIndex]}`;
+}

@@ -1,0 +1,733 @@
+openapi: 3.1.0
+info:
+  title: Tessera gateway
+  version: "1"
+  description: >-
+    The gateway signs with the keys of its profile and verifies every answer against the network's manifest.
+    Quantities in requests carry a unit, such as "25t"; in responses they are decimal strings of milligrams.
+    A list is complete when next_cursor is null; an earlier page can be short or empty.
+servers: [{url: "http://127.0.0.1:8480"}]
+security: [{token: []}]
+
+paths:
+  /v1/issue:
+    post:
+      operationId: issue
+      summary: Issue a receipt for a warrant. Needs the key of the ledger's operator.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Issue"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transfer:
+    post:
+      operationId: transfer
+      summary: Move receipts to a ledger or an owner, all or none.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/merge:
+    post:
+      operationId: merge
+      summary: Merge receipts of one kind, from any ledgers, into a new one.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/split:
+    post:
+      operationId: split
+      summary: Split a receipt by quantities or by issuer.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Split"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/redeem:
+    post:
+      operationId: redeem
+      summary: Retire a receipt at its only issuer. Needs the keys of the owner and of that operator.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptOperation"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/endorse:
+    post:
+      operationId: endorse
+      summary: Reduce a confirmed receipt's label to its issuers and its controller. Needs the key of that operator.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptOperation"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/orders/{id}:
+    get:
+      operationId: getOutcome
+      summary: Get the outcome of any order or request. The default timeout is 5s.
+      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Timeout"}]
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/create:
+    post:
+      operationId: createOrder
+      summary: Create an unsigned order, such as a swap. The default deadline is 30m.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}}
+      responses:
+        "200":
+          description: The order and its file.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DescribedOrder"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/show:
+    post:
+      operationId: showOrder
+      summary: Verify an order file and show what a signature agrees to.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200":
+          description: The order and its file.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DescribedOrder"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/sign:
+    post:
+      operationId: signOrder
+      summary: Add one owner's signature to an order file.
+      parameters: [{name: key, in: query, description: Optional if the profile holds the key of exactly one owner., schema: {$ref: "#/components/schemas/OwnerName"}}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200":
+          description: The order and the signed file.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DescribedOrder"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/submit:
+    post:
+      operationId: submitOrder
+      summary: Submit an order file that all owners have signed. It acts once, however often it is submitted.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: List the profile's keys.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/Cursor"}]
+      responses:
+        "200":
+          description: One page of keys.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeyPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createKey
+      summary: Generate a key. An existing one is never replaced.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewKey"}}}}
+      responses:
+        "200":
+          description: The new key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/receipts/{id}:
+    get:
+      operationId: getReceipt
+      summary: Read a receipt and its label, at its controller unless ledger is given.
+      parameters:
+        - {$ref: "#/components/parameters/ReceiptID"}
+        - {$ref: "#/components/parameters/Ledger"}
+        - {$ref: "#/components/parameters/Timeout"}
+      responses:
+        "200":
+          description: The receipt. An ID without a record has the status UNKNOWN.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{id}/history:
+    get:
+      operationId: getHistory
+      summary: List a receipt's past across ledgers, merges and splits, in causal order.
+      parameters:
+        - {$ref: "#/components/parameters/ReceiptID"}
+        - {$ref: "#/components/parameters/Ledger"}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Timeout"}
+      responses:
+        "200":
+          description: One page of events.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{id}/proof:
+    get:
+      operationId: exportProof
+      summary: Get a proof file of the receipt's current state.
+      parameters:
+        - {$ref: "#/components/parameters/ReceiptID"}
+        - {$ref: "#/components/parameters/Ledger"}
+        - {$ref: "#/components/parameters/Timeout"}
+      responses:
+        "200":
+          description: The proof file.
+          content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/proofs/verify:
+    post:
+      operationId: verifyProof
+      summary: Verify a proof file against the manifest.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200":
+          description: The receipt as it was at as_of.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProvenReceipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/warrants:
+    get:
+      operationId: findWarrant
+      summary: Find the issuance of a warrant number. Needs the certificate of the issuer's operator or of an auditor.
+      parameters: [{name: number, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: One issued event per ledger that has issued the number.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WarrantMatches"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/owners/{owner}/holdings:
+    get:
+      operationId: listHoldings
+      summary: List an owner's live receipts. One that moves during the listing can be missing or appear on two pages.
+      parameters:
+        - {$ref: "#/components/parameters/Owner"}
+        - {$ref: "#/components/parameters/Ledger"}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Timeout"}
+      responses:
+        "200":
+          description: One page of receipts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HoldingsPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/owners/{owner}/events:
+    get:
+      operationId: readFeed
+      summary: Follow an owner's events. Each event is delivered once per chain of cursors, also across gateway restarts.
+      parameters:
+        - {$ref: "#/components/parameters/Owner"}
+        - {$ref: "#/components/parameters/Ledger"}
+        - {$ref: "#/components/parameters/Timeout"}
+        - {name: cursor, in: query, description: 'A next_cursor, or "now". Omit it to start at the first block.', schema: {type: string}}
+        - {name: wait, in: query, description: How long to wait for an event if there is none., schema: {$ref: "#/components/schemas/Duration"}}
+      responses:
+        "200":
+          description: The next events.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/network:
+    get:
+      operationId: getNetwork
+      summary: List the ledgers and their operators.
+      responses:
+        "200":
+          description: The contents of the manifest.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Network"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get what the replicas claim about their health, channel backlogs and stuck orders.
+      parameters: [{name: min_age, in: query, description: How long an order waits before it counts as stuck. The default is 2s., schema: {$ref: "#/components/schemas/Duration"}}]
+      responses:
+        "200":
+          description: The status of each ledger.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: List the faulty ledgers with their verified evidence.
+      responses:
+        "200":
+          description: The incidents.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incidents"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ledgers/{ledger}/evidence:
+    get:
+      operationId: exportEvidence
+      summary: Get the evidence file against a faulty ledger.
+      parameters: [{$ref: "#/components/parameters/LedgerInPath"}]
+      responses:
+        "200":
+          description: The evidence file.
+          content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ledgers/{ledger}/exposure:
+    get:
+      operationId: getExposure
+      summary: List the live receipts whose labels name a ledger. Needs the certificate of an operator or an auditor.
+      parameters:
+        - {$ref: "#/components/parameters/LedgerInPath"}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Timeout"}
+      responses:
+        "200":
+          description: The totals and one page of receipts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExposurePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/evidence/verify:
+    post:
+      operationId: verifyEvidence
+      summary: Verify an evidence file against the manifest.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200":
+          description: What the file proves.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/evidence/submit:
+    post:
+      operationId: submitEvidence
+      summary: Submit an evidence file to the ledgers.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200":
+          description: The incident and the ledgers that committed it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reconciliation:
+    get:
+      operationId: reconcile
+      summary: Compare what each issuer has outstanding with what the controllers hold. Needs an auditor's certificate.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      responses:
+        "200":
+          description: One balance per issuer and kind.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The contents of the gateway's token file.}
+
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Unique text per operation. Every retry with the same key and body refers to the same order.
+      schema: {type: string, minLength: 1}
+    Timeout: {name: timeout, in: query, description: How long to wait. The default is 45s and the limit 5m., schema: {$ref: "#/components/schemas/Duration"}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+    Cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+    Ledger: {name: ledger, in: query, description: Ask only this ledger., schema: {type: string}}
+    LedgerInPath: {name: ledger, in: path, required: true, description: A ledger number or operator name., schema: {type: string}}
+    ReceiptID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ReceiptID"}}
+    Owner: {name: owner, in: path, required: true, schema: {$ref: "#/components/schemas/OwnerName"}}
+
+  responses:
+    Saved: {description: SAVED. A quorum of the destination has persisted the order., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
+    Pending: {description: PENDING. The order can still be saved. Ask again with order_id., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
+    Conflict:
+      description: REFUSED, which is final, or the error duplicate_receipt.
+      content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Error"}]}}}
+    Error: {description: An error. It never decides an order., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+
+  schemas:
+    ReceiptID: {type: string, pattern: "^[0-9a-f]{32}$"}
+    OrderID: {type: string, pattern: "^[0-9a-f]{64}$"}
+    PublicKey: {type: string, pattern: "^[0-9a-f]{64}$"}
+    OwnerName: {type: string, description: A key name in the profile or a public key.}
+    Ledger: {type: integer, minimum: 0, maximum: 255}
+    Ledgers: {type: array, items: {$ref: "#/components/schemas/Ledger"}}
+    LedgerName: {type: [integer, string], description: A ledger number or operator name.}
+    Milligrams: {type: string, pattern: "^-?[0-9]+$"}
+    Mass: {type: string, description: A number and a unit. It is never rounded., examples: [25t, 12.5 kg]}
+    Duration: {type: string, examples: [500ms, 30s, 5m]}
+    Time: {type: string, format: date-time}
+    NextCursor: {type: [string, "null"]}
+    File: {type: object, description: A file that is passed on unchanged.}
+
+    Terms:
+      type: object
+      properties:
+        reference: {type: string, description: Free text of at most 256 bytes.}
+        deadline: {type: string, description: A duration of at most 1h after which the order can no longer be saved., default: 30s}
+    OrderTerms:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      properties:
+        from_ledger: {type: [integer, string], description: The controller of all inputs. Without it every ledger is searched.}
+        confirmed: {type: boolean, description: Settle only after the issuers have confirmed every input.}
+        trust: {type: array, minItems: 1, items: {$ref: "#/components/schemas/LedgerName"}, description: Refuse the order if a label or the destination is outside these ledgers.}
+        allow_tainted: {type: boolean, description: Accept tainted and disputed inputs.}
+    Issue:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      required: [ledger, owner, kind, quantity, warrant]
+      properties:
+        ledger: {$ref: "#/components/schemas/LedgerName"}
+        owner: {$ref: "#/components/schemas/OwnerName"}
+        kind: {type: string, examples: [copper/A]}
+        quantity: {$ref: "#/components/schemas/Mass"}
+        warrant: {type: string, description: The warrant number. A ledger issues each one once.}
+        attributes: {type: object, additionalProperties: {type: string}}
+    Transfer:
+      type: object
+      allOf: [{$ref: "#/components/schemas/OrderTerms"}]
+      required: [receipts, to_ledger]
+      properties:
+        receipts: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/ReceiptID"}}
+        to_ledger: {$ref: "#/components/schemas/LedgerName"}
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
+    Split:
+      type: object
+      allOf: [{$ref: "#/components/schemas/OrderTerms"}]
+      required: [receipt]
+      properties:
+        receipt: {$ref: "#/components/schemas/ReceiptID"}
+        quantities: {type: array, items: {$ref: "#/components/schemas/Mass"}, description: The remainder is the last output.}
+        by_issuer: {type: boolean, description: Make one output per issuer instead.}
+    ReceiptOperation:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      required: [receipt]
+      properties:
+        receipt: {$ref: "#/components/schemas/ReceiptID"}
+        ledger: {$ref: "#/components/schemas/LedgerName"}
+    Draft:
+      type: object
+      allOf: [{$ref: "#/components/schemas/OrderTerms"}]
+      required: [to_ledger, transfers]
+      properties:
+        to_ledger: {$ref: "#/components/schemas/LedgerName"}
+        transfers: {type: array, items: {$ref: "#/components/schemas/DraftTransfer"}}
+    DraftTransfer:
+      type: object
+      required: [receipt, to_owner]
+      properties:
+        receipt: {$ref: "#/components/schemas/ReceiptID"}
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
+    NewKey:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
+    Failure:
+      type: object
+      required: [ledger, error]
+      properties:
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        error: {type: string, description: Why the result lacks this ledger's part.}
+    Outcome:
+      type: object
+      required: [outcome, order_id, reason, receipts]
+      properties:
+        outcome: {enum: [SAVED, REFUSED, PENDING]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        reason: {type: string, description: "For REFUSED: a stable identifier, a colon and an explanation."}
+        receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+    Share:
+      type: object
+      required: [issuer, quantity]
+      properties:
+        issuer: {$ref: "#/components/schemas/Ledger"}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+    Edge:
+      type: object
+      required: [from, to]
+      properties:
+        from: {$ref: "#/components/schemas/Ledger"}
+        to: {$ref: "#/components/schemas/Ledger"}
+    Label:
+      type: object
+      required: [ledgers, edges, removed]
+      properties:
+        ledgers: {type: array, items: {$ref: "#/components/schemas/Ledger"}, description: The ledgers that the holder must trust.}
+        edges: {type: array, items: {$ref: "#/components/schemas/Edge"}}
+        removed: {type: array, items: {$ref: "#/components/schemas/Ledger"}, description: The ledgers that were endorsed away.}
+    Attribute:
+      type: object
+      required: [name, value]
+      properties:
+        name: {type: string}
+        value: {type: string}
+    Warrant:
+      type: object
+      required: [number]
+      properties:
+        number: {type: string}
+        attributes: {type: array, items: {$ref: "#/components/schemas/Attribute"}}
+    Receipt:
+      type: object
+      required: [id, version, status, kind, quantity, backing, owner, controller, confirmed, label, tainted_by, disputed_by]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer}
+        status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, UNKNOWN]}
+        kind: {type: string}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+        backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
+        owner: {type: [string, "null"], description: Null unless the status is ACTIVE or OUTGOING.}
+        controller: {type: [integer, "null"]}
+        confirmed: {type: boolean}
+        label: {$ref: "#/components/schemas/Label"}
+        tainted_by: {$ref: "#/components/schemas/Ledgers"}
+        disputed_by: {$ref: "#/components/schemas/Ledgers"}
+        moved_to: {$ref: "#/components/schemas/Ledger"}
+        open_order_id: {$ref: "#/components/schemas/OrderID"}
+        warrant: {$ref: "#/components/schemas/Warrant"}
+    ProvenReceipt:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Receipt"}]
+      required: [certified_by, height, as_of]
+      properties:
+        certified_by: {$ref: "#/components/schemas/Ledger"}
+        height: {type: integer}
+        as_of: {$ref: "#/components/schemas/Time"}
+    EventInput:
+      type: object
+      required: [id, version, ledger]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer}
+        ledger: {$ref: "#/components/schemas/Ledger"}
+    Event:
+      type: object
+      required: [type, description, ledger, height, time]
+      properties:
+        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed]}
+        description: {type: string}
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        height: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        inputs: {type: array, items: {$ref: "#/components/schemas/EventInput"}}
+        receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        destination: {$ref: "#/components/schemas/Ledger"}
+        reason: {type: string}
+        warrant: {$ref: "#/components/schemas/Warrant"}
+        dropped: {$ref: "#/components/schemas/Ledgers"}
+        confirmed_by: {$ref: "#/components/schemas/Ledgers"}
+        adopted: {$ref: "#/components/schemas/Ledgers"}
+        disputed_by: {$ref: "#/components/schemas/Ledgers"}
+    HistoryPage:
+      type: object
+      required: [events, pruned_ledgers, truncated, next_cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        truncated: {type: boolean}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    HoldingsPage:
+      type: object
+      required: [receipts, next_cursor]
+      properties:
+        receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    FeedPage:
+      type: object
+      required: [events, next_cursor, has_more, unavailable_ledgers]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_cursor: {type: string}
+        has_more: {type: boolean}
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
+    WarrantMatches:
+      type: object
+      required: [events, failures]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+    Key:
+      type: object
+      required: [name, public_key]
+      properties:
+        name: {type: string}
+        public_key: {$ref: "#/components/schemas/PublicKey"}
+    KeyPage:
+      type: object
+      required: [keys, next_cursor]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    State:
+      type: object
+      required: [id, version, kind, backing, owner, controller, origin]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer}
+        kind: {type: string}
+        backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
+        owner: {$ref: "#/components/schemas/PublicKey"}
+        controller: {$ref: "#/components/schemas/Ledger"}
+        origin: {type: string}
+    OrderItem:
+      type: object
+      required: [type, inputs, outputs]
+      properties:
+        type: {enum: [transfer, merge, split]}
+        inputs: {type: array, items: {$ref: "#/components/schemas/State"}}
+        outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
+    Order:
+      type: object
+      required: [order_id, reference, destination, deadline, mode, trusted, allow_tainted, items, missing_signers]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        reference: {type: string}
+        destination: {$ref: "#/components/schemas/Ledger"}
+        deadline: {$ref: "#/components/schemas/Time"}
+        mode: {enum: [fast, confirmed]}
+        trusted: {$ref: "#/components/schemas/Ledgers"}
+        allow_tainted: {type: boolean}
+        items: {type: array, items: {$ref: "#/components/schemas/OrderItem"}}
+        missing_signers: {type: array, items: {$ref: "#/components/schemas/PublicKey"}}
+    DescribedOrder:
+      type: object
+      required: [order, file]
+      properties:
+        order: {$ref: "#/components/schemas/Order"}
+        file: {$ref: "#/components/schemas/File"}
+    LedgerInfo:
+      type: object
+      required: [ledger, operator, policies]
+      properties:
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        operator: {type: string}
+        policies: {type: object, properties: {manual_endorsement: {type: boolean}, require_confirmed: {type: boolean}}}
+    Network:
+      type: object
+      required: [network, manifest_version, ledgers]
+      properties:
+        network: {type: string}
+        manifest_version: {type: integer}
+        ledgers: {type: array, items: {$ref: "#/components/schemas/LedgerInfo"}}
+    ReplicaStatus:
+      type: object
+      required: [replica, reachable, ready, leader, height, requests_committed]
+      properties:
+        replica: {type: integer}
+        reachable: {type: boolean}
+        ready: {type: boolean}
+        cause: {type: string}
+        leader: {type: boolean}
+        height: {type: integer}
+        requests_committed: {type: integer}
+    ChannelBacklog:
+      type: object
+      required: [peer, batch_count, bytes, stalled_seconds]
+      properties:
+        peer: {$ref: "#/components/schemas/Ledger"}
+        batch_count: {type: integer}
+        bytes: {type: integer}
+        stalled_seconds: {type: number}
+    StuckOrder:
+      type: object
+      required: [order_id, waits_for, ledgers]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        waits_for: {enum: [decision, export, confirmation, other_order]}
+        ledgers: {$ref: "#/components/schemas/Ledgers"}
+    LedgerStatus:
+      type: object
+      required: [ledger, operator, ready, replicas, channels, open_order_count, stuck_orders, faulty_ledgers]
+      properties:
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        operator: {type: string}
+        ready: {type: boolean}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+        backlog_error: {type: string, description: Why the remaining fields are unknown.}
+        channels: {type: array, items: {$ref: "#/components/schemas/ChannelBacklog"}}
+        open_order_count: {type: integer}
+        stuck_orders: {type: array, items: {$ref: "#/components/schemas/StuckOrder"}}
+        faulty_ledgers: {$ref: "#/components/schemas/Ledgers"}
+    Status:
+      type: object
+      required: [ledgers]
+      properties:
+        ledgers: {type: array, items: {$ref: "#/components/schemas/LedgerStatus"}}
+    Incident:
+      type: object
+      required: [accused, kind, description]
+      properties:
+        accused: {$ref: "#/components/schemas/Ledger"}
+        kind: {type: string}
+        description: {type: string}
+        committed_by: {$ref: "#/components/schemas/Ledgers"}
+        committed_at: {$ref: "#/components/schemas/Time"}
+    Incidents:
+      type: object
+      required: [incidents, failures]
+      properties:
+        incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+        failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+    ExposureClass: {enum: [endorsable, unconfirmed, controlled, issued]}
+    ExposureTotal:
+      type: object
+      required: [class, kind, receipt_count, quantity]
+      properties:
+        class: {$ref: "#/components/schemas/ExposureClass"}
+        kind: {type: string}
+        owner: {$ref: "#/components/schemas/PublicKey"}
+        receipt_count: {type: integer}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+    ExposedReceipt:
+      type: object
+      required: [id, class, kind, quantity, owner, controller]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        class: {$ref: "#/components/schemas/ExposureClass"}
+        kind: {type: string}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+        owner: {$ref: "#/components/schemas/PublicKey"}
+        controller: {$ref: "#/components/schemas/Ledger"}
+    ExposurePage:
+      type: object
+      required: [ledger, totals_by_kind, totals_by_owner, receipts, failures, next_cursor]
+      properties:
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        totals_by_kind: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
+        totals_by_owner: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
+        receipts: {type: array, items: {$ref: "#/components/schemas/ExposedReceipt"}}
+        failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    Balance:
+      type: object
+      required: [issuer, kind, outstanding, held, difference]
+      properties:
+        issuer: {$ref: "#/components/schemas/Ledger"}
+        kind: {type: string}
+        outstanding: {$ref: "#/components/schemas/Milligrams"}
+        held: {$ref: "#/components/schemas/Milligrams"}
+        difference: {$ref: "#/components/schemas/Milligrams"}
+        receipts: {type: array, items: {type: object}, description: The receipts that may be behind a difference.}
+    Reconciliation:
+      type: object
+      required: [balances, difference_count]
+      properties:
+        balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
+        difference_count: {type: integer}

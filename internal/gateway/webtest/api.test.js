@@ -1,0 +1,189 @@
+// A client that knows the API only from the OpenAPI description that the gateway
+// serves. It validates every response against that description.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { after, before, test } from "node:test";
+import { Ajv2020 } from "ajv/dist/2020.js";
+import { parse } from "yaml";
+import { TestNetwork } from "./network.js";
+
+const network = new TestNetwork();
+const validator = new Ajv2020({ strict: false, validateFormats: false });
+/** @type {Map<string, {path: string, method: string, responses: Record<string, {$ref?: string}>}>} */
+const operations = new Map();
+/** @type {Set<string>} */
+const succeededOperations = new Set();
+
+/**
+ * @param {string} operationId
+ * @param {{body?: unknown, parameters?: Record<string, string>, headers?: Record<string, string>, status?: number}} [options]
+ */
+async function callApi(operationId, { body, parameters = {}, headers = {}, status = 200 } = {}) {
+  const { path, method, responses } = operations.get(operationId) ?? assert.fail(`no operation ${operationId}`);
+  const query = new URLSearchParams(Object.entries(parameters).filter(([name]) => !path.includes(`{${name}}`)));
+  const url = `${network.url}${path.replace(/{(\w+)}/g, (_, name) => encodeURIComponent(parameters[name]))}?${query}`;
+  const response = await fetch(url, {
+    method,
+    body: JSON.stringify(body),
+    headers: { Authorization: `Bearer ${network.token}`, ...headers },
+  });
+  const result = await response.json();
+  assert.equal(response.status, status, JSON.stringify(result));
+  const pointer =
+    (responses[status] ?? responses.default).$ref ??
+    `#/paths/${encodeURIComponent(path.replaceAll("/", "~1"))}/${method}/responses/${status}`;
+  assert.ok(
+    validator.validate(`openapi${pointer}/content/application~1json/schema`, structuredClone(result)),
+    `${operationId}: ${validator.errorsText()}`,
+  );
+  if (response.ok) succeededOperations.add(operationId);
+  return result;
+}
+
+/** @param {string} operationId @param {string} field @param {Record<string, string>} parameters */
+async function fetchAllPages(operationId, field, parameters) {
+  const items = [];
+  for (let cursor = ""; cursor !== null;) {
+    const page = await callApi(operationId, { parameters: { ...parameters, limit: "2", cursor } });
+    assert.ok(page[field].length <= 2);
+    items.push(...page[field]);
+    cursor = page.next_cursor;
+  }
+  return items;
+}
+
+/** @returns {Promise<string>} */
+async function createOwner() {
+  return (await callApi("createKey", { body: { name: randomUUID() } })).public_key;
+}
+
+/** @param {number} ledger @param {string} owner @returns {Promise<string>} */
+async function issueCopper(ledger, owner, warrant = String(randomUUID())) {
+  return (await callApi("issue", { body: { ledger, owner, kind: "copper/A", quantity: "25t", warrant } })).receipts[0].id;
+}
+
+before(async () => {
+  await network.start("--ledgers", "3", "--endorse", "manual");
+  const description = parse(await (await fetch(`${network.url}/openapi.yaml`)).text());
+  validator.addSchema(description, "openapi");
+  for (const [path, methods] of Object.entries(description.paths)) {
+    for (const [method, { operationId, responses }] of Object.entries(methods)) operations.set(operationId, { path, method, responses });
+  }
+});
+after(() => network.stop());
+
+test("issues, transfers, merges, reads a label, endorses, splits and redeems", async () => {
+  const [seller, buyer] = [await createOwner(), await createOwner()];
+  const { ledgers } = await callApi("getNetwork");
+  const first = await issueCopper(0, seller, "W/1 & 2");
+  await callApi("transfer", { body: { receipts: [first], to_ledger: ledgers[1].operator, to_owner: buyer } });
+  const merged = await callApi("merge", { body: { receipts: [first, await issueCopper(2, buyer)], to_ledger: 0 } });
+  const { id } = merged.receipts[0];
+  const receipt = await callApi("getReceipt", { parameters: { id } });
+  assert.deepEqual([receipt.quantity, receipt.owner, receipt.label.ledgers], ["50000000000", buyer, [0, 1, 2]]);
+  assert.deepEqual(await callApi("getOutcome", { parameters: { id: merged.order_id } }), merged);
+  assert.equal((await callApi("findWarrant", { parameters: { number: "W/1 & 2" } })).events[0].receipts[0].id, first);
+
+  const refused = await callApi("transfer", { body: { receipts: [id], to_ledger: 2, trust: [0, 2] }, status: 409 });
+  assert.match(refused.reason, /^untrusted:/);
+  assert.deepEqual((await callApi("endorse", { body: { receipt: id } })).receipts[0].label.removed, [1]);
+  const events = await fetchAllPages("getHistory", "events", { id });
+  assert.deepEqual([events[0].type, events.at(-1).type, events.at(-1).dropped], ["issued", "endorsed", [1]]);
+  const proven = await callApi("verifyProof", { body: await callApi("exportProof", { parameters: { id } }) });
+  assert.deepEqual([proven.id, proven.label.ledgers], [id, [0, 2]]);
+
+  const parts = await callApi("split", { body: { receipt: id, by_issuer: true } });
+  assert.equal((await callApi("redeem", { body: { receipt: parts.receipts[0].id } })).receipts[0].status, "REDEEMED");
+  assert.equal((await callApi("reconcile")).difference_count, 0);
+});
+
+test("an idempotency key acts once, concurrently and across a gateway restart", async () => {
+  const id = await issueCopper(0, await createOwner());
+  const request = { body: { receipts: [id], to_ledger: 1 }, headers: { "Idempotency-Key": "../trade 17" } };
+  const outcomes = await Promise.all(Array.from({ length: 8 }, () => callApi("transfer", request)));
+  await network.killGateway();
+  await network.startGateway();
+  outcomes.push(await callApi("transfer", request));
+  assert.equal(new Set(outcomes.map((outcome) => outcome.order_id)).size, 1);
+  const reused = await callApi("transfer", { ...request, body: { receipts: [id], to_ledger: 2 }, status: 422 });
+  assert.equal(reused.error.code, "idempotency_key_reused");
+  assert.equal((await callApi("getReceipt", { parameters: { id } })).version, 1);
+});
+
+test("holdings and keys are paged without gaps or repeats", async () => {
+  const owner = await createOwner();
+  const ids = await Promise.all([0, 0, 0, 1, 2].map((ledger) => issueCopper(ledger, owner)));
+  assert.deepEqual((await fetchAllPages("listHoldings", "receipts", { owner })).map((receipt) => receipt.id).sort(), ids.sort());
+  assert.equal((await fetchAllPages("listKeys", "keys", {})).filter((key) => key.public_key === owner).length, 1);
+});
+
+test("the event feed resumes across a gateway restart and has only its owner's events", async () => {
+  const [owner, other] = [await createOwner(), await createOwner()];
+  /** @type {string[]} */
+  const types = [];
+  let cursor = "";
+  /** @param {number} eventCount */
+  async function readUntil(eventCount) {
+    while (types.length < eventCount) {
+      const page = await callApi("readFeed", { parameters: { owner, cursor, wait: "20s" } });
+      assert.notEqual(page.events.length, 0);
+      for (const event of page.events) types.push(event.type);
+      cursor = page.next_cursor;
+    }
+  }
+  const id = await issueCopper(0, owner);
+  await readUntil(1);
+  await network.killGateway();
+  await network.startGateway();
+  await callApi("transfer", { body: { receipts: [id], to_ledger: 1, to_owner: other } });
+  await callApi("transfer", { body: { receipts: [id], to_ledger: 2 } });
+  await callApi("redeem", { body: { receipt: await issueCopper(2, owner) } });
+  await readUntil(5);
+  assert.deepEqual(types, ["issued", "exported", "settled", "issued", "redeemed"]);
+  assert.deepEqual((await callApi("readFeed", { parameters: { owner, cursor } })).events, []);
+  assert.deepEqual((await callApi("readFeed", { parameters: { owner, cursor: "now" } })).events, []);
+});
+
+test("two owners sign one swap", async () => {
+  const owners = [await createOwner(), await createOwner()];
+  const transfers = [
+    { receipt: await issueCopper(0, owners[0]), to_owner: owners[1] },
+    { receipt: await issueCopper(1, owners[1]), to_owner: owners[0] },
+  ];
+  let { file } = await callApi("createOrder", { body: { to_ledger: 2, transfers } });
+  for (const [index, key] of owners.entries()) {
+    assert.deepEqual((await callApi("showOrder", { body: file })).order.missing_signers, owners.slice(index));
+    await callApi("submitOrder", { body: file, status: 400 });
+    ({ file } = await callApi("signOrder", { body: file, parameters: { key } }));
+  }
+  const { receipts } = await callApi("submitOrder", { body: file });
+  assert.deepEqual([receipts[1].owner, receipts[0].owner], owners);
+});
+
+test("an order to a ledger that is down is PENDING, and its retry is SAVED", async () => {
+  const id = await issueCopper(0, await createOwner());
+  network.killLedger(2);
+  const request = { body: { receipts: [id], from_ledger: 0, to_ledger: 2, deadline: "5m" }, headers: { "Idempotency-Key": "pending" } };
+  const pending = await callApi("transfer", { ...request, parameters: { timeout: "3s" }, status: 202 });
+  const { ledgers } = await callApi("getStatus", { parameters: { min_age: "100ms" } });
+  assert.equal(ledgers[2].ready, false);
+  assert.ok(JSON.stringify(ledgers[0].stuck_orders).includes(pending.order_id));
+  network.runCommand("devnet", "up", "--detach");
+  assert.equal((await callApi("transfer", request)).order_id, pending.order_id);
+});
+
+test("an incident has evidence and exposure", async () => {
+  const id = await issueCopper(1, await createOwner());
+  network.runCommand("evidence", "declare", "1", "--reason", "empty warehouse", "--yes");
+  assert.equal((await callApi("listIncidents")).incidents[0].accused, 1);
+  const body = await callApi("exportEvidence", { parameters: { ledger: "1" } });
+  assert.match((await callApi("verifyEvidence", { body })).description, /empty warehouse/);
+  assert.equal((await callApi("submitEvidence", { body })).accused, 1);
+  const exposed = await fetchAllPages("getExposure", "receipts", { ledger: "1" });
+  assert.equal(exposed.find((receipt) => receipt.id === id).class, "issued");
+});
+
+test("every described operation was called and needs the token", async () => {
+  assert.deepEqual([...succeededOperations].sort(), [...operations.keys()].sort());
+  for (const operationId of operations.keys()) await callApi(operationId, { headers: { Authorization: "Bearer wrong" }, status: 401 });
+});
