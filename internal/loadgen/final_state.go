@@ -93,6 +93,9 @@ func (r *runner) readFinalEntries(ledger label.LedgerID, entries []*finalEntry, 
 	r.runningCount += len(ids)
 	r.mutex.Unlock()
 	views, err := r.readUntilDrained(ledger, ids, drainDeadline)
+	if err == nil {
+		err = r.sampleEndorsements(ledger, views)
+	}
 	if err != nil {
 		return fmt.Errorf("read ledger %d: %w", ledger, err)
 	}

@@ -72,8 +72,9 @@ type runner struct {
 	// warrantPrefix is unique, so that a trace can run twice on one network.
 	warrantPrefix string
 	scheduler
-	probes     sync.WaitGroup
-	probeCount atomic.Int64
+	probes             sync.WaitGroup
+	probeCount         atomic.Int64
+	archiveSampleCount atomic.Int64
 }
 
 // Run replays the trace in input. Wrong answers are counted in the report. If

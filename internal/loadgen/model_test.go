@@ -1,0 +1,92 @@
+package loadgen
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestCheckViewCatchesWrongAnswers(t *testing.T) {
+	expected := expectation{
+		state:   receipt.State{Kind: "copper/A", Backing: receipt.Backing{{Issuer: 0, Quantity: 5}}, Controller: 2, Version: 2},
+		visited: foldSet(label.NewSet(0, 1, 2)),
+	}
+	for name, edit := range map[string]func(*message.ReceiptView){
+		"correct":            func(*message.ReceiptView) {},
+		"outgoing":           func(view *message.ReceiptView) { view.Status = message.StatusOutgoing },
+		"stale version":      func(view *message.ReceiptView) { view.State.Version-- },
+		"wrong owner":        func(view *message.ReceiptView) { view.State.Owner[0]++ },
+		"wrong quantity":     func(view *message.ReceiptView) { view.State.Backing[0].Quantity++ },
+		"omitted controller": func(view *message.ReceiptView) { view.Label.Removed = label.Set{} },
+		"removed issuer":     func(view *message.ReceiptView) { view.Label.Endorse(label.Set{}, 2) },
+		"unvisited ledger":   func(view *message.ReceiptView) { view.Label.AddLedger(3) },
+		"tainted":            func(view *message.ReceiptView) { view.TaintedBy.Add(0) },
+	} {
+		view := message.ReceiptView{Status: message.StatusActive, State: expected.state.Clone(), Label: label.New(1)}
+		view.Label.Endorse(label.NewSet(0), 2)
+		edit(&view)
+		if err := expected.checkView(&view); (err == nil) != (name == "correct") {
+			t.Errorf("%s: error is %v", name, err)
+		}
+	}
+}
+
+func TestModelStoresSparseNumbersInBoundedPages(t *testing.T) {
+	stored, random := newModel(), rand.New(rand.NewPCG(1, 1))
+	numbers := make([]int64, 5000)
+	for index := range numbers {
+		numbers[index] = random.Int64()
+		state := receipt.State{Version: uint64(numbers[index]), Backing: receipt.Backing{{Quantity: 1}}}
+		stored.storeExpectation(numbers[index], &expectation{state: state, owner: stored.getOwner(1)})
+	}
+	if slices.Sort(numbers); !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
+		t.Fatalf("model lists %d of %d numbers in %d pages", len(stored.listNumbers()), len(numbers), len(stored.pages))
+	}
+	for _, number := range numbers {
+		if loaded, status := stored.loadExpectation(number); status != recordLive || loaded.state.Version != uint64(number) {
+			t.Fatalf("receipt %d has status %d and state %+v", number, status, loaded.state)
+		}
+	}
+}
+
+func TestQuantilesAreTightUpperBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var halves [2]Histogram
+	durations := make([]time.Duration, 10_000)
+	for index := range durations {
+		durations[index] = time.Duration(random.ExpFloat64() * float64(50*time.Millisecond))
+		halves[index%2].addDuration(durations[index])
+	}
+	halves[0].addHistogram(&halves[1])
+	slices.Sort(durations)
+	for _, percentile := range []int{1, 50, 99, 100} {
+		exact, estimate := durations[percentile*100-1], halves[0].computeQuantile(float64(percentile)/100)
+		if estimate < exact || estimate > exact+exact/60 {
+			t.Errorf("p%d is %v, expected %v plus at most 1.6%%", percentile, estimate, exact)
+		}
+	}
+}
+
+func FuzzCombine(f *testing.F) {
+	measurements := `{"start":"2027-01-01T00:00:00Z","end":"2027-01-01T00:00:02Z","by_type":{"transfer":null},"failed_count":1}`
+	f.Add("1,2,3\n"+measurements, "0,2,3\n"+measurements)
+	f.Add("1,2,3\n"+measurements, "1,2,3\n")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		report, err := Combine([]io.Reader{strings.NewReader(first), strings.NewReader(second)})
+		if errors.Is(err, ErrInvalidPartialResult) {
+			return
+		}
+		reversed, reversedErr := Combine([]io.Reader{strings.NewReader(second), strings.NewReader(first)})
+		if err = errors.Join(err, reversedErr); err != nil || report.FinalDigest != reversed.FinalDigest {
+			t.Fatalf("the final digest depends on the order of the partial results; error is %v", err)
+		}
+	})
+}
