@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"filippo.io/edwards25519"
 )
 
 const maxLimb = 1<<limbBits + 19<<13 - 1
@@ -76,6 +78,36 @@ func FuzzFieldArithmetic(f *testing.F) {
 	})
 }
 
+// FuzzDecodePoint tests decoding directly: a point off the curve would almost always
+// fail the equation too, so verdicts cannot show a missing check.
+func FuzzDecodePoint(f *testing.F) {
+	requireIFMA(f)
+	for number := range byte(40) {
+		random, small, nearModulus := hashNumber(uint64(number)), [32]byte{number / 2}, bytes.Repeat([]byte{0xff}, 32)
+		nearModulus[0] -= number / 2
+		for _, encoded := range [][]byte{random[:], small[:], nearModulus} {
+			encoded[31] ^= number << 7
+			f.Add(encoded, number)
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte, position uint8) {
+		w, index := new(workspace), int(position)%maxDecodedPoints
+		copy(w.encodings[index][:], input)
+		vector, lane := index/laneCount, index%laneCount
+		expected, err := new(edwards25519.Point).SetBytes(w.encodings[index][:])
+		if isValid := w.decodePoints(vector + 1)[vector]>>lane&1 == 1; isValid != (err == nil) {
+			t.Fatalf("%x: valid is %t, the reference's error is %v", input, isValid, err)
+		}
+		if err == nil {
+			expectedX, _, _, _ := expected.ExtendedCoordinates()
+			reduceElement(&w.points[vector].x)
+			if actualX := w.points[vector].x.encodeLane(lane); actualX != [32]byte(expectedX.Bytes()) {
+				t.Fatalf("%x: x is %x, expected %x", input, actualX, expectedX.Bytes())
+			}
+		}
+	})
+}
+
 // The busy keys change faster than a tiny cache can hold them, so tables are
 // evicted and rebuilt while other goroutines verify.
 func TestEvictionUnderConcurrentUse(t *testing.T) {
@@ -104,6 +136,15 @@ func TestEvictionUnderConcurrentUse(t *testing.T) {
 	}
 	if count := len(verifier.keys.entriesByKey); count != capacity {
 		t.Errorf("the cache has %d keys, expected %d", count, capacity)
+	}
+}
+
+func TestEquationRejectsLanesThatFailedDecoding(t *testing.T) {
+	requireIFMA(t)
+	batch := vectorBatch{workspace: &workspace{sum: curve.identity}, valid: []bool{true, true}}
+	batch.checkEquation([]uint8{0, 1}, &curve.identity, 0b10)
+	if !slices.Equal(batch.valid, []bool{false, true}) {
+		t.Errorf("valid is %v, expected only the decoded lane", batch.valid)
 	}
 }
 

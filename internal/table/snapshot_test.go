@@ -131,3 +131,14 @@ func FuzzRestore(f *testing.F) {
 		requireNoError(t, restored.Commit())
 	})
 }
+
+func TestRollbackRestoresLayout(t *testing.T) {
+	f := newPopulatedFixture(t)
+	expected := encodeSnapshot(t, f.Snapshot())
+	f.Begin()
+	f.maps[2].Put(makeModelKey(1), make([]byte, 100_000))
+	f.Rollback()
+	if !bytes.Equal(encodeSnapshot(t, f.Snapshot()), expected) {
+		t.Fatal("snapshot differs after a reverted write to a new size class")
+	}
+}

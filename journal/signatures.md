@@ -1,0 +1,61 @@
+# Signature verification
+
+## Problem
+
+A transfer needs eight owner signature checks and a share of the certificate checks. At 20-25 µs each
+with curve25519-voi's batch verifier, the eight alone take over half of the 320 µs budget. Real batches
+are often small (1-3 votes), where the batch equation gains little, and one invalid signature makes the
+library check its whole batch again.
+
+## Design
+
+Each of the eight AVX-512 IFMA lanes checks one signature's own cofactored equation. The starting design
+assumed a random linear combination. Without one there is no randomness, no second pass, and no effect of
+an invalid signature on its neighbours.
+
+- **Comb tables** for busy keys cut 252 doublings to 15. One table has 28 KiB; a process holds at most
+  512, outside the Go heap. Wider digits would save 14 of 91 additions for 60% more memory in each of 160
+  processes; that was calculated and not built.
+- **Admission** needs 16 valid signatures, and eviction needs twice the victim's count. Building a table
+  takes 52-59 µs, about what those 16 uncached checks cost extra, so new keys cannot thrash the cache.
+- **Groups of 1-4 signatures** spread each comb over the idle lanes. The square root that decodes R then
+  is the largest part: 251 dependent squarings of 16 ns.
+- **Signing** gives each lane 32 bits of the nonce, with constant-time table selection.
+- **The generator tracks limb bounds** and fails if an addition could overflow or an IFMA operand could
+  exceed 52 bits. Random signatures would never find such a bug.
+
+`GODEBUG=cpu.avx512ifma=off` selects the library, as does any processor without IFMA. The library's
+batches are limited to 64, which bounds the work that one invalid signature causes there.
+
+## Measurements
+
+`go test -bench . ./internal/signature`, µs per signature, three runs on a shared AMD EPYC (Zen 5) at
+about 2.9 GHz. A fourth run, during an overload of the machine by other processes, was discarded.
+
+| Workload | Batch | Library | IFMA |
+|---|---|---|---|
+| 160 replica keys | 1 | 46, 40, 42 | 13.8, 9.8, 12.1 |
+| | 3 | 32, 37, 33 | 7.0, 5.5, 5.9 |
+| | 100 | 21, 19, 22 | 4.0, 2.8, 3.2 |
+| 10,000 owners, Zipf(1.2) | 20 | 22, 24, 25 | 7.0, 4.2, 5.5 |
+| | 200 | 22, 24, 20 | 5.4, 3.8, 5.1 |
+| | 2,000 | 25, 23, 23 | 4.7, 3.7, 3.7 |
+| The same, one invalid | 200 | 37, 27, 42 | 5.2, 3.8, 4.9 |
+| New keys, all invalid | 1 | 49, 50, 48 | 57, 46, 47 |
+| | 200 | 69, 64, 71 | 8.2, 6.1, 5.6 |
+| Signing | 1 | 17.6, 16.3, 17.2 | 13.6, 10.2, 12.0 |
+
+The lanes alone take a large batch from 21 to 6-8 µs, and the tables take it to 3-4 µs. For a single
+signature the lanes alone gain nothing, and the tables gain a factor of four.
+
+## What did not help, and what is left
+
+- The estimate was under 2 µs for a cached key. A field multiplication has 55 multiplier instructions, or
+  28 cycles at two per cycle, so a table addition needs at least 68 ns. It measures 102-154 ns.
+- Reordering the point formulas, and summing columns by Horner's rule, gave no gain above the noise
+  (table addition, four runs each: 102-142 ns before, 112-122 ns, then 102-154 ns). Both stayed, because
+  the result uses fewer registers.
+- Profile of cached keys: table additions 52%, square roots 9%, SHA-512 9%, doublings 7%, scalar
+  reduction about 8%. Vectorizing the hash and the reduction could save about 0.5 µs per signature.
+- A planted bug that ignores failed point decoding survived every verdict test, because a point off the
+  curve almost never satisfies the equation. Decoding now has its own differential fuzz test.
