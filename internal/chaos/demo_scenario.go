@@ -1,0 +1,170 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/byzantine"
+	"github.com/tevora-clearing/tessera/internal/incident"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// demoQuietTime separates the set-up from the lie, so that the taint does not overlap it.
+	demoQuietTime    = 2 * time.Second
+	taintPollPeriod  = 25 * time.Millisecond
+	taintWaitTimeout = 30 * time.Second
+)
+
+func runEquivocation(ctx context.Context, directory string, options equivocationOptions, progress io.Writer) (report *equivocationReport, err error) {
+	trader, err := newDemoTrader(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer trader.client.Close()
+
+	fmt.Fprintf(progress, "Moving %d unrelated receipts through ledger %d, and then among the others\n", options.rate, demoLiar)
+	unrelated, err := trader.createEndorsedReceipts(ctx, options.rate)
+	if err != nil {
+		return nil, err
+	}
+	stopLoad := trader.startLoad(ctx, unrelated)
+	report = &equivocationReport{UnrelatedCount: len(unrelated)}
+	err = trader.measureTaint(ctx, options, report, progress)
+	latencies, loadErr := stopLoad()
+	if err = errors.Join(err, loadErr); err != nil {
+		return nil, err
+	}
+	if slices.Sort(latencies); len(latencies) > 0 {
+		report.TransferCount, report.TransferP99Ms = len(latencies), latencies[len(latencies)*99/100].Milliseconds()
+	}
+	for _, found := range incident.ListIncidents(ctx, trader.client).Incidents {
+		if report.EvidenceKind, report.Evidence = found.Kind, found.Description; found.Accused != demoLiar {
+			return nil, fmt.Errorf("evidence against an honest ledger: %s", found.Description)
+		}
+	}
+	report.FalselyTaintedCount, err = trader.countTainted(ctx, unrelated, 0)
+	return report, err
+}
+
+func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptions, report *equivocationReport, progress io.Writer) error {
+	fmt.Fprintf(progress, "Ledger %d sells a receipt to ledger %d, which splits it into %d\n", demoLiar, demoFirstBuyer, options.descendantCount)
+	original, err := t.giveReceiptToLiar(ctx, options.liar == "issuer")
+	if err != nil {
+		return err
+	}
+	descendants, err := t.createDescendants(ctx, original, options.descendantCount)
+	if err != nil {
+		return err
+	}
+	time.Sleep(demoQuietTime)
+	if count, err := t.countTainted(ctx, descendants, 0); err != nil || count > 0 {
+		return errors.Join(fmt.Errorf("%d descendants are tainted before the lie", count), err)
+	}
+
+	fmt.Fprintf(progress, "Ledger %d sells the same receipt to ledger %d (%s)\n", demoLiar, demoSecondBuyer, options.lie)
+	second := t.buildOrder(original, demoSecondBuyer, t.listTransfers(original))
+	lie := byzantine.NewFork(&second.Request, original, demoFirstBuyer)
+	if options.lie != "fork" {
+		lie = byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeStatement(message.KindExport, &second.Request, original, label.NewSet(demoSecondBuyer))}}
+	}
+	start := time.Now()
+	if err := t.submitLie(ctx, lie); err != nil {
+		return err
+	}
+	report.DescendantCount = len(descendants)
+	report.TaintedCount, err = t.countTainted(ctx, descendants, taintWaitTimeout)
+	report.TaintLatencyMs = time.Since(start).Milliseconds()
+	return err
+}
+
+// giveReceiptToLiar returns one receipt at the liar. An intermediate liar then
+// withholds its statements from the issuer. Otherwise the issuer would confirm
+// the first version, and its descendants would rightly be endorsed clean.
+func (t *demoTrader) giveReceiptToLiar(ctx context.Context, isIssuer bool) ([]receipt.State, error) {
+	if isIssuer {
+		return t.issueReceipts(ctx, demoLiar, "original", 1)
+	}
+	states, err := t.issueReceipts(ctx, demoIssuer, "original", 1)
+	if err == nil {
+		err = t.submitLie(ctx, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(demoIssuer)}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.transferReceipts(ctx, states, demoLiar)
+}
+
+func (t *demoTrader) submitLie(ctx context.Context, lie byzantine.Lie) error {
+	request, err := lie.BuildRequest(demoLiar)
+	if err == nil {
+		request.Deadline = receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
+		_, err = t.submitRequest(ctx, client.NewRequest(t.client.Network(), request))
+	}
+	return err
+}
+
+// createDescendants spreads count parts of original over the honest ledgers, in two levels of splits.
+func (t *demoTrader) createDescendants(ctx context.Context, original []receipt.State, count int) ([]receipt.State, error) {
+	bought, err := t.transferReceipts(ctx, original, demoFirstBuyer)
+	if err != nil {
+		return nil, err
+	}
+	// An honest issuer accepts none of its own metal that its registry cannot trace.
+	destinations := label.NewSet(t.honestLedgers...).Subtract(original[0].Backing.Issuers()).Members()
+	partCount := min(count, max(len(destinations), (count+demoSplitSize-1)/demoSplitSize))
+	parts, err := t.splitReceipt(ctx, bought[0], demoFirstBuyer, partCount)
+	if err != nil {
+		return nil, err
+	}
+	outputs := make([][]receipt.State, partCount)
+	var group errgroup.Group
+	for index, part := range parts {
+		group.Go(func() (err error) {
+			outputs[index], err = t.splitReceipt(ctx, part, destinations[index%len(destinations)], (count+index)/partCount)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(outputs...), err
+}
+
+// countTainted reads all of states at their controllers. At each controller it
+// first waits, for at most timeout, until one of them is tainted.
+func (t *demoTrader) countTainted(ctx context.Context, states []receipt.State, timeout time.Duration) (int, error) {
+	idsByController := map[label.LedgerID][]receipt.ID{}
+	for index := range states {
+		state := &states[index]
+		idsByController[state.Controller] = append(idsByController[state.Controller], state.ID)
+	}
+	var taintedCount atomic.Int64
+	var group errgroup.Group
+	for controller, ids := range idsByController {
+		group.Go(func() error {
+			for start := time.Now(); time.Since(start) < timeout; time.Sleep(taintPollPeriod) {
+				if views, err := t.client.Read(ctx, controller, ids[0]); err != nil || !views[0].TaintedBy.IsEmpty() {
+					break
+				}
+			}
+			views, err := t.client.Read(ctx, controller, ids...)
+			for index := range views {
+				if !views[index].TaintedBy.IsEmpty() {
+					taintedCount.Add(1)
+				}
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return int(taintedCount.Load()), err
+}
