@@ -11,9 +11,13 @@ type Statistics struct {
 	Records           ledger.RecordCounts
 	Channels          []api.ChannelBacklog
 	FaultyLedgerCount int
+	SnapshotHeight    uint64
 }
 
 // Statistics returns the current sizes, in time linear in the number of ledgers.
 func (r *Replica) Statistics() Statistics {
-	return Statistics{Records: r.ledger.CountRecords(), Channels: r.listChannelBacklogs(), FaultyLedgerCount: r.ledger.FaultyLedgers().Len()}
+	return Statistics{
+		Records: r.ledger.CountRecords(), Channels: r.listChannelBacklogs(),
+		FaultyLedgerCount: r.ledger.FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
+	}
 }

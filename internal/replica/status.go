@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/channel"
@@ -50,6 +51,9 @@ func (r *Replica) Status() Status {
 	}
 	if err := cmp.Or(r.err, r.core.CheckReady(), r.checkDetectionReady()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
+		if height, storedChunks, totalChunks := r.snapshots.syncer.Progress(); height > 0 {
+			status.Cause += fmt.Sprintf("; has %d of %d chunks of the snapshot at height %d", storedChunks, totalChunks, height)
+		}
 	}
 	return status
 }

@@ -47,6 +47,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
 	output.writeGauge("view", "The consensus view.", float64(sample.View))
 	output.writeGauge("height", "The height of the last committed block.", float64(sample.Height))
+	output.writeGauge("snapshot_height", "The height of the latest snapshot.", float64(sample.SnapshotHeight))
 	output.writeGauge("pending_requests", "Requests that wait for a block.", float64(sample.PendingRequests))
 	output.writeGauge("pending_bytes", "Memory held by unanswered client entries.", float64(sample.PendingBytes))
 	output.writeGauge("state_bytes", "Memory held by the replicated state.", float64(sample.StateBytes))

@@ -21,6 +21,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/storage"
+	"github.com/tevora-clearing/tessera/internal/storage/overflow"
+	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/internal/transport"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -107,6 +109,11 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		return err
 	}
 	defer func() { err = cmp.Or(err, store.Close()) }()
+	spilled, err := overflow.New(filepath.Join(config.DataDirectory, "overflow"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
 	s := &server{identity: self, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
@@ -122,7 +129,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 
 	replicaConfig := replica.Config{
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key),
-		Verifier: self.Keyring.Verifier(), Logger: s.logger, Options: replica.DefaultOptions(),
+		Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 	}
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {

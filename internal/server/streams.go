@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,11 +16,14 @@ import (
 
 const (
 	maxStreams               = 4096
-	maxStreamsPerCertificate = 256
+	maxStreamsPerCertificate = 64
+	// batchOverheadBytes is the memory of a response batch beyond its encoding.
+	batchOverheadBytes = 512
 	// pauseResponseBytes of unsent responses stop the reading of a stream's requests.
 	pauseResponseBytes = 8 << 20
-	// maxResponseBytes of unsent responses end the stream.
-	maxResponseBytes = api.MaxResponseBatchBytes
+	// maxResponseBytes bounds the unsent responses of all streams of one
+	// certificate. Past it, a stream that is behind is ended.
+	maxResponseBytes = 2 * api.MaxResponseBatchBytes
 )
 
 // streamTable holds the open client streams. It is safe for concurrent use.
@@ -32,10 +36,10 @@ type streamTable struct {
 func (t *streamTable) addStream(client *identity.Client) (replica.ClientID, *responseQueue, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	ownCount := 0
+	ownCount, certificateBytes := 0, new(atomic.Int64)
 	for _, queue := range t.queues {
 		if queue.client.PublicKey == client.PublicKey {
-			ownCount++
+			ownCount, certificateBytes = ownCount+1, queue.certificateBytes
 		}
 	}
 	if len(t.queues) >= maxStreams || ownCount >= maxStreamsPerCertificate {
@@ -45,7 +49,7 @@ func (t *streamTable) addStream(client *identity.Client) (replica.ClientID, *res
 	if t.queues == nil {
 		t.queues = make(map[replica.ClientID]*responseQueue)
 	}
-	queue := &responseQueue{client: client}
+	queue := &responseQueue{client: client, certificateBytes: certificateBytes}
 	queue.filled.L, queue.drained.L = &queue.mutex, &queue.mutex
 	t.lastID++
 	t.queues[t.lastID] = queue
@@ -83,6 +87,8 @@ func (t *streamTable) endRevokedStreams(manifest *proof.Manifest, now time.Time)
 // responseQueue holds one stream's unsent responses. It is safe for concurrent use.
 type responseQueue struct {
 	client *identity.Client
+	// certificateBytes sums the unsent bytes of all streams of client.
+	certificateBytes *atomic.Int64
 
 	mutex           sync.Mutex
 	filled, drained sync.Cond
@@ -94,15 +100,16 @@ type responseQueue struct {
 
 // push never blocks.
 func (q *responseQueue) push(batch *api.ResponseBatch) {
-	sizeBytes := batch.SizeVT()
+	sizeBytes := batch.SizeVT() + batchOverheadBytes
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if unsentBytes := q.queuedBytes + q.sendingBytes; unsentBytes > maxResponseBytes {
+	if unsentBytes := q.certificateBytes.Load(); unsentBytes > maxResponseBytes && q.queuedBytes > 0 {
 		q.setError(status.Errorf(codes.Unavailable, "the client has not read %d bytes of responses, limit is %d", unsentBytes, maxResponseBytes))
 	}
 	if q.err == nil {
 		q.batches = append(q.batches, batch)
 		q.queuedBytes += sizeBytes
+		q.certificateBytes.Add(int64(sizeBytes))
 		q.filled.Signal()
 	}
 }
@@ -116,6 +123,7 @@ func (q *responseQueue) end(err error) {
 
 func (q *responseQueue) setError(err error) {
 	if q.err == nil && err != nil {
+		q.certificateBytes.Add(-int64(q.queuedBytes))
 		q.err, q.batches, q.queuedBytes = err, nil, 0
 		q.filled.Signal()
 		q.drained.Signal()
@@ -148,6 +156,7 @@ func (q *responseQueue) sendAll(send func(*api.ResponseBatch) error) error {
 			err = send(batches[index])
 		}
 		q.mutex.Lock()
+		q.certificateBytes.Add(-int64(q.sendingBytes))
 		q.sendingBytes = 0
 		q.drained.Signal()
 		q.setError(err)
