@@ -85,3 +85,12 @@ func TestStartReportsTheOutputOfAFailingReplica(t *testing.T) {
 		t.Errorf("error is %v, expected the replica's output", err)
 	}
 }
+
+func TestChildProcessStartsNoProcess(t *testing.T) {
+	network := createNetwork(t, t.TempDir(), Options{LedgerCount: 1})
+	network.Executable = "true"
+	t.Setenv(childVariable, "1")
+	if err := network.StartReplica(proof.ReplicaID{}); err == nil || !strings.Contains(err.Error(), childVariable) {
+		t.Errorf("error is %v, expected it to name %s", err, childVariable)
+	}
+}

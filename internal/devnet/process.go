@@ -18,6 +18,8 @@ import (
 const (
 	logFileName = "output.log"
 	pidFileName = "pid"
+	// childVariable is set in the environment of every process that a devnet starts.
+	childVariable = "TESSERA_DEVNET_CHILD"
 
 	exitPollInterval = 10 * time.Millisecond
 	// exitTimeout is how long a process gets to exit after a signal.
@@ -53,6 +55,11 @@ func (p process) findPID() int {
 
 // start starts the process unless it is running, and reports whether it did.
 func (p process) start() (isStarted bool, err error) {
+	// An executable that ignores its arguments, such as a test binary, would
+	// otherwise start copies of itself without bound.
+	if os.Getenv(childVariable) != "" {
+		return false, fmt.Errorf("cannot start %s: %s is set, so a devnet started this process", p.name, childVariable)
+	}
 	if err := os.MkdirAll(p.directory, 0o700); err != nil {
 		return false, err
 	}
@@ -80,7 +87,7 @@ func (p process) start() (isStarted bool, err error) {
 	defer logFile.Close()
 	command := exec.Command(p.command[0], p.command[1:]...)
 	// Later entries win, so the user's environment overrides the defaults.
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
+	command.Env = append([]string{childVariable + "=1", "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
