@@ -63,7 +63,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 		return
 	}
 	a.idleSyncAt = a.now.Add(idleSyncDelay)
-	a.pacer.recordCommit(a.now)
+	a.pacer.recordCommit(a.now, len(block.Payload))
 	a.counters.RequestsCommitted += uint64(len(executed.inputs.requests))
 	a.counters.DeliveriesCommitted += uint64(len(executed.inputs.deliveries))
 	a.counters.PayloadBytesCommitted += uint64(len(block.Payload))

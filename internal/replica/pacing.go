@@ -9,9 +9,11 @@ import (
 const (
 	// burstBlocks is how many blocks a ledger that was idle commits without waiting.
 	burstBlocks = 8
-	// intervalPerCommitDuration stretches the block interval when commits are
-	// slow, so that a machine short of CPU spends it on requests and not on blocks.
-	intervalPerCommitDuration = 3
+	// intervalPerOverhead stretches the block interval when commits are slow,
+	// so that a machine short of CPU spends it on requests and not on blocks.
+	intervalPerOverhead = 16
+	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
+	overheadPayloadBytes = 64 << 10
 )
 
 // pacer is the leader's token bucket for proposals. A block has a fixed cost
@@ -21,8 +23,8 @@ type pacer struct {
 	nextProposalAt receipt.Timestamp
 	// proposedAt is the time of this replica's uncommitted proposal, or 0.
 	proposedAt receipt.Timestamp
-	// commitDuration is a moving average of the time from proposal to commit.
-	commitDuration time.Duration
+	// overhead is a moving average of the time from proposal to commit, less the payload's share.
+	overhead time.Duration
 }
 
 // recordProposal takes a token. A full block takes none: waiting cannot make it larger.
@@ -31,14 +33,15 @@ func (p *pacer) recordProposal(now receipt.Timestamp, isFull bool, options *Opti
 	if isFull {
 		return
 	}
-	interval := min(max(options.BlockInterval, intervalPerCommitDuration*p.commitDuration), options.MaxBlockInterval)
+	interval := min(max(options.BlockInterval, intervalPerOverhead*p.overhead), options.MaxBlockInterval)
 	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(interval)
 }
 
-func (p *pacer) recordCommit(now receipt.Timestamp) {
+func (p *pacer) recordCommit(now receipt.Timestamp, payloadBytes int) {
 	if p.proposedAt != 0 {
 		duration := min(max(now.Sub(p.proposedAt), 0), time.Second)
-		p.commitDuration += (duration - p.commitDuration) / 8
+		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
+		p.overhead += (overhead - p.overhead) / 8
 		p.proposedAt = 0
 	}
 }

@@ -146,7 +146,10 @@ func (r *Replica) start() (err error) {
 }
 
 // Close releases the replica's memory. Background work must have ended.
-func (r *Replica) Close() { r.tables.Close() }
+func (r *Replica) Close() {
+	r.closeSnapshots()
+	r.tables.Close()
+}
 
 // halt stops the replica for good: Advance returns the first cause.
 func (r *Replica) halt(cause error) {
