@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,9 @@ type History struct {
 	Events []Event
 	// Pruned holds the ledgers whose archives may lack earlier events.
 	Pruned label.Set
+	// Unavailable holds the ledgers that did not answer. Their events, and those
+	// that only they lead to, are missing.
+	Unavailable label.Set
 	// IsTruncated reports that MaxHistoryEvents cut off the oldest events.
 	IsTruncated bool
 }
@@ -46,14 +50,16 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		responses := askAllLedgers(c, func(ledger label.LedgerID) (History, error) { return c.readHistory(ctx, ledger, current[ledger]) })
 		for range cap(responses) {
 			response := <-responses
-			if response.err != nil {
+			if errors.Is(response.err, ErrUnavailable) {
+				history.Unavailable.Add(response.ledger)
+			} else if response.err != nil {
 				return History{}, response.err
 			}
 			history.Events = append(history.Events, response.value.Events...)
 			history.Pruned = history.Pruned.Union(response.value.Pruned)
 			for _, event := range response.value.Events {
 				for _, input := range event.Details.Inputs {
-					if !visited[input.ID].Contains(input.Source) {
+					if !visited[input.ID].Union(history.Unavailable).Contains(input.Source) {
 						visited[input.ID] = visited[input.ID].Union(label.NewSet(input.Source))
 						frontier[input.Source] = append(frontier[input.Source], input.ID)
 					}
@@ -83,6 +89,8 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 }
 
 func (c *Client) queryEvents(ctx context.Context, ledger label.LedgerID, kind string, query any) (events []Event, result api.EventsResult, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	answer, err := c.QueryMatching(ctx, ledger, kind, encodeQuery(query))
 	if err != nil {
 		return nil, result, err

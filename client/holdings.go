@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -43,9 +44,10 @@ type HoldingsCursor struct {
 	FromID     receipt.ID `json:"from_id"`
 }
 
-// ListHoldings returns the live receipts of owner on ledgers, ordered by ID. It
-// is not a snapshot: a receipt that moves during the call can be missing.
-func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) ([]message.ReceiptView, error) {
+// ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and
+// the ledgers that did not answer. It is not a snapshot: a receipt that moves
+// during the call can be missing.
+func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []message.ReceiptView, unavailable label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := askLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
@@ -59,12 +61,14 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 	var pages [][]message.ReceiptView
 	for range cap(responses) {
 		response := <-responses
-		if response.err != nil {
-			return nil, response.err
+		if errors.Is(response.err, ErrUnavailable) {
+			unavailable.Add(response.ledger)
+		} else if response.err != nil {
+			return nil, unavailable, response.err
 		}
 		pages = append(pages, response.value...)
 	}
-	return SortHoldings(slices.Concat(pages...)), nil
+	return SortHoldings(slices.Concat(pages...)), unavailable, nil
 }
 
 // SortHoldings orders views by ID and keeps only the highest version of each,
@@ -96,6 +100,8 @@ func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label
 	if limit < 1 {
 		return nil, nil, fmt.Errorf("%w: limit is %d, expected at least 1", ErrInvalidRequest, limit)
 	}
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	ids, isLastRange, err := c.listCandidates(ctx, owner, ledger, cursor.RangeIndex)
 	if err != nil {
 		return nil, nil, err

@@ -15,8 +15,12 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// nextReplicaDelay is how long Query waits for one replica before it also asks the next.
-const nextReplicaDelay = 400 * time.Millisecond
+const (
+	// nextReplicaDelay is how long Query waits for one replica before it also asks the next.
+	nextReplicaDelay = 400 * time.Millisecond
+	// pageTimeout is how long a list waits for one page before it counts the ledger as unavailable.
+	pageTimeout = 10 * time.Second
+)
 
 type queryCall struct {
 	ctx     context.Context

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ed25519"
 
+	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -65,4 +66,13 @@ func (r *Request) getRoute() (sources label.Set, decider label.LedgerID) {
 		return r.Order.Sources(), r.Order.Header.Destination
 	}
 	return label.NewSet(r.Ledger), r.Ledger
+}
+
+// LoadSigner returns the Signer of publicKey from the keys of a profile directory.
+func LoadSigner(profileDirectory string, publicKey receipt.PublicKey) (Signer, error) {
+	named, err := identity.Profile{Directory: profileDirectory}.FindKey(publicKey)
+	if err != nil {
+		return nil, err
+	}
+	return NewSigner(named.Key), nil
 }

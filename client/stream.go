@@ -33,6 +33,8 @@ type stream struct {
 	flushed     chan struct{} // signals that queued is due
 	view        uint64        // as claimed by the replica
 	decidedAt   time.Time     // when the replica last reported a decision
+	// latestAcceptedStart is the start time of the last request that the replica accepted.
+	latestAcceptedStart time.Time
 }
 
 // maintainStream reconnects to replica until the client is closed.

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// A request goes to one replica first. It goes to all after silenceTimeout if
-	// that replica has decided nothing meanwhile, and otherwise after
-	// broadcastDelay, so that a busy ledger's load is not multiplied early.
+	// A request goes to one replica first. It goes to all once that replica has
+	// been silent, or has skipped it, for silenceTimeout. A replica that works
+	// through a backlog gets broadcastDelay, so that overload is not multiplied.
 	silenceTimeout = 300 * time.Millisecond
-	broadcastDelay = time.Second
+	broadcastDelay = 3 * time.Second
 	// resendInterval repeats an entry that a replica may have dropped.
 	resendInterval = 5 * time.Second
 	// The delay after an error doubles from minBackoff to maxBackoff.
@@ -82,7 +82,8 @@ func (s *session) advanceTracker(t *tracker) {
 		primary = s.getWatcher()
 	}
 	age := s.now.Sub(t.startedAt)
-	if primary.err != nil || age > broadcastDelay || min(age, s.now.Sub(primary.decidedAt)) > silenceTimeout {
+	isSkipped := !t.isWatch && t.accepted == 0 && primary.latestAcceptedStart.Sub(t.startedAt) > silenceTimeout
+	if primary.err != nil || isSkipped || age > broadcastDelay || min(age, s.now.Sub(primary.decidedAt)) > silenceTimeout {
 		t.broadcast = true
 	}
 	if age > resendInterval {
@@ -159,6 +160,7 @@ func (s *session) handleAccepted(replica *stream, tag uint64) {
 	replica.decidedAt = s.now
 	if t := s.trackers[tag]; t != nil && !t.isDecider {
 		t.accepted.add(replica)
+		replica.latestAcceptedStart = t.startedAt
 	}
 }
 

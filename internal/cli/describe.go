@@ -126,6 +126,14 @@ func (d *describer) writeReceiptTable(output io.Writer, views []message.ReceiptV
 func (s *session) printOutcome(outcome client.Outcome) error {
 	result := display.NewOutcome(&outcome)
 	err := s.env.printResult(result, func(output io.Writer) {
+		if s.env.quiet {
+			for _, created := range result.Receipts {
+				fmt.Fprintln(output, created.ID)
+			}
+			if output = s.env.stderr; outcome.Status == client.Saved {
+				return
+			}
+		}
 		fmt.Fprintf(output, "%s  order %v\n", result.Outcome, result.OrderID)
 		if result.Reason != "" {
 			fmt.Fprintln(output, escapeText(result.Reason))

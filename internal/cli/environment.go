@@ -16,6 +16,7 @@ import (
 type environment struct {
 	directory  string
 	jsonOutput bool
+	quiet      bool // set by commands that submit a request
 	stdin      io.Reader
 	stdout     io.Writer
 	stderr     io.Writer

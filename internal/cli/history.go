@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/display"
 	"github.com/tevora-clearing/tessera/internal/wallet"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 const eventTimeLayout = "2006-01-02 15:04:05.000"
@@ -28,8 +30,17 @@ func newHistoryCommand(env *environment) *cobra.Command {
 			return err
 		}
 		result := display.NewHistory(s.client.Manifest(), &history)
-		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeHistory(output, &result) })
+		err = env.printResult(result, func(output io.Writer) { s.newDescriber().writeHistory(output, &result) })
+		return cmp.Or(err, s.checkCompleteness(history.Unavailable))
 	})
+}
+
+// checkCompleteness fails a command whose result lacks the parts of unavailable.
+func (s *session) checkCompleteness(unavailable label.Set) error {
+	if unavailable.IsEmpty() {
+		return nil
+	}
+	return fmt.Errorf("the result is incomplete: no answer from %s", display.DescribeLedgers(s.client.Manifest(), unavailable))
 }
 
 func (d *describer) writeHistory(output io.Writer, history *display.History) {

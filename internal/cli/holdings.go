@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,7 +29,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		views, err := s.client.ListHoldings(ctx, owner, ledgers)
+		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
 		if err != nil {
 			return err
 		}
@@ -36,10 +37,11 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		if env.jsonOutput {
 			receipts = display.NewReceipts(views)
 		}
-		return env.printResult(map[string]any{"receipts": receipts}, func(output io.Writer) {
+		err = env.printResult(map[string]any{"receipts": receipts, "unavailable_ledgers": unavailable}, func(output io.Writer) {
 			s.newDescriber().writeReceiptTable(output, views)
 			writeKindTotals(output, views)
 		})
+		return cmp.Or(err, s.checkCompleteness(unavailable))
 	})
 }
 

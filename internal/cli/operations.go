@@ -24,6 +24,7 @@ func init() {
 // setOperationAction makes command submit operation, after bind has stored the
 // positional arguments in it.
 func (env *environment) setOperationAction(command *cobra.Command, operation wallet.Operation, bind func(arguments []string)) *cobra.Command {
+	command.Flags().BoolVarP(&env.quiet, "quiet", "q", false, "print only the IDs of the resulting receipts on standard output")
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		bind(arguments)
 		request, err := operation.BuildRequest(ctx, s.wallet)

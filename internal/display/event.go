@@ -44,14 +44,18 @@ type Input struct {
 
 // History is the JSON form of a history.
 type History struct {
-	Events        []Event   `json:"events"`
-	PrunedLedgers label.Set `json:"pruned_ledgers"`
-	Truncated     bool      `json:"truncated"`
+	Events             []Event   `json:"events"`
+	PrunedLedgers      label.Set `json:"pruned_ledgers"`
+	UnavailableLedgers label.Set `json:"unavailable_ledgers"`
+	Truncated          bool      `json:"truncated"`
 }
 
 // NewHistory returns the JSON form of history.
 func NewHistory(manifest *proof.Manifest, history *client.History) History {
-	return History{Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, Truncated: history.IsTruncated}
+	return History{
+		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned,
+		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated,
+	}
 }
 
 // NewEvents returns the JSON forms of events. The result is never nil.

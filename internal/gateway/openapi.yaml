@@ -537,16 +537,18 @@ components:
         disputed_by: {$ref: "#/components/schemas/Ledgers"}
     HistoryPage:
       type: object
-      required: [events, pruned_ledgers, truncated, next_cursor]
+      required: [events, pruned_ledgers, unavailable_ledgers, truncated, next_cursor]
       properties:
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         truncated: {type: boolean}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     HoldingsPage:
       type: object
-      required: [receipts, next_cursor]
+      required: [receipts, unavailable_ledgers, next_cursor]
       properties:
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     FeedPage:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -32,10 +33,14 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 		return nil, err
 	}
 	var views []message.ReceiptView
+	var unavailable label.Set
 	remaining, position := ledgers.Subtract(label.NewRangeSet(int(cursor.Ledger))).Members(), &cursor.HoldingsCursor
 	for startedAt := time.Now(); len(remaining) > 0 && len(views) < limit && time.Since(startedAt) < maxPageDuration; {
 		var found []message.ReceiptView
-		if found, position, err = g.client.ListHoldingsPage(request.Context(), owner, remaining[0], *position, limit-len(views)); err != nil {
+		found, position, err = g.client.ListHoldingsPage(request.Context(), owner, remaining[0], *position, limit-len(views))
+		if errors.Is(err, client.ErrUnavailable) && request.Context().Err() == nil {
+			unavailable.Add(remaining[0])
+		} else if err != nil {
 			return nil, err
 		}
 		if views = append(views, found...); position == nil {
@@ -46,7 +51,9 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if len(remaining) > 0 {
 		nextCursor = encodeCursor(holdingsCursor{remaining[0], *position})
 	}
-	return map[string]any{"receipts": display.NewReceipts(client.SortHoldings(views)), "next_cursor": nextCursor}, nil
+	return map[string]any{
+		"receipts": display.NewReceipts(client.SortHoldings(views)), "next_cursor": nextCursor, "unavailable_ledgers": unavailable,
+	}, nil
 }
 
 func (g *gateway) readFeed(request *http.Request) (any, error) {

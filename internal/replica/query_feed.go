@@ -92,6 +92,9 @@ func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byt
 
 func (f *ownerFilter) matches(part *message.Event) bool {
 	switch part.Kind {
+	case message.EventIssued:
+		part.ID = receipt.OrderID{} // It would give access to the other owners' receipts of an import.
+		return part.Receipts[0].State.Owner == f.owner
 	case message.EventExported:
 		return slices.Contains(f.inputs[part.ID], part.Versions[0].ID)
 	case message.EventRedeemed, message.EventRejected:

@@ -25,7 +25,10 @@ func (r *Replica) handleHistoryQuery(q query) {
 		r.respondWithError(q.replyAddress, api.ErrorCode_INVALID, fmt.Errorf("receipt_ids has %d IDs, limit is %d", count, api.MaxHistoryReceipts))
 		return
 	}
-	r.answerWithEvents(q, func(result *api.EventsResult) error { return searchHistory(r.store, &parameters, result) })
+	showsOrderIDs := q.client.canSeeLedger(r.config.ID.Ledger)
+	r.answerWithEvents(q, func(result *api.EventsResult) error {
+		return searchHistory(r.store, &parameters, showsOrderIDs, result)
+	})
 }
 
 // answerWithEvents responds to q with what search finds, on another thread.
@@ -40,7 +43,9 @@ func (r *Replica) answerWithEvents(q query, search func(*api.EventsResult) error
 	})
 }
 
-func searchHistory(store Store, parameters *api.HistoryQuery, result *api.EventsResult) error {
+// searchHistory omits order IDs unless showsOrderIDs is set, because an ID gives
+// access to the whole outcome, with all other receipts of a basket or an import.
+func searchHistory(store Store, parameters *api.HistoryQuery, showsOrderIDs bool, result *api.EventsResult) error {
 	firstHeight, _ := store.FirstHeight()
 	var keys, heights []uint64
 	if parameters.Warrant != "" {
@@ -58,6 +63,9 @@ func searchHistory(store Store, parameters *api.HistoryQuery, result *api.Events
 		heights = append(heights, found...)
 	}
 	matches := func(part *message.Event) bool {
+		if !showsOrderIDs {
+			part.ID = receipt.OrderID{}
+		}
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return isSelected[view.State.ID] }) ||
 			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return isSelected[input.ID] }) ||
 			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
@@ -84,7 +92,7 @@ func searchHistory(store Store, parameters *api.HistoryQuery, result *api.Events
 }
 
 // appendMatchingEvents adds the matching parts of the events at height to result,
-// and returns the size of all its events.
+// and returns the size of all its events. matches may redact its argument.
 func appendMatchingEvents(store Store, height uint64, matches func(*message.Event) bool, result *api.EventsResult) (byteCount int, err error) {
 	commit, err := readCommit(store, height)
 	if err != nil {

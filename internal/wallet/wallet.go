@@ -103,11 +103,10 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 	if cached, found := w.signers.Load(publicKey); found {
 		return cached.(client.Signer), nil
 	}
-	named, err := w.Profile.FindKey(publicKey)
+	signer, err := client.LoadSigner(w.Profile.Directory, publicKey)
 	if err != nil {
 		return nil, err
 	}
-	signer := client.NewSigner(named.Key)
 	w.signers.Store(publicKey, signer)
 	return signer, nil
 }

@@ -84,12 +84,19 @@ export function createPagedTable(columns, fetchPage) {
   const container = createElement("div", {}, "Loading…");
   /** @type {Content[][]} */
   const rows = [];
+  /** @type {Failure[]} */
+  const failures = [];
   /** @param {string} cursor @returns {Promise<void>} */
   async function appendPage(cursor) {
-    const { rows: newRows, next_cursor: nextCursor } = await fetchPage(cursor);
+    const { rows: newRows, next_cursor: nextCursor, unavailable_ledgers: unavailable = [] } = await fetchPage(cursor);
+    failures.push(...unavailable.map((ledger) => ({ ledger, error: "" })));
     if (newRows.length === 0 && nextCursor) return appendPage(nextCursor);
     rows.push(...newRows);
-    container.replaceChildren(createTable(columns, rows), nextCursor ? createActionButton("Show more", () => appendPage(nextCursor)) : "");
+    container.replaceChildren(
+      createFailureNotice(failures),
+      createTable(columns, rows),
+      nextCursor ? createActionButton("Show more", () => appendPage(nextCursor)) : "",
+    );
   }
   appendPage("").catch((error) => container.replaceChildren(createErrorNotice(error)));
   return container;

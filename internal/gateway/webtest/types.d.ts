@@ -37,6 +37,7 @@ interface LedgerEvent {
 
 interface Page {
   next_cursor: string | null;
+  unavailable_ledgers?: number[];
 }
 
 interface HistoryPage extends Page {

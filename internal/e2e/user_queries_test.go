@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// issueBatch issues one receipt per element of owners at ledger 0, in one request.
+func issueBatch(operator profile, sdk *client.Client, owners ...receipt.PublicKey) client.Outcome {
+	warrants := make([]message.Warrant, len(owners))
+	for index, owner := range owners {
+		warrants[index] = message.Warrant{Number: rand.Text(), Kind: "zinc/A", Quantity: receipt.Tonne, Owner: owner}
+	}
+	key, err := identity.Profile{Directory: operator.directory}.FindKey(sdk.Manifest().Ledgers[0].OperatorKey)
+	requireNoError(operator.t, err)
+	request := sdk.BuildIssue(0, warrants, client.Options{})
+	request.SignAsOperator(client.NewSigner(key.Key))
+	outcome, err := sdk.Submit(newContext(operator.t), request)
+	requireNoError(operator.t, err)
+	requireDeepEqual(operator.t, "issued count", len(outcome.Receipts), len(owners))
+	return outcome
+}
+
+func testParticipantPrivacy(t *testing.T, authority profile) {
+	participant := newProfile(t)
+	enrollClient(authority, participant, "--name", "participant")
+	sdk, ctx, ledgers := participant.openClient(), newContext(t), label.NewSet(0)
+	own, other := client.NewSigner(identity.GenerateKey()), client.NewSigner(identity.GenerateKey())
+	issued := issueBatch(authority, authority.openClient(), own.PublicKey(), other.PublicKey())
+
+	// One event issued both receipts, and no query may reveal the second.
+	self := client.Owner{PublicKey: own.PublicKey(), Signer: own}
+	holdings, _, holdingsError := sdk.ListHoldings(ctx, self, ledgers)
+	feed, feedError := sdk.ReadFeed(ctx, self, ledgers, nil)
+	history, historyError := sdk.GetHistory(ctx, 0, issued.Receipts[0].State.ID)
+	requireNoError(t, errors.Join(holdingsError, feedError, historyError))
+	requireDeepEqual(t, "holdings", holdings, issued.Receipts[:1])
+	requireDeepEqual(t, "receipts in the history", history.Events[0].Details.Receipts, issued.Receipts[:1])
+	requireDeepEqual(t, "feed", feed.Events, history.Events)
+
+	denials := map[string]error{}
+	impostor := client.Owner{PublicKey: other.PublicKey(), Signer: own}
+	_, _, denials["holdings without a key"] = sdk.ListHoldings(ctx, client.Owner{PublicKey: other.PublicKey()}, ledgers)
+	_, _, denials["holdings with another key"] = sdk.ListHoldings(ctx, impostor, ledgers)
+	_, denials["feed with another key"] = sdk.ReadFeed(ctx, impostor, ledgers, nil)
+	_, denials["warrant search"] = sdk.FindWarrant(ctx, 0, issued.Event().Warrants[1].Number)
+	for name, grant := range map[string]struct {
+		ledger   label.LedgerID
+		lifetime time.Duration
+	}{"signature for another ledger": {1, time.Minute}, "expired signature": {0, -time.Minute}} {
+		access := api.OwnerAccess{Owner: other.PublicKey(), Expiry: receipt.NewTimestamp(time.Now().Add(grant.lifetime))}
+		access.Signature = other.Sign(access.Digest(sdk.Network(), grant.ledger))
+		body, err := json.Marshal(access)
+		requireNoError(t, err)
+		_, denials[name] = sdk.QueryMatching(ctx, 0, api.QueryHoldings, body)
+	}
+	for name, err := range denials {
+		if !errors.Is(err, client.ErrPermissionDenied) {
+			t.Errorf("%s: error is %v, expected %v", name, err, client.ErrPermissionDenied)
+		}
+	}
+	// The request's ID would give access to its whole outcome.
+	requireDeepEqual(t, "request ID in the history", history.Events[0].Details.ID, receipt.OrderID{})
+}
+
+// testLargeLists exceeds one range of the receipt table and one page of the feed.
+func testLargeLists(t *testing.T, user profile) {
+	sdk, ctx, ledgers := user.openClient(), newContext(t), label.NewSet(0)
+	holder := client.Owner{PublicKey: identity.GetPublicKey(identity.GenerateKey())}
+	expected, listed, followed := map[receipt.ID]int{}, map[receipt.ID]int{}, map[receipt.ID]int{}
+	for len(expected) <= api.HoldingsRangeSize {
+		for _, view := range issueBatch(user, sdk, slices.Repeat([]receipt.PublicKey{holder.PublicKey}, message.MaxWarrants)...).Receipts {
+			expected[view.State.ID]++
+		}
+	}
+	views, _, err := sdk.ListHoldings(ctx, holder, ledgers)
+	requireNoError(t, err)
+	for _, view := range views {
+		listed[view.State.ID]++
+	}
+	for page := (client.FeedPage{HasMore: true}); ctx.Err() == nil && (page.HasMore || !page.Unavailable.IsEmpty()); {
+		page, err = sdk.ReadFeed(ctx, holder, ledgers, page.Next)
+		requireNoError(t, err)
+		for _, event := range page.Events {
+			followed[event.Details.Receipts[0].State.ID]++
+		}
+	}
+	if !maps.Equal(listed, expected) || !maps.Equal(followed, expected) {
+		t.Fatalf("holdings have %d and the feed has %d receipts, expected each of %d once", len(listed), len(followed), len(expected))
+	}
+}
