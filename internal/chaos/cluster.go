@@ -58,7 +58,7 @@ func StartCluster(ctx context.Context, directory string, options devnet.Options,
 	if err != nil {
 		return nil, err
 	}
-	network.ReplicaArguments = []string{replicaCommandName}
+	network.ReplicaArguments, network.AuditorArguments = []string{replicaCommandName}, []string{auditCommandName}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	cluster := &Cluster{Network: network, dishonest: label.NewSet(dishonest...)}
@@ -170,7 +170,7 @@ func (c *Cluster) reconcileProcess(current *process, required processState) erro
 		if err = errors.Join(err, identity.ReplaceFile(getConditionsPath(c.ConfigPath(current.id)), content, 0o600)); err != nil {
 			return err
 		}
-		c.signalReplica(current.id, reloadSignal)
+		c.signalIfRunning(current.id, reloadSignal)
 	}
 	if !required.isStopped && !required.IsDiskFull && c.FindPID(current.id) == 0 {
 		if err := c.StartReplica(current.id); err != nil {
@@ -178,17 +178,15 @@ func (c *Cluster) reconcileProcess(current *process, required processState) erro
 		}
 	}
 	if required.isPaused {
-		c.signalReplica(current.id, syscall.SIGSTOP)
+		c.signalIfRunning(current.id, syscall.SIGSTOP)
 	} else if previous.isPaused {
-		c.signalReplica(current.id, syscall.SIGCONT)
+		c.signalIfRunning(current.id, syscall.SIGCONT)
 	}
 	return nil
 }
 
-func (c *Cluster) signalReplica(id proof.ReplicaID, signal syscall.Signal) {
-	if pid := c.FindPID(id); pid != 0 {
-		_ = syscall.Kill(pid, signal) // It fails only if the process has exited, which detectExits reports.
-	}
+func (c *Cluster) signalIfRunning(id proof.ReplicaID, signal syscall.Signal) {
+	_ = c.SignalReplica(id, signal) // It fails only if the process is not running, which detectExits reports.
 }
 
 // applyTo adds the effect of f on replica id to state.

@@ -16,7 +16,11 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 )
 
-const replicaCommandName = "replica"
+// The subcommands that a Cluster runs in its child processes.
+const (
+	replicaCommandName = "replica"
+	auditCommandName   = "audit"
+)
 
 // Exit codes of Main.
 const (
@@ -42,7 +46,7 @@ func registerCommand(constructor func(*environment) *cobra.Command) {
 // Main executes one tessera-chaos command line and returns its exit code.
 // stderr must be safe for concurrent use.
 func Main(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	if len(arguments) > 0 && arguments[0] == "audit" { // The devnet runs its auditors in this executable too.
+	if len(arguments) > 0 && arguments[0] == auditCommandName {
 		return cli.Run(cancelOnParentExit(ctx), arguments, nil, stdout, stderr)
 	}
 	env, exitCode := &environment{stdout: stdout, stderr: stderr}, exitUsage

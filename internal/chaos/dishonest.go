@@ -34,6 +34,7 @@ type lieScript struct {
 	// accomplice equals liar unless the fault has two target ledgers.
 	liar, accomplice label.LedgerID
 	faultEnd         time.Time
+	floodCount       uint32
 	err              error
 }
 
@@ -48,7 +49,7 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 	defer cancel()
 	script := &lieScript{
 		ctx: ctx, client: e.client, profile: identity.Profile{Directory: e.cluster.Directory}, owner: client.NewSigner(key),
-		liar: liars[0], accomplice: liars[len(liars)-1], faultEnd: faultEnd,
+		liar: liars[0], accomplice: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
 	}
 	e.printProgress("begin %v", fault)
 	if lieScripts[fault.Lie](script); script.err == nil {

@@ -26,8 +26,8 @@ func (c *Cluster) copyDataDirectory(target *process) error {
 		return err
 	}
 	if !target.state.isPaused {
-		c.signalReplica(target.id, syscall.SIGSTOP)
-		defer c.signalReplica(target.id, syscall.SIGCONT)
+		c.signalIfRunning(target.id, syscall.SIGSTOP)
+		defer c.signalIfRunning(target.id, syscall.SIGCONT)
 		time.Sleep(stopDelay)
 	}
 	return os.CopyFS(config.DataDirectory+staleCopySuffix, os.DirFS(config.DataDirectory))

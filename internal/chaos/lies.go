@@ -12,8 +12,7 @@ import (
 
 const (
 	collusionLie = "collusion"
-	// floodReceiptCount exceeds an issuer's quota of parked steps per author.
-	floodReceiptCount = 20_000
+	floodLie     = "parked_step_flood"
 )
 
 // lieScripts maps each value of Fault.Lie to its script.
@@ -28,7 +27,7 @@ var lieScripts = map[string]func(*lieScript){
 	"false_dispute":       func(s *lieScript) { s.runFalseNotice(message.KindDispute) },
 	"edited_label":        (*lieScript).runEditedLabel,
 	"withheld_statements": (*lieScript).runWithheldStatements,
-	"parked_step_flood":   (*lieScript).runFlood,
+	floodLie:              (*lieScript).runFlood,
 	collusionLie:          (*lieScript).runCollusion,
 }
 
@@ -132,7 +131,7 @@ func (s *lieScript) runWithheldStatements() {
 }
 
 func (s *lieScript) runFlood() {
-	s.commitLie(s.liar, byzantine.Lie{Flood: byzantine.Flood{Issuer: honestIssuer, Destination: secondBuyer, Count: floodReceiptCount}})
+	s.commitLie(s.liar, byzantine.Lie{Flood: byzantine.Flood{Issuer: honestIssuer, Destination: secondBuyer, Count: s.floodCount}})
 	s.waitForFaultEnd()
 	bought := s.transferReceipt(s.issueReceipt(honestIssuer), secondBuyer).State
 	s.waitForConfirmation(s.transferReceipt(bought, firstBuyer).State)

@@ -90,6 +90,7 @@ type Fault struct {
 	BytesPerSecond int      `json:"bytes_per_second,omitempty"`
 	Behavior       string   `json:"behavior,omitempty"`
 	Lie            string   `json:"lie,omitempty"`
+	ReceiptCount   uint32   `json:"receipt_count,omitempty"`
 }
 
 // String returns f as a schedule line.
@@ -114,6 +115,8 @@ func (f *Fault) validate(ledgerCount int) error {
 		return errors.New("fault slow_network, and no other, needs a positive bytes_per_second")
 	case (f.Kind == ClockSkew) != (f.Offset.Duration != 0):
 		return errors.New("fault clock_skew, and no other, needs an offset")
+	case (f.Lie == floodLie) != (f.ReceiptCount > 0):
+		return errors.New("lie parked_step_flood, and no other, needs a receipt_count")
 	case !f.Kind.affectsLinks() && (f.Peers != "" || f.OneWay):
 		return fmt.Errorf("fault %s takes neither peers nor one_way", f.Kind)
 	}

@@ -165,15 +165,12 @@ var statusRanks = map[string]int{
 }
 
 func (c *Checker) checkFinalState(chain *chain) {
-	hasController := false
+	controller := chain.versions[len(chain.versions)-1].state.Controller
 	for _, read := range chain.reads {
 		if read.isFinal && read.view.Status == history.Outgoing {
 			c.reportViolation(Atomicity, read.call, "receipt %v is still OUTGOING at ledger %d after all orders finished", chain.id, read.ledger)
+		} else if read.isFinal && chain.retirement == nil && read.ledger == controller && read.view.Status != history.Active {
+			c.reportViolation(SingleControl, read.call, "receipt %v is %s at its last controller, ledger %d", chain.id, read.view.Status, controller)
 		}
-		hasController = hasController || (read.isFinal && read.view.Status == history.Active)
-	}
-	if c.result.FinalReadCount > 0 && chain.retirement == nil && !hasController {
-		c.reportViolation(SingleControl, chain.versions[len(chain.versions)-1].order.call,
-			"no final read shows receipt %v as ACTIVE at any ledger", chain.id)
 	}
 }

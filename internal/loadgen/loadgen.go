@@ -129,11 +129,11 @@ func (r *runner) runPhases(reader *trace.Reader, state *finalState) error {
 	}
 	r.drainSchedule()
 	r.probes.Wait()
+	if r.OnFinish != nil && r.ctx.Err() == nil {
+		r.OnFinish()
+	}
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
-	}
-	if r.OnFinish != nil {
-		r.OnFinish()
 	}
 	r.setPhase("final read")
 	err := r.readFinalState(state)
