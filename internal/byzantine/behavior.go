@@ -30,7 +30,7 @@ const (
 	StaleReads
 	// FalseOutcomes tells clients that orders have expired, and alters outcome events.
 	FalseOutcomes
-	// FalseSnapshots alters every state transfer message.
+	// FalseSnapshots alters half of the state transfer messages, so that true offers attract requests.
 	FalseSnapshots
 	// Corrupt alters and replays any message, and claims false views and heights.
 	Corrupt

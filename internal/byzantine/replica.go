@@ -112,7 +112,7 @@ func (h lyingHost) Send(to proof.ReplicaID, frame []byte) {
 		}
 		r.replayedFrame = frame
 	}
-	if r.drawLie(Corrupt, 8) || r.behavior.has(FalseSnapshots) && hasKind(frame, replica.FrameSnapshot) {
+	if r.drawLie(Corrupt, 8) || hasKind(frame, replica.FrameSnapshot) && r.drawLie(FalseSnapshots, 2) {
 		frame = r.flipBit(frame)
 	}
 	h.Host.Send(to, frame)

@@ -24,6 +24,14 @@ func (c Coverage) ListUnreached() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return c[name] > 0 })
 }
 
+func (c Coverage) countIf(name string, condition bool) {
+	count := c[name]
+	if condition {
+		count++
+	}
+	c[name] = count
+}
+
 // addStatus adds the counters in each named struct field of status.
 func (c Coverage) addStatus(status replica.Status) {
 	for group, counters := range reflect.ValueOf(status).Fields() {

@@ -59,6 +59,12 @@ func (s *Simulation) AwaitReplicas() {
 			if status := node.Status(); !node.IsFaulty && (!status.Ready || status.Height < height) {
 				return fmt.Errorf("replica %s is not ready at height %d", node, height)
 			}
+			if node.IsFaulty || s.options.Storage.RetentionBytes > 0 {
+				return nil
+			}
+			if firstHeight, lastHeight, found := node.store.FindGap(); found {
+				return fmt.Errorf("the archive of replica %s lacks heights %d to %d", node, firstHeight, lastHeight)
+			}
 			return nil
 		})
 	}

@@ -18,6 +18,11 @@ type chain struct {
 	events  []message.Event
 }
 
+type snapshotPosition struct {
+	ledger label.LedgerID
+	height uint64
+}
+
 type signaturePosition struct {
 	signer       proof.ReplicaID
 	messageKind  byte
@@ -41,6 +46,7 @@ func (s *Simulation) observeNode(node *Node) {
 	if s.Dishonest.Contains(node.ID.Ledger) {
 		return
 	}
+	s.observeSnapshot(node)
 	// A snapshot skips the heights below the first.
 	firstHeight, _ := node.store.FirstHeight()
 	for height := max(node.observedHeight+1, firstHeight); height <= node.store.CommittedHeight(); height++ {
@@ -53,6 +59,31 @@ func (s *Simulation) observeNode(node *Node) {
 		}
 		node.observedHeight = height
 		s.observeCommit(node, encodedHeader, encodedEvents)
+	}
+}
+
+// observeSnapshot checks that all snapshots of one height are identical.
+func (s *Simulation) observeSnapshot(node *Node) {
+	height := node.store.SnapshotHeight()
+	if height == node.observedSnapshotHeight || height == 0 {
+		return
+	}
+	node.observedSnapshotHeight = height
+	reader, err := node.store.OpenSnapshot(height)
+	if err != nil {
+		if node.store.Err() == nil && !node.HasLostData {
+			s.Failf("replica %s cannot open its snapshot at height %d: %v", node, height, err)
+		}
+		return
+	}
+	position, digest := snapshotPosition{node.ID.Ledger, height}, reader.Snapshot().Digest()
+	if known, found := s.snapshots[position]; found && known != digest {
+		s.Failf("the snapshot of replica %s at height %d differs from another replica's", node, height)
+	}
+	s.snapshots[position] = digest
+	s.Coverage["node.SnapshotsCompared"]++
+	if err := reader.Close(); err != nil {
+		s.Failf("replica %s cannot close its snapshot at height %d: %v", node, height, err)
 	}
 }
 

@@ -71,9 +71,9 @@ type process struct {
 	spinCount int
 	// isInCall is set while the replica's code runs. A Kill or CutPower in that
 	// time suppresses its later effects, and completes as deferredStop.
-	isInCall       bool
-	deferredStop   func()
-	observedHeight uint64
+	isInCall                               bool
+	deferredStop                           func()
+	observedHeight, observedSnapshotHeight uint64
 }
 
 func (s *Simulation) createNode(id proof.ReplicaID) *Node {
@@ -136,6 +136,8 @@ func (n *Node) Start() {
 		return
 	}
 	n.machine = machine
+	s.Coverage.countIf("node.StartsFromSnapshot", n.store.SnapshotHeight() > 0)
+	s.Coverage.countIf("node.StartsWithDamagedLog", n.store.Damage() != "")
 	n.observedHeight = min(machine.Status().Height, s.Height(n.ID.Ledger))
 	n.requestWakeup(0)
 }

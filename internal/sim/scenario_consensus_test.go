@@ -195,12 +195,7 @@ func runReadBeforeCertificate(s scenario) {
 	s.RunFor(time.Minute)
 	height := s.Height(source)
 	remove := s.DropPackets(func(p *Packet) bool {
-		if p.From != leader || p.Frame == nil {
-			return false
-		}
-		sent, _ := consensus.ParseMessage(p.Frame[1:])
-		_, isCommit := sent.(*consensus.Commit)
-		return isCommit || s.Height(source) > height
+		return p.From == leader && p.Frame != nil && (carries[*consensus.Commit](p) || s.Height(source) > height)
 	})
 	moved := s.moveReceipt(state, source)
 	version := s.ReadReceipt(source, state.ID).State.Version

@@ -9,6 +9,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica"
 )
 
 func TestStorageFaults(t *testing.T) {
@@ -16,6 +19,7 @@ func TestStorageFaults(t *testing.T) {
 	runUnderLoad(t, "torn_log_tail", runTornTails)
 	runUnderLoad(t, "corrupt_synced_log/middle", func(s scenario) { runCorruptLog(s, 2) })
 	runUnderLoad(t, "corrupt_synced_log/last", func(s scenario) { runCorruptLog(s, 0) })
+	runUnderLoad(t, "slow_state_transfer", runSlowStateTransfer)
 	runUnderLoad(t, "disk_full/one", func(s scenario) { runFullDisks(s, []*Node{s.FindLeader(source)}) })
 	runUnderLoad(t, "disk_full/all", func(s scenario) { runFullDisks(s, s.Replicas(source)) })
 	runUnderLoad(t, "slow_replica_memory/disk", func(s scenario) {
@@ -101,6 +105,30 @@ func runFullDisks(s scenario, nodes []*Node) {
 		node.Kill()
 		node.Disk.SetSpaceLimit(-1)
 	})()
+}
+
+func runSlowStateTransfer(s scenario) {
+	s.Issue(source, 300)
+	s.RunFor(2 * time.Second)
+	s.StartWorkload(300, 30*time.Second)
+	rebuilt, peer := s.Replicas(source)[3], s.Replicas(source)[0]
+	firstSnapshotHeight := peer.store.SnapshotHeight()
+	remove := s.AddRule(func(p *Packet) {
+		if p.To == rebuilt && p.Frame != nil && p.Frame[0] == replica.FrameSnapshot {
+			peer, p.Delay = p.From, 2*time.Second
+		} else if p.To == rebuilt && carries[*consensus.FetchResponse](p) {
+			p.CopyCount = 0 // The history is short enough for block catch-up to overtake the transfer.
+		}
+	})
+	rebuilt.Wipe()
+	rebuilt.Start()
+	s.RunFor(5 * time.Second)
+	s.expectNotReady(rebuilt, "recovering")
+	stopNodes([]*Node{peer}, (*Node).Kill)()
+	s.RunUntil(LivenessTimeout, func() bool { return rebuilt.store.SnapshotHeight() > 0 })
+	s.expect(rebuilt.store.SnapshotHeight() > 0, "the throttled transfer did not complete")
+	s.expect(peer.store.SnapshotHeight() > firstSnapshotHeight, "the transfer did not outlast a snapshot")
+	remove()
 }
 
 func runSlowReplica(s scenario) {

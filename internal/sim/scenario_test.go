@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -45,7 +47,7 @@ func runUnderLoad(t *testing.T, id string, body func(scenario)) {
 	t.Run(id, func(t *testing.T) {
 		t.Parallel()
 		for seed := range uint64(2) {
-			runScenario(t, DefaultOptions(seed), func(s scenario) {
+			runScenario(t, DefaultOptions(seed).WithFrequentSnapshots(), func(s scenario) {
 				s.StartWorkload(100, 10*time.Second)
 				s.RunFor(s.DrawDuration(time.Second, 2*time.Second))
 				body(s)
@@ -118,6 +120,16 @@ func (s scenario) countEvents(ledger label.LedgerID, kind message.EventKind, id 
 func (s scenario) listFollowers(ledger label.LedgerID) []*Node {
 	leader := s.FindLeader(ledger)
 	return slices.DeleteFunc(slices.Clone(s.Replicas(ledger)), func(node *Node) bool { return node == leader })
+}
+
+// carries reports whether p is a consensus message of type M.
+func carries[M consensus.Message](p *Packet) bool {
+	if p.Frame == nil || p.Frame[0] != replica.FrameConsensus {
+		return false
+	}
+	sent, _ := consensus.ParseMessage(p.Frame[1:])
+	_, matches := sent.(M)
+	return matches
 }
 
 // triggerAtEffect calls action before the effect of nodes with the given

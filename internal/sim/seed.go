@@ -59,6 +59,16 @@ func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	options := DefaultOptions(seed)
 	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
+	if random.IntN(4) > 0 {
+		options = options.WithFrequentSnapshots()
+		options.Storage.RetentionBytes = drawElement[int64](random, 0, 32<<10)
+	}
+	if random.IntN(4) == 0 {
+		// Limits that a hundred orders reach: records spill, and batches and deliveries split.
+		channel := &options.Replica.Channel
+		channel.BatchBytes, channel.OutboxMemoryBytes, channel.DeliveryBytes = 512, 1024, 1024
+		options.Replica.TombstoneMemoryBytes, options.Replica.ParkedStepMemoryBytes = 256, 256
+	}
 	options.Liars = map[proof.ReplicaID]byzantine.Behavior{}
 	for ledger := range label.NewRangeSet(options.LedgerCount).All() {
 		options.Policies = append(options.Policies, proof.Policies{ManualEndorsement: random.IntN(4) == 0, RequireConfirmed: random.IntN(6) == 0})

@@ -50,6 +50,15 @@ func DefaultOptions(seed uint64) Options {
 	return Options{Seed: seed, LedgerCount: 3, Replica: replica.DefaultOptions(), Storage: storage.Options{SegmentBytes: 32 << 10}}
 }
 
+// WithFrequentSnapshots returns o with sizes at which a short run takes and transfers snapshots.
+func (o Options) WithFrequentSnapshots() Options {
+	o.Replica.Snapshot = replica.SnapshotOptions{
+		Period: 500 * time.Millisecond, MinLogBytes: 16 << 10, MaxLogBytes: 32 << 10, ChunkBytes: 4 << 10, MaxLagBlocks: 8,
+	}
+	o.Storage.SegmentBytes = 16 << 10
+	return o
+}
+
 // Simulation is one network. It is not safe for concurrent use.
 type Simulation struct {
 	Manifest *proof.Manifest
@@ -73,6 +82,7 @@ type Simulation struct {
 	chains     []chain
 	workloads  []*Workload
 	signatures map[signaturePosition][64]byte
+	snapshots  map[snapshotPosition]proof.Hash
 	hasRotated bool
 	err        error
 }
@@ -84,6 +94,7 @@ func New(options Options) *Simulation {
 		Random:   rand.New(rand.NewPCG(options.Seed, 0)),
 		Coverage: Coverage{},
 		options:  options, chains: make([]chain, options.LedgerCount), signatures: map[signaturePosition][64]byte{},
+		snapshots: map[snapshotPosition]proof.Hash{},
 	}
 	for ledger := range s.Ledgers().All() {
 		info := proof.LedgerInfo{Operator: fmt.Sprint("operator-", ledger), OperatorKey: OperatorSigner(ledger).PublicKey()}
