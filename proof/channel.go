@@ -97,7 +97,7 @@ func (p *ChannelProof) decode(reader *codec.Reader) {
 	p.Certified.Decode(reader)
 	p.Receiver = label.LedgerID(reader.ReadUint8())
 	p.Acknowledged = readBounded(reader, "acknowledged batch count", maxCounter)
-	p.Steps = make([]HashStep, reader.ReadCount("hash step", maxHashSteps))
+	p.Steps = resize(p.Steps, reader.ReadCount("hash step", maxHashSteps))
 	for index := range p.Steps {
 		p.Steps[index].IsLeft = reader.ReadBool()
 		reader.ReadInto(p.Steps[index].Sibling[:])

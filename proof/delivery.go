@@ -97,14 +97,14 @@ func (d *Delivery) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads d from reader.
+// Decode reads d from reader, reusing d's slices.
 func (d *Delivery) Decode(reader *codec.Reader) {
 	start := reader.Offset()
 	d.decode(reader)
 	d.Links.Decode(reader, MaxDeliveryLinks)
 	d.FirstSequence = readBounded(reader, "first sequence number", maxCounter)
 	reader.ReadInto(d.Previous[:])
-	d.Batches = make([]Batch, reader.ReadCount("batch", MaxDeliveryBatches))
+	d.Batches = resize(d.Batches, reader.ReadCount("batch", MaxDeliveryBatches))
 	for index := range d.Batches {
 		batch := &d.Batches[index]
 		batch.Time = receipt.Timestamp(reader.ReadUint64())
@@ -120,7 +120,15 @@ func (d *Delivery) Decode(reader *codec.Reader) {
 
 // ParseDelivery decodes exactly one Delivery.
 func ParseDelivery(encoded []byte) (*Delivery, error) {
-	delivery := new(Delivery)
+	// One allocation holds the lists of a typical delivery.
+	storage := new(struct {
+		delivery Delivery
+		batches  [2]Batch
+		steps    [1]HashStep
+		path     [6]Hash
+	})
+	delivery := &storage.delivery
+	delivery.Batches, delivery.Steps, delivery.LeafPath.Hashes = storage.batches[:], storage.steps[:], storage.path[:]
 	reader := codec.NewReader(encoded)
 	delivery.Decode(&reader)
 	if err := reader.Finish(); err != nil {

@@ -34,6 +34,8 @@ func readBounded(reader *codec.Reader, name string, limit uint64) uint64 {
 	return value
 }
 
+func resize[T any](values []T, length int) []T { return slices.Grow(values[:0], length)[:length] }
+
 func appendHashes(buffer []byte, hashes []Hash) []byte {
 	buffer = codec.AppendCount(buffer, len(hashes))
 	for index := range hashes {

@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"time"
+
 	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -48,6 +50,10 @@ type Endpoint struct {
 
 	senders              []sender // By peer, like queues.
 	nextDue, lastAdvance receipt.Timestamp
+	// extraHoldTime is set once a second, at rateTime, from the growth of DeliveriesSent beyond rateCount.
+	extraHoldTime time.Duration
+	rateTime      receipt.Timestamp
+	rateCount     uint64
 	// outgoing and batchBytes are reused to encode each delivery.
 	outgoing   proof.Delivery
 	batchBytes []byte

@@ -25,15 +25,16 @@ type Options struct {
 	UnresponsiveTimeout time.Duration
 
 	// HoldTime is how long batches that no client waits for are held, so that
-	// they share a certificate and a wake-up.
-	HoldTime time.Duration
+	// they share a certificate and a wake-up. It grows to BusyHoldTime with the
+	// number of deliveries that the replica sends.
+	HoldTime, BusyHoldTime time.Duration
 	// UrgentInterval is the minimum time between two deliveries to one peer
 	// when a client waits. Raising it trades latency for fewer certificates.
 	UrgentInterval time.Duration
-	// AcknowledgeDelay is how long an acknowledgement waits for a batch to carry it.
+	// AcknowledgeDelay is how long an acknowledgement waits, beyond the hold time, for a batch to carry it.
 	AcknowledgeDelay time.Duration
 	// RetransmitTimeout must exceed AcknowledgeDelay plus a round trip and two
-	// commits. It doubles after four attempts.
+	// commits. Hold times and slow acknowledgements extend it.
 	RetransmitTimeout time.Duration
 	// DeliveryBytes is the size at which a sender starts another delivery.
 	DeliveryBytes int
@@ -48,7 +49,8 @@ func DefaultOptions() Options {
 		OutboxMemoryBytes:   128 << 20,
 		UnresponsiveTimeout: 10 * time.Second,
 		HoldTime:            100 * time.Millisecond,
-		AcknowledgeDelay:    400 * time.Millisecond,
+		BusyHoldTime:        400 * time.Millisecond,
+		AcknowledgeDelay:    300 * time.Millisecond,
 		RetransmitTimeout:   time.Second,
 		DeliveryBytes:       256 << 10,
 		WindowBytes:         8 << 20,

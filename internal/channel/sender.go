@@ -14,8 +14,12 @@ const (
 	fallbackTimeouts = 8
 	// acknowledgementsPerWindow makes a receiver acknowledge before the sender's window is full.
 	acknowledgementsPerWindow = 8
-	// deliveryOverheadBytes bounds the fixed fields of an encoded delivery.
-	deliveryOverheadBytes = 544
+	// busyDeliveryRate is the number of deliveries per second at which BusyHoldTime applies.
+	busyDeliveryRate = 60
+	// maxTimeoutFactor bounds the growth of RetransmitTimeout with slow acknowledgements,
+	// and maxExtensions how often a partial acknowledgement restarts the timer.
+	maxTimeoutFactor = 4
+	maxExtensions    = 2
 )
 
 // sender is the local state of the channel to one peer. The leader sends each
@@ -34,6 +38,12 @@ type sender struct {
 	retransmitTime receipt.Timestamp
 	expectedCount  uint64
 	attemptCount   int
+	// The timer started at timerStart, and was last set when timerCount batches were acknowledged.
+	timerStart     receipt.Timestamp
+	timerCount     uint64
+	extensionCount int
+	// latency is a decaying maximum of the time until expectedCount was acknowledged.
+	latency time.Duration
 	// Until fallbackEnd, this replica sends as the leader does, to the receivers of its last retransmission.
 	fallbackEnd       receipt.Timestamp
 	fallbackReceivers proof.SignerSet
@@ -63,10 +73,19 @@ func (e *Endpoint) getRank() int {
 	return int(e.config.ID.Index+proof.ReplicaCount-proof.LeaderIndex(e.certified.Certificate.View)) % proof.ReplicaCount
 }
 
+func (e *Endpoint) updateHoldTime(now receipt.Timestamp) {
+	if elapsed := now.Sub(e.rateTime).Abs(); elapsed >= time.Second {
+		rate := min(time.Duration(e.Counters.DeliveriesSent-e.rateCount)*time.Second/elapsed, busyDeliveryRate)
+		e.extraHoldTime = max(e.options.BusyHoldTime-e.options.HoldTime, 0) * rate / busyDeliveryRate
+		e.rateTime, e.rateCount = now, e.Counters.DeliveriesSent
+	}
+}
+
 func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 	for len(e.senders) < len(e.peers) {
 		e.senders = append(e.senders, sender{sendTime: Never, retransmitTime: Never})
 	}
+	e.updateHoldTime(now)
 	e.nextDue = Never
 	for id := range e.peers {
 		peer, sender := &e.peers[id], &e.senders[id]
@@ -105,6 +124,10 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 		if sender.attemptCount > 0 {
 			sender.rewindTo(peer)
 		}
+		// After several attempts, the time measures an outage and not a backlog.
+		if sender.retransmitTime != Never && sender.attemptCount <= 1 {
+			sender.latency = max(sender.latency*3/4, now.Sub(sender.timerStart)>>sender.attemptCount)
+		}
 		sender.attemptCount, sender.retransmitTime = 0, Never
 	}
 	if sender.retransmitTime == Never && peer.acknowledgedCount < peer.sentCount {
@@ -113,16 +136,21 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 		if sender.expectedCount = peer.sentCount; e.getRank() == 0 {
 			sender.expectedCount = peer.acknowledgedCount + 1
 		}
-		e.startRetransmitTimer(now, sender)
+		sender.timerStart, sender.extensionCount = now, 0
+		e.startRetransmitTimer(now, peer, sender)
 	}
 }
 
-func (e *Endpoint) startRetransmitTimer(now receipt.Timestamp, sender *sender) {
-	timeout := e.options.RetransmitTimeout * time.Duration(2+e.getRank()) / 2
-	if sender.attemptCount >= proof.ReplicaCount {
-		timeout *= 2
+// startRetransmitTimer staggers the replicas by rank, so that usually one retransmits.
+func (e *Endpoint) startRetransmitTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
+	base := e.options.RetransmitTimeout
+	timeout := base
+	if sender.attemptCount == 0 {
+		timeout = min(max(base+2*e.extraHoldTime, 2*sender.latency), maxTimeoutFactor*base)
+	} else if sender.attemptCount >= proof.ReplicaCount {
+		timeout = 2 * base
 	}
-	sender.retransmitTime = now.Add(timeout)
+	sender.retransmitTime, sender.timerCount = now.Add(timeout+base*time.Duration(e.getRank())/2), peer.acknowledgedCount
 }
 
 func (e *Endpoint) canSendBatches(peer *peerState, sender *sender) bool {
@@ -132,7 +160,7 @@ func (e *Endpoint) canSendBatches(peer *peerState, sender *sender) bool {
 func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
 	due := Never
 	if e.canSendBatches(peer, sender) {
-		due = now.Add(e.options.HoldTime)
+		due = now.Add(e.options.HoldTime + e.extraHoldTime)
 		if peer.urgentCount > sender.nextCount || peer.sentBytes-sender.nextBytes >= uint64(e.options.DeliveryBytes) {
 			due = min(now, sender.lastSendTime).Add(e.options.UrgentInterval)
 		}
@@ -140,7 +168,7 @@ func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sende
 	if peer.receivedBytes-sender.reportedBytes >= uint64(e.options.WindowBytes/acknowledgementsPerWindow) {
 		due = min(due, now)
 	} else if peer.receivedCount > sender.reportedCount {
-		due = min(due, now.Add(e.options.AcknowledgeDelay))
+		due = min(due, now.Add(e.options.HoldTime+e.extraHoldTime+e.options.AcknowledgeDelay))
 	}
 	sender.sendTime = min(sender.sendTime, due)
 }
@@ -207,6 +235,12 @@ func (e *Endpoint) sendNewBatches(now receipt.Timestamp, id label.LedgerID) {
 // for them to replace a leader that is down.
 func (e *Endpoint) retransmitOldest(now receipt.Timestamp, id label.LedgerID) {
 	peer, sender := &e.peers[id], &e.senders[id]
+	if peer.acknowledgedCount > sender.timerCount && sender.extensionCount < maxExtensions {
+		// The peer is slow and not cut off, so a retransmission would only add load.
+		sender.extensionCount++
+		e.startRetransmitTimer(now, peer, sender)
+		return
+	}
 	sender.attemptCount++
 	first := peer.view + uint64(sender.attemptCount+e.getRank())
 	sender.fallbackReceivers = 1<<proof.LeaderIndex(first) | 1<<proof.LeaderIndex(first+1)
@@ -214,7 +248,7 @@ func (e *Endpoint) retransmitOldest(now receipt.Timestamp, id label.LedgerID) {
 	frame, sender.expectedCount, _ = e.encodeBatches(id, peer.acknowledgedCount)
 	e.sendFrame(id, sender.fallbackReceivers, frame)
 	e.Counters.Retransmissions++
-	e.startRetransmitTimer(now, sender)
+	e.startRetransmitTimer(now, peer, sender)
 }
 
 func (e *Endpoint) sendFrame(id label.LedgerID, receivers proof.SignerSet, frame []byte) {
@@ -224,53 +258,4 @@ func (e *Endpoint) sendFrame(id label.LedgerID, receivers proof.SignerSet, frame
 			e.config.Send(proof.ReplicaID{Ledger: id, Index: index}, frame)
 		}
 	}
-}
-
-// encodeBatches returns a frame with the committed batches after the first
-// count, up to DeliveryBytes, and the channel's count and bytes at their end.
-func (e *Endpoint) encodeBatches(id label.LedgerID, count uint64) (frame []byte, endCount, endBytes uint64) {
-	state, peer, delivery := e.config.State, &e.peers[id], &e.outgoing
-	// An executed block may have applied an acknowledgement that is not yet committed.
-	state.refreshCache()
-	baseHeight := state.peers[id].acknowledgedHeight
-	if acknowledged := state.peers[id].acknowledgedCount; acknowledged >= peer.sentCount {
-		return e.encodeAcknowledgement(id), peer.sentCount, peer.sentBytes
-	} else if count = max(count, acknowledged); count > acknowledged {
-		baseHeight = state.readBatch(id, count).height
-	}
-	e.batchBytes = e.batchBytes[:0]
-	for endCount = count; endCount < min(peer.sentCount, count+proof.MaxDeliveryBatches); endCount++ {
-		batch := state.readBatch(id, endCount+1)
-		if endCount == count {
-			delivery.Previous = batch.before[0]
-		} else if len(e.batchBytes)+len(batch.encoded) > e.options.DeliveryBytes {
-			break
-		}
-		e.batchBytes, endBytes = append(e.batchBytes, batch.encoded...), batch.sentBytes
-	}
-	delivery.FirstSequence = count
-	delivery.Steps = appendSteps(delivery.Steps[:0], peer, endCount, func(count uint64) outboxBatch { return state.readBatch(id, count) })
-	state.readLinks(&delivery.Links, baseHeight, e.certified.Header.Height)
-	return e.encodeFrame(id, int(endCount-count), e.batchBytes), endCount, endBytes
-}
-
-func (e *Endpoint) encodeAcknowledgement(id label.LedgerID) []byte {
-	e.Counters.AcknowledgementsSent++
-	delivery := &e.outgoing
-	delivery.FirstSequence, delivery.Previous = 0, e.peers[id].computeRoot()
-	delivery.Steps, delivery.Links.Bodies = delivery.Steps[:0], delivery.Links.Bodies[:0]
-	return e.encodeFrame(id, 0, nil)
-}
-
-func (e *Endpoint) encodeFrame(id label.LedgerID, batchCount int, batches []byte) []byte {
-	if e.treeHeight != e.certified.Header.Height {
-		e.treeHeight = e.certified.Header.Height
-		e.tree.Build(e.leaves)
-	}
-	delivery := &e.outgoing
-	delivery.Certified, delivery.Receiver, delivery.Acknowledged = e.certified, id, e.peers[id].receivedCount
-	delivery.LeafPath = proof.MerklePath{Index: int(id), LeafCount: len(e.leaves), Hashes: e.tree.AppendPath(delivery.LeafPath.Hashes[:0], int(id))}
-	hashCount := len(delivery.Steps) + len(delivery.Links.Bodies) + len(delivery.LeafPath.Hashes)
-	frame := make([]byte, 0, deliveryOverheadBytes+hashCount*(1+len(proof.Hash{}))+len(batches))
-	return append(delivery.AppendPrefix(append(frame, e.config.FrameKind), batchCount), batches...)
 }

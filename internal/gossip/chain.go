@@ -9,7 +9,7 @@ import (
 
 const (
 	// A chain in memory grows to maxChainLength headers and then drops the older half.
-	maxChainLength = 256
+	maxChainLength = 128
 	// heightsPerIndexKey is how many of a sender's heights share an archive index key.
 	heightsPerIndexKey = 8
 )
@@ -96,7 +96,7 @@ func (c *chain) extendTo(segment *Segment) bool {
 	c.head, c.hashes, c.bodies = segment.Certified, append(c.hashes, hashes...), append(append(c.bodies, bodies...), header.BodyDigest())
 	if len(c.hashes) >= maxChainLength {
 		dropCount := len(c.hashes) - maxChainLength/2
-		c.hashes, c.bodies = slices.Clone(c.hashes[dropCount:]), slices.Clone(c.bodies[dropCount:])
+		c.hashes, c.bodies = slices.Delete(c.hashes, 0, dropCount), slices.Delete(c.bodies, 0, dropCount)
 	}
 	return true
 }

@@ -21,14 +21,15 @@ const (
 	never = receipt.Timestamp(math.MaxInt64)
 	// A scan visits up to scanStepCount parked steps. The idle interval applies
 	// while no block is committed and no step is waiting for its first attempt.
-	scanStepCount    = 1024
+	scanStepCount    = 2048
 	scanInterval     = 100 * time.Millisecond
 	idleScanInterval = time.Second
 	// burstStepCount is how many steps can be examined at once after a quiet period.
 	burstStepCount = 16
 	// maxTrackedSteps bounds Resolver.attempts. At the limit, all backoffs are reset.
 	maxTrackedSteps = 1 << 14
-	// maxBackoffDoublings caps the time between two attempts at 64 ParkedDelays.
+	// The time between two attempts starts at retryDelay and doubles maxBackoffDoublings times.
+	retryDelay          = 500 * time.Millisecond
 	maxBackoffDoublings = 6
 )
 
@@ -66,7 +67,7 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{ParkedDelay: 500 * time.Millisecond, StepInterval: 125 * time.Millisecond}
+	return Options{ParkedDelay: 800 * time.Millisecond, StepInterval: 250 * time.Millisecond}
 }
 
 type attempts struct {
@@ -123,21 +124,26 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 	r.lastScan, r.nextScan = now, never
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		if r.scheduleScan(idleScanInterval); !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
-			r.nextInvalidSearch[author] = now.Add(r.options.ParkedDelay << maxBackoffDoublings)
+			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
 			r.searchForEvidence(func() *proof.Evidence { return r.archive.findInvalidStatement(author, height) })
 		}
 		return true
 	})
 	r.budgetTime = max(r.budgetTime, now.Add(-burstStepCount*r.options.StepInterval))
 	for _, step := range r.selectSteps(now, registry) {
-		if r.budgetTime >= now || r.searchCount >= burstStepCount {
+		// Half of the burst is reserved for authors that have not just been examined.
+		limit := now.Add(-burstStepCount / 2 * r.options.StepInterval)
+		if r.lastExamined[step.Author] < limit {
+			limit = now
+		}
+		if r.budgetTime >= limit || r.searchCount >= burstStepCount {
 			break
 		}
 		if len(r.attempts) == maxTrackedSteps {
 			clear(r.attempts)
 		}
 		count := r.attempts[step.Key].count
-		r.attempts[step.Key] = attempts{count + 1, now.Add(r.options.ParkedDelay << min(count, maxBackoffDoublings))}
+		r.attempts[step.Key] = attempts{count + 1, now.Add(retryDelay << min(count, maxBackoffDoublings))}
 		r.budgetTime, r.lastExamined[step.Author] = r.budgetTime.Add(r.options.StepInterval), now
 		r.examineStep(step, count)
 	}
@@ -155,7 +161,9 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 		remaining--
 		if r.scheduleScan(idleScanInterval); now.Sub(step.ParkedAt) < r.options.ParkedDelay {
 			r.scheduleScan(scanInterval)
-		} else if previous := r.attempts[step.Key]; now >= previous.nextTime && r.isWorthExamining(step, registry) {
+		} else if previous := r.attempts[step.Key]; now < previous.nextTime {
+			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
+		} else if r.isWorthExamining(step, registry) {
 			if previous.count == 0 {
 				r.scheduleScan(scanInterval)
 			}

@@ -242,8 +242,8 @@ func TestFloodHasBoundedCostAndHidesNoOtherAuthor(t *testing.T) {
 		replica.parked = append(replica.parked, ledger.ParkedStep{Key: ledger.StepKey{byte(index), byte(index >> 8)}, Kind: message.KindExport, Author: firstVictim})
 	}
 	network.sendStatement(liar, issuer, first.Export)
-	if network.runFor(10 * time.Second); replica.blockReadCount > burstStepCount+80 {
-		t.Fatalf("the flood caused %d searches in 10 s, limit is %d", replica.blockReadCount, burstStepCount+80)
+	if network.runFor(10 * time.Second); replica.blockReadCount > burstStepCount+40 {
+		t.Fatalf("the flood caused %d searches in 10 s, limit is %d", replica.blockReadCount, burstStepCount+40)
 	}
 	network.parkStatement(liar, second.Export)
 	network.runFor(2 * time.Second)
