@@ -20,7 +20,7 @@ const modulePrefix = "github.com/tevora-clearing/tessera/"
 // A package imports only from later layers, or within its own directory tree.
 var (
 	testToolLayers = []string{
-		"cmd/tessera-chaos tools experiments bench internal/e2e",
+		"cmd/tessera-chaos tools examples experiments bench internal/e2e",
 		"internal/chaos internal/prooftest",
 		"internal/sim",
 		"internal/byzantine internal/soundness internal/planted",
