@@ -29,6 +29,24 @@ func ApplyItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex 
 	if err := checkInputs(item, states); err != nil {
 		return outputs, err
 	}
+	for index := range states {
+		if !item.Inputs[index].Matches(&states[index]) {
+			return outputs, fmt.Errorf("%w: receipt %v", ErrStateMismatch, item.Inputs[index].ID)
+		}
+	}
+	return produceOutputs(outputs, orderID, header, itemIndex, item, states)
+}
+
+// ApplyDecodedItem is ApplyItem for states that DecodeWithStates returned with
+// item. They match its inputs by construction, so it does not hash them again.
+func ApplyDecodedItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
+	if err := checkInputs(item, states); err != nil {
+		return outputs, err
+	}
+	return produceOutputs(outputs, orderID, header, itemIndex, item, states)
+}
+
+func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
 	start := len(outputs)
 	outputs = resizeSlice(outputs, start+item.OutputCount())
 	produced := outputs[start:]
@@ -83,9 +101,6 @@ func checkInputs(item *Item, states []State) error {
 	}
 	for index := range states {
 		state := &states[index]
-		if !item.Inputs[index].Matches(state) {
-			return fmt.Errorf("%w: receipt %v", ErrStateMismatch, item.Inputs[index].ID)
-		}
 		if err := state.Validate(label.MaxLedgers); err != nil {
 			return err
 		}

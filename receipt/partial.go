@@ -116,6 +116,16 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 // DecodeWithStates reads the output of AppendWithStates into p and returns the
 // states, reusing the memory of states. Each returned state matches its input.
 func (p *PartialOrder) DecodeWithStates(reader *codec.Reader, states []State) []State {
+	return p.decodeWithStates(reader, states, (*State).Digest)
+}
+
+// DecodeWithUnhashedStates is DecodeWithStates for a caller that already has the
+// order ID. It leaves the digests of the states' inputs zero.
+func (p *PartialOrder) DecodeWithUnhashedStates(reader *codec.Reader, states []State) []State {
+	return p.decodeWithStates(reader, states, func(*State) Digest { return Digest{} })
+}
+
+func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, computeDigest func(*State) Digest) []State {
 	states = states[:0]
 	p.Header.Decode(reader)
 	p.Items = resizeSlice(p.Items, reader.ReadCount("item", MaxInputs))
@@ -130,7 +140,7 @@ func (p *PartialOrder) DecodeWithStates(reader *codec.Reader, states []State) []
 			states = resizeSlice(states, len(states)+1)
 			state := &states[len(states)-1]
 			state.Decode(reader)
-			item.Inputs[index] = state.AsInput()
+			item.Inputs[index] = Input{Source: state.Controller, ID: state.ID, Digest: computeDigest(state), Owner: state.Owner}
 		}
 	}
 	p.decodeProof(reader)

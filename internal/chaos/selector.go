@@ -51,11 +51,7 @@ func (s Selector) resolveReplicas(ctx context.Context, network *devnet.Network) 
 	var selected []proof.ReplicaID
 	for _, term := range terms {
 		for ledger := range term.ledgers.All() {
-			indexes, err := term.resolveIndexes(ctx, network, ledger)
-			if err != nil {
-				return nil, err
-			}
-			for _, index := range indexes {
+			for _, index := range term.resolveIndexes(ctx, network, ledger) {
 				if id := (proof.ReplicaID{Ledger: ledger, Index: index}); !slices.Contains(selected, id) {
 					selected = append(selected, id)
 				}
@@ -65,16 +61,16 @@ func (s Selector) resolveReplicas(ctx context.Context, network *devnet.Network) 
 	return selected, nil
 }
 
-func (t selectorTerm) resolveIndexes(ctx context.Context, network *devnet.Network, ledger label.LedgerID) ([]uint8, error) {
+func (t selectorTerm) resolveIndexes(ctx context.Context, network *devnet.Network, ledger label.LedgerID) []uint8 {
 	switch t.replica {
 	case "":
-		return []uint8{0, 1, 2, 3}, nil
+		return []uint8{0, 1, 2, 3}
 	case "leader", "follower":
-		leader, err := network.FindLeader(ctx, ledger)
+		leader, _ := network.FindLeader(ctx, ledger) // In a ledger that is down, replica 0 counts as the leader.
 		if t.replica == "follower" {
 			leader.Index = (leader.Index + proof.ReplicaCount - 1) % proof.ReplicaCount
 		}
-		return []uint8{leader.Index}, err
+		return []uint8{leader.Index}
 	}
-	return []uint8{t.replica[0] - '0'}, nil
+	return []uint8{t.replica[0] - '0'}
 }
