@@ -4,8 +4,10 @@
 package merkle
 
 import (
-	"crypto/sha256"
 	"slices"
+	"unsafe"
+
+	"github.com/tevora-clearing/tessera/internal/hashing"
 )
 
 // Hash is a leaf hash, an interior hash or a root.
@@ -14,23 +16,42 @@ type Hash = [32]byte
 const (
 	leafPrefix     = 0
 	interiorPrefix = 1
+	pairsPerBatch  = 16
 )
 
 // HashLeaf returns the leaf hash of data. A caller may instead hash leaves
 // under its own domain tag, provided that the tag's first byte is not 1.
-func HashLeaf(data []byte) (hash Hash) {
-	hasher := sha256.New()
-	hasher.Write([]byte{leafPrefix})
-	hasher.Write(data)
-	hasher.Sum(hash[:0])
-	return hash
+func HashLeaf(data []byte) Hash { return hashing.Sum256Prefixed(leafPrefix, data) }
+
+// AppendLeafHashes appends HashLeaf of each of leaves. It is several times faster
+// than separate calls.
+func AppendLeafHashes(hashes []Hash, leaves [][]byte) []Hash {
+	start := len(hashes)
+	hashes = slices.Grow(hashes, len(leaves))[:start+len(leaves)]
+	hashing.Sum256Batch(hashes[start:], leafPrefix, leaves)
+	return hashes
 }
 
 func hashChildren(left, right *Hash) Hash {
 	buffer := [65]byte{interiorPrefix}
 	copy(buffer[1:], left[:])
 	copy(buffer[33:], right[:])
-	return sha256.Sum256(buffer[:])
+	return hashing.Sum256(buffer[:])
+}
+
+// appendParents appends the level above children, which may start where it does.
+func appendParents(nodes, children []Hash) []Hash {
+	start, pairCount := len(nodes), len(children)/2
+	nodes = slices.Grow(nodes, len(children)-pairCount)[:start+pairCount]
+	var pairs [pairsPerBatch][]byte
+	for first := 0; first < pairCount; first += len(pairs) {
+		count := min(len(pairs), pairCount-first)
+		for index := range count {
+			pairs[index] = unsafe.Slice((*byte)(unsafe.Pointer(&children[2*(first+index)])), 2*len(Hash{}))
+		}
+		hashing.Sum256Batch(nodes[start+first:], interiorPrefix, pairs[:count])
+	}
+	return append(nodes, children[2*pairCount:]...)
 }
 
 // ComputeRoot returns the root over leaves, or the zero hash if there are none.
@@ -41,12 +62,12 @@ func ComputeRoot(leaves []Hash) Hash {
 	case 1:
 		return leaves[0]
 	}
-	leftCount := 1
-	for 2*leftCount < len(leaves) {
-		leftCount *= 2
+	var storage [2 * pairsPerBatch]Hash
+	level := appendParents(storage[:0], leaves)
+	for len(level) > 1 {
+		level = appendParents(level[:0], level)
 	}
-	left, right := ComputeRoot(leaves[:leftCount]), ComputeRoot(leaves[leftCount:])
-	return hashChildren(&left, &right)
+	return level[0]
 }
 
 // Tree stores every node, so that proofs need no hashing. The zero value is an empty tree.
@@ -73,12 +94,7 @@ func (t *Tree) Build(leaves []Hash) {
 	t.leafCount = len(leaves)
 	t.nodes = append(slices.Grow(t.nodes[:0], nodeCount), leaves...)
 	for start, end := 0, len(leaves); end-start > 1; start, end = end, len(t.nodes) {
-		for index := start; index+1 < end; index += 2 {
-			t.nodes = append(t.nodes, hashChildren(&t.nodes[index], &t.nodes[index+1]))
-		}
-		if (end-start)%2 == 1 {
-			t.nodes = append(t.nodes, t.nodes[end-1])
-		}
+		t.nodes = appendParents(t.nodes, t.nodes[start:end])
 	}
 }
 

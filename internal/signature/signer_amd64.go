@@ -46,11 +46,12 @@ func (s *vectorSigner) Sign(digest [32]byte) [64]byte {
 	var message [64]byte
 	copy(message[:], s.noncePrefix[:])
 	copy(message[32:], digest[:])
-	nonce := hashToScalar(message[:])
+	nonce := reduceDigest(sha512.Sum512(message[:]))
 
 	item := Item{PublicKey: s.publicKey, Digest: digest}
 	*(*[32]byte)(item.Signature[:32]) = multiplyBase(encodeScalar(nonce))
-	response := computeChallenge(&item)
+	challengeInput := item.encodeChallengeInput()
+	response := reduceDigest(sha512.Sum512(challengeInput[:]))
 	response.Add(response.Mul(&response, &s.secret), &nonce)
 	*(*[32]byte)(item.Signature[32:]) = encodeScalar(response)
 	return item.Signature

@@ -1,12 +1,13 @@
 package signature
 
 import (
-	"crypto/sha512"
 	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"golang.org/x/sys/cpu"
+
+	"github.com/tevora-clearing/tessera/internal/hashing"
 )
 
 // maxVectorBatchSize is how many items are sorted into cached and uncached at once.
@@ -91,9 +92,9 @@ func (b *vectorBatch) verifyCached(indexes []uint8) {
 	for vector := range vectorCount {
 		lanes := getLanes(indexes, vector)
 		layout := b.setBaseRows(lanes)
+		challenges := b.computeChallenges(lanes)
 		for lane, index := range lanes {
-			challenge := encodeScalar(computeChallenge(&b.items[index]))
-			b.setRows(layout, lane, keyComb, b.keys[index].table[:], &challenge)
+			b.setRows(layout, lane, keyComb, b.keys[index].table[:], &challenges[lane])
 		}
 		b.sumRows(layout, keyComb)
 		b.checkEquation(lanes, &b.points[vector], validLanes[vector])
@@ -111,9 +112,9 @@ func (b *vectorBatch) verifyUncached(indexes []uint8) {
 		lanes, otherTerms := getLanes(indexes, vector), &b.points[vector]
 		b.sumRows(b.setBaseRows(lanes), baseComb)
 		otherTerms.addPoint(&b.sum)
-		for lane, index := range lanes {
-			challenge := encodeScalar(computeChallenge(&b.items[index]))
-			for position, digit := range recodeWindows(&challenge) {
+		challenges := b.computeChallenges(lanes)
+		for lane := range lanes {
+			for position, digit := range recodeWindows(&challenges[lane]) {
 				b.digits[position][lane] = int64(digit)
 			}
 		}
@@ -146,17 +147,28 @@ func (b *vectorBatch) checkEquation(lanes []uint8, otherTerms *pointVector, vali
 	}
 }
 
-// computeChallenge returns k = SHA-512(R, A, digest) modulo the group order.
-func computeChallenge(item *Item) scalar.Scalar {
-	var message [96]byte
+// computeChallenges returns each lane's k = SHA-512(R, A, digest) modulo the group order.
+func (b *vectorBatch) computeChallenges(lanes []uint8) (challenges [laneCount][32]byte) {
+	var messages [laneCount][96]byte
+	var digests [laneCount][64]byte
+	for lane, index := range lanes {
+		messages[lane] = b.items[index].encodeChallengeInput()
+	}
+	hashing.Sum512Batch(digests[:], messages[:len(lanes)])
+	for lane := range lanes {
+		challenges[lane] = encodeScalar(reduceDigest(digests[lane]))
+	}
+	return challenges
+}
+
+func (item *Item) encodeChallengeInput() (message [96]byte) {
 	copy(message[:], item.Signature[:32])
 	copy(message[32:], item.PublicKey[:])
 	copy(message[64:], item.Digest[:])
-	return hashToScalar(message[:])
+	return message
 }
 
-func hashToScalar(message []byte) (result scalar.Scalar) {
-	digest := sha512.Sum512(message)
+func reduceDigest(digest [64]byte) (result scalar.Scalar) {
 	_, _ = result.SetBytesModOrderWide(digest[:]) // fails only for a wrong length
 	return result
 }

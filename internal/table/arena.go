@@ -11,6 +11,10 @@ const (
 	maxHeapBytes  = 2 << 20
 	mappingSize   = 64 << 20
 	cacheLineSize = 64
+	// An arena of at least minPrefaultedBytes keeps prefaultSize bytes resident ahead
+	// of its allocations, so that its page faults do not delay the caller.
+	minPrefaultedBytes = 16 << 20
+	prefaultSize       = 2 << 20
 )
 
 // arena allocates zeroed memory that is freed all at once, when the store and
@@ -20,6 +24,8 @@ type arena struct {
 	heapBytes      int
 	mappings       [][]byte
 	unused         []byte
+	unfaulted      []byte // the end of the last mapping
+	mappedBytes    int    // allocated from mappings
 }
 
 func newArena() *arena {
@@ -36,10 +42,18 @@ func (a *arena) allocateBytes(size int) []byte {
 	alignedSize := (size + cacheLineSize - 1) &^ (cacheLineSize - 1)
 	if len(a.unused) < alignedSize {
 		a.unused = offheap.Allocate(mappingSize)
-		a.mappings = append(a.mappings, a.unused)
+		a.mappings, a.unfaulted = append(a.mappings, a.unused), a.unused
 	}
 	data := a.unused[:size:size]
 	a.unused = a.unused[alignedSize:]
+	if len(a.unfaulted) > len(a.unused) {
+		a.unfaulted = a.unfaulted[(len(a.unfaulted)-len(a.unused))/prefaultSize*prefaultSize:]
+	}
+	a.mappedBytes += alignedSize
+	if a.mappedBytes >= minPrefaultedBytes && len(a.unfaulted) > max(len(a.unused)-prefaultSize, 0) {
+		offheap.Prefault(a.unfaulted[:prefaultSize])
+		a.unfaulted = a.unfaulted[prefaultSize:]
+	}
 	return data
 }
 

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 )
@@ -66,4 +67,49 @@ func BenchmarkLargeTable(b *testing.B) {
 			requireNoError(b, restoreSnapshot(store, encoded))
 		}
 	})
+}
+
+// BenchmarkColdTables rotates over more small tables than the processor's cache holds.
+func BenchmarkColdTables(b *testing.B) {
+	const tableCount, recordCount, keyCount = 1000, 5000, 32
+	store := NewStore(Options{})
+	defer store.Close()
+	var value [88]byte
+	for range tableCount {
+		table := store.NewTable("receipts", 8, len(value))
+		store.Begin()
+		for number := range recordCount {
+			table.Put(encodeNumber(number), value[:])
+		}
+		requireNoError(b, store.Commit())
+	}
+	random, keys := rand.New(rand.NewPCG(1, 0)), make([]byte, 8*keyCount)
+	b.ResetTimer()
+	for start := 0; start < b.N; start += keyCount {
+		table := store.tables[random.IntN(tableCount)]
+		for index := range keyCount {
+			binary.BigEndian.PutUint64(keys[8*index:], random.Uint64N(recordCount))
+		}
+		store.Begin()
+		table.Prefetch(keys)
+		for index := range keyCount {
+			table.Put(keys[8*index:][:8], value[:])
+		}
+		_, err := store.WriteDigest()
+		requireNoError(b, errors.Join(err, store.Commit()))
+	}
+}
+
+func BenchmarkInsert(b *testing.B) {
+	store := NewStore(Options{})
+	defer store.Close()
+	var value [88]byte
+	table := store.NewTable("receipts", 8, len(value))
+	for start := 0; start < b.N; start += 1000 {
+		store.Begin()
+		for number := range 1000 {
+			table.Put(encodeNumber(start+number), value[:])
+		}
+		requireNoError(b, store.Commit())
+	}
 }

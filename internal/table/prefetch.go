@@ -2,14 +2,19 @@ package table
 
 import "slices"
 
-// prefetchBatchSize is how many lookups overlap their cache misses.
-const prefetchBatchSize = 64
+const (
+	// prefetchBatchSize is how many lookups overlap their cache misses.
+	prefetchBatchSize = 64
+	// minPrefetchedRecords is low because, with many processes per core, even a
+	// small table has left the processor's cache by the next block.
+	minPrefetchedRecords = 256
+)
 
 // Prefetch loads into the processor's cache what Get, Put and Delete need for each
-// of the concatenated keys. It changes no result. In a large table it is several
-// times cheaper than the cache misses it avoids, because its misses overlap.
+// of the concatenated keys. It changes no result. It is cheaper than
+// the cache misses it avoids, because its misses overlap.
 func (t *Table) Prefetch(keys []byte) {
-	if t.index.depth == 0 {
+	if t.residentCount < minPrefetchedRecords {
 		return
 	}
 	var buffer [prefetchBatchSize]indexEntry
@@ -37,14 +42,14 @@ func (t *Table) Prefetch(keys []byte) {
 // prefetchEntries loads the start of each probe sequence. Go has no prefetch
 // instruction; independent loads in a short loop have the same effect.
 func (x *hashIndex) prefetchEntries(probes []indexEntry) {
-	if x.depth == 0 {
+	if x.directory == nil {
 		return
 	}
 	const entriesPerCacheLine = 8
 	var sum indexEntry
 	for _, probe := range probes {
-		entries, position := (*[maxSegmentEntries]indexEntry)(x.getSegment(probe).entries), probe.getHash()
-		sum += entries[position%maxSegmentEntries] + entries[(position+entriesPerCacheLine-1)%maxSegmentEntries]
+		entries, position := x.getSegment(probe).entries, int(probe.getHash())
+		sum += entries[position&(len(entries)-1)] + entries[(position+entriesPerCacheLine-1)&(len(entries)-1)]
 	}
 	x.prefetchSum += sum
 }

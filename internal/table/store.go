@@ -7,17 +7,17 @@
 package table
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash"
 	"hash/maphash"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 )
 
 // writeBufferSize is how many bytes of encoded writes are hashed in one call.
-const writeBufferSize = 16 << 10
+const writeBufferSize = 2 << 10
 
 // Options configures a Store.
 type Options struct {
@@ -41,7 +41,7 @@ type Store struct {
 
 	isOpen      bool
 	undo        undoLog
-	writeHash   hash.Hash
+	writeHash   xxhash.Digest
 	writeBuffer []byte
 	slotBuffer  []byte
 	keyBuffer   []byte
@@ -53,7 +53,7 @@ func NewStore(options Options) *Store {
 	if options.Overflow == nil {
 		options.Overflow = &memoryOverflow{}
 	}
-	return &Store{memory: newArena(), seed: maphash.MakeSeed(), overflow: options.Overflow, writeHash: sha256.New()}
+	return &Store{memory: newArena(), seed: maphash.MakeSeed(), overflow: options.Overflow}
 }
 
 // Begin opens a transaction. Every write needs one.
@@ -64,11 +64,13 @@ func (s *Store) Begin() {
 	s.writeBuffer = s.writeBuffer[:0]
 }
 
-// WriteDigest returns the SHA-256 digest of the sequence of writes since Begin.
+// WriteDigest returns a zero-padded 64-bit checksum of the writes since Begin. It
+// detects a replica that diverged by accident, and proves nothing to anyone else.
 // If it returns an error (see Err), the transaction may have missed records.
-func (s *Store) WriteDigest() ([32]byte, error) {
+func (s *Store) WriteDigest() (digest [32]byte, err error) {
 	s.flushWrites()
-	return [32]byte(s.writeHash.Sum(nil)), s.err
+	s.writeHash.Sum(digest[:0])
+	return digest, s.err
 }
 
 // Commit closes the transaction, keeps its writes and spills the tables that

@@ -3,3 +3,6 @@
 package offheap
 
 func adviseHugePages([]byte) {}
+
+// Prefault has an effect only on Linux.
+func Prefault([]byte) {}
