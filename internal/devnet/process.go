@@ -90,7 +90,7 @@ func (p process) start() (isStarted bool, err error) {
 	command.Env = append([]string{childVariable + "=1", "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := command.Start(); err != nil {
+	if err := startCommand(command); err != nil {
 		return false, fmt.Errorf("start %s: %w", p.name, err)
 	}
 	go func() { _ = command.Wait() }() // Reaps the process. Its log has the cause of the exit.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package devnet
+
+import "os/exec"
+
+func startCommand(command *exec.Cmd) error { return command.Start() }
