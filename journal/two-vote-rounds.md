@@ -42,6 +42,8 @@ its report could then hold a lock that no other replica accepts.
   replaced without waiting for a timer.
 - **The timeout adapts** to three times the slowest recent commit, and ignores time in which the process did not run.
   Censorship has its own timer, so a leader that crawls to lengthen the timeout is still replaced.
+- **A broken connection to the leader is a timeout.** The adaptive timeout is longest at the peak, which is when a killed
+  leader must be replaced fastest. It takes two replicas, so one bad link changes nothing.
 - **The leader prefers reports with locks.** Otherwise a replica with a minority lock would hold its reads on an idle ledger.
 - **The first start has no prepare limit**, so a new ledger stays in view 0.
 - The Core calls small interfaces, and does not return effects. It can then send the prepare before it executes the block,

@@ -68,6 +68,8 @@ type peer struct {
 	nonces        [proof.ReplicaCount]pendingNonce
 	requestedView uint64
 	isRecovering  bool
+	// isDisconnected is set until the next message, or until it has caused a timeout.
+	isDisconnected bool
 	// reachableUntil is on the monotonic clock.
 	reachableUntil time.Duration
 	servedBytes    int // of fetch responses since the last periodic status
@@ -124,6 +126,7 @@ func (c *Core) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) 
 		c.counters.MalformedMessages++
 		return
 	}
+	c.peers[from].isDisconnected = false
 	c.peers[from].reachableUntil = c.timers.elapsed + missedStatusLimit*c.options.StatusInterval
 	switch message := message.(type) {
 	case *Proposal:
@@ -154,6 +157,12 @@ func (c *Core) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) 
 func (c *Core) HandleCertificate(now receipt.Timestamp, certified proof.CertifiedHeader) {
 	c.timers.advance(now)
 	c.observeCertificate(&certified)
+}
+
+// HandleDisconnect reports that the process of the replica at index has closed
+// its connection. If that is the leader, the replica times out without waiting.
+func (c *Core) HandleDisconnect(index uint8) {
+	c.peers[index].isDisconnected, c.peers[index].reachableUntil = true, 0
 }
 
 // Tick takes every step that the recorded messages and the time allow. An

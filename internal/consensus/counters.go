@@ -26,7 +26,9 @@ type Counters struct {
 	// JoinedTimeouts followed the timeouts of two peers.
 	JoinedTimeouts uint64
 	// LeaderResignations are timeouts sent because the leader timed out or is recovering.
-	LeaderResignations        uint64
+	LeaderResignations uint64
+	// LeaderDisconnects are timeouts sent because the leader closed its connection.
+	LeaderDisconnects         uint64
 	ViewsEnteredByTimeouts    uint64
 	ViewsEnteredByCertificate uint64
 	ReportsSigned             uint64

@@ -150,6 +150,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		n.start()
 	case "kill":
 		n.core = nil
+	case "disconnect":
+		n.core.HandleDisconnect(uint8(a.getNumber("from")))
 	case "cut-power":
 		n.cutPower(0)
 	case "wipe":

@@ -64,6 +64,9 @@ func (c *Core) findTimeoutCause() *uint64 {
 	case leader.requestedView > c.state.View || leader.isRecovering:
 		// A leader can force a view change by silence, so its word is enough.
 		return &c.counters.LeaderResignations
+	case leader.isDisconnected:
+		leader.isDisconnected = false
+		return &c.counters.LeaderDisconnects
 	case !c.timers.isWaiting:
 		return nil
 	case c.timers.elapsed >= c.getProgressDeadline():

@@ -3,8 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/internal/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -123,6 +125,10 @@ func (c *Call) handleResponse(answer response) {
 		if c.notFound |= sender; answer.notFound.Covered {
 			c.covered |= sender
 		}
+		c.maybeExpire()
+	case answer.err != nil && strings.Contains(answer.err.Text, archive.ErrPruned.Error()) && c.Request.Kind != message.RequestOrder:
+		// The ledger has decided, and pruned the event before the deadline.
+		c.notFound |= sender
 		c.maybeExpire()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/storage/memfs"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // target is the ledger that a fault applies to. Its roles keep a run within the
@@ -24,7 +25,7 @@ type fault struct {
 }
 
 var faults = []fault{
-	{"Kill", func(t target) func() { return stopNodes(t.drawNodes(), (*Node).Kill) }},
+	{"Kill", func(t target) func() { return stopNodes(t.drawNodes(), t.killAndDisconnect) }},
 	{"PowerLoss", func(t target) func() { return stopNodes(t.drawNodes(), (*Node).CutPower) }},
 	{"PowerLossInStep", target.cutPowerInSteps},
 	{"Pause", target.pauseNodes},
@@ -61,6 +62,14 @@ func (t target) drawNodes() []*Node {
 func stopNodes(nodes []*Node, stop func(*Node)) func() {
 	ApplyToNodes(nodes, stop)
 	return func() { ApplyToNodes(nodes, (*Node).Start) }
+}
+
+// killAndDisconnect also closes the node's connections, as its operating system would.
+func (t target) killAndDisconnect(node *Node) {
+	node.Kill()
+	for _, peer := range t.nodes {
+		peer.enqueue(func(receipt.Timestamp) { peer.machine.HandlePeerDisconnect(node.ID) })
+	}
 }
 
 // cutPowerInSteps repeatedly cuts the power between two effects of a replica,

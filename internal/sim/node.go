@@ -26,6 +26,7 @@ const maxSpinCount = 1000
 // Machine is a production replica or a lying one.
 type Machine interface {
 	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandlePeerDisconnect(peer proof.ReplicaID)
 	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
 	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
 	Status() replica.Status
