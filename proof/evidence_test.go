@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -143,4 +144,20 @@ func TestVerifyRelay(t *testing.T) {
 	expectError(t, relay.Verify(keyring), proof.ErrInvalidCertificate, "vote signature")
 	relay.Statements[0].Message = []byte("invented")
 	expectError(t, relay.Verify(keyring), proof.ErrInvalidProof, "statement 0")
+}
+
+// TestVersion1EvidenceFile verifies files that a running network wrote. Later
+// versions must still accept them, so never regenerate them.
+func TestVersion1EvidenceFile(t *testing.T) {
+	manifestFile, err := os.ReadFile("testdata/manifest_v1.json")
+	expectError(t, err, nil, "")
+	keyring, err := proof.ParseKeyring(manifestFile)
+	expectError(t, err, nil, "")
+	evidenceFile, err := os.ReadFile("testdata/evidence_v1.json")
+	expectError(t, err, nil, "")
+	accusation, err := proof.ParseEvidenceFile(evidenceFile)
+	expectError(t, err, nil, "")
+	if description, err := accusation.Explain(keyring); !strings.Contains(description, "(ledger 1) exported version 1 of receipt") {
+		t.Fatalf("description is %q and error is %v, expected a double export by ledger 1", description, err)
+	}
 }

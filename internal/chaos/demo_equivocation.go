@@ -31,6 +31,7 @@ const (
 type equivocationOptions struct {
 	ledgerCount, descendantCount, rate int
 	liar, lie                          string
+	hasLyingReplicas                   bool
 }
 
 // equivocationReport is what client reads showed.
@@ -70,11 +71,17 @@ func newEquivocationCommand(env *environment) *cobra.Command {
 	flags.StringVar(&options.lie, "lie", "fork", "how it certifies the second version: fork, or double-spend in one chain")
 	flags.IntVar(&options.ledgerCount, "ledgers", 6, "number of ledgers")
 	flags.IntVar(&options.rate, "rate", 200, "transfers per second of unrelated receipts")
+	flags.BoolVar(&options.hasLyingReplicas, "lying-replicas", false, "also make one replica of every ledger lie")
 	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error { return options.validate() })
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), demoTimeout)
 		defer cancel()
 		return env.runWithCluster(ctx, devnet.Options{LedgerCount: options.ledgerCount}, func(cluster *Cluster) error {
+			if options.hasLyingReplicas {
+				if _, err := cluster.InjectFault(ctx, Fault{Kind: LyingReplica, Target: "*/1", Behavior: "all"}); err != nil {
+					return err
+				}
+			}
 			report, err := runEquivocation(ctx, cluster.Directory, options, env.stderr)
 			if err != nil {
 				return err
