@@ -35,8 +35,9 @@ type Config struct {
 	// and Key is its private key.
 	Certificate []byte
 	Key         ed25519.PrivateKey
-	// Linger is the least time between two batches to one replica. A call after
-	// a quiet period is sent at once. Zero selects DefaultLinger.
+	// Linger is the least time between two batches to one ledger. It grows up to
+	// tenfold with the ledger's latency. A call after a quiet period is sent at
+	// once. Zero selects DefaultLinger.
 	Linger time.Duration
 	// MaxInFlight bounds the unfinished calls. Further calls fail with
 	// ErrOverloaded before they have any effect. Zero selects DefaultMaxInFlight.

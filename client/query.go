@@ -184,7 +184,7 @@ func (s *session) advanceQuery(call *queryCall) {
 	case call.ctx.Err() != nil:
 		s.completeQuery(call.replica, tag, nil, fmt.Errorf("%w: replica %v did not answer: %w", ErrUnavailable, call.replica.id, call.ctx.Err()))
 	case !call.isSent:
-		if batch := s.reserveEntry(call.replica, len(call.request.Kind)+len(call.request.Body)); batch != nil {
+		if batch := s.reserveEntry(call.replica, len(call.request.Kind)+len(call.request.Body), 0); batch != nil {
 			batch.Queries, call.isSent = append(batch.Queries, call.request), true
 		}
 	}

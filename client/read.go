@@ -17,12 +17,14 @@ import (
 )
 
 const (
-	// spareReadDelay is how long a read waits before it asks the fourth replica.
-	spareReadDelay = 60 * time.Millisecond
-	// A read without a quorum of equal answers after quorumReadTimeout is
-	// submitted as a request for orderedReadTimeout, and then starts over.
-	quorumReadTimeout  = time.Second
-	orderedReadTimeout = 2 * time.Second
+	// orderedReadTimeout is how long a read that was submitted as a request waits
+	// before it starts over.
+	orderedReadTimeout = 3 * time.Second
+	// One mismatch is usually a race with a commit. After maxMismatches, all four
+	// replicas are asked.
+	maxMismatches = 2
+	// A call with bulkReadCount IDs is a batch by itself, and does not linger.
+	bulkReadCount = 64
 )
 
 // readCall is one call of Read or ReadAsync.
@@ -35,25 +37,27 @@ type readCall struct {
 
 // readEntry is one receipt ID of a readCall.
 type readEntry struct {
-	call      *readCall // nil once the entry is resolved
-	index     int
-	id        receipt.ID
-	startedAt time.Time
+	call       *readCall // nil once the entry is resolved
+	index      int
+	id         receipt.ID
+	startedAt  time.Time
+	roundCount int // of the rounds that ended without a quorum
 }
 
 func (e readEntry) isResolved() bool { return e.call == nil || e.call.remainingCount == 0 }
 
 // readBatch is one round of a quorum read, shared by the entries of many calls.
 type readBatch struct {
-	request   *api.Read
-	entries   []readEntry
-	answers   [proof.ReplicaCount][][]byte
-	sent      replicaSet
-	answered  replicaSet // sent views
-	failed    replicaSet // sent an error
-	invalid   replicaSet // sent a permanent error
-	lastError error
-	sentAt    time.Time
+	request    *api.Read
+	entries    []readEntry
+	answers    [proof.ReplicaCount][][]byte
+	sent       replicaSet
+	answered   replicaSet // sent views
+	failed     replicaSet // sent an error
+	invalid    replicaSet // sent a permanent error
+	lastError  error
+	sentAt     time.Time
+	needsSpare bool
 }
 
 func (b *readBatch) hasCanceledEntry() bool {
@@ -94,12 +98,15 @@ func (c *Client) startRead(ctx context.Context, ledger label.LedgerID, ids []rec
 	for index, id := range ids {
 		s.queuedReads = append(s.queuedReads, readEntry{call: call, index: index, id: id, startedAt: s.now})
 	}
-	s.scheduleFlush()
+	if len(ids) >= bulkReadCount {
+		s.scheduleFlush(0)
+	}
+	s.scheduleFlush(s.pacer.getLinger())
 }
 
 func (s *session) sendQueuedReads() {
 	queued := s.queuedReads
-	s.queuedReads = nil
+	s.queuedReads = make([]readEntry, 0, min(len(queued)*5/4, message.MaxReceiptIDs))
 	// A batch fits one request, in case it has to be ordered.
 	for entries := range slices.Chunk(queued, message.MaxReceiptIDs) {
 		ids := make([]byte, 0, len(entries)*len(receipt.ID{}))
@@ -107,6 +114,7 @@ func (s *session) sendQueuedReads() {
 			ids = append(ids, entries[index].id[:]...)
 		}
 		batch := &readBatch{request: &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}, entries: entries, sentAt: s.now}
+		batch.needsSpare = slices.ContainsFunc(entries, func(entry readEntry) bool { return entry.roundCount >= maxMismatches })
 		s.readBatches[batch.request.Tag] = batch
 		s.activate()
 		s.advanceReadBatch(batch)
@@ -115,18 +123,18 @@ func (s *session) sendQueuedReads() {
 
 func (s *session) advanceReadBatch(batch *readBatch) {
 	age, responded := s.now.Sub(batch.sentAt), batch.answered|batch.failed
-	isLate := age > spareReadDelay
-	if s.fatalError != nil || age > quorumReadTimeout || batch.answered == allReplicas ||
-		isLate && (responded == allReplicas || batch.answered.count() >= proof.QuorumSize || batch.hasCanceledEntry()) {
+	isLate, hasQuorum := age > s.pacer.getSpareReadDelay(), batch.answered.count() >= proof.QuorumSize
+	if s.fatalError != nil || age > s.pacer.getQuorumReadTimeout() || hasQuorum && batch.sent&^responded == 0 ||
+		isLate && (responded == allReplicas || hasQuorum || batch.hasCanceledEntry()) {
 		s.endReadBatch(batch)
 		return
 	}
-	needsSpare := isLate || batch.failed != 0 || batch.answered.count() >= proof.QuorumSize
+	needsSpare := isLate || batch.failed != 0 || batch.needsSpare
 	for _, replica := range s.streams {
 		if (batch.sent | responded).contains(replica) || replica == s.getSpare() && !needsSpare {
 			continue
 		}
-		if queued := s.reserveEntry(replica, len(batch.request.ReceiptIds)); queued != nil {
+		if queued := s.reserveEntry(replica, len(batch.request.ReceiptIds), 0); queued != nil {
 			queued.Reads = append(queued.Reads, batch.request)
 			batch.sent.add(replica)
 		}
@@ -233,11 +241,12 @@ func (s *session) endReadBatch(batch *readBatch) {
 			s.failRead(entry.call, batch.lastError)
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
-		case s.now.Sub(entry.startedAt) > quorumReadTimeout && batch.answered != 0:
+		case s.now.Sub(entry.startedAt) > s.pacer.getQuorumReadTimeout() && batch.answered != 0:
 			overdue = append(overdue, entry)
 		default:
+			entry.roundCount++
 			s.queuedReads = append(s.queuedReads, entry)
-			s.scheduleFlush()
+			s.scheduleFlush(s.pacer.getLinger())
 		}
 	}
 	if len(overdue) > 0 {
@@ -270,7 +279,7 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 		default:
 			entry.startedAt = s.now
 			s.queuedReads = append(s.queuedReads, entry)
-			s.scheduleFlush()
+			s.scheduleFlush(s.pacer.getLinger())
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (s *session) maybeRefresh() {
 	s.needsRefresh, s.refreshedAt = false, s.now
 	query := s.newRefreshQuery()
 	for _, replica := range s.streams {
-		if batch := s.reserveEntry(replica, len(query.Body)); batch != nil {
+		if batch := s.reserveEntry(replica, len(query.Body), 0); batch != nil {
 			batch.Queries = append(batch.Queries, query)
 		}
 	}

@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// While calls are in flight, reads and queries are checked for timeouts every
-	// tickInterval, and the far more numerous trackers every trackerInterval.
-	tickInterval    = 20 * time.Millisecond
-	trackerInterval = 100 * time.Millisecond
 	// maxQueuedBytes bounds the unsent entries of one stream. Further entries wait
 	// for the next tick.
 	maxQueuedBytes = api.MaxRequestBatchBytes / 2
@@ -61,15 +57,17 @@ type session struct {
 	needsRefresh bool
 	refreshedAt  time.Time
 
-	tickScheduled  bool
-	flushScheduled bool
-	flushedAt      time.Time
-	trackedAt      time.Time
+	tickScheduled bool
+	pacer         pacer
+	flushTimer    *time.Timer // nil unless a flush is scheduled
+	flushInterval time.Duration
+	flushedAt     time.Time
+	trackedAt     time.Time
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
-		client: client, ledger: ledger,
+		client: client, ledger: ledger, pacer: pacer{minLinger: client.linger},
 		trackers: map[uint64]*tracker{}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 	}
 	for index := range s.streams {
@@ -128,8 +126,9 @@ func (s *session) getWatcher() *stream {
 func (s *session) explainDelay(lastError error) error { return cmp.Or(lastError, s.getSpare().err) }
 
 // reserveEntry returns the batch to which the caller appends an entry of size
-// bytes, or nil if replica is disconnected or its queue is full.
-func (s *session) reserveEntry(replica *stream, size int) *api.RequestBatch {
+// bytes, or nil if replica is disconnected or its queue is full. It passes
+// linger to scheduleFlush.
+func (s *session) reserveEntry(replica *stream, size int, linger time.Duration) *api.RequestBatch {
 	if replica.err != nil || replica.queuedBytes > maxQueuedBytes {
 		return nil
 	}
@@ -137,23 +136,25 @@ func (s *session) reserveEntry(replica *stream, size int) *api.RequestBatch {
 		replica.queued = &api.RequestBatch{}
 	}
 	replica.queuedBytes += size + entryOverheadBytes
-	s.scheduleFlush()
+	s.scheduleFlush(linger)
 	return replica.queued
 }
 
-// scheduleFlush flushes at once after a quiet period, and otherwise once per Linger.
-func (s *session) scheduleFlush() {
-	if !s.flushScheduled {
-		s.flushScheduled = true
-		time.AfterFunc(s.client.linger-s.now.Sub(s.flushedAt), s.flush)
+// scheduleFlush makes the next flush follow the last one within interval, and so
+// at once after a quiet period.
+func (s *session) scheduleFlush(interval time.Duration) {
+	if s.flushTimer != nil && (interval >= s.flushInterval || !s.flushTimer.Stop()) {
+		return
 	}
+	s.flushTimer, s.flushInterval = time.AfterFunc(interval-s.now.Sub(s.flushedAt), s.flush), interval
 }
 
 func (s *session) flush() {
 	s.lock()
 	defer s.unlock()
 	s.sendQueuedReads()
-	s.flushScheduled, s.flushedAt = false, s.now
+	s.flushTimer, s.flushedAt = nil, s.now
+	s.pacer.expireEstimates(s.now)
 	for _, replica := range s.streams {
 		if replica.queued != nil {
 			select {
@@ -168,7 +169,7 @@ func (s *session) flush() {
 func (s *session) activate() {
 	if !s.tickScheduled {
 		s.tickScheduled = true
-		time.AfterFunc(tickInterval, s.handleTick)
+		time.AfterFunc(s.pacer.getTickInterval(), s.handleTick)
 	}
 }
 
@@ -178,7 +179,8 @@ func (s *session) handleTick() {
 	if s.client.ctx.Err() != nil {
 		s.fatalError = ErrClosed
 	}
-	if s.now.Sub(s.trackedAt) >= trackerInterval {
+	if s.now.Sub(s.trackedAt) >= s.pacer.getScanInterval() {
+		s.pacer.addRetryBudget(retryBudgetPerScan)
 		s.trackedAt = s.now
 		for _, t := range s.trackers {
 			s.advanceTracker(t)

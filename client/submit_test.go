@@ -232,7 +232,7 @@ func TestMaxInFlightAndClose(t *testing.T) {
 }
 
 func TestOneReplicaCannotChooseLeader(t *testing.T) {
-	s := newSession(nil, 0)
+	s := newSession(&Client{}, 0)
 	for _, step := range []struct{ replica, view, expectedLeader uint8 }{{3, 103, 0}, {2, 1, 1}, {1, 2, 2}} {
 		if s.learnView(s.streams[step.replica], uint64(step.view)); s.getLeader().id.Index != step.expectedLeader {
 			t.Fatalf("after %+v the leader is %v", step, s.getLeader().id)

@@ -12,13 +12,6 @@ import (
 )
 
 const (
-	// A request goes to one replica first. It goes to all once that replica has
-	// been silent, or has skipped it, for silenceTimeout. A replica that works
-	// through a backlog gets broadcastDelay, so that overload is not multiplied.
-	silenceTimeout = 300 * time.Millisecond
-	broadcastDelay = 3 * time.Second
-	// resendInterval repeats an entry that a replica may have dropped.
-	resendInterval = 5 * time.Second
 	// The delay after an error doubles from minBackoff to maxBackoff.
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -46,6 +39,8 @@ type tracker struct {
 	lastError  error
 	startedAt  time.Time
 	retryAt    time.Time
+	// overdueWatcher is replaced if another replica then has the outcome first.
+	overdueWatcher *stream
 }
 
 func computeBackoff(errorCount int) time.Duration {
@@ -58,11 +53,13 @@ func (s *session) addTracker(t *tracker) {
 	defer s.unlock()
 	t.tag, t.startedAt = s.allocateTag(), s.now
 	s.trackers[t.tag] = t
+	s.pacer.addRetryBudget(retryBudgetPerRequest)
 	s.activate()
 	s.advanceTracker(t)
 }
 
-// advanceTracker ends t or sends it to the replicas that are due.
+// advanceTracker ends t or sends it to the replicas that are due: at first only
+// to the primary, which is the leader or the watcher, and on a delay to all.
 func (s *session) advanceTracker(t *tracker) {
 	switch {
 	case t.completed.Load():
@@ -82,18 +79,24 @@ func (s *session) advanceTracker(t *tracker) {
 		primary = s.getWatcher()
 	}
 	age := s.now.Sub(t.startedAt)
-	isSkipped := !t.isWatch && t.accepted == 0 && primary.latestAcceptedStart.Sub(t.startedAt) > silenceTimeout
-	if primary.err != nil || isSkipped || age > broadcastDelay || min(age, s.now.Sub(primary.decidedAt)) > silenceTimeout {
-		t.broadcast = true
-	}
-	if age > resendInterval {
-		t.sent, t.startedAt = t.accepted|t.expired, s.now
-	}
-	if !t.broadcast {
-		if t.sent == 0 {
-			s.sendTracker(t, primary)
+	switch isOverdue := age > s.pacer.getBroadcastDelay(); {
+	case t.broadcast:
+		if isOverdue && s.pacer.spendRetryBudget() { // A replica may have dropped the entry.
+			t.sent, t.startedAt = t.accepted|t.expired, s.now
 		}
-		return
+	case primary.err != nil || isOverdue:
+		t.broadcast, t.startedAt = true, s.now
+		if t.isWatch {
+			t.overdueWatcher = primary
+		}
+	default:
+		if t.sent == 0 || age > s.pacer.getSilenceTimeout(t.isWatch) && t.accepted == 0 && !t.sent.contains(primary) {
+			s.sendTracker(t, primary) // It is new, or another replica has become the primary.
+			return
+		}
+		if t.broadcast = s.isNeglected(t, primary, age) && s.pacer.spendRetryBudget(); !t.broadcast {
+			return
+		}
 	}
 	for _, replica := range s.streams {
 		if !t.sent.contains(replica) {
@@ -102,13 +105,21 @@ func (s *session) advanceTracker(t *tracker) {
 	}
 }
 
+// isNeglected reports whether primary has been silent, or has accepted much later requests than t.
+func (s *session) isNeglected(t *tracker, primary *stream, age time.Duration) bool {
+	timeout := s.pacer.getSilenceTimeout(t.isWatch)
+	return age > timeout && t.accepted == 0 &&
+		(s.now.Sub(primary.decidedAt) > timeout || !t.isWatch && primary.latestAcceptedStart.Sub(t.startedAt) > timeout)
+}
+
 func (s *session) sendTracker(t *tracker, replica *stream) {
 	if t.isWatch {
-		if batch := s.reserveEntry(replica, len(t.id)); batch != nil {
+		// The outcome is two blocks away, so a watch can wait for other entries.
+		if batch := s.reserveEntry(replica, len(t.id), 2*s.pacer.getLinger()); batch != nil {
 			batch.Watches = append(batch.Watches, &api.Watch{Tag: t.tag, OrderId: t.id[:]})
 			t.sent.add(replica)
 		}
-	} else if batch := s.reserveEntry(replica, len(t.encoded)); batch != nil {
+	} else if batch := s.reserveEntry(replica, len(t.encoded), s.pacer.getLinger()); batch != nil {
 		batch.Submits = append(batch.Submits, &api.Submit{Tag: t.tag, Request: t.encoded})
 		t.sent.add(replica)
 	}
@@ -138,8 +149,14 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 		return
 	}
 	replica.decidedAt = s.now
-	if watcher := s.getWatcher(); t.broadcast && t.isWatch && replica != watcher {
-		s.suspect = watcher
+	if t.isDecider {
+		s.pacer.outcome.addSample(t.startedAt, s.now)
+	}
+	if t.broadcast && t.isWatch {
+		watcher := s.getWatcher()
+		if replica != watcher && (watcher == t.overdueWatcher || s.now.Sub(watcher.decidedAt) > minSilenceTimeout) {
+			s.suspect = watcher
+		}
 	}
 	switch {
 	case outcome.Status == Refused && t.canRefuse:
@@ -161,6 +178,7 @@ func (s *session) handleAccepted(replica *stream, tag uint64) {
 	if t := s.trackers[tag]; t != nil && !t.isDecider {
 		t.accepted.add(replica)
 		replica.latestAcceptedStart = t.startedAt
+		s.pacer.acceptance.addSample(t.startedAt, s.now)
 	}
 }
 
