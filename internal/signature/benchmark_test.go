@@ -3,6 +3,7 @@ package signature
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -50,6 +51,18 @@ func BenchmarkSign(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				signer.Sign([32]byte{1})
+			}
+		})
+	}
+}
+
+// BenchmarkSignBatch reports the time per signature.
+func BenchmarkSignBatch(b *testing.B) {
+	for _, size := range []int{2, 8, 64} {
+		signers, items := slices.Repeat([]Signer{NewSigner(deriveKey(1))}, size), make([]Item, size)
+		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
+			for start := 0; start < b.N; start += size {
+				SignBatch(signers, items)
 			}
 		})
 	}

@@ -19,7 +19,7 @@ type windowTable [1<<(windowBits-1) + 1]pointVector
 type workspace struct {
 	sum, addend pointVector
 	points      [maxInterleavedVectors]pointVector
-	multiples   windowTable
+	multiples   [1]windowTable
 	digits      [windowDigitCount][laneCount]int64
 
 	numerators, denominators, powers [maxInterleavedVectors]elementVector
@@ -167,13 +167,23 @@ func recodeWindows(scalar *[32]byte) (digits [windowDigitCount]int8) {
 	return digits
 }
 
-// multiplyWindows sets w.sum to each lane's point times the number in the first
-// digitCount of w.digits, in constant time.
-func (w *workspace) multiplyWindows(multiples *windowTable, digitCount int) {
-	selectMultiple(&w.sum, multiples, &w.digits[digitCount-1])
-	for index := digitCount - 2; index >= 0; index-- {
-		selectMultiple(&w.addend, multiples, &w.digits[index])
-		doublePoint(&w.sum, windowBits)
-		w.sum.addPoint(&w.addend)
+func (w *workspace) setDigits(lane int, scalar [32]byte) {
+	for position, digit := range recodeWindows(&scalar) {
+		w.digits[position][lane] = int64(digit)
+	}
+}
+
+// multiplyWindows sets w.sum to the sum of each table's points times the numbers in
+// the next digitCount of w.digits, in constant time.
+func (w *workspace) multiplyWindows(tables []windowTable, digitCount int) {
+	w.sum = curve.identity
+	for position := digitCount - 1; position >= 0; position-- {
+		for index := range tables {
+			selectMultiple(&w.addend, &tables[index], &w.digits[index*digitCount+position])
+			w.sum.addPoint(&w.addend)
+		}
+		if position > 0 {
+			doublePoint(&w.sum, windowBits)
+		}
 	}
 }

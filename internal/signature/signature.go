@@ -55,3 +55,13 @@ func VerifyAll(verifier Verifier, items []Item) bool {
 	}
 	return true
 }
+
+// SignBatch signs items[i].Digest with signers[i], and sets the item's PublicKey and
+// Signature. It can be several times faster than separate calls of Sign.
+func SignBatch(signers []Signer, items []Item) { signPlatformBatch(signers[:len(items)], items) }
+
+func signSerially(signers []Signer, items []Item) {
+	for index, signer := range signers {
+		items[index].PublicKey, items[index].Signature = signer.PublicKey(), signer.Sign(items[index].Digest)
+	}
+}

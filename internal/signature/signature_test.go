@@ -231,3 +231,20 @@ func FuzzSign(f *testing.F) {
 		}
 	})
 }
+
+func TestSignBatchMatchesLibrary(t *testing.T) {
+	for size := range uint64(70) {
+		var signers []Signer
+		var items, expected []Item
+		for number := range size {
+			signers = append(signers, NewSigner(deriveKey(number)))
+			items, expected = append(items, Item{Digest: hashNumber(size + number)}), append(expected, signItem(number, size+number))
+		}
+		if size == 50 {
+			signers[3] = newLibrarySigner(deriveKey(3))
+		}
+		if SignBatch(signers, items); !slices.Equal(items, expected) {
+			t.Fatalf("a batch of %d differs from the library's signatures", size)
+		}
+	}
+}

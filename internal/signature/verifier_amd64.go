@@ -79,8 +79,8 @@ func (b *vectorBatch) verifyItems() {
 	}
 }
 
-func getLanes(indexes []uint8, vector int) []uint8 {
-	return indexes[vector*laneCount : min((vector+1)*laneCount, len(indexes))]
+func getLanes[T any](values []T, vector int) []T {
+	return values[vector*laneCount : min((vector+1)*laneCount, len(values))]
 }
 
 func (b *vectorBatch) verifyCached(indexes []uint8) {
@@ -114,12 +114,10 @@ func (b *vectorBatch) verifyUncached(indexes []uint8) {
 		otherTerms.addPoint(&b.sum)
 		challenges := b.computeChallenges(lanes)
 		for lane := range lanes {
-			for position, digit := range recodeWindows(&challenges[lane]) {
-				b.digits[position][lane] = int64(digit)
-			}
+			b.setDigits(lane, challenges[lane])
 		}
-		computeMultiples(b.multiples[:], &b.points[vectorCount+vector])
-		b.multiplyWindows(&b.multiples, windowDigitCount)
+		computeMultiples(b.multiples[0][:], &b.points[vectorCount+vector])
+		b.multiplyWindows(b.multiples[:], windowDigitCount)
 		b.checkEquation(lanes, otherTerms, validLanes[vector]&validLanes[vectorCount+vector])
 	}
 }
