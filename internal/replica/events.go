@@ -39,11 +39,7 @@ func (b *blockEvents) buildTree() (err error) {
 	if b.list, err = SplitEvents(b.encoded); err != nil {
 		return err
 	}
-	leaves := make([]merkle.Hash, len(b.list))
-	for index, event := range b.list {
-		leaves[index] = proof.HashEvent(event)
-	}
-	b.tree.Build(leaves)
+	b.tree.Build(merkle.AppendLeafHashes(nil, b.list))
 	return nil
 }
 
