@@ -50,8 +50,8 @@ type snapshotStore interface {
 	DiscardSnapshot() error
 	// SkipToEntry durably commits entry and leaves a gap below it.
 	SkipToEntry(entry archive.Entry) error
-	// SetPruneLimit protects height and all higher ones from pruning.
-	SetPruneLimit(height uint64)
+	// SetPruneLimit protects the blocks from height on, and from time on, from pruning.
+	SetPruneLimit(height uint64, time int64)
 	// Err returns the failure of an earlier write or task.
 	Err() error
 }
@@ -97,6 +97,7 @@ func (r *Replica) computeSnapshotWindow() int64 {
 // maybeTakeSnapshot runs after each commit. Its decision depends only on committed
 // blocks, and not on earlier snapshots, so all replicas select the same heights.
 func (r *Replica) maybeTakeSnapshot(block *consensus.Block) {
+	r.updatePruneLimit()
 	s, options, window := &r.snapshots, &r.config.Options.Snapshot, r.computeSnapshotWindow()
 	if window == s.window {
 		return
@@ -108,6 +109,11 @@ func (r *Replica) maybeTakeSnapshot(block *consensus.Block) {
 		s.releaseCaptured()
 		s.captured, s.capturedHeight = r.tables.Snapshot(), block.Height
 	}
+}
+
+// updatePruneLimit also keeps the last period, whose outcomes clients may still retry for.
+func (r *Replica) updatePruneLimit() {
+	r.store.SetPruneLimit(r.ledger.OldestNeededHeight(), int64(r.committed.Header.Time.Add(-r.config.Options.Snapshot.Period)))
 }
 
 func (s *snapshots) releaseCaptured() {

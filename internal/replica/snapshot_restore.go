@@ -68,6 +68,7 @@ func (r *Replica) installSnapshot(snapshot *archive.Snapshot, restorer *table.Re
 	}
 	r.committed, err = proof.ParseCertifiedHeader(snapshot.Entry.CertifiedHeader)
 	r.snapshots.window, r.snapshots.windowLogBytes = r.computeSnapshotWindow(), r.snapshots.getLogBytes()
+	r.updatePruneLimit()
 	return err
 }
 

@@ -59,6 +59,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 	defer s.mutex.Unlock()
 	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(r)}, r)
 	delete(s.pendingBlocks, height)
+	s.mayHaveTask = s.mayHaveTask || height == s.scrubHeight
 }
 
 // prepareAppend does the I/O that must precede r: a rollover or a flush.
@@ -193,7 +194,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...arc
 	if previous != nil && cap(previous.buffer) > cap(output.buffer) {
 		output.buffer = append(previous.buffer[:0], output.buffer...)
 	}
-	s.active, s.output, s.pendingBlocks = created, output, pendingBlocks
+	s.active, s.output, s.pendingBlocks, s.mayHaveTask = created, output, pendingBlocks, true
 	s.mutex.Unlock()
 	if previous == nil {
 		return nil

@@ -63,6 +63,7 @@ func (s *Store) FillGap(entries []archive.Entry) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.mayHaveTask = true
 	s.closedSegments = slices.Insert(s.closedSegments, s.searchClosedSegments(created.firstHeight), created)
 	return nil
 }

@@ -66,6 +66,7 @@ func (w *workload) requireDurableData(t *testing.T, store *storage.Store) {
 }
 
 func crashAtEachOperation(t *testing.T, stopProcess func(*memfs.FS)) {
+	t.Parallel()
 	for operationCount := 0; ; operationCount++ {
 		for variant := range 6 {
 			w := newWorkload(t, uint64(operationCount*6+variant))
@@ -93,6 +94,7 @@ func TestFaultScenarios(t *testing.T) {
 }
 
 func testDiskFull(t *testing.T) {
+	t.Parallel()
 	var messages string
 	for limitBytes := int64(4096); limitBytes < 72<<10; limitBytes += 101 {
 		w := newWorkload(t, 1)
@@ -185,19 +187,20 @@ func TestDiscardNeverExposesOlderState(t *testing.T) {
 	}
 }
 
+// The damaged segment is older than those that Open verifies.
 func TestDamagedArchiveIsReportedAndRefilled(t *testing.T) {
-	original, peer := createHistory(t, 30)
+	original, peer := createHistory(t, 45)
 	for _, name := range []string{listFiles(t, original, ".log")[1], listFiles(t, original, ".index")[1]} {
 		size, detectedCount := len(original.ReadFile(name)), 0
 		for offset := -1; offset < size; offset += 1 + max(offset, 0)/20 {
 			directory := original.Clone()
+			store := openStore(t, directory, smallSegments)
 			if offset < 0 {
 				requireNoError(t, directory.Remove(name))
 			} else {
 				directory.FlipBit(name, offset)
 			}
-			store := openStore(t, directory, smallSegments)
-			for height := uint64(1); height <= 30; height++ {
+			for height := uint64(1); height <= 45; height++ {
 				if err := verifyHeight(store, height); errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrPruned) {
 					detectedCount++
 				} else {
@@ -206,12 +209,35 @@ func TestDamagedArchiveIsReportedAndRefilled(t *testing.T) {
 			}
 			runTasks(store)
 			fillGaps(t, store, peer)
-			requireHeights(t, store, 1, 30)
+			requireHeights(t, store, 1, 45)
 			directory.Crash()
-			requireHeights(t, openStore(t, directory, smallSegments), 1, 30)
+			requireHeights(t, openStore(t, directory, smallSegments), 1, 45)
 		}
 		if detectedCount == 0 {
 			t.Errorf("no read reported damage in %s", name)
 		}
+	}
+}
+
+func TestDamageIsFoundWithoutARead(t *testing.T) {
+	original, peer := createHistory(t, 45)
+	names := listFiles(t, original, ".log")
+	for index, name := range names {
+		directory := original.Clone()
+		directory.FlipBit(name, 80)
+		if index >= len(names)-5 {
+			requireRecovering(t, directory)
+			continue
+		}
+		store := openStore(t, directory, smallSegments)
+		commitThrough(t, store, 500)
+		if _, _, found := store.FindGap(); !found || store.State() == nil {
+			t.Fatalf("damage in %s: gap found is %t and state is %q", name, found, store.State())
+		}
+		fillGaps(t, store, peer)
+		requireHeights(t, store, 1, 45)
+	}
+	if len(names) < 7 {
+		t.Fatalf("the history has %d segments, expected at least 7", len(names))
 	}
 }

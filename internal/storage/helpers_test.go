@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -109,7 +110,9 @@ func listFiles(t testing.TB, directory storage.FS, suffix string) []string {
 }
 
 func makeChunks(height uint64) [][]byte {
-	return slices.Collect(slices.Chunk(bytes.Repeat(makeField("snapshot", height), 500), 3001))
+	data := make([]byte, 8000) // The last 500 bytes stay zero, so they compress.
+	_, _ = rand.NewChaCha8([32]byte{byte(height)}).Read(data[:7500])
+	return slices.Collect(slices.Chunk(data, 3001))
 }
 
 func writeSnapshot(store *storage.Store, height uint64) error {

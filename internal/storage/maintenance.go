@@ -6,12 +6,18 @@ import (
 	"slices"
 )
 
-// SetPruneLimit protects height and all higher ones from pruning. The heights
-// from the latest snapshot on are always protected. It is concurrent.
-func (s *Store) SetPruneLimit(height uint64) {
+// maxPinnedBytes is how far SetPruneLimit can take the log beyond twice the
+// retention size. Without a bound, one receipt that is never confirmed would
+// let a dishonest ledger fill the disk.
+const maxPinnedBytes = 4 << 30
+
+// SetPruneLimit protects the blocks from height on, and those from time on, from
+// pruning, up to maxPinnedBytes. The heights from the latest snapshot on are
+// always protected. It is concurrent.
+func (s *Store) SetPruneLimit(height uint64, time int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pruneLimit = height
+	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, s.mayHaveTask || s.options.RetentionBytes > 0
 }
 
 // SetLeasedHeight protects height and all higher ones for a peer that is catching
@@ -19,7 +25,7 @@ func (s *Store) SetPruneLimit(height uint64) {
 func (s *Store) SetLeasedHeight(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leasedHeight = height
+	s.leasedHeight, s.mayHaveTask = height, s.mayHaveTask || height != s.leasedHeight
 }
 
 // ArchiveBytes returns the size of all log segments. It is concurrent.
@@ -43,7 +49,10 @@ func (s *Store) sumSegmentBytes() int64 {
 func (s *Store) NextTask() func() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.taskRunning || s.selectStep() == nil {
+	if s.taskRunning || !s.mayHaveTask {
+		return nil
+	}
+	if s.mayHaveTask = false; s.selectStep() == nil {
 		return nil
 	}
 	s.taskRunning = true
@@ -66,12 +75,7 @@ func (s *Store) selectStep() func() error {
 	if s.err != nil || len(s.closedSegments) == 0 {
 		return nil
 	}
-	oldest := s.closedSegments[0]
-	limitBytes := s.options.RetentionBytes
-	if oldest.endHeight() > s.leasedHeight {
-		limitBytes *= 2
-	}
-	if limitBytes > 0 && oldest.endHeight() <= min(s.pruneLimit, s.snapshotHeight) && s.sumSegmentBytes() > limitBytes {
+	if oldest := s.closedSegments[0]; s.isPrunable(oldest) {
 		s.prunedHeight = max(s.prunedHeight, oldest.endHeight())
 		return func() error { return s.removeClosedSegment(oldest) }
 	}
@@ -84,7 +88,20 @@ func (s *Store) selectStep() func() error {
 			return func() error { return s.writeIndexFile(view) }
 		}
 	}
-	return nil
+	return s.selectScrubStep()
+}
+
+func (s *Store) isPrunable(oldest *segment) bool {
+	limitBytes := s.options.RetentionBytes
+	switch {
+	case limitBytes == 0 || oldest.endHeight() > s.snapshotHeight:
+		return false
+	case oldest.endHeight() > s.pruneLimit || oldest.lastTime >= s.pruneLimitTime:
+		limitBytes = 2*limitBytes + maxPinnedBytes
+	case oldest.endHeight() > s.leasedHeight:
+		limitBytes *= 2
+	}
+	return s.sumSegmentBytes() > limitBytes
 }
 
 func (s *Store) removeClosedSegment(removed *segment) error {

@@ -98,6 +98,11 @@ func (s *Store) loadSegments(heights []uint64, position syncedPosition) error {
 		}
 	}
 	s.active = scan.segment
+	if height, err := s.findRecentDamage(); err != nil {
+		return err
+	} else if height > 0 {
+		return s.discardLog(height, describeDamagedHeight(height))
+	}
 	if scan.damaged || position.isAfter(s.active) {
 		cause := fmt.Sprintf("synced data after offset %d of %s is damaged or missing", s.active.sizeBytes, s.active.logName())
 		return s.discardLog(s.active.endHeight(), cause)
@@ -142,11 +147,15 @@ func (s *Store) DiscardFrom(height uint64) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if err := s.discardLog(height, fmt.Sprintf("the block at height %d is damaged or missing", height)); err != nil {
+	if err := s.discardLog(height, describeDamagedHeight(height)); err != nil {
 		return s.recordError(err)
 	}
 	_ = s.recordError(s.markSynced())
 	return s.SyncIdle()
+}
+
+func describeDamagedHeight(height uint64) string {
+	return fmt.Sprintf("the block at height %d is damaged or missing", height)
 }
 
 // discardLog continues the log at height without state. The recovery file comes

@@ -147,7 +147,7 @@ func (s *Store) classifyReadError(view segmentView, err error) error {
 	if s.findSegment(view.firstHeight) != view.original {
 		return fmt.Errorf("%w: %s was removed", ErrPruned, view.logName())
 	}
-	view.original.needsRescan = true
+	view.original.needsRescan, s.mayHaveTask = true, true
 	return wrapAsCorrupt(err)
 }
 

@@ -25,6 +25,8 @@ type segment struct {
 	fileIndex   *fileIndex
 	// needsRescan is set when a read finds damage in the segment or its index.
 	needsRescan bool
+	// needsScrub is set if the segment was neither written nor verified since Open.
+	needsScrub bool
 }
 
 // commitLocation locates the two records of a committed height.

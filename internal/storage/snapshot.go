@@ -6,19 +6,27 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/codec"
 )
 
 // A snapshot file has a header page, which locates the description; the chunks;
-// and the description.
-const firstChunkOffset = pageBytes
+// and the description. A chunk is stored as its compressed size and an S2 block.
+// Its hash covers the plain bytes, because S2's output differs between platforms.
+const (
+	firstChunkOffset = pageBytes
+	chunkPrefixBytes = 4
+)
 
 type snapshotWriter struct {
 	store    *Store
 	name     string
 	output   *appender
 	snapshot archive.Snapshot
+	// chunkEnds has the encoded end offset of each chunk.
+	chunkEnds  []byte
+	compressed []byte
 }
 
 func (s *Store) newSnapshotWriter(entry archive.Entry, epochChain []byte, name string, file File) *snapshotWriter {
@@ -44,21 +52,23 @@ func (s *Store) ResumeSnapshot(expected *archive.Snapshot) (archive.SnapshotWrit
 		return nil, err
 	}
 	writer := s.newSnapshotWriter(expected.Entry, expected.EpochChain, downloadFileName, file)
-	reader := snapshotReader{file, downloadFileName, expected}
+	reader, validBytes := newSnapshotReader(file, downloadFileName, expected), int64(firstChunkOffset)
 	for index, hash := range expected.ChunkHashes {
-		chunk, err := reader.ReadChunk(index)
-		if err != nil {
+		chunk := reader.discoverChunk()
+		if chunk == nil {
 			break
 		}
-		writer.describeChunk(len(chunk), hash)
+		validBytes = reader.chunkOffsets[index+1]
+		writer.describeChunk(len(chunk), hash, validBytes)
 	}
-	if writer.output, err = resumeAppender(file, firstChunkOffset+int64(writer.snapshot.SizeBytes)); err != nil {
+	if writer.output, err = resumeAppender(file, validBytes); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return writer, nil
 }
 
-func (w *snapshotWriter) describeChunk(size int, hash [32]byte) {
+func (w *snapshotWriter) describeChunk(size int, hash [32]byte, endOffset int64) {
+	w.chunkEnds = binary.BigEndian.AppendUint64(w.chunkEnds, uint64(endOffset))
 	w.snapshot.ChunkBytes = max(w.snapshot.ChunkBytes, uint64(size))
 	w.snapshot.SizeBytes += uint64(size)
 	w.snapshot.ChunkHashes = append(w.snapshot.ChunkHashes, hash)
@@ -76,13 +86,15 @@ func (w *snapshotWriter) AppendChunk(chunk []byte) error {
 	if len(chunk) == 0 || uint64(len(chunk)) > limit {
 		return fmt.Errorf("%s: chunk %d has %d bytes, limit is %d", w.name, count, len(chunk), limit)
 	}
-	w.describeChunk(len(chunk), sha256.Sum256(chunk))
-	w.output.appendBytes(chunk)
+	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], chunk)
+	w.output.appendBytes(binary.BigEndian.AppendUint32(nil, uint32(len(w.compressed))))
+	w.output.appendBytes(w.compressed)
+	w.describeChunk(len(chunk), sha256.Sum256(chunk), w.output.size())
 	return w.output.flushBuffer()
 }
 
 func (w *snapshotWriter) Commit() error {
-	description := encodeEnvelope(snapshotMagic, w.snapshot.AppendTo(nil))
+	description := encodeEnvelope(snapshotMagic, append(w.snapshot.AppendTo(nil), w.chunkEnds...))
 	location := binary.BigEndian.AppendUint64(nil, uint64(w.output.size()))
 	headerPage := allocateAligned(pageBytes)
 	copy(headerPage, encodeEnvelope(snapshotMagic, binary.BigEndian.AppendUint32(location, uint32(len(description)))))
@@ -105,7 +117,7 @@ func (w *snapshotWriter) Close() error {
 // removeOldSnapshots records a durable snapshot and keeps only the latest.
 func (s *Store) removeOldSnapshots(durableHeight uint64) error {
 	s.mutex.Lock()
-	s.snapshotHeight = max(s.snapshotHeight, durableHeight)
+	s.snapshotHeight, s.mayHaveTask = max(s.snapshotHeight, durableHeight), true
 	latestHeight := s.snapshotHeight
 	s.mutex.Unlock()
 	names, err := s.directory.List()
@@ -131,63 +143,3 @@ func (s *Store) DiscardSnapshot() error {
 	s.snapshotHeight = 0
 	return removeFiles(s.directory, name)
 }
-
-// OpenSnapshot opens the snapshot at height. It is concurrent, and fails with
-// fs.ErrNotExist if a later snapshot has just replaced that one.
-func (s *Store) OpenSnapshot(height uint64) (archive.SnapshotReader, error) {
-	name := formatFileName(height, snapshotSuffix)
-	file, err := s.directory.Open(name, ModeDirect)
-	if err != nil {
-		return nil, err
-	}
-	reader := snapshotReader{file, name, &archive.Snapshot{}}
-	if err := reader.readDescription(height); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return reader, nil
-}
-
-type snapshotReader struct {
-	file     File
-	name     string
-	snapshot *archive.Snapshot
-}
-
-func (r snapshotReader) readEnvelope(offset int64, size int) (codec.Reader, error) {
-	data, err := readRange(r.file, offset, size)
-	if err == nil {
-		data, err = parseEnvelope(r.name, snapshotMagic, data)
-	}
-	return codec.NewReader(data), err
-}
-
-func (r snapshotReader) readDescription(height uint64) error {
-	header, err := r.readEnvelope(0, pageBytes)
-	if err != nil {
-		return err
-	}
-	description, err := r.readEnvelope(int64(header.ReadUint64()), int(header.ReadUint32()))
-	if err != nil {
-		return err
-	}
-	if r.snapshot.Decode(&description); description.Finish() != nil || r.snapshot.Entry.Height != height {
-		return fmt.Errorf("%w: %s does not describe a snapshot at height %d", ErrCorrupt, r.name, height)
-	}
-	return nil
-}
-
-func (r snapshotReader) Snapshot() *archive.Snapshot { return r.snapshot }
-
-func (r snapshotReader) ReadChunk(index int) ([]byte, error) {
-	if index < 0 || index >= len(r.snapshot.ChunkHashes) {
-		return nil, fmt.Errorf("%s: chunk index is %d, chunk count is %d", r.name, index, len(r.snapshot.ChunkHashes))
-	}
-	offset := uint64(index) * r.snapshot.ChunkBytes
-	chunk, err := readRange(r.file, firstChunkOffset+int64(offset), int(min(r.snapshot.ChunkBytes, r.snapshot.SizeBytes-offset)))
-	if err == nil && sha256.Sum256(chunk) != r.snapshot.ChunkHashes[index] {
-		return nil, fmt.Errorf("%w: hash mismatch in chunk %d of %s", ErrCorrupt, index, r.name)
-	}
-	return chunk, err
-}
-
-func (r snapshotReader) Close() error { return r.file.Close() }

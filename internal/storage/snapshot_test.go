@@ -34,7 +34,7 @@ func TestDamagedSnapshotIsReported(t *testing.T) {
 	requireNoError(t, writeSnapshot(store, 1))
 	name := listFiles(t, original, ".snapshot")[0]
 	for offset, value := range original.ReadFile(name) {
-		if value != 0 && offset%13 == 0 {
+		if value != 0 {
 			directory := original.Clone()
 			directory.FlipBit(name, offset)
 			requireError(t, verifySnapshot(openStore(t, directory, smallSegments), 1), storage.ErrCorrupt)
@@ -96,10 +96,12 @@ func TestPruningRespectsEveryLimit(t *testing.T) {
 	}
 	commitThrough(t, store, 200)
 	requireFirstHeight(1, 1)
-	store.SetPruneLimit(30)
+	store.SetPruneLimit(30, math.MaxInt64)
 	requireNoError(t, writeSnapshot(store, 60))
 	requireFirstHeight(20, 30)
-	store.SetPruneLimit(math.MaxUint64)
+	store.SetPruneLimit(math.MaxUint64, 450)
+	requireFirstHeight(35, 45)
+	store.SetPruneLimit(math.MaxUint64, math.MaxInt64)
 	requireFirstHeight(50, 60)
 	store.SetLeasedHeight(60)
 	requireNoError(t, writeSnapshot(store, 200))

@@ -68,9 +68,12 @@ type Store struct {
 	output         *appender
 	pendingBlocks  map[uint64]extent
 	pruneLimit     uint64
+	pruneLimitTime int64
 	leasedHeight   uint64
 	prunedHeight   uint64 // lower heights were pruned since Open
 	snapshotHeight uint64
+	mayHaveTask    bool   // saves NextTask from scanning all segments on every call
+	scrubHeight    uint64 // the committed height at which the next scrub is due
 	taskRunning    bool
 	err            error
 
@@ -90,8 +93,8 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return &Store{
-		directory: directory, options: options.applyDefaults(), lock: lock,
-		pruneLimit: math.MaxUint64, leasedHeight: math.MaxUint64,
+		directory: directory, options: options.applyDefaults(), lock: lock, mayHaveTask: true,
+		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
 }
 

@@ -1,0 +1,14 @@
+package storage
+
+import "testing"
+
+func TestPinnedSegmentIsPrunedOnlyPastTheBound(t *testing.T) {
+	const retentionBytes = 1 << 20
+	pinned := &segment{firstHeight: 1, commitCount: 9, sizeBytes: maxPinnedBytes}
+	s := &Store{options: Options{RetentionBytes: retentionBytes}, closedSegments: []*segment{pinned}, pruneLimit: 5, snapshotHeight: 10}
+	for activeBytes, expected := range map[int64]bool{2 * retentionBytes: false, 2*retentionBytes + 1: true} {
+		if s.active = (&segment{firstHeight: 10, sizeBytes: activeBytes}); s.isPrunable(pinned) != expected {
+			t.Errorf("with %d more bytes, isPrunable is %t, expected %t", activeBytes, !expected, expected)
+		}
+	}
+}
