@@ -63,12 +63,12 @@ func TestEachCriterionCanFailATrial(t *testing.T) {
 		"failure": func(r *report) { r.FailedOperations = 1 },
 		"digest":  func(r *report) { r.FinalDigest = "other" },
 		"latency": func(r *report) { r.TransferLatency.P99 = 1001 },
-		"backlog": func(r *report) { r.TransfersPerSecond = 899 },
+		"backlog": func(r *report) { r.Seconds[1].TransferCount = 949 },
 	} {
 		result := report{FinalDigest: "digest"}
-		result.TransfersPerSecond = 1000
+		result.Seconds = []secondFigures{{0, 500}, {1, 1000}, {2, 500}}
 		modify(&result)
-		if err := result.checkCriteria(1000, "digest"); (err == nil) != (name == "none") {
+		if err := result.checkCriteria(trace.Workload{Rate: 1000, Seconds: 2}, "digest"); (err == nil) != (name == "none") {
 			t.Errorf("modification %s: error is %v", name, err)
 		}
 	}

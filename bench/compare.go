@@ -25,8 +25,8 @@ const (
 	peerSystem    = "cometbft"
 
 	maxP99Milliseconds = 1000
-	// A trial has a growing backlog if it achieves less than this share of its rate.
-	minRateShare = 0.9
+	// A trial has a growing backlog if its second half achieves less than this share of its rate.
+	minRateShare = 0.95
 	minRate      = 100
 	// trialTimeout bounds a trial's set-up, backlog and final read.
 	trialTimeout = 3 * time.Minute
@@ -35,13 +35,31 @@ const (
 // report is the part of a run's report that both systems produce.
 type report struct {
 	loadgen.TransferFigures
-	FinalDigest string `json:"final_digest"`
+	FinalDigest string          `json:"final_digest"`
+	Seconds     []secondFigures `json:"seconds"`
 	// CPUCores is the peer's mean CPU use during the timed part.
 	CPUCores float64 `json:"cpu_cores"`
 }
 
-// checkCriteria returns why a trial at rate does not count, or nil.
-func (r *report) checkCriteria(rate int, expectedDigest string) error {
+type secondFigures struct {
+	Second        int    `json:"second"`
+	TransferCount uint64 `json:"transfer_count"`
+}
+
+// computeFinalRate returns the transfers per second in the second half of the
+// schedule. The overall mean would depend on the last chain of dependent operations.
+func (r *report) computeFinalRate(secondCount int) float64 {
+	var transferCount uint64
+	for _, figures := range r.Seconds {
+		if figures.Second >= secondCount/2 && figures.Second < secondCount {
+			transferCount += figures.TransferCount
+		}
+	}
+	return float64(transferCount) / float64(secondCount-secondCount/2)
+}
+
+// checkCriteria returns why a trial does not count, or nil.
+func (r *report) checkCriteria(workload trace.Workload, expectedDigest string) error {
 	switch {
 	case r.FailedOperations > 0:
 		return fmt.Errorf("%d operations failed or did not finish", r.FailedOperations)
@@ -49,7 +67,7 @@ func (r *report) checkCriteria(rate int, expectedDigest string) error {
 		return fmt.Errorf("final digest is %q, expected %q", r.FinalDigest, expectedDigest)
 	case r.TransferLatency.P99 > maxP99Milliseconds:
 		return fmt.Errorf("p99 exceeds %d ms", maxP99Milliseconds)
-	case r.TransfersPerSecond < minRateShare*float64(rate):
+	case r.computeFinalRate(workload.Seconds) < minRateShare*float64(workload.Rate):
 		return errors.New("the backlog grows")
 	}
 	return nil
@@ -137,14 +155,14 @@ func (c *comparison) runTrial(ctx context.Context, output io.Writer, system stri
 		if err := json.Unmarshal(encoded, &result); err != nil {
 			return false, fmt.Errorf("parse the report of %s: %w", system, err)
 		}
-		failure = result.checkCriteria(rate, expectedDigest)
+		failure = result.checkCriteria(workload, expectedDigest)
 	}
 	verdict := "pass"
 	if failure != nil {
 		verdict = "fail: " + failure.Error()
 	}
 	fmt.Fprintf(output, "%s at %d/s: %.0f/s, p50 %.0f ms, p99 %.0f ms: %s\n",
-		system, rate, result.TransfersPerSecond, result.TransferLatency.P50, result.TransferLatency.P99, verdict)
+		system, rate, result.computeFinalRate(workload.Seconds), result.TransferLatency.P50, result.TransferLatency.P99, verdict)
 	return failure == nil, ctx.Err()
 }
 

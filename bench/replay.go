@@ -30,6 +30,7 @@ type replayer struct {
 	failedCount      int
 	unconfirmedCount int // acknowledgements that are not committed yet
 	latencies        []time.Duration
+	seconds          []secondFigures
 	maxLag           time.Duration
 	lastFinishedAt   time.Duration
 }
@@ -162,6 +163,10 @@ func (r *replayer) finishOperation(index int) {
 	r.lastFinishedAt = now
 	if finished.kind == trace.Transfer && finished.crossesLedgers() {
 		r.latencies = append(r.latencies, now-r.progress[index].startedAt)
+		for len(r.seconds) <= int(now/time.Second) {
+			r.seconds = append(r.seconds, secondFigures{Second: len(r.seconds)})
+		}
+		r.seconds[now/time.Second].TransferCount++
 	}
 	for _, dependent := range finished.dependents {
 		r.progress[dependent].finishedCount++
@@ -172,7 +177,7 @@ func (r *replayer) finishOperation(index int) {
 
 func (r *replayer) buildReport(cpuTime time.Duration) *report {
 	convertToMilliseconds := func(duration time.Duration) float64 { return float64(duration.Milliseconds()) }
-	result := &report{CPUCores: cpuTime.Seconds() / time.Since(r.startTime).Seconds()}
+	result := &report{Seconds: r.seconds, CPUCores: cpuTime.Seconds() / time.Since(r.startTime).Seconds()}
 	result.FailedOperations = r.failedCount + len(r.operations) - r.finishedCount
 	result.MaxScheduleLag = convertToMilliseconds(r.maxLag)
 	if count := len(r.latencies); count > 0 {
