@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tevora-clearing/tessera/proof"
@@ -89,7 +90,9 @@ func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 	for _, fetched := range response.Blocks {
 		if fetched.Block.Height >= c.nextHeight() {
 			c.observeCertificate(fetched.Certified)
-			c.buffer.addBlock(fetched.Block.Height-c.nextHeight(), from, fetched.Block)
+			// Without the copy, a small buffered block could retain a large frame.
+			block, _ := ParseBlock(bytes.Clone(fetched.Block.Encoded()))
+			c.buffer.addBlock(block.Height-c.nextHeight(), from, block)
 		}
 	}
 	f := &c.fetch

@@ -12,10 +12,10 @@ func collectFrames(f *testing.F) map[byte][]byte {
 	c := newCluster(f)
 	c.onSend = func(sent envelope) { frames[sent.message.kind()] = sent.frame }
 	c.nodes[0].application.addInput("a", c.now)
-	c.runFor(0, func(envelope) bool { return false })
+	c.runFor(0, deliverAll)
 	c.nodes[0].log = &memoryLog{}
 	c.nodes[0].start()
-	c.runFor(time.Second, func(envelope) bool { return false })
+	c.runFor(time.Second, deliverAll)
 	if len(frames) != int(kindFetchResponse) {
 		f.Fatalf("collected %d message kinds, expected %d", len(frames), kindFetchResponse)
 	}
@@ -33,7 +33,7 @@ func FuzzParseMessage(f *testing.F) {
 			t.Fatalf("encoding %x of %T is not canonical", encoded, message)
 		}
 		c := newCluster(t)
-		c.runFor(0, func(envelope) bool { return false })
+		c.runFor(0, deliverAll)
 		for _, n := range c.nodes[:2] {
 			n.core.HandleMessage(c.now, 1-n.index, encoded)
 			if n.tick(); n.err != nil {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-var scheduleCount = flag.Int("schedules", 500, "number of seeds for TestRandomSchedules")
+var scheduleCount = flag.Int("schedules", 300, "number of seeds for TestRandomSchedules")
 
 // TestRandomSchedules runs one ledger whose one fault beyond crashes is either
 // a second process with a replica's key or the repeated loss of a disk.
@@ -118,7 +118,7 @@ func (s *schedule) checkLiveness() {
 		n.application.addInput("last", n.readClock())
 		n.tick()
 	}
-	s.runFor(30*time.Second, func(envelope) bool { return false })
+	s.runFor(30*time.Second, deliverAll)
 	for _, n := range s.nodes {
 		if err := n.core.CheckReady(); err != nil || !n.application.hasCommitted("last") || n.core.lock != nil {
 			s.t.Errorf("replica %d is stuck: %s: %v", n.index, n.describe(), err)

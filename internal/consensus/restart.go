@@ -8,6 +8,10 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
+// minNonceInterval limits the unpaced blocks that a liar can cause with nonces.
+// A nonce that arrives earlier is dropped, and resent by an honest replica.
+const minNonceInterval = 200 * time.Millisecond
+
 // startState is what a replica fixes or draws when its process starts.
 type startState struct {
 	seed [32]byte
@@ -25,6 +29,8 @@ type pendingNonce struct {
 	isSet bool
 	nonce Nonce
 	since time.Duration
+	// nextAcceptAt is the earliest time for another nonce.
+	nextAcceptAt time.Duration
 }
 
 // IsRecovering reports whether the replica may have forgotten its signatures.
@@ -84,10 +90,10 @@ func (c *Core) finishRecovery() {
 
 func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {
 	pending := &c.peers[from].nonces[request.Origin]
-	if pending.isSet && pending.nonce == request.Nonce || from != request.Origin && !c.IsLeader() {
+	if pending.isSet && pending.nonce == request.Nonce || from != request.Origin && !c.IsLeader() || c.timers.elapsed < pending.nextAcceptAt {
 		return
 	}
-	*pending = pendingNonce{isSet: true, nonce: request.Nonce, since: c.timers.elapsed}
+	*pending = pendingNonce{isSet: true, nonce: request.Nonce, since: c.timers.elapsed, nextAcceptAt: c.timers.elapsed + minNonceInterval}
 	if from != c.Leader() {
 		c.sendMessage(c.Leader(), request)
 	}
@@ -122,7 +128,7 @@ func (c *Core) commitNonces(nonces []Nonce) {
 		for from := range c.peers {
 			for origin, pending := range c.peers[from].nonces {
 				if pending.nonce == nonce {
-					c.peers[from].nonces[origin] = pendingNonce{}
+					c.peers[from].nonces[origin].isSet = false
 				}
 			}
 		}

@@ -148,13 +148,18 @@ func (t target) failDisks(fail func(*memfs.FS)) func() {
 }
 
 func (t target) corruptDisk() func() {
-	return stopNodes([]*Node{t.unreliable}, func(node *Node) {
-		// Damage in the last sync is indistinguishable from a torn write until the idle sync.
-		if node.IsRunning() && node.store.SyncIdle() == nil {
-			node.ReplaceDisk(node.Disk)
-			t.Tracef("  corrupts %q", node.Disk.FlipRandomBit(drawElement(t.Random, ".log", ".log", ".index", ".snapshot")))
-		}
-	})
+	node := t.unreliable
+	// Damage in the last sync is indistinguishable from a torn write until the idle sync.
+	if !node.IsRunning() || node.store.SyncIdle() != nil {
+		return nil
+	}
+	name := node.Disk.FlipRandomBit(drawElement(t.Random, ".log", ".log", ".index", ".snapshot"))
+	if name == "" {
+		return nil
+	}
+	t.Tracef("  corrupts %s", name)
+	node.ReplaceDisk(node.Disk)
+	return node.Start
 }
 
 // rollBackDisk puts an old copy back without the restore command, which makes the replica the liar.
