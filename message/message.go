@@ -110,14 +110,18 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 }
 
 // Decode reads m from reader, reusing m's slices.
-func (m *Message) Decode(reader *codec.Reader) {
+func (m *Message) Decode(reader *codec.Reader) { m.decode(reader, true) }
+
+func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
 	*m = Message{
 		Kind:   Kind(reader.ReadUint8()),
 		Order:  receipt.PartialOrder{Order: receipt.Order{Items: m.Order.Items[:0]}},
 		States: m.States[:0], Labels: m.Labels[:0], Signatures: m.Signatures[:0],
 	}
-	if m.Kind.IsStatement() {
+	if m.Kind.IsStatement() && hashesStates {
 		m.States = m.Order.DecodeWithStates(reader, m.States)
+	} else if m.Kind.IsStatement() {
+		m.States = m.Order.DecodeWithUnhashedStates(reader, m.States)
 	}
 	switch m.Kind {
 	case KindExport:

@@ -69,7 +69,6 @@ func (t *transferBenchmark) runBlock(id label.LedgerID, encodedRequests [][]byte
 	t.requireNoError(target.store.Commit())
 	for index := range requests {
 		t.loggedBytes, t.stepCount = t.loggedBytes+len(requests[index].Encoded), t.stepCount+1
-		requests[index].Release()
 	}
 	for index := range batches {
 		batches[index].Release()

@@ -89,8 +89,8 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 		return fmt.Errorf("%w: deadline is %v, ledger time is %v", ErrDeadlinePassed, deadline, now)
 	case deadline > now.Add(message.MaxLifetime):
 		return fmt.Errorf("%w: deadline is %v, ledger time is %v, limit is %v", ErrDeadlineTooFar, deadline, now, message.MaxLifetime)
-	case !request.body.ledgers.IsSubsetOf(l.knownLedgers):
-		return fmt.Errorf("%w: ledgers %v", ErrUnknownLedger, request.body.ledgers.Subtract(l.knownLedgers))
+	case !l.knownLedgers.Contains(request.highestLedger):
+		return fmt.Errorf("%w: ledger is %d, expected less than %d", ErrUnknownLedger, request.highestLedger, l.knownLedgers.Len())
 	}
 	return nil
 }

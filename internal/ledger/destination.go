@@ -107,6 +107,9 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	}
 	exports := l.loadHeldExports(orderID, waiting.exported)
 	defer releaseHeldExports(exports)
+	if l.store.Err() != nil {
+		return // a spilled Export may be missing, and the block cannot commit
+	}
 	for _, export := range exports {
 		if reason := l.checkExport(export.preparedMessage); reason != message.ReasonNone {
 			l.refuseOrder(orderID, &waiting, reason)
@@ -180,10 +183,9 @@ func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []h
 	exports := make([]heldExport, 0, sources.Len())
 	for source := range sources.All() {
 		if value, found := l.heldExports.Get(append(orderID[:], byte(source))); found {
-			exports = append(exports, heldExport{l.prepareMessage(source, bytes.Clone(value[8:])), binary.BigEndian.Uint64(value)})
+			exports = append(exports, heldExport{l.parseOwnMessage(source, bytes.Clone(value[8:])), binary.BigEndian.Uint64(value)})
 		}
 	}
-	checkStoredValue("export", l.store.Err())
 	return exports
 }
 

@@ -87,8 +87,8 @@ func (l *Ledger) ScanForwardedFaults(visit func(sender label.LedgerID, fault Fau
 	l.forwardedFaults.Scan(0, func(key, value []byte) bool { return visit(label.LedgerID(key[1]), decodeFault(key, value)) })
 }
 
-func (l *Ledger) recordInvalidStatement(statement *preparedMessage) {
-	if key := []byte{byte(statement.Author)}; !l.faulty.Contains(statement.Author) && !hasKey(l.invalidStatements, key) {
+func (l *Ledger) recordInvalidStatement(author label.LedgerID) {
+	if key := []byte{byte(author)}; !l.faulty.Contains(author) && !hasKey(l.invalidStatements, key) {
 		l.invalidStatements.Put(key, binary.BigEndian.AppendUint64(nil, l.block.Height))
 	}
 }

@@ -76,7 +76,8 @@ type Ledger struct {
 	settlement    settlement
 	step          registryStep
 	awakenedSteps []byte
-	blockMessages []*preparedMessage
+	received      preparedMessage
+	order         message.Request
 	prefetchKeys  prefetchKeys
 }
 
@@ -110,24 +111,25 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 }
 
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
-	messages := l.blockMessages[:0]
-	for index := range batches {
-		messages = append(messages, batches[index].messages...)
-	}
-	for index := range batches {
-		batch := &batches[index]
+	var next messagePosition
+	for batchIndex := range batches {
+		batch := &batches[batchIndex]
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
-		for _, prepared := range batch.messages {
+		for index, encoded := range batch.Encoded {
 			if messageCount%prefetchWindow == 0 {
-				l.prefetchMessages(messages[messageCount:min(messageCount+prefetchWindow, len(messages))])
+				next = l.prefetchMessages(batches, next)
 			}
 			messageCount++
-			l.handleMessage(prepared, batch.SenderHeight)
-			l.drainLocalWork()
+			if summary := batch.getSummary(index); !summary.isMalformed {
+				batch.reloadStatement(index, &l.received.Statement)
+				l.assignRoles(&l.received, encoded)
+				l.handleMessage(&l.received, batch.SenderHeight)
+				l.drainLocalWork()
+			} else if summary.kind.IsStatement() {
+				l.recordInvalidStatement(batch.Sender)
+			}
 		}
 	}
-	l.blockMessages = messages
-	clear(messages)
 	return messageCount
 }
 
@@ -135,7 +137,8 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 	id, request := prepared.ID, prepared.body
 	switch request.Kind {
 	case message.RequestOrder:
-		l.handleOrder(id, request)
+		checkStoredValue("order", l.order.Parse(prepared.Encoded))
+		l.handleOrder(id, &l.order)
 	case message.RequestIssue:
 		l.handleIssue(id, request)
 	case message.RequestRedeem:
@@ -156,11 +159,13 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 }
 
 func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
-	if received.isInvalid {
-		l.recordInvalidStatement(received)
+	for index := range received.Steps {
+		if received.Steps[index].Err != nil {
+			l.recordInvalidStatement(received.Author)
+		}
 	}
-	if received.err != nil {
-		return
+	if len(received.States) > 1 {
+		l.prefetchStatement(received)
 	}
 	// The registry goes first, so that the other roles see this ledger's own confirmations.
 	if received.issuers.Contains(l.id) {
@@ -191,7 +196,7 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 func (l *Ledger) drainLocalWork() {
 	for len(l.localMessages) > 0 || len(l.readyOrders) > 0 {
 		for index := 0; index < len(l.localMessages); index++ {
-			prepared := l.prepareMessage(l.id, l.localMessages[index])
+			prepared := l.parseOwnMessage(l.id, l.localMessages[index])
 			l.handleMessage(prepared, l.block.Height)
 			prepared.release()
 		}

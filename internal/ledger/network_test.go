@@ -165,7 +165,6 @@ func (n *network) enqueueMessage(from label.LedgerID, sent sentMessage) {
 // submitRequest executes request in a block of its own, even if CheckRequest fails, and returns that error.
 func (n *network) submitRequest(id label.LedgerID, request *message.Request, verify bool) error {
 	prepared := n.nodes[id].PrepareRequests([][]byte{request.AppendTo(nil)}, verify)
-	defer prepared[0].Release()
 	err := n.nodes[id].CheckRequest(&prepared[0], n.getBlockTime(id))
 	n.executeBlock(id, prepared, nil)
 	return err

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // prefetchWindow is the number of inputs whose records are prefetched together.
@@ -13,29 +14,50 @@ type prefetchKeys struct {
 	receipts, tombstones, registry, requestDecisions, orderDecisions []byte
 }
 
-func (l *Ledger) prefetchMessages(messages []*preparedMessage) {
+// messagePosition locates a message in a block's batches.
+type messagePosition struct{ batchIndex, index int }
+
+// prefetchMessages prefetches for the window that starts at position, and returns its end.
+func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosition) messagePosition {
 	keys := &l.prefetchKeys
-	for _, m := range messages {
+	for count := 0; count < prefetchWindow && position.batchIndex < len(batches); {
+		batch := &batches[position.batchIndex]
+		if position.index == len(batch.Encoded) {
+			position = messagePosition{batchIndex: position.batchIndex + 1}
+			continue
+		}
+		summary := batch.getSummary(position.index)
+		digests := batch.arena.digests[summary.digestStart:summary.digestEnd]
 		switch {
-		case m.err != nil:
-			continue
-		case m.Kind == message.KindConfirm:
-			keys.receipts = append(keys.receipts, m.ReceiptID[:]...)
-		case m.Kind == message.KindSettle || m.Kind == message.KindSettleNotice:
-			keys.addReceiptIDs(l.findOpenExport(m))
-		case m.isForDestination:
-			keys.orderDecisions = append(keys.orderDecisions, m.OrderID[:]...)
-			for index := range m.States {
-				keys.addReceiptIDs(m.States[index].ID[:])
-			}
+		case summary.kind == message.KindConfirm:
+			keys.receipts = append(keys.receipts, summary.receiptID[:]...)
+		case summary.isForSource:
+			keys.addReceiptIDs(l.findOpenExport(receipt.OrderID(digests[0]), batch.Sender))
+		case summary.isForDestination:
+			keys.orderDecisions = append(keys.orderDecisions, digests[0][:]...)
+			keys.addReceiptIDs(summary.receiptID[:])
 		}
-		if !m.issuers.Contains(l.id) {
-			continue
+		for index := 1; summary.isForIssuer && index < len(digests); index++ {
+			keys.registry = append(keys.registry, digests[index][:]...)
 		}
-		for index := range m.Steps {
-			if step := &m.Steps[index]; step.Err == nil {
-				keys.registry = append(append(keys.registry, step.Consumed[0][:]...), step.Produced[0][:]...)
-			}
+		count, position.index = count+1, position.index+1
+	}
+	l.prefetchRecords()
+	return position
+}
+
+// prefetchStatement covers the states after the first, which a summary lacks.
+func (l *Ledger) prefetchStatement(statement *preparedMessage) {
+	for index := 1; statement.isForDestination && index < len(statement.States); index++ {
+		l.prefetchKeys.addReceiptIDs(statement.States[index].ID[:])
+	}
+	l.prefetchRecords()
+}
+
+func (l *Ledger) prefetchInputs(order *receipt.Order) {
+	for _, input := range order.Inputs {
+		if input.Source == l.id {
+			l.prefetchKeys.receipts = append(l.prefetchKeys.receipts, input.ID[:]...)
 		}
 	}
 	l.prefetchRecords()
@@ -49,9 +71,7 @@ func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
 	keys := &l.prefetchKeys
 	for index := range requests {
 		keys.requestDecisions = append(keys.requestDecisions, requests[index].ID[:]...)
-		for _, input := range requests[index].body.Order.Inputs {
-			keys.receipts = append(keys.receipts, input.ID[:]...)
-		}
+		keys.receipts = append(keys.receipts, requests[index].firstInputID[:]...)
 	}
 	l.prefetchRecords()
 }

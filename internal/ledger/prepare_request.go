@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
-	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
@@ -24,19 +24,20 @@ type preparer struct {
 type PreparedRequest struct {
 	// ID is zero if the request does not decode.
 	ID receipt.OrderID
-	// Encoded is the input of PrepareRequests. It must not change until Release.
+	// Encoded is the input of PrepareRequests. It must not change.
 	Encoded []byte
 	// Err says why no block may contain the request.
 	Err error
 
-	body *requestBody
+	// An order has the shared orderBody, and is decoded again when it executes.
+	body          *requestBody
+	firstInputID  receipt.ID
+	highestLedger label.LedgerID // that an order names
 }
 
 // requestBody is a request with everything that can be computed without state.
 type requestBody struct {
 	message.Request
-	// ledgers holds the ledgers that an order names.
-	ledgers  label.Set
 	issued   []issuedState
 	accused  label.LedgerID
 	relayed  []*preparedMessage
@@ -49,57 +50,59 @@ type issuedState struct {
 	warrantIndexKey     uint64
 }
 
-var requestPool = sync.Pool{New: func() any { return new(requestBody) }}
+var orderBody = &requestBody{Request: message.Request{Kind: message.RequestOrder}}
 
-// Request returns the decoded request, which the caller must not modify.
+// Request returns the decoded request, which the caller must not modify. For an order it has only Kind.
 func (r *PreparedRequest) Request() *message.Request { return &r.body.Request }
 
-// Release recycles the request's memory. It is optional, and must be called at
-// most once among all copies of r, of which only ID may be used afterwards.
-func (r *PreparedRequest) Release() {
-	if r.body != nil && r.body.Kind == message.RequestOrder && len(r.Encoded) <= maxRecycledSize {
-		requestPool.Put(r.body)
-	}
-	r.body = nil
-}
+// Release does nothing.
+//
+// Deprecated: a request holds no pooled memory.
+func (r *PreparedRequest) Release() {}
 
 // PrepareRequests decodes and validates requests. With verify, it also checks
 // their signatures, in one call of the verifier, and their proofs. Without it,
 // the result depends only on encoded, as the replay of certified blocks needs.
 func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequest {
 	requests := make([]PreparedRequest, len(encoded))
-	batch := newSignatureBatch()
-	defer batch.release()
+	work := workspacePool.Get().(*workspace)
+	defer workspacePool.Put(work)
 	for index := range requests {
-		request := &requests[index]
-		request.Encoded, request.body = encoded[index], requestPool.Get().(*requestBody)
-		if request.Err = p.prepareRequest(request, verify); request.Err == nil && verify {
-			request.Err = p.addRequestSignatures(batch, request, index)
+		request, decoded := &requests[index], &work.request
+		if request.Encoded, request.body = encoded[index], orderBody; !bytes.HasPrefix(request.Encoded, []byte{byte(message.RequestOrder)}) {
+			request.body = new(requestBody)
+			decoded = &request.body.Request
+		}
+		if request.Err = p.prepareRequest(request, decoded, verify); request.Err == nil && verify {
+			request.Err = p.addRequestSignatures(&work.signatures, request.ID, decoded, index)
 		}
 	}
-	for _, use := range batch.findInvalidUses(p.verifier) {
+	items := work.signatures.items
+	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
 		request := &requests[use.inputIndex]
 		request.Err = fmt.Errorf("%w: key %v did not sign %v request %v",
-			ErrInvalidSignature, receipt.PublicKey(batch.items[use.itemIndex].PublicKey), request.body.Kind, request.ID)
+			ErrInvalidSignature, receipt.PublicKey(items[use.itemIndex].PublicKey), request.body.Kind, request.ID)
 	}
 	return requests
 }
 
-func (p *preparer) prepareRequest(request *PreparedRequest, verify bool) error {
-	body := request.body
-	if err := body.Parse(request.Encoded); err != nil {
+func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Request, verify bool) error {
+	if err := decoded.Parse(request.Encoded); err != nil {
 		return err
 	}
-	request.ID, body.ledgers = body.ComputeID(p.genesis.Network), label.Set{}
-	if err := body.Validate(label.MaxLedgers); err != nil {
+	request.ID = decoded.ComputeID(p.genesis.Network)
+	if err := decoded.Validate(label.MaxLedgers); err != nil {
 		return err
 	}
-	switch {
+	switch body, order := request.body, &decoded.Order; {
 	case body.Kind == message.RequestOrder:
-		if body.ledgers = body.Order.Sources(); !body.ledgers.Contains(p.id) {
-			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, body.ledgers, p.id)
+		if countInputs(order, p.id) == 0 {
+			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, order.Sources(), p.id)
 		}
-		body.ledgers.Add(body.Order.Header.Destination)
+		request.firstInputID, request.highestLedger = order.Items[0].Inputs[0].ID, order.Header.Destination
+		for _, input := range order.Inputs {
+			request.highestLedger = max(request.highestLedger, input.Source)
+		}
 	case body.Ledger != p.id:
 		return fmt.Errorf("%w: its ledger is %d, this is ledger %d", ErrWrongLedger, body.Ledger, p.id)
 	case body.Kind == message.RequestIssue:
@@ -121,12 +124,11 @@ func (b *requestBody) prepareIssue(id receipt.OrderID) {
 	}
 }
 
-// addRequestSignatures adds the signatures that request needs at this ledger to batch.
-func (p *preparer) addRequestSignatures(batch *signatureBatch, request *PreparedRequest, requestIndex int) error {
-	body := request.body
+// addRequestSignatures adds the signatures that a request needs at this ledger to batch.
+func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderID, body *message.Request, requestIndex int) error {
 	addSignature := func(key *receipt.PublicKey, value *receipt.Signature) {
 		batch.uses = append(batch.uses, signatureUse{itemIndex: len(batch.items), inputIndex: requestIndex})
-		batch.items = append(batch.items, signature.Item{PublicKey: *key, Digest: request.ID, Signature: *value})
+		batch.items = append(batch.items, signature.Item{PublicKey: *key, Digest: id, Signature: *value})
 	}
 	if body.Kind.NeedsOperatorSignature() {
 		addSignature(&p.genesis.Ledgers[p.id].OperatorKey, &body.OperatorSignature)
@@ -163,10 +165,16 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		}
 		return body.manifest.Verify(p.verifier)
 	case message.RequestRelay:
+		var signatures signatureBatch
 		err = p.openRelay(body.Payload, verify, func(author label.LedgerID, encoded []byte) {
-			body.relayed = append(body.relayed, p.prepareMessage(author, encoded))
+			if relayed := new(preparedMessage); p.parseMessage(relayed, author, encoded) == nil {
+				p.addExportSignatures(&signatures, relayed, len(body.relayed))
+				body.relayed = append(body.relayed, relayed)
+			}
 		})
-		p.verifyExportSignatures(body.relayed)
+		for _, use := range signatures.takeInvalidUses(p.verifier) {
+			body.relayed[use.inputIndex].Steps[use.stepIndex].Err = ErrInvalidSignature
+		}
 		return err
 	default:
 		body.accused, err = p.openAccusation(body.Kind, body.Payload, verify)

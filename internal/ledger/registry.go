@@ -127,7 +127,11 @@ func (l *Ledger) registerOwnSettlement(s *settlement) {
 			l.registry.Delete(s.inputs[index].step.Produced[0][:])
 		}
 	}
-	l.registerDigests(s.outputs.ownDigests)
+	for index := range s.outputs {
+		if s.outputs[index].Backing.Contains(l.id) {
+			l.registerDigests([]receipt.Digest{s.outputs[index].Digest()})
+		}
+	}
 	l.retryAwakenedSteps()
 }
 

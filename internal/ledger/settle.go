@@ -16,12 +16,11 @@ type settlement struct {
 	// inputs and states are parallel, in input order.
 	inputs  []settlementInput
 	states  []receipt.State
-	outputs *orderOutputs
+	outputs []receipt.State
 
-	mergedStates  []receipt.State
-	mergedOutputs orderOutputs
-	records       []record
-	eventInputs   []message.SettledInput
+	mergedStates []receipt.State
+	records      []record
+	eventInputs  []message.SettledInput
 }
 
 type settlementInput struct {
@@ -33,34 +32,21 @@ type settlementInput struct {
 	pendingIssuers label.Set
 }
 
-// orderOutputs is the result of applying all items of an order.
-type orderOutputs struct {
-	states []receipt.State
-	// ownDigests are the digests of the states that carry this ledger's backing.
-	ownDigests []receipt.Digest
-	err        error
-}
-
-func (o *orderOutputs) applyOrder(orderID receipt.OrderID, order *receipt.Order, states []receipt.State) {
-	o.states, o.ownDigests = o.states[:0], o.ownDigests[:0]
-	for index := range order.Items {
-		item := &order.Items[index]
-		if o.states, o.err = receipt.ApplyItem(o.states, orderID, &order.Header, index, item, states[:len(item.Inputs)]); o.err != nil {
-			return
-		}
+// applyItems computes s.outputs.
+func (s *settlement) applyItems() (err error) {
+	s.outputs = s.outputs[:0]
+	for index, states := 0, s.states; index < len(s.order.Items) && err == nil; index++ {
+		item := &s.order.Items[index]
+		s.outputs, err = receipt.ApplyDecodedItem(s.outputs, s.orderID, &s.order.Header, index, item, states[:len(item.Inputs)])
 		states = states[len(item.Inputs):]
 	}
-	for index := range o.states {
-		if o.states[index].Backing.Contains(order.Header.Destination) {
-			o.ownDigests = append(o.ownDigests, o.states[index].Digest())
-		}
-	}
+	return err
 }
 
 // gatherExports fills s from the Exports of all the order's sources.
 func (s *settlement) gatherExports(exports []heldExport) {
 	first := exports[0]
-	s.orderID, s.order, s.states, s.outputs = first.OrderID, &first.Order.Order, first.States, &first.outputs
+	s.orderID, s.order, s.states = first.OrderID, &first.Order.Order, first.States
 	s.inputs = s.inputs[:0]
 	for _, export := range exports {
 		for index := range export.Steps {
@@ -77,8 +63,7 @@ func (s *settlement) gatherExports(exports []heldExport) {
 	for _, input := range s.inputs {
 		s.mergedStates = append(s.mergedStates, input.step.States[0])
 	}
-	s.states, s.outputs = s.mergedStates, &s.mergedOutputs
-	s.outputs.applyOrder(s.orderID, s.order, s.states)
+	s.states = s.mergedStates
 }
 
 // maybeSettleOrder settles an order, given the Exports of all its sources,
@@ -87,7 +72,7 @@ func (s *settlement) gatherExports(exports []heldExport) {
 func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (isSettled bool, reason message.Reason) {
 	s := &l.settlement
 	s.gatherExports(exports)
-	if s.outputs.err != nil {
+	if s.applyItems() != nil {
 		return false, message.ReasonInvalidItem
 	}
 	hasConflict, isBlocked := l.findConflict(s)
@@ -120,9 +105,9 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 			return true, false
 		}
 	}
-	for index := range s.outputs.states {
+	for index := range s.outputs {
 		// Only the outputs of merges and splits, which have new IDs, have version 0.
-		if output := &s.outputs.states[index]; output.Version == 0 && l.hasAnyRecord(output.ID) {
+		if output := &s.outputs[index]; output.Version == 0 && l.hasAnyRecord(output.ID) {
 			return true, false
 		}
 	}
@@ -219,7 +204,7 @@ func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
 		if index > firstOutput {
 			output.label.CopyFrom(joined)
 		}
-		output.state, output.transit, output.isOutgoing = s.outputs.states[index], input.step.Produced[0], false
+		output.state, output.transit, output.isOutgoing = s.outputs[index], input.step.Produced[0], false
 		output.setPendingIssuers(input.pendingIssuers.Intersect(output.state.Backing.Issuers()))
 	}
 }

@@ -19,8 +19,11 @@ type exportBuffers struct {
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
-func (l *Ledger) handleOrder(orderID receipt.OrderID, request *requestBody) {
+func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) {
 	order := &request.Order
+	if order.InputCount() > 1 {
+		l.prefetchInputs(order)
+	}
 	destination := order.Header.Destination
 	if reason := l.loadOrderInputs(orderID, order); reason != message.ReasonNone {
 		l.rejectOrder(orderID, order, reason)
@@ -147,11 +150,11 @@ func (l *Ledger) openExport(orderID receipt.OrderID, destination label.LedgerID,
 	l.pinHeight(pinnedHeight)
 }
 
-// findOpenExport returns the packed IDs of the OUTGOING inputs of the order
-// that decision is about. It returns nil unless the order's destination sent it.
-func (l *Ledger) findOpenExport(decision *preparedMessage) []byte {
-	value, found := l.openExports.Get(decision.OrderID[:])
-	if !found || label.LedgerID(value[0]) != decision.Author {
+// findOpenExport returns the packed IDs of the OUTGOING inputs of an order, or
+// nil unless destination is that order's.
+func (l *Ledger) findOpenExport(orderID receipt.OrderID, destination label.LedgerID) []byte {
+	value, found := l.openExports.Get(orderID[:])
+	if !found || label.LedgerID(value[0]) != destination {
 		return nil
 	}
 	return value[openExportPrefixSize:]
@@ -169,7 +172,7 @@ func (l *Ledger) closeExport(orderID receipt.OrderID) {
 
 // handleSettle replaces the order's OUTGOING inputs by tombstones.
 func (l *Ledger) handleSettle(settle *preparedMessage) {
-	inputIDs := l.findOpenExport(settle)
+	inputIDs := l.findOpenExport(settle.OrderID, settle.Author)
 	if inputIDs == nil {
 		return
 	}
@@ -189,7 +192,7 @@ func (l *Ledger) handleSettle(settle *preparedMessage) {
 // handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.
 func (l *Ledger) handleReturn(returned *preparedMessage) {
 	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
-	if len(l.findOpenExport(returned)) != len(returned.Steps)*idSize || !returned.Order.IsComplete() {
+	if len(l.findOpenExport(returned.OrderID, returned.Author)) != len(returned.Steps)*idSize || !returned.Order.IsComplete() {
 		return
 	}
 	l.export.records = l.export.records[:0]

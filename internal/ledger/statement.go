@@ -37,7 +37,11 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set
 	for index := range items {
 		count := 0
 		for inputIndex := range items[index].Inputs {
-			if count < len(states) && states[count].ID == items[index].Inputs[inputIndex].ID {
+			if input := &items[index].Inputs[inputIndex]; count < len(states) && states[count].ID == input.ID {
+				// A reloaded statement lacks this digest, which the Merkle proof covers.
+				if input.Digest == (receipt.Digest{}) {
+					input.Digest = states[count].Digest()
+				}
 				count++
 			}
 		}

@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"sync"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// PreparedBatch is one channel batch, hashed, verified and ready for ExecuteBlock.
+type PreparedBatch struct {
+	Sender   label.LedgerID
+	SendTime receipt.Timestamp
+	// SenderHeight is the height of the sender's header that certified the batch.
+	SenderHeight uint64
+	// Encoded holds the batch's messages. They must not change until Release.
+	Encoded [][]byte
+
+	// arena.summaries[firstIndex+i] belongs to Encoded[i].
+	arena      *batchArena
+	firstIndex int
+	ownsArena  bool
+}
+
+// batchArena is the result of one call of PrepareBatches. It keeps only what is
+// expensive to compute, contiguously. A decoded statement takes about 30 cache
+// lines, and decoding it again into one reused value costs less than loading
+// them (journal/ledger-speed.md).
+type batchArena struct {
+	summaries []messageSummary
+	digests   []receipt.Digest
+	// unsignedSteps maps a message's index to its steps whose signature is invalid.
+	unsignedSteps map[int][]int
+}
+
+type messageSummary struct {
+	kind        message.Kind
+	isMalformed bool
+	// The roles of this ledger that the message is for.
+	isForSource, isForDestination, isForIssuer bool
+	// The arena's digests in this range are the order ID and the statement's Digests.
+	digestStart, digestEnd uint32
+	// receiptID is the first one that the message names.
+	receiptID receipt.ID
+}
+
+// workspace is the memory that one call of PrepareRequests or PrepareBatches reuses for each input.
+type workspace struct {
+	message    preparedMessage
+	request    message.Request
+	signatures signatureBatch
+}
+
+var (
+	arenaPool     = sync.Pool{New: func() any { return &batchArena{unsignedSteps: map[int][]int{}} }}
+	workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+)
+
+// Release recycles the memory of b and of the batches that were prepared with
+// it, none of which may be used afterwards. It is optional, and must be called
+// at most once among all copies of b.
+func (b *PreparedBatch) Release() {
+	if arena := b.arena; b.ownsArena {
+		arena.summaries, arena.digests = arena.summaries[:0], arena.digests[:0]
+		clear(arena.unsignedSteps)
+		arenaPool.Put(arena)
+	}
+	b.arena, b.ownsArena = nil, false
+}
+
+// PrepareBatches hashes the Encoded messages of each batch, whose exported
+// fields the caller has set, and verifies all their signatures in one call.
+// Replay must call it too: an invalid signature changes what a block does.
+func (p *preparer) PrepareBatches(batches []PreparedBatch) {
+	if len(batches) == 0 {
+		return
+	}
+	arena, work := arenaPool.Get().(*batchArena), workspacePool.Get().(*workspace)
+	defer workspacePool.Put(work)
+	for index := range batches {
+		batch := &batches[index]
+		batch.arena, batch.firstIndex, batch.ownsArena = arena, len(arena.summaries), index == 0
+		for _, encoded := range batch.Encoded {
+			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch.Sender, encoded))
+		}
+	}
+	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
+		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
+	}
+}
+
+func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author label.LedgerID, encoded []byte) messageSummary {
+	m := &work.message
+	if p.parseMessage(m, author, encoded) != nil {
+		return messageSummary{kind: m.Kind, isMalformed: true}
+	}
+	p.addExportSignatures(&work.signatures, m, len(arena.summaries))
+	summary := messageSummary{
+		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id),
+		isForSource: m.Kind == message.KindSettleNotice || (m.Kind == message.KindSettle && countInputs(&m.Order.Order, p.id) > 0),
+		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID,
+	}
+	if len(m.States) > 0 {
+		summary.receiptID = m.States[0].ID
+	}
+	arena.digests = append(append(arena.digests, receipt.Digest(m.OrderID)), m.Digests()...)
+	summary.digestEnd = uint32(len(arena.digests))
+	return summary
+}
+
+func (b *PreparedBatch) getSummary(index int) *messageSummary {
+	return &b.arena.summaries[b.firstIndex+index]
+}
+
+// reloadStatement decodes the well-formed message at index into statement.
+func (b *PreparedBatch) reloadStatement(index int, statement *message.Statement) {
+	summary := b.getSummary(index)
+	digests := b.arena.digests[summary.digestStart:summary.digestEnd]
+	statement.Reload(b.Sender, b.Encoded[index], receipt.OrderID(digests[0]), digests[1:])
+	for _, stepIndex := range b.arena.unsignedSteps[b.firstIndex+index] {
+		statement.Steps[stepIndex].Err = ErrInvalidSignature
+	}
+}
+
+// VisitStatements calls visit for each Return of a prepared batch, and each
+// Export, Decline and Settle that is for this ledger as a destination or source.
+// The statement is valid only during the call.
+func (b *PreparedBatch) VisitStatements(visit func(*message.Statement)) {
+	work := workspacePool.Get().(*workspace)
+	defer workspacePool.Put(work)
+	for index := range b.Encoded {
+		summary := b.getSummary(index)
+		if summary.isForSource || summary.isForDestination || (summary.kind == message.KindReturn && !summary.isMalformed) {
+			b.reloadStatement(index, &work.message.Statement)
+			visit(&work.message.Statement)
+		}
+	}
+}

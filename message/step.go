@@ -1,0 +1,130 @@
+package message
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Step is the unit in which an issuer processes a statement: one item of a
+// Settle, or one state of another statement.
+type Step struct {
+	// Item is the order item that States are inputs of.
+	Item *receipt.Item
+	// Position is the position of States[0] in the complete order.
+	Position receipt.Position
+	// Consumed[i] carries the backing of States[i] and is held by the author.
+	States   []receipt.State
+	Consumed []receipt.Digest
+	// Produced[i] carries the backing of Outputs[i] and is held by Holder. An
+	// Export or Return produces a transit digest, and its Outputs are its States.
+	Outputs  []receipt.State
+	Produced []receipt.Digest
+	Holder   label.LedgerID
+	// SignatureIndex is, in an Export, the index in Signatures of the owner's
+	// signature on the order ID. The caller verifies it.
+	SignatureIndex int
+	// Err is not nil if the step is invalid in itself. A Settle or Restore then produces nothing.
+	Err error
+}
+
+// ComputeSteps sets Steps from Author and from a valid Message with its
+// OrderID. Parse calls it; an author can call it on its own message instead.
+func (s *Statement) ComputeSteps() {
+	s.buildSteps()
+	for index := range s.Steps {
+		s.hashInputs(&s.Steps[index])
+	}
+	if s.restoreStates(); s.Kind != KindSettle && s.Kind != KindRestore {
+		return
+	}
+	for index := range s.Steps {
+		step := &s.Steps[index]
+		for outputIndex := range step.Outputs {
+			step.Produced[outputIndex] = step.Outputs[outputIndex].Digest()
+		}
+	}
+}
+
+// hashInputs computes the consumed digests of step, and the transit digest that it produces.
+func (s *Statement) hashInputs(step *Step) {
+	for index := range step.Consumed {
+		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
+		stateDigest := step.Item.Inputs[position.Index].Digest
+		switch transit := receipt.TransitDigest(stateDigest, s.OrderID, position); s.Kind {
+		case KindExport:
+			step.Consumed[index], step.Produced[index] = stateDigest, transit
+		case KindReturn:
+			step.Consumed[index], step.Produced[index] = transit, receipt.ReturnedDigest(transit)
+		case KindRestore:
+			step.Consumed[index] = receipt.ReturnedDigest(transit)
+		default:
+			step.Consumed[index] = transit
+		}
+	}
+}
+
+// buildSteps sets Steps, except for the values of their digests and the outputs of a Restore.
+func (s *Statement) buildSteps() {
+	s.Steps, s.outputs = s.Steps[:0], s.outputs[:0]
+	states := s.States
+	for index := range s.Order.Items {
+		item := &s.Order.Items[index]
+		for inputIndex := 0; inputIndex < len(item.Inputs) && len(states) > 0; inputIndex++ {
+			if item.Inputs[inputIndex].ID == states[0].ID {
+				s.Steps = append(s.Steps, Step{Item: item, Position: receipt.Position{Item: s.Order.ItemIndex(index), Index: inputIndex}})
+				step := &s.Steps[len(s.Steps)-1]
+				s.assignStates(step, states)
+				states = states[len(step.States):]
+			}
+		}
+	}
+	digestCount := len(s.States)
+	for index := range s.Steps {
+		digestCount += len(s.Steps[index].Outputs)
+	}
+	s.digests = resize(s.digests, digestCount)
+	digests := s.digests
+	for index := range s.Steps {
+		step := &s.Steps[index]
+		step.Consumed, digests = digests[:len(step.States)], digests[len(step.States):]
+		step.Produced, digests = digests[:len(step.Outputs)], digests[len(step.Outputs):]
+	}
+}
+
+// assignStates gives step the first of states or, in a Settle, those of its item.
+func (s *Statement) assignStates(step *Step, states []receipt.State) {
+	first := &states[0]
+	step.States, step.Outputs, step.Holder = states[:1], states[:1], first.Controller
+	switch s.Kind {
+	case KindExport:
+		step.Holder = s.Order.Header.Destination
+		if step.SignatureIndex = FindSignature(s.Signatures, &first.Owner); step.SignatureIndex < 0 {
+			step.Err = fmt.Errorf("%w: Export of receipt %v lacks its owner's signature", ErrInvalidStatement, first.ID)
+		}
+	case KindSettle:
+		start := len(s.outputs)
+		step.States, step.Holder = states[:len(step.Item.Inputs)], s.Author
+		s.outputs, step.Err = receipt.ApplyDecodedItem(s.outputs, s.OrderID, &s.Order.Header, step.Position.Item, step.Item, step.States)
+		if step.Outputs = s.outputs[start:]; step.Err != nil {
+			step.Err = fmt.Errorf("%w: Settle of item %d: %w", ErrInvalidStatement, step.Position.Item, step.Err)
+		}
+	case KindRestore:
+		if first.Version == math.MaxUint64 {
+			step.Outputs, step.Err = nil, fmt.Errorf("%w: Restore overflows the version of receipt %v", ErrInvalidStatement, first.ID)
+		}
+	default:
+	}
+}
+
+// restoreStates computes the outputs of a Restore, which depend on its consumed digests.
+func (s *Statement) restoreStates() {
+	for index := 0; s.Kind == KindRestore && index < len(s.Steps); index++ {
+		// The restored state shares its backing, so it must stay out of the reused s.outputs.
+		if step := &s.Steps[index]; step.Err == nil {
+			step.Outputs = []receipt.State{receipt.RestoreState(&step.States[0], step.Consumed[0])}
+		}
+	}
+}
