@@ -1,10 +1,10 @@
 package receipt
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/label"
 )
@@ -122,7 +122,7 @@ func (i *Item) validate(ledgerCount int) error {
 }
 
 func (i *Item) computeLeafHash() merkle.Hash {
-	return sha256.Sum256(i.AppendTo(append(make([]byte, 0, hashBufferSize), itemTag...)))
+	return hashing.Sum256(i.AppendTo(append(make([]byte, 0, hashBufferSize), itemTag...)))
 }
 
 // AppendTo appends the canonical encoding of i.

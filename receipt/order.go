@@ -1,12 +1,12 @@
 package receipt
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/label"
 )
@@ -82,7 +82,7 @@ func (h *OrderHeader) Decode(reader *codec.Reader) {
 func (h *OrderHeader) computeOrderID(network NetworkID, itemCount int, root merkle.Hash) OrderID {
 	buffer := append(append(make([]byte, 0, hashBufferSize), orderTag...), network[:]...)
 	buffer = append(codec.AppendCount(h.AppendTo(buffer), itemCount), root[:]...)
-	return NewOrderID(h.Deadline, sha256.Sum256(buffer))
+	return NewOrderID(h.Deadline, hashing.Sum256(buffer))
 }
 
 // Order is an atomic set of items with one destination.

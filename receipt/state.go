@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"unique"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -85,7 +85,7 @@ func (s *State) Equal(other *State) bool {
 
 // Digest returns the hash of all fields of s.
 func (s *State) Digest() Digest {
-	return sha256.Sum256(s.AppendTo(append(make([]byte, 0, hashBufferSize), stateTag...)))
+	return hashing.Sum256(s.AppendTo(append(make([]byte, 0, hashBufferSize), stateTag...)))
 }
 
 // AsInput returns the order input that s matches.
@@ -140,7 +140,7 @@ func (p Position) appendTo(buffer []byte) []byte {
 // DeriveID returns the ID of the new receipt at position in the order or issue request orderID.
 func DeriveID(orderID OrderID, position Position) ID {
 	buffer := append(append(make([]byte, 0, 64), newIDTag...), orderID[:]...)
-	hash := sha256.Sum256(position.appendTo(buffer))
+	hash := hashing.Sum256(position.appendTo(buffer))
 	return ID(hash[:])
 }
 
@@ -148,12 +148,12 @@ func DeriveID(orderID OrderID, position Position) ID {
 // digest of the input at position. The destination holds it.
 func TransitDigest(stateDigest Digest, orderID OrderID, position Position) Digest {
 	buffer := append(append(make([]byte, 0, 96), transitTag...), stateDigest[:]...)
-	return sha256.Sum256(position.appendTo(append(buffer, orderID[:]...)))
+	return hashing.Sum256(position.appendTo(append(buffer, orderID[:]...)))
 }
 
 // ReturnedDigest returns the digest that a Return produces from transit. The source holds it.
 func ReturnedDigest(transit Digest) Digest {
-	return sha256.Sum256(append(append(make([]byte, 0, 64), returnedTag...), transit[:]...))
+	return hashing.Sum256(append(append(make([]byte, 0, 64), returnedTag...), transit[:]...))
 }
 
 // RestoreState returns the state that a Restore produces from the exported

@@ -42,6 +42,8 @@ func newBenchGenerateCommand(env *environment) *cobra.Command {
 	flags.IntVar(&workload.ReceiptCount, "receipts", 1_000_000, "number of receipts to issue")
 	flags.IntVar(&workload.Rate, "rate", 5000, "transfers per second")
 	flags.IntVar(&workload.Seconds, "seconds", 60, "duration of the timed part")
+	flags.IntVar(&workload.BasketSize, "basket-size", 1, "receipts per transfer")
+	flags.IntVar(&workload.IssuerCount, "issuers", 1, "issuers per hot receipt")
 	flags.Uint64Var(&workload.Seed, "seed", 1, "random seed")
 	return command
 }

@@ -21,6 +21,7 @@ const benchHeapHeadroom = 512 << 20
 type benchRunFlags struct {
 	options                                                   loadgen.Options
 	tracePath, historyPath, partialResultPath, cpuProfilePath string
+	excludedLedgers                                           []string
 	startAtSeconds                                            int64
 }
 
@@ -51,6 +52,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 	flags.BoolVar(&run.options.Confirmed, "confirmed", false, "transfer in confirmed mode")
 	flags.DurationVar(&run.options.Deadline, "deadline", loadgen.DefaultDeadline, "lifetime of each order")
 	flags.DurationVar(&run.options.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
+	flags.StringSliceVar(&run.excludedLedgers, "exclude-ledger", nil, "also report the transfers that avoid this ledger, and the others, separately")
 	flags.Int64Var(&run.startAtSeconds, "start-at", 0, "start the timed part no earlier than this Unix time, in seconds")
 	flags.StringVar(&run.partialResultPath, "partial-result", "", "write this generator's input to 'tessera bench combine' to this file")
 	flags.StringVar(&run.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile of the timed part to this file")
@@ -66,6 +68,13 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	options, input := run.options, env.stdin
 	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
 	options.OnStart = setHeapHeadroom
+	for _, name := range run.excludedLedgers {
+		ledger, err := s.parseLedger(name)
+		if err != nil {
+			return nil, err
+		}
+		options.ExcludedLedgers.Add(ledger)
+	}
 	var files fileSet
 	if run.tracePath != "-" {
 		input = files.addFile(os.Open, run.tracePath)

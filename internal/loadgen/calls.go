@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -18,6 +21,24 @@ import (
 const transientErrorDelay = 200 * time.Millisecond
 
 func readClock() receipt.Timestamp { return receipt.NewTimestamp(time.Now()) }
+
+// connectTimeout limits the wait for a replica that is down.
+const connectTimeout = 3 * time.Second
+
+// connectReplicas opens a stream to every replica, so that no handshake is timed.
+func (r *runner) connectReplicas() {
+	ctx, cancel := context.WithTimeout(r.ctx, connectTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for ledger := range label.NewRangeSet(len(r.operatorKeys)).All() {
+		for index := range uint8(proof.ReplicaCount) {
+			group.Go(func() {
+				_, _ = r.client.QueryReplica(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, api.QueryStatus, nil)
+			})
+		}
+	}
+	group.Wait()
+}
 
 // shouldRepeatCall reports whether err is retryable, and if so counts the retry.
 func (r *runner) shouldRepeatCall(err error) bool {

@@ -2,7 +2,9 @@ package loadgen
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -17,9 +19,10 @@ import (
 
 // Limits of the final read.
 const (
-	finalWindowSize      = 1 << 18 // receipts whose answers are held at once
-	finalReadSize        = 1000
-	finalReadConcurrency = 64
+	// The receipts are read in windows, of which finalWindowCount are in flight.
+	finalWindowSize  = 1 << 16
+	finalWindowCount = 4
+	finalReadSize    = 1000
 	// drainTimeout is how long a source may still show an input of a finished order as OUTGOING.
 	drainTimeout = time.Minute
 )
@@ -36,33 +39,49 @@ type finalEntry struct {
 // readFinalState reads every receipt back and adds the live ones to state and to the partial result.
 func (r *runner) readFinalState(state *finalState) error {
 	partialResult, drainDeadline := bufio.NewWriter(r.PartialResult), time.Now().Add(drainTimeout)
-	var line []byte
+	var windows errgroup.Group
+	windows.SetLimit(finalWindowCount)
+	lastWritten := make(chan struct{})
+	close(lastWritten)
 	for numbers := range slices.Chunk(r.model.listNumbers(), finalWindowSize) {
-		entries, entriesByLedger := r.planFinalReads(numbers)
-		var group errgroup.Group
-		group.SetLimit(finalReadConcurrency)
-		for ledger, ledgerEntries := range entriesByLedger {
-			for chunk := range slices.Chunk(ledgerEntries, finalReadSize) {
-				group.Go(func() error { return r.readFinalEntries(label.LedgerID(ledger), chunk, drainDeadline) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			if entry.owner == nil {
-				continue
-			}
-			line = append(strconv.AppendInt(line[:0], entry.number, 10), ',')
-			line = append(strconv.AppendInt(line, entry.owner.number, 10), ',')
-			line = append(strconv.AppendInt(line, int64(entry.controller), 10), '\n')
-			state.addLine(line)
-			if _, err := partialResult.Write(line); err != nil {
-				return err
-			}
+		previousWritten, written := lastWritten, make(chan struct{})
+		lastWritten = written
+		windows.Go(func() error {
+			defer close(written)
+			entries, err := r.readFinalWindow(numbers, drainDeadline)
+			<-previousWritten
+			return cmp.Or(err, writeFinalEntries(entries, state, partialResult))
+		})
+	}
+	return cmp.Or(windows.Wait(), partialResult.Flush())
+}
+
+func (r *runner) readFinalWindow(numbers []int64, drainDeadline time.Time) ([]finalEntry, error) {
+	entries, entriesByLedger := r.planFinalReads(numbers)
+	var reads errgroup.Group
+	for ledger, ledgerEntries := range entriesByLedger {
+		for chunk := range slices.Chunk(ledgerEntries, finalReadSize) {
+			reads.Go(func() error { return r.readFinalEntries(label.LedgerID(ledger), chunk, drainDeadline) })
 		}
 	}
-	return partialResult.Flush()
+	return entries, reads.Wait()
+}
+
+func writeFinalEntries(entries []finalEntry, state *finalState, partialResult io.Writer) error {
+	var line []byte
+	for _, entry := range entries {
+		if entry.owner == nil {
+			continue
+		}
+		line = append(strconv.AppendInt(line[:0], entry.number, 10), ',')
+		line = append(strconv.AppendInt(line, entry.owner.number, 10), ',')
+		line = append(strconv.AppendInt(line, int64(entry.controller), 10), '\n')
+		state.addLine(line)
+		if _, err := partialResult.Write(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *runner) planFinalReads(numbers []int64) (entries []finalEntry, entriesByLedger [][]*finalEntry) {

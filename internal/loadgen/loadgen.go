@@ -21,6 +21,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // Defaults of Options.
@@ -47,6 +48,9 @@ type Options struct {
 	StallTimeout time.Duration
 	// StartAt delays time 0 of the trace, so that several generators start together.
 	StartAt time.Time
+	// ExcludedLedgers, unless empty, makes the report separate the transfers from
+	// or to these ledgers from all others, to show the reach of a fault.
+	ExcludedLedgers label.Set
 	// History receives every request and answer. The final read then covers
 	// every ledger that a receipt reached, and not only its controller.
 	History *history.Writer
@@ -99,15 +103,11 @@ func Run(ctx context.Context, sdk *client.Client, input io.Reader, options Optio
 	var background sync.WaitGroup
 	background.Go(r.monitorProgress)
 	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
-		background.Go(func() {
-			for next := range r.ready {
-				r.startTask(next)
-			}
-		})
+		background.Go(func() { r.ready.runWorker(r.startTasks) })
 	}
 	state := newFinalState()
 	err := r.runPhases(trace.NewReader(input), state)
-	close(r.ready)
+	r.ready.closeQueue()
 	r.abortRun(nil)
 	background.Wait()
 

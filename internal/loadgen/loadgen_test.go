@@ -90,10 +90,13 @@ func TestBenchRun(t *testing.T) {
 	t.Run("every_operation", func(t *testing.T) {
 		network := testNetwork{t, directory}
 		var report loadgen.Report
-		network.requireSuccess(&report, mixedTrace, "bench", "run", "--trace", "-", "--probes", "--history", network.getPath("history"))
+		network.requireSuccess(&report, mixedTrace, "bench", "run", "--trace", "-", "--exclude-ledger", "2", "--probes", "--history", network.getPath("history"))
 		network.assertDigest(&report, mixedTraceFinalState)
 		if report.TransferCount != 2 || len(report.Operations) != 7 {
 			t.Errorf("report has %d cross-ledger transfers and operations %v, expected 2 and 7 types", report.TransferCount, report.Operations)
+		}
+		if report.Unrelated.TransferCount != 1 || report.MaxRelatedGap == 0 {
+			t.Errorf("%d transfers avoid ledger 2 and the gap is %v, expected 1 and a positive gap", report.Unrelated.TransferCount, report.MaxRelatedGap)
 		}
 		var result checker.Result
 		if network.requireSuccess(&result, "", "check", network.getPath("history")); result.ReceiptCount != 8 || result.FinalReadCount == 0 {

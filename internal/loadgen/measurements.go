@@ -68,8 +68,15 @@ type Measurements struct {
 	ByType SeriesMap[string] `json:"by_type"`
 	// ByLedger and BySecond hold cross-ledger transfers: under both of their
 	// ledgers, and under the second in which they finished.
-	ByLedger        SeriesMap[int] `json:"by_ledger"`
-	BySecond        SeriesMap[int] `json:"by_second"`
+	ByLedger SeriesMap[int] `json:"by_ledger"`
+	BySecond SeriesMap[int] `json:"by_second"`
+	// With Options.ExcludedLedgers, Unrelated holds the transfers that avoid them, and
+	// RelatedBySecond the others. MaxRelatedGap is the longest time in which none of the others finished.
+	Unrelated       Series         `json:"unrelated"`
+	RelatedBySecond SeriesMap[int] `json:"related_by_second"`
+	MaxRelatedGap   time.Duration  `json:"max_related_gap_ns"`
+	lastRelatedEnd  time.Time
+
 	RetryCounts     map[string]int `json:"retry_counts"`
 	MaxLabelEntries int            `json:"max_label_entries"`
 	FailedCount     int            `json:"failed_count"`
@@ -78,18 +85,27 @@ type Measurements struct {
 
 func newMeasurements() *Measurements {
 	return &Measurements{
-		ByType: SeriesMap[string]{}, ByLedger: SeriesMap[int]{}, BySecond: SeriesMap[int]{},
+		ByType: SeriesMap[string]{}, ByLedger: SeriesMap[int]{}, BySecond: SeriesMap[int]{}, RelatedBySecond: SeriesMap[int]{},
 		RetryCounts: map[string]int{}, Failures: []string{},
 	}
 }
 
-func (m *Measurements) addSample(end time.Time, added *sample) {
+func (m *Measurements) addSample(end time.Time, added *sample, excluded label.Set) {
 	m.End = selectLater(m.End, end)
 	m.ByType.getSeries(added.operationType).addSample(added)
-	if added.source != added.destination {
-		m.ByLedger.getSeries(int(added.source)).addSample(added)
-		m.ByLedger.getSeries(int(added.destination)).addSample(added)
-		m.BySecond.getSeries(int(end.Sub(m.Start) / time.Second)).addSample(added)
+	if added.source == added.destination {
+		return
+	}
+	second := int(end.Sub(m.Start) / time.Second)
+	m.ByLedger.getSeries(int(added.source)).addSample(added)
+	m.ByLedger.getSeries(int(added.destination)).addSample(added)
+	m.BySecond.getSeries(second).addSample(added)
+	if excluded.Contains(added.source) || excluded.Contains(added.destination) {
+		m.RelatedBySecond.getSeries(second).addSample(added)
+		m.MaxRelatedGap = max(m.MaxRelatedGap, end.Sub(selectLater(m.Start, m.lastRelatedEnd)))
+		m.lastRelatedEnd = selectLater(m.lastRelatedEnd, end)
+	} else if !excluded.IsEmpty() {
+		m.Unrelated.addSample(added)
 	}
 }
 
@@ -113,8 +129,14 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 		m.ByLedger.getSeries(ledger).addSeries(other.ByLedger.getSeries(ledger))
 	}
 	for second := range other.BySecond {
-		m.BySecond.getSeries(second + int(other.Start.Sub(m.Start)/time.Second)).addSeries(other.BySecond.getSeries(second))
+		shifted := second + int(other.Start.Sub(m.Start)/time.Second)
+		m.BySecond.getSeries(shifted).addSeries(other.BySecond.getSeries(second))
+		if related := other.RelatedBySecond[second]; related != nil {
+			m.RelatedBySecond.getSeries(shifted).addSeries(related)
+		}
 	}
+	m.Unrelated.addSeries(&other.Unrelated)
+	m.MaxRelatedGap = max(m.MaxRelatedGap, other.MaxRelatedGap)
 }
 
 func selectLater(first, second time.Time) time.Time {

@@ -19,6 +19,7 @@ const recordsPerPage = 1024
 // owner is the key of one owner number of the trace.
 type owner struct {
 	number    int64
+	index     uint32 // in model.owners
 	publicKey receipt.PublicKey
 	signer    signature.Signer
 }
@@ -68,56 +69,51 @@ const (
 	recordFailed
 )
 
-// holding is the interned part of a record.
-type holding struct {
-	owner *owner
-	kind  string
-}
-
 // record is an expectation in 64 bytes without pointers, which the garbage collector does not scan.
 type record struct {
 	id      receipt.ID
 	origin  receipt.Origin
 	visited ledgerMask
 	// quantity is 0 if the backing has several issuers and is in model.backings.
-	quantity           uint64
-	version            uint64
-	holdingIndex       uint32
-	issuer, controller label.LedgerID
-	status             recordStatus
+	quantity              uint64
+	version               uint32
+	ownerIndex, kindIndex uint32
+	issuer, controller    label.LedgerID
+	status                recordStatus
 }
 
-// model maps the trace's numbers to keys and to expected states. It is safe for concurrent use.
+// model maps the trace's numbers to keys and to expected states. Callers hold
+// mutex, once for a whole operation, until the last operation has finished.
 type model struct {
 	mutex sync.Mutex
 	// pages holds the records of dense numbers, and sparse those of all others.
-	pages          map[int64]*[recordsPerPage]record
-	sparse         map[int64]*record
-	recordCount    int
-	backings       map[int64]receipt.Backing
-	holdings       []holding
-	holdingIndexes map[holding]uint32
-	ownerByNumber  map[int64]*owner
-	ownerByKey     map[receipt.PublicKey]*owner
+	pages         map[int64]*[recordsPerPage]record
+	sparse        map[int64]*record
+	recordCount   int
+	backings      map[int64]receipt.Backing
+	kinds         []string
+	kindIndexes   map[string]uint32
+	owners        []*owner
+	ownerByNumber map[int64]*owner
+	ownerByKey    map[receipt.PublicKey]*owner
 }
 
 func newModel() *model {
 	return &model{
 		pages: map[int64]*[recordsPerPage]record{}, sparse: map[int64]*record{}, backings: map[int64]receipt.Backing{},
-		holdingIndexes: map[holding]uint32{}, ownerByNumber: map[int64]*owner{}, ownerByKey: map[receipt.PublicKey]*owner{},
+		kindIndexes: map[string]uint32{}, ownerByNumber: map[int64]*owner{}, ownerByKey: map[receipt.PublicKey]*owner{},
 	}
 }
 
 // getOwner returns the key of an owner number, which it generates on first use.
 func (m *model) getOwner(number int64) *owner {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	found := m.ownerByNumber[number]
 	if found == nil {
 		var seed [ed25519.SeedSize]byte
 		_, _ = rand.Read(seed[:]) // It never fails.
 		signer := signature.NewSigner(ed25519.NewKeyFromSeed(seed[:]))
-		found = &owner{number: number, publicKey: signer.PublicKey(), signer: signer}
+		found = &owner{number: number, index: uint32(len(m.owners)), publicKey: signer.PublicKey(), signer: signer}
+		m.owners = append(m.owners, found)
 		m.ownerByNumber[number], m.ownerByKey[found.publicKey] = found, found
 	}
 	return found
@@ -151,26 +147,21 @@ func (m *model) findOrCreateRecord(number int64) *record {
 }
 
 func (m *model) setStatus(number int64, status recordStatus) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	m.findOrCreateRecord(number).status = status
 	delete(m.backings, number)
 }
 
 func (m *model) storeExpectation(number int64, expected *expectation) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	state := &expected.state
-	key := holding{owner: expected.owner, kind: state.Kind}
-	holdingIndex, found := m.holdingIndexes[key]
+	kindIndex, found := m.kindIndexes[state.Kind]
 	if !found {
-		holdingIndex = uint32(len(m.holdings))
-		m.holdings, m.holdingIndexes[key] = append(m.holdings, key), holdingIndex
+		kindIndex = uint32(len(m.kinds))
+		m.kinds, m.kindIndexes[state.Kind] = append(m.kinds, state.Kind), kindIndex
 	}
 	stored := m.findOrCreateRecord(number)
 	*stored = record{
-		id: state.ID, origin: state.Origin, visited: expected.visited, version: state.Version,
-		holdingIndex: holdingIndex, controller: state.Controller, status: recordLive,
+		id: state.ID, origin: state.Origin, visited: expected.visited, version: uint32(state.Version),
+		kindIndex: kindIndex, ownerIndex: expected.owner.index, controller: state.Controller, status: recordLive,
 	}
 	if len(state.Backing) == 1 {
 		stored.issuer, stored.quantity = state.Backing[0].Issuer, state.Backing[0].Quantity
@@ -182,8 +173,6 @@ func (m *model) storeExpectation(number int64, expected *expectation) {
 // loadExpectation returns the last state of a live or retired receipt. That of
 // a retired one has no backing.
 func (m *model) loadExpectation(number int64) (expectation, recordStatus) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	stored := m.findRecord(number)
 	if stored == nil {
 		return expectation{}, recordAbsent
@@ -195,17 +184,15 @@ func (m *model) loadExpectation(number int64) (expectation, recordStatus) {
 	if stored.quantity == 0 || stored.status == recordRetired {
 		backing = m.backings[number]
 	}
-	held := m.holdings[stored.holdingIndex]
-	return expectation{owner: held.owner, visited: stored.visited, state: receipt.State{
-		ID: stored.id, Version: stored.version, Kind: held.kind, Backing: backing,
-		Owner: held.owner.publicKey, Controller: stored.controller, Origin: stored.origin,
+	holder := m.owners[stored.ownerIndex]
+	return expectation{owner: holder, visited: stored.visited, state: receipt.State{
+		ID: stored.id, Version: uint64(stored.version), Kind: m.kinds[stored.kindIndex], Backing: backing,
+		Owner: holder.publicKey, Controller: stored.controller, Origin: stored.origin,
 	}}, stored.status
 }
 
 // listNumbers returns the numbers of all records in ascending order.
 func (m *model) listNumbers() []int64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	numbers := make([]int64, 0, m.recordCount)
 	for _, pageNumber := range slices.Sorted(maps.Keys(m.pages)) {
 		page := m.pages[pageNumber]
@@ -222,7 +209,5 @@ func (m *model) listNumbers() []int64 {
 
 // findOwner returns the owner with publicKey, or nil.
 func (m *model) findOwner(publicKey receipt.PublicKey) *owner {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	return m.ownerByKey[publicKey]
 }

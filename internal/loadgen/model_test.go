@@ -44,14 +44,14 @@ func TestModelStoresSparseNumbersInBoundedPages(t *testing.T) {
 	numbers := make([]int64, 5000)
 	for index := range numbers {
 		numbers[index] = random.Int64()
-		state := receipt.State{Version: uint64(numbers[index]), Backing: receipt.Backing{{Quantity: 1}}}
+		state := receipt.State{Backing: receipt.Backing{{Quantity: uint64(numbers[index])}}}
 		stored.storeExpectation(numbers[index], &expectation{state: state, owner: stored.getOwner(1)})
 	}
 	if slices.Sort(numbers); !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
 		t.Fatalf("model lists %d of %d numbers in %d pages", len(stored.listNumbers()), len(numbers), len(stored.pages))
 	}
 	for _, number := range numbers {
-		if loaded, status := stored.loadExpectation(number); status != recordLive || loaded.state.Version != uint64(number) {
+		if loaded, status := stored.loadExpectation(number); status != recordLive || loaded.state.Backing.Total() != uint64(number) {
 			t.Fatalf("receipt %d has status %d and state %+v", number, status, loaded.state)
 		}
 	}

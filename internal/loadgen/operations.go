@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -15,39 +13,29 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// issueBatchSize is the largest number of set-up issues in one request.
-const issueBatchSize = 1000
-
-// startTask makes one attempt at an operation. It is called again for each retry.
-func (r *runner) startTask(current *task) {
-	if current.started.IsZero() {
-		current.started = time.Now()
-	}
-	if current.batch == nil {
-		current.batch = []*task{current}
-	}
-	err := context.Cause(r.ctx)
-	for _, member := range current.batch {
-		if err == nil {
-			err = r.loadInputs(member)
+// startTasks makes one attempt at each operation. A retry goes through it again.
+func (r *runner) startTasks(tasks []*task) {
+	for _, current := range tasks {
+		if current.started.IsZero() {
+			current.started = time.Now()
 		}
-	}
-	if err == nil {
-		err = r.sendOperation(current)
-	}
-	if err != nil {
-		r.finishBatch(current, err)
-	}
-}
-
-func (r *runner) finishBatch(first *task, err error) {
-	for _, member := range first.batch {
-		r.finishTask(member, err)
+		err := context.Cause(r.ctx)
+		if err == nil {
+			err = r.loadInputs(current)
+		}
+		if err == nil {
+			err = r.sendOperation(current)
+		}
+		if err != nil {
+			r.finishTask(current, err)
+		}
 	}
 }
 
 func (r *runner) loadInputs(current *task) error {
-	current.inputs = current.inputs[:0]
+	r.model.mutex.Lock()
+	defer r.model.mutex.Unlock()
+	current.inputs = current.firstInput[:0]
 	for index, number := range current.numbers {
 		expected, status := r.model.loadExpectation(number)
 		switch isInput := index < current.inputCount; {
@@ -60,6 +48,11 @@ func (r *runner) loadInputs(current *task) error {
 		case status == recordLive:
 			return current.newTraceError("receipt %d already exists", number)
 		}
+	}
+	if operation := &current.operation; operation.Type == trace.Transfer && operation.ToOwner != trace.Absent {
+		current.newOwner = r.model.getOwner(operation.ToOwner)
+	} else if len(current.inputs) > 0 {
+		current.newOwner = current.inputs[0].owner
 	}
 	return nil
 }
@@ -130,16 +123,7 @@ func (r *runner) buildOperatorRequest(current *task) (*client.Request, error) {
 	if current.operation.Type == trace.Redeem {
 		content.Kind, content.Input = message.RequestRedeem, current.inputs[0].state.AsInput()
 	} else {
-		content.Warrants = make([]message.Warrant, len(current.batch))
-		for index, member := range current.batch {
-			issue := &member.operation
-			content.Warrants[index] = message.Warrant{
-				Number:   r.warrantPrefix + strconv.Itoa(issue.LineNumber),
-				Kind:     strings.TrimSuffix(issue.Commodity+"/"+issue.Grade, "/"),
-				Quantity: issue.QuantityGrams * receipt.Gram,
-				Owner:    r.model.getOwner(issue.Owner).publicKey,
-			}
-		}
+		content.Warrants = r.buildWarrants(current.issues)
 	}
 	operator, err := r.operatorKeys[content.Ledger]()
 	if err != nil {
@@ -156,16 +140,13 @@ func (r *runner) buildOperatorRequest(current *task) (*client.Request, error) {
 func (r *runner) buildOrder(current *task) (*client.Request, error) {
 	operation, states := &current.operation, current.listInputStates()
 	order := receipt.Order{Header: receipt.OrderHeader{Destination: current.getDestination(), Deadline: r.computeDeadline()}}
-	switch newOwner := states[0].Owner; operation.Type {
+	switch operation.Type {
 	case trace.Transfer:
-		if operation.ToOwner != trace.Absent {
-			newOwner = r.model.getOwner(operation.ToOwner).publicKey
-		}
 		for index := range states {
-			order.Items = append(order.Items, receipt.NewTransfer(&states[index], newOwner))
+			order.Items = append(order.Items, receipt.NewTransfer(&states[index], current.newOwner.publicKey))
 		}
 	case trace.Merge:
-		order.Items = []receipt.Item{receipt.NewMerge(states, newOwner)}
+		order.Items = []receipt.Item{receipt.NewMerge(states, current.newOwner.publicKey)}
 	case trace.Split:
 		item, err := buildSplit(&states[0], operation.Outputs)
 		if err != nil {

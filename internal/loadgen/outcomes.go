@@ -24,17 +24,17 @@ func computeRetryDelay(retryCount int) time.Duration {
 func (r *runner) handleOutcome(current *task, outputs []receipt.State, outcome *client.Outcome, err error) {
 	switch {
 	case err != nil:
-		r.finishBatch(current, err)
+		r.finishTask(current, err)
 	case outcome.Status == client.Saved:
 		err = r.applySavedOutcome(current, outputs, outcome.Receipts)
 		r.sendReadProbes(current, 0)
 		r.sendDoubleSpendProbe(current)
-		r.finishBatch(current, err)
+		r.finishTask(current, err)
 	case current.mayRetry(outcome.Reason) && time.Since(current.started) < maxRetryDuration:
 		r.countRetry(outcome.Reason.String())
 		r.retryWhenRestored(current, 0)
 	default:
-		r.finishBatch(current, fmt.Errorf("order %v is REFUSED: %s", outcome.OrderID, outcome.Reason.Describe()))
+		r.finishTask(current, fmt.Errorf("order %v is REFUSED: %s", outcome.OrderID, outcome.Reason.Describe()))
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *runner) retryWhenRestored(current *task, firstIndex int) {
 
 func (r *runner) refreshInputs(current *task, index int) {
 	if index == len(current.inputs) {
-		r.ready <- current
+		r.ready.pushTasks(current)
 		return
 	}
 	expected := &current.inputs[index]
@@ -85,10 +85,12 @@ func (r *runner) refreshInputs(current *task, index int) {
 			err = expected.checkView(view)
 		}
 		if err != nil {
-			r.finishBatch(current, fmt.Errorf("after a refusal: %w", err))
+			r.finishTask(current, fmt.Errorf("after a refusal: %w", err))
 			return
 		}
+		r.model.mutex.Lock()
 		r.model.storeExpectation(current.numbers[index], expected)
+		r.model.mutex.Unlock()
 		r.refreshInputs(current, index+1)
 	})
 }
@@ -103,6 +105,8 @@ func (r *runner) applySavedOutcome(current *task, outputs []receipt.State, views
 	} else if len(views) != len(outputs) {
 		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), len(outputs))
 	}
+	r.model.mutex.Lock()
+	defer r.model.mutex.Unlock()
 	visited := foldSet(label.NewSet(current.getDestination()))
 	if operationType != trace.Transfer {
 		for index := range current.inputs {
@@ -111,11 +115,11 @@ func (r *runner) applySavedOutcome(current *task, outputs []receipt.State, views
 		}
 	}
 	for index := range outputs {
-		expected := expectation{state: outputs[index], owner: r.model.findOwner(outputs[index].Owner), visited: visited}
+		expected := expectation{state: outputs[index], owner: current.newOwner, visited: visited}
 		var number int64
 		switch operationType {
 		case trace.Issue:
-			number = current.batch[index].numbers[0]
+			number, expected.owner = current.numbers[index], r.model.getOwner(current.issues[index].ownerNumber)
 		case trace.Transfer:
 			number, expected.visited = current.numbers[index], visited|current.inputs[index].visited
 		default:

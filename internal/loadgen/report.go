@@ -69,6 +69,10 @@ type Report struct {
 	Operations       map[string]OperationFigures `json:"operations"`
 	Ledgers          []LedgerFigures             `json:"ledgers"`
 	Seconds          []SecondFigures             `json:"seconds"`
+	// The remaining fields need Options.ExcludedLedgers. See Measurements.Unrelated.
+	Unrelated      TransferFigures `json:"unrelated,omitzero"`
+	RelatedSeconds []SecondFigures `json:"related_seconds,omitempty"`
+	MaxRelatedGap  float64         `json:"max_related_gap_ms,omitempty"`
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -122,7 +126,11 @@ func (m *Measurements) buildReport(state *finalState) *Report {
 	}
 	for second := 0; time.Duration(second)*time.Second < elapsed; second++ {
 		report.Seconds = append(report.Seconds, SecondFigures{second, m.BySecond.getSeries(second).computeFigures(time.Second)})
+		if len(m.RelatedBySecond) > 0 {
+			report.RelatedSeconds = append(report.RelatedSeconds, SecondFigures{second, m.RelatedBySecond.getSeries(second).computeFigures(time.Second)})
+		}
 	}
+	report.Unrelated, report.MaxRelatedGap = m.Unrelated.computeFigures(elapsed), convertToMilliseconds(m.MaxRelatedGap)
 	return report
 }
 
@@ -138,6 +146,10 @@ func (r *Report) WriteText(output io.Writer) {
 			figures.Latency.P50, figures.Latency.P99, figures.Latency.Max, figures.MaxScheduleLag, figures.FailedOperations)
 	}
 	_ = table.Flush() // The caller's buffer keeps a write error.
+	if len(r.RelatedSeconds) > 0 {
+		fmt.Fprintf(output, "\nTransfers of the excluded ledgers stalled for at most %.1f ms; the others had p99 %.1f ms\n",
+			r.MaxRelatedGap, r.Unrelated.TransferLatency.P99)
+	}
 	fmt.Fprintf(output, "\nLive receipts: %d\nLargest label: %d entries\nFinal digest: %s\n", r.LiveReceiptCount, r.MaxLabelEntries, r.FinalDigest)
 	for _, reason := range slices.Sorted(maps.Keys(r.Retries)) {
 		fmt.Fprintf(output, "Retries after %s: %d\n", reason, r.Retries[reason])

@@ -1,10 +1,11 @@
 package loadgen
 
 import (
-	"container/heap"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -13,61 +14,51 @@ import (
 
 // Limits of the scheduler. At a limit it stops reading the trace, which shows as schedule lag.
 const (
-	// maxTimedWeight and maxSetupWeight limit the total weight of the unfinished tasks.
-	maxTimedWeight = 1 << 18
-	maxSetupWeight = 1 << 17
-	// setupOrderWeight is the weight of a set-up task other than an issue. All others weigh 1.
+	// maxWeight limits the total weight of the unfinished tasks.
+	maxWeight = 1 << 18
+	// setupOrderWeight is the weight of a set-up line other than an issue. All others weigh 1.
 	setupOrderWeight = 16
 	// lookaheadCount is the number of lines within which at_us may be out of order.
 	lookaheadCount = 1 << 14
-	// dispatchInterval is the shortest sleep, so that one wake-up starts many operations.
-	dispatchInterval = time.Millisecond
+	// dispatchInterval is the shortest sleep, so that one wake-up starts many
+	// operations. The delay that it adds counts as latency.
+	dispatchInterval = 2 * time.Millisecond
 )
 
-// task is one operation of the trace, from when it is read until it finishes.
+// task is one operation of the trace or one batch of issues, until it finishes.
 type task struct {
 	operation trace.Operation
 	// numbers lists the input receipts and then the created ones.
-	numbers    []int64
-	inputCount int
-	weight     int
+	numbers []int64
+	// firstNumber and firstInput back numbers and inputs, which saves two allocations.
+	firstNumber [1]int64
+	firstInput  [1]expectation
+	inputCount  int
+	weight      int
 	// blockerCount counts unfinished predecessors, plus 1 until the task is due.
 	blockerCount int
 	successors   []*task
-	// batch lists the issues that share this task's request, itself included.
-	batch []*task
+	issues       []issue
 
 	inputs                    []expectation
+	newOwner                  *owner
 	scheduled, ready, started time.Time
 	retryCount                int
 	labelEntryCount           int
 }
 
-// taskHeap orders timed tasks by scheduled time.
-type taskHeap []*task
-
-func (h taskHeap) Len() int      { return len(h) }
-func (h taskHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h taskHeap) Less(i, j int) bool {
-	return h[i].operation.AtMicroseconds < h[j].operation.AtMicroseconds
-}
-func (h *taskHeap) Push(added any) { *h = append(*h, added.(*task)) }
-
-func (h *taskHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
 // scheduler starts each task when it is due and all earlier tasks on its receipts have finished.
 type scheduler struct {
-	ready chan *task
+	ready readyQueue
 
 	// Only the goroutine that reads the trace uses these fields.
-	upcoming     taskHeap
-	issueBatches map[int][]*task
-	setupStart   time.Time
-	hasTimedTask bool
+	upcoming           []*task // sorted by scheduled time
+	due                []*task
+	issueBatches       map[int]*task
+	setupStart         time.Time
+	hasTimedTask       bool
+	tracksDependencies bool
+	nextLeadingNumber  int64
 
 	// mutex guards the remaining fields and each task's blockerCount, successors and ready.
 	mutex                       sync.Mutex
@@ -80,8 +71,7 @@ type scheduler struct {
 }
 
 func (s *scheduler) initScheduler() {
-	s.ready = make(chan *task, maxTimedWeight+setupOrderWeight)
-	s.issueBatches, s.lastTasks, s.measurements = map[int][]*task{}, map[int64]*task{}, newMeasurements()
+	s.issueBatches, s.lastTasks, s.measurements = map[int]*task{}, map[int64]*task{}, newMeasurements()
 	s.setupStart, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
 }
 
@@ -92,24 +82,35 @@ func (s *scheduler) setPhase(phase string) {
 }
 
 func (r *runner) dispatchTrace(reader *trace.Reader) error {
-	for r.ctx.Err() == nil {
-		next := &task{weight: 1, blockerCount: 1}
-		operation := &next.operation
+	for operation := new(trace.Operation); r.ctx.Err() == nil; {
 		if err := reader.ReadOperation(operation); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return err
 		}
 		if ledger := max(operation.Ledger, operation.ToLedger); ledger >= len(r.operatorKeys) {
-			return next.newTraceError("ledger is %d, but the network has %d ledgers", ledger, len(r.operatorKeys))
+			return newTask(operation).newTraceError("ledger is %d, but the network has %d ledgers", ledger, len(r.operatorKeys))
 		}
-		next.numbers = operation.AppendInputs(nil)
-		next.inputCount = len(next.numbers)
-		next.numbers = operation.AppendCreated(next.numbers)
-		r.admitTask(next)
+		if !r.addToIssueBatch(operation) {
+			r.admitTask(newTask(operation))
+		}
 	}
 	return nil
 }
+
+func newTask(operation *trace.Operation) *task {
+	created := &task{operation: *operation, weight: 1, blockerCount: 1}
+	if operation.Type == trace.Issue {
+		created.addIssue(operation)
+		return created
+	}
+	created.numbers = operation.AppendInputs(created.firstNumber[:0])
+	created.inputCount = len(created.numbers)
+	created.numbers = operation.AppendCreated(created.numbers)
+	return created
+}
+
+func (t *task) countLines() int { return max(len(t.issues), 1) }
 
 func (t *task) newTraceError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: line %d: %s", trace.ErrInvalidTrace, t.operation.LineNumber, fmt.Sprintf(format, arguments...))
@@ -120,34 +121,35 @@ func (r *runner) admitTask(next *task) {
 		r.waitForWeight(0)
 		r.hasTimedTask = true
 	}
-	if r.hasTimedTask {
-		// An untimed line after a timed one sorts first, so it is due at once.
-		weight, _ := r.linkTask(next)
-		if heap.Push(&r.upcoming, next); len(r.upcoming) > lookaheadCount {
-			r.releaseEarliestTask()
-		}
-		if weight >= maxTimedWeight {
-			r.waitForWeight(maxTimedWeight - 1024)
-		}
-		return
-	}
-	isIssue := next.operation.Type == trace.Issue
-	if !isIssue {
+	if !r.hasTimedTask {
 		next.weight = setupOrderWeight
 	}
-	weight, hasPredecessor := r.linkTask(next)
-	if isIssue && !hasPredecessor {
-		r.addToIssueBatch(next)
-	} else {
+	totalWeight := r.linkTask(next)
+	// An untimed line after a timed one sorts first, so it is due at once.
+	if !r.hasTimedTask {
 		r.releaseTask(next)
+	} else if r.insertUpcoming(next); len(r.upcoming) > lookaheadCount {
+		r.releaseEarliestTask()
 	}
-	if weight >= maxSetupWeight {
-		r.waitForWeight(maxSetupWeight / 2)
+	if totalWeight >= maxWeight {
+		r.waitForWeight(maxWeight * 15 / 16)
 	}
 }
 
+// insertUpcoming takes constant time if the trace is in time order.
+func (s *scheduler) insertUpcoming(next *task) {
+	isLater := func(index int) bool {
+		return s.upcoming[index].operation.AtMicroseconds > next.operation.AtMicroseconds
+	}
+	index := len(s.upcoming)
+	if index > 0 && isLater(index-1) {
+		index = sort.Search(index, isLater)
+	}
+	s.upcoming = slices.Insert(s.upcoming, index, next)
+}
+
 // linkTask makes next a successor of the last unfinished task on each of its receipts.
-func (s *scheduler) linkTask(next *task) (totalWeight int, hasPredecessor bool) {
+func (s *scheduler) linkTask(next *task) (totalWeight int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, number := range next.numbers {
@@ -158,27 +160,14 @@ func (s *scheduler) linkTask(next *task) (totalWeight int, hasPredecessor bool) 
 		s.lastTasks[number] = next
 	}
 	s.weight += next.weight
-	return s.weight, next.blockerCount > 1
-}
-
-func (s *scheduler) addToIssueBatch(issue *task) {
-	ledger := issue.operation.Ledger
-	if s.issueBatches[ledger] = append(s.issueBatches[ledger], issue); len(s.issueBatches[ledger]) == issueBatchSize {
-		s.flushIssueBatch(ledger)
-	}
-}
-
-func (s *scheduler) flushIssueBatch(ledger int) {
-	batch := s.issueBatches[ledger]
-	delete(s.issueBatches, ledger)
-	batch[0].batch = batch
-	s.releaseTask(batch[0])
+	return s.weight
 }
 
 func (s *scheduler) waitForWeight(limit int) {
 	for ledger := range s.issueBatches {
 		s.flushIssueBatch(ledger)
 	}
+	s.flushDueTasks()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.awaitedWeight = limit; s.weight > limit; {
@@ -188,6 +177,7 @@ func (s *scheduler) waitForWeight(limit int) {
 
 func (r *runner) startClock() {
 	setupDuration := time.Since(r.setupStart)
+	r.connectReplicas()
 	r.sleepFor(time.Until(r.StartAt))
 	if r.OnStart != nil && r.ctx.Err() == nil {
 		r.OnStart()
@@ -201,9 +191,11 @@ func (r *runner) releaseEarliestTask() {
 	if r.measurements.Start.IsZero() {
 		r.startClock()
 	}
-	earliest := heap.Pop(&r.upcoming).(*task)
+	earliest := r.upcoming[0]
+	r.upcoming[0], r.upcoming = nil, r.upcoming[1:]
 	earliest.scheduled = r.measurements.Start.Add(time.Duration(earliest.operation.AtMicroseconds) * time.Microsecond)
 	if delay := time.Until(earliest.scheduled); delay > 0 {
+		r.flushDueTasks()
 		r.sleepFor(max(delay, dispatchInterval))
 	}
 	r.releaseTask(earliest)
@@ -220,12 +212,17 @@ func (r *runner) drainSchedule() {
 }
 
 func (s *scheduler) releaseTask(due *task) {
-	s.mutex.Lock()
-	isReady := s.removeBlocker(due, due.scheduled)
-	s.mutex.Unlock()
-	if isReady {
-		s.ready <- due
+	if s.due = append(s.due, due); len(s.due) == workerBatchSize {
+		s.flushDueTasks()
 	}
+}
+
+func (s *scheduler) flushDueTasks() {
+	s.mutex.Lock()
+	unblocked := slices.DeleteFunc(s.due, func(due *task) bool { return !s.removeBlocker(due, due.scheduled) })
+	s.mutex.Unlock()
+	s.ready.pushTasks(unblocked...)
+	s.due = s.due[:0]
 }
 
 // removeBlocker reports whether blocked can start. The caller holds s.mutex.
@@ -234,7 +231,7 @@ func (s *scheduler) removeBlocker(blocked *task, removedAt time.Time) bool {
 	if blocked.blockerCount--; blocked.blockerCount > 0 {
 		return false
 	}
-	s.runningCount += max(len(blocked.batch), 1)
+	s.runningCount += blocked.countLines()
 	return true
 }
 
@@ -244,19 +241,21 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.abortRun(err)
 	}
 	if err != nil {
+		r.model.mutex.Lock()
 		for _, number := range finished.numbers {
 			r.model.setStatus(number, recordFailed)
 		}
+		r.model.mutex.Unlock()
 	}
 	now := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil {
-		r.measurements.addFailures(1, fmt.Sprintf("line %d: %s: %v", finished.operation.LineNumber, finished.operation.Type, err))
+		r.measurements.addFailures(finished.countLines(), fmt.Sprintf("line %d: %s: %v", finished.operation.LineNumber, finished.operation.Type, err))
 	}
 	if finished.operation.IsTimed() {
 		measured := finished.buildSample(now, err)
-		r.measurements.addSample(now, &measured)
+		r.measurements.addSample(now, &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
 	for _, number := range finished.numbers {
@@ -266,11 +265,11 @@ func (r *runner) finishTask(finished *task, err error) {
 	}
 	for _, successor := range finished.successors {
 		if r.removeBlocker(successor, now) {
-			r.ready <- successor
+			r.ready.pushTasks(successor)
 		}
 	}
-	r.runningCount--
-	r.finishedCount++
+	r.runningCount -= finished.countLines()
+	r.finishedCount += finished.countLines()
 	if r.weight -= finished.weight; r.weight <= r.awaitedWeight {
 		r.weightDropped.Signal()
 	}

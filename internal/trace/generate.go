@@ -9,8 +9,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Parameters of the standard workload.
@@ -29,8 +31,9 @@ const (
 	maxGeneratedCount  = 1 << 31
 )
 
-var kinds = [...]struct{ commodity, grade string }{
-	{"copper", "A"}, {"aluminium", "P1020"}, {"zinc", "SHG"}, {"nickel", "Class1"},
+var kinds = [...]string{
+	`,"commodity":"copper","grade":"A"`, `,"commodity":"aluminium","grade":"P1020"`,
+	`,"commodity":"zinc","grade":"SHG"`, `,"commodity":"nickel","grade":"Class1"`,
 }
 
 // ErrInvalidWorkload matches the errors of Workload.Validate.
@@ -46,6 +49,10 @@ type Workload struct {
 	Rate    int
 	Seconds int
 	Seed    uint64
+	// BasketSize, if above 1, is the number of receipts that each transfer moves.
+	BasketSize int
+	// IssuerCount, if above 1, makes each hot receipt a merge of that many issuers' receipts.
+	IssuerCount int
 }
 
 // Validate checks the ranges of w's fields.
@@ -53,8 +60,12 @@ func (w Workload) Validate() error {
 	switch {
 	case w.LedgerCount < 2 || w.LedgerCount > label.MaxLedgers:
 		return fmt.Errorf("%w: ledgers is %d, expected 2 to %d", ErrInvalidWorkload, w.LedgerCount, label.MaxLedgers)
-	case w.ReceiptCount < 4 || w.ReceiptCount > maxGeneratedCount:
-		return fmt.Errorf("%w: receipts is %d, expected 4 to %d", ErrInvalidWorkload, w.ReceiptCount, maxGeneratedCount)
+	case w.BasketSize < 0 || w.BasketSize > receipt.MaxInputs:
+		return fmt.Errorf("%w: basket size is %d, expected 1 to %d", ErrInvalidWorkload, w.BasketSize, receipt.MaxInputs)
+	case w.IssuerCount < 0 || w.IssuerCount >= w.LedgerCount:
+		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount-1)
+	case w.ReceiptCount < 4*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
+		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, 4*max(w.BasketSize, 1), maxGeneratedCount)
 	case w.Rate < 0 || w.Seconds < 0 || float64(w.Rate)*float64(w.Seconds) > maxGeneratedCount:
 		return fmt.Errorf("%w: rate is %d and seconds is %d, expected non-negative values with a product of at most %d",
 			ErrInvalidWorkload, w.Rate, w.Seconds, maxGeneratedCount)
@@ -78,7 +89,7 @@ func (z zipfDistribution) drawRank(random *rand.Rand) int {
 	return sort.SearchFloat64s(z, random.Float64()*z[len(z)-1])
 }
 
-// receiptPool lists receipt numbers by controller.
+// receiptPool lists the first receipt number of each basket by controller.
 type receiptPool [][]uint32
 
 // followUp is the next operation on a merged receipt.
@@ -97,6 +108,7 @@ type generator struct {
 	ledgers        zipfDistribution
 	owners         zipfDistribution
 	hot, cold      receiptPool
+	issuers        []int
 	nextMergeInput int
 	nextReceipt    int
 	followUps      []followUp // in time order, because all have the same delay
@@ -107,6 +119,7 @@ func Generate(output io.Writer, workload Workload) error {
 	if err := workload.Validate(); err != nil {
 		return err
 	}
+	workload.BasketSize = max(workload.BasketSize, 1)
 	g := &generator{
 		Workload: workload,
 		output:   bufio.NewWriterSize(output, 1<<18),
@@ -125,40 +138,79 @@ func (g *generator) printf(format string, arguments ...any) {
 	_, g.err = fmt.Fprintf(g.output, format, arguments...)
 }
 
+// writeSetup numbers the hot receipts first, then the cold ones, and then the inputs of merges.
 func (g *generator) writeSetup() {
 	mergeCount := g.Rate * g.Seconds / transfersPerMerge
-	pooledCount := g.ReceiptCount - min(mergeCount*mergeInputCount, g.ReceiptCount/2)
-	hotIssuers := make([]int, max(g.ReceiptCount/hotReceiptDivisor, 1))
-	for number := 0; number < pooledCount && g.err == nil; number++ {
-		issuer := g.ledgers.drawRank(g.random)
-		g.writeIssue(issuer, g.owners.drawRank(g.random), g.random.IntN(len(kinds)))
-		if number < len(hotIssuers) {
-			hotIssuers[number] = issuer
-		} else {
-			g.cold[issuer] = append(g.cold[issuer], uint32(number))
-		}
+	basketCount := (g.ReceiptCount - min(mergeCount*mergeInputCount, g.ReceiptCount/2)) / g.BasketSize
+	hotDestinations := make([]int, max(basketCount/hotReceiptDivisor, 1))
+	issuerCount := max(g.IssuerCount, 1)
+	for index := range hotDestinations {
+		hotDestinations[index] = g.drawLedgerExcept(g.writeIssues(g.BasketSize*issuerCount, issuerCount)...)
+	}
+	for index := len(hotDestinations); index < basketCount && g.err == nil; index++ {
+		first := uint32(g.nextReceipt)
+		issuer := g.writeIssues(g.BasketSize, 1)[0]
+		g.cold[issuer] = append(g.cold[issuer], first)
 	}
 	g.nextMergeInput = g.nextReceipt
 	for range mergeCount {
-		owner, kind := g.owners.drawRank(g.random), g.random.IntN(len(kinds))
-		var issuers []int
-		for index := range mergeInputCount {
-			if index < g.LedgerCount {
-				issuers = append(issuers, g.drawLedgerExcept(issuers...))
-			}
-			g.writeIssue(issuers[index%g.LedgerCount], owner, kind)
-		}
+		g.writeIssues(mergeInputCount, min(mergeInputCount, g.LedgerCount))
 	}
-	for number, issuer := range hotIssuers {
-		destination := g.drawLedgerExcept(issuer)
-		g.hot[destination] = append(g.hot[destination], uint32(number))
-		g.printf(`{"op":"transfer","receipts":[%d],"to_ledger":%d,"to_owner":%d}`+"\n", number, destination, g.owners.drawRank(g.random))
+	for index, destination := range hotDestinations {
+		first := index * g.BasketSize
+		if issuerCount == 1 {
+			g.writeTransfer(Absent, first, g.BasketSize, destination)
+		} else {
+			for offset := range g.BasketSize {
+				g.writeMerge(Absent, (first+offset)*issuerCount, issuerCount, destination)
+			}
+			first = g.nextReceipt - g.BasketSize
+		}
+		g.hot[destination] = append(g.hot[destination], uint32(first))
 	}
 }
 
-func (g *generator) writeIssue(issuer, owner, kind int) {
-	g.printf(`{"op":"issue","receipt":%d,"ledger":%d,"owner":%d,"commodity":"%s","grade":"%s","quantity_g":%d}`+"\n",
-		g.nextReceipt, issuer, owner, kinds[kind].commodity, kinds[kind].grade, lotGrams)
+// writeIssues deals count receipts of one owner and kind to issuerCount distinct
+// issuers. The returned issuers are valid until the next call.
+func (g *generator) writeIssues(count, issuerCount int) []int {
+	for g.issuers = g.issuers[:0]; len(g.issuers) < issuerCount; {
+		g.issuers = append(g.issuers, g.drawLedgerExcept(g.issuers...))
+	}
+	owner, kind := g.owners.drawRank(g.random), kinds[g.random.IntN(len(kinds))]
+	for index := range count {
+		// Most lines are issues, and fmt is several times slower.
+		line := appendField(g.output.AvailableBuffer(), `{"op":"issue","receipt":`, g.nextReceipt)
+		line = appendField(appendField(line, `,"ledger":`, g.issuers[index%issuerCount]), `,"owner":`, owner)
+		line = appendField(append(line, kind...), `,"quantity_g":`, lotGrams)
+		_, g.err = g.output.Write(append(line, "}\n"...))
+		g.nextReceipt++
+	}
+	return g.issuers
+}
+
+func appendField(line []byte, prefix string, value int) []byte {
+	return strconv.AppendInt(append(line, prefix...), int64(value), 10)
+}
+
+// writeOrder writes a transfer or merge of count consecutive receipts, whose last field is lastField.
+func (g *generator) writeOrder(now int64, operationType string, first, count, destination int, lastField string, lastValue int) {
+	line := append(g.output.AvailableBuffer(), '{')
+	if now != Absent {
+		line = append(appendField(line, `"at_us":`, int(now)), ',')
+	}
+	line = fmt.Appendf(line, `"op":"%s","receipts":[%d`, operationType, first)
+	for offset := 1; offset < count; offset++ {
+		line = appendField(line, ",", first+offset)
+	}
+	_, g.err = g.output.Write(fmt.Appendf(line, `],"to_ledger":%d,"%s":%d}`+"\n", destination, lastField, lastValue))
+}
+
+func (g *generator) writeTransfer(now int64, first, count, destination int) {
+	g.writeOrder(now, Transfer, first, count, destination, "to_owner", g.owners.drawRank(g.random))
+}
+
+func (g *generator) writeMerge(now int64, first, count, destination int) {
+	g.writeOrder(now, Merge, first, count, destination, "output", g.nextReceipt)
 	g.nextReceipt++
 }
 
@@ -180,7 +232,7 @@ func (g *generator) writeTimedOperations() {
 				g.writeRead(now)
 			}
 			if transferCount%transfersPerMerge == 0 {
-				g.writeMerge(now)
+				g.writeTimedMerge(now)
 			}
 		}
 	}
@@ -212,12 +264,7 @@ func (g *generator) writePooledTransfer(now int64) {
 	pool[source][index] = pool[source][lastIndex]
 	pool[source] = pool[source][:lastIndex]
 	pool[destination] = append(pool[destination], number)
-	g.writeTransfer(now, int(number), destination)
-}
-
-func (g *generator) writeTransfer(now int64, number, destination int) {
-	g.printf(`{"at_us":%d,"op":"transfer","receipts":[%d],"to_ledger":%d,"to_owner":%d}`+"\n",
-		now, number, destination, g.owners.drawRank(g.random))
+	g.writeTransfer(now, int(number), g.BasketSize, destination)
 }
 
 func (g *generator) writeRead(now int64) {
@@ -225,16 +272,11 @@ func (g *generator) writeRead(now int64) {
 	g.printf(`{"at_us":%d,"op":"read","receipt":%d}`+"\n", now, pool[source][index])
 }
 
-func (g *generator) writeMerge(now int64) {
-	g.printf(`{"at_us":%d,"op":"merge","receipts":[%d`, now, g.nextMergeInput)
-	for index := 1; index < mergeInputCount; index++ {
-		g.printf(",%d", g.nextMergeInput+index)
-	}
+func (g *generator) writeTimedMerge(now int64) {
 	destination := g.ledgers.drawRank(g.random)
-	g.printf(`],"to_ledger":%d,"output":%d}`+"\n", destination, g.nextReceipt)
 	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpIntervalUS, receipt: g.nextReceipt, ledger: destination})
+	g.writeMerge(now, g.nextMergeInput, mergeInputCount, destination)
 	g.nextMergeInput += mergeInputCount
-	g.nextReceipt++
 }
 
 func (g *generator) writeFollowUps(now int64) {
@@ -246,7 +288,7 @@ func (g *generator) writeFollowUps(now int64) {
 			continue
 		}
 		next.ledger = g.drawLedgerExcept(next.ledger)
-		g.writeTransfer(next.atMicroseconds, next.receipt, next.ledger)
+		g.writeTransfer(next.atMicroseconds, next.receipt, 1, next.ledger)
 		next.hopCount++
 		next.atMicroseconds += followUpIntervalUS
 		g.followUps = append(g.followUps, next)

@@ -56,7 +56,9 @@ func replayTrace(t *testing.T, encoded []byte) map[string]int {
 		}
 		isTransfer := operation.Type == trace.Transfer
 		if isTransfer {
-			live[operation.Receipts[0]] = holding{operation.ToOwner, operation.ToLedger, next.isHot || !operation.IsTimed()}
+			for _, number := range operation.Receipts {
+				live[number] = holding{operation.ToOwner, operation.ToLedger, next.isHot || !operation.IsTimed()}
+			}
 		}
 		for category, applies := range map[string]bool{
 			"all": true, operation.Type: true, "ten-ledger merge": len(sources) == 10,
@@ -89,6 +91,13 @@ func TestSmallestWorkloadIsValid(t *testing.T) {
 	counts := replayTrace(t, generateTrace(t, trace.Workload{LedgerCount: 2, ReceiptCount: 4, Rate: 200, Seconds: 4}))
 	if counts["merge"] != 4 {
 		t.Fatalf("merge count is %d, expected 4", counts["merge"])
+	}
+}
+
+func TestBasketsOfSeveralIssuersAreValid(t *testing.T) {
+	variant := trace.Workload{LedgerCount: 11, ReceiptCount: 1000, Rate: 100, Seconds: 1, BasketSize: 5, IssuerCount: 10}
+	if counts := replayTrace(t, generateTrace(t, variant)); counts["ten-ledger merge"] != 20 || counts["transfer"] != 100 {
+		t.Fatalf("counts are %v, expected 20 merged hot receipts and 100 transfers", counts)
 	}
 }
 
