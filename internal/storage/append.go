@@ -208,5 +208,10 @@ func (s *Store) SkipToEntry(entry archive.Entry) error {
 	if entry.Height < s.active.endHeight() {
 		return fmt.Errorf("%w: entry height is %d, expected at least %d", ErrSequence, entry.Height, s.active.endHeight())
 	}
-	return s.recordError(s.rollOverSegment(entry.Height, entry))
+	previous, wasEmpty := s.active, s.active.commitCount == 0
+	err := s.rollOverSegment(entry.Height, entry)
+	if err == nil && wasEmpty && previous.firstHeight < entry.Height {
+		err = s.removeSegmentFiles(previous)
+	}
+	return s.recordError(err)
 }

@@ -167,6 +167,7 @@ func (s *Store) discardLog(height uint64, cause string) error {
 	s.state, s.damage = nil, cause
 	for _, discarded := range slices.Backward(append(slices.Clone(s.closedSegments), s.active)) {
 		if discarded.firstHeight < height {
+			discarded.needsRescan = discarded.endHeight() > height // Its index must shrink too.
 			discarded.commitCount = int(min(discarded.endHeight(), height) - discarded.firstHeight)
 			break
 		}

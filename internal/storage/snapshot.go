@@ -36,6 +36,10 @@ func (s *Store) newSnapshotWriter(entry archive.Entry, epochChain []byte, name s
 
 // CreateSnapshot starts the snapshot of the state after entry. It is concurrent.
 func (s *Store) CreateSnapshot(entry archive.Entry, epochChain []byte) (archive.SnapshotWriter, error) {
+	var err error
+	if s.staleDownload.Do(func() { err = removeFiles(s.directory, downloadFileName) }); err != nil {
+		return nil, err
+	}
 	name := formatFileName(entry.Height, snapshotSuffix+temporarySuffix)
 	file, err := s.directory.Open(name, ModeWrite|ModeTruncate|ModeDirect)
 	if err != nil {
@@ -47,6 +51,7 @@ func (s *Store) CreateSnapshot(entry archive.Entry, epochChain []byte) (archive.
 // ResumeSnapshot starts a copy of a peer's snapshot, and keeps the matching
 // chunks of an interrupted copy. It is concurrent.
 func (s *Store) ResumeSnapshot(expected *archive.Snapshot) (archive.SnapshotWriter, error) {
+	s.staleDownload.Do(func() {})
 	file, err := s.directory.Open(downloadFileName, ModeWrite|ModeDirect)
 	if err != nil {
 		return nil, err

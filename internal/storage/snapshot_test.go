@@ -54,6 +54,14 @@ func TestResumeSnapshotKeepsOnlyMatchingChunks(t *testing.T) {
 	requireNoError(t, writer.AppendChunk(makeChunks(4)[1]))
 	directory.Kill()
 
+	caughtUp := directory.Clone()
+	other := openStore(t, caughtUp, smallSegments)
+	commitThrough(t, other, 6)
+	requireNoError(t, writeSnapshot(other, 6))
+	if names := listFiles(t, caughtUp, ".download"); len(names) > 0 {
+		t.Fatalf("%v remains after the replica took its own snapshot", names)
+	}
+
 	store := openStore(t, directory, smallSegments)
 	writer, err = store.ResumeSnapshot(reader.Snapshot())
 	requireNoError(t, err)

@@ -80,7 +80,9 @@ type Store struct {
 	// archiveMutex orders the removal of a closed segment and the creation of
 	// another one with the same name.
 	archiveMutex sync.Mutex
-	readCache    atomic.Pointer[readWindow]
+	// staleDownload resumes or removes the download that an earlier process left.
+	staleDownload sync.Once
+	readCache     atomic.Pointer[readWindow]
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {
