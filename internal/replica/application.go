@@ -32,9 +32,6 @@ func (a application) BuildPayload(receipt.Timestamp) []byte {
 
 // CheckBlock implements consensus.Application.
 func (a application) CheckBlock(block *consensus.Block) error {
-	if err := a.checkDetectionReady(); err != nil {
-		return err
-	}
 	inputs, err := a.decodeInputs(block.Payload, true)
 	if err != nil {
 		return err

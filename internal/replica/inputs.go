@@ -30,9 +30,6 @@ func (i *blockInputs) isFor(payload []byte) bool {
 
 // release recycles the memory of a committed block's inputs.
 func (i *blockInputs) release() {
-	for index := range i.requests {
-		i.requests[index].Release()
-	}
 	for index := range i.batches {
 		i.batches[index].Release()
 	}

@@ -52,7 +52,7 @@ func (r *Replica) maybePropose() receipt.Timestamp {
 	if r.ledgerTimer > r.now {
 		next = r.ledgerTimer
 	}
-	if !r.core.CanPropose() || (len(r.pool.arrivals) == 0 && r.getOldestPendingTime() == never) || r.checkDetectionReady() != nil {
+	if !r.core.CanPropose() || (len(r.pool.arrivals) == 0 && r.getOldestPendingTime() == never) {
 		return next
 	}
 	// A longer wait means that the clock was set back.

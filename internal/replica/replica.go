@@ -195,6 +195,7 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 		return never, r.err
 	}
 	r.maybeAdmitArrivals()
+	r.core.SuspendPrepares(r.checkDetectionReady())
 	if r.halt(r.core.Tick(now)); r.err != nil {
 		return never, r.err
 	}
