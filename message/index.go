@@ -1,9 +1,9 @@
 package message
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -31,12 +31,14 @@ func IndexKeyOfReceipt(id receipt.ID) uint64 {
 // IndexKeyOfWarrant returns the archive index key of the block that issued a
 // warrant number.
 func IndexKeyOfWarrant(number string) uint64 {
-	digest := HashWarrantNumber(number)
-	return binary.BigEndian.Uint64(digest[:])
+	return IndexKeyOfWarrantHash(HashWarrantNumber(number))
 }
+
+// IndexKeyOfWarrantHash is IndexKeyOfWarrant for a result of HashWarrantNumber.
+func IndexKeyOfWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // HashWarrantNumber returns the digest under which an issuer records number.
 func HashWarrantNumber(number string) receipt.Digest {
 	var buffer [32 + MaxWarrantNumberBytes]byte
-	return sha256.Sum256(append(append(buffer[:0], "tessera/warrant\x00"...), number...))
+	return hashing.Sum256(append(append(buffer[:0], "tessera/warrant\x00"...), number...))
 }

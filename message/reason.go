@@ -31,6 +31,7 @@ const (
 	ReasonStaleVersion
 	ReasonInvalidManifest
 	ReasonClockSkew
+	ReasonLabelsTooLarge
 	reasonCount
 )
 
@@ -55,6 +56,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonStaleVersion:            {"stale_version", "the manifest version or key epoch does not follow the current one"},
 	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
 	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
+	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all; endorse them or use several orders"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -129,7 +129,7 @@ func (r *Request) ComputeID(network receipt.NetworkID) receipt.OrderID {
 		return r.Order.ComputeID(network)
 	}
 	buffer := append(append(make([]byte, 0, 256), requestTag...), network[:]...)
-	return receipt.NewOrderID(r.Deadline, sha256.Sum256(r.appendUnsigned(buffer)))
+	return receipt.NewOrderID(r.Deadline, hashing.Sum256(r.appendUnsigned(buffer)))
 }
 
 // Validate checks everything that needs neither state nor signature

@@ -1,13 +1,13 @@
 package message
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"unicode/utf8"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -68,7 +68,7 @@ func (w *Warrant) Validate() error {
 // ID is id, creates for each warrant. The receipt IDs depend on the operator's
 // signature, so no other ledger can predict them.
 func (r *Request) ComputeIssuedStates(id receipt.OrderID) []receipt.State {
-	seed := receipt.NewOrderID(r.Deadline, sha256.Sum256(append(append([]byte(issueTag), id[:]...), r.OperatorSignature[:]...)))
+	seed := receipt.NewOrderID(r.Deadline, hashing.Sum256(append(append([]byte(issueTag), id[:]...), r.OperatorSignature[:]...)))
 	states := make([]receipt.State, len(r.Warrants))
 	shares := make(receipt.Backing, len(r.Warrants))
 	for index := range r.Warrants {

@@ -1,9 +1,11 @@
 package receipt
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/hashing"
@@ -199,12 +201,15 @@ func (o *Order) Validate(ledgerCount int) error {
 	case inputCount == 1:
 		return nil
 	}
-	seen := make(map[ID]bool, inputCount)
+	ids := make([]ID, 0, 16)
 	for _, input := range o.Inputs {
-		if seen[input.ID] {
-			return fmt.Errorf("%w: receipt %v is an input twice", ErrMalformedOrder, input.ID)
+		ids = append(ids, input.ID)
+	}
+	slices.SortFunc(ids, func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+	for index := 1; index < len(ids); index++ {
+		if ids[index] == ids[index-1] {
+			return fmt.Errorf("%w: receipt %v is an input twice", ErrMalformedOrder, ids[index])
 		}
-		seen[input.ID] = true
 	}
 	return nil
 }

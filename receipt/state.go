@@ -7,7 +7,6 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
-	"unique"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/hashing"
@@ -52,7 +51,7 @@ func ValidateKind(kind string) error {
 		return fmt.Errorf("%w: kind has %d bytes, expected 1 to %d", ErrMalformedState, len(kind), MaxKindSize)
 	}
 	for _, character := range kind {
-		if character == utf8.RuneError || unicode.IsControl(character) {
+		if isPrintableASCII := character >= ' ' && character <= '~'; !isPrintableASCII && (character == utf8.RuneError || unicode.IsControl(character)) {
 			return fmt.Errorf("%w: kind %q has a control character or is not UTF-8", ErrMalformedState, kind)
 		}
 	}
@@ -109,7 +108,7 @@ func (s *State) Decode(reader *codec.Reader) {
 	reader.ReadInto(s.ID[:])
 	s.Version = reader.ReadUvarint()
 	if kind := reader.ReadFixed(reader.ReadCount("kind byte", MaxKindSize)); string(kind) != s.Kind {
-		s.Kind = unique.Make(string(kind)).Value() // interning avoids an allocation per state
+		s.Kind = internKind(kind)
 	}
 	s.Backing.Decode(reader)
 	reader.ReadInto(s.Owner[:])

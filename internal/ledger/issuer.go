@@ -1,12 +1,12 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"maps"
 	"math/big"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -43,7 +43,7 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 		created.state = *issued.state
 		l.storeRecord(&created)
 		l.appendView(&created)
-		l.output.AddIndexKey(issued.warrantIndexKey)
+		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(issued.warrantHash))
 		event.Warrants = append(event.Warrants, warrant.Details())
 		total, found := totals[warrant.Kind]
 		if !found {
@@ -92,7 +92,7 @@ func (l *Ledger) checkRedeem(input *receipt.Input) message.Reason {
 }
 
 func (l *Ledger) getIssuerTotal(kind string) IssuerTotal {
-	key := sha256.Sum256([]byte(kind))
+	key := hashing.Sum256([]byte(kind))
 	if value, found := l.totals.Get(key[:]); found {
 		return decodeIssuerTotal(value)
 	}
@@ -110,7 +110,7 @@ func decodeIssuerTotal(value []byte) IssuerTotal {
 }
 
 func (l *Ledger) putIssuerTotal(total IssuerTotal) {
-	key := sha256.Sum256([]byte(total.Kind))
+	key := hashing.Sum256([]byte(total.Kind))
 	value := codec.AppendBytes(codec.AppendString(nil, total.Kind), total.Issued.Bytes())
 	l.totals.Put(key[:], codec.AppendBytes(value, total.Redeemed.Bytes()))
 }

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -11,7 +14,7 @@ const prefetchWindow = 128
 
 // prefetchKeys holds, for each large table, the concatenated keys that the next inputs will use.
 type prefetchKeys struct {
-	receipts, tombstones, registry, requestDecisions, orderDecisions []byte
+	receipts, receiptTails, tombstones, registry, openExports, requestDecisions, orderDecisions []byte
 }
 
 // messagePosition locates a message in a block's batches.
@@ -31,25 +34,41 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 		switch {
 		case summary.kind == message.KindConfirm:
 			keys.receipts = append(keys.receipts, summary.receiptID[:]...)
+			keys.receiptTails = append(keys.receiptTails, summary.receiptID[:]...)
 		case summary.isForSource:
-			keys.addReceiptIDs(l.findOpenExport(receipt.OrderID(digests[0]), batch.Sender))
+			keys.openExports = append(keys.openExports, digests[0][:]...)
 		case summary.isForDestination:
 			keys.orderDecisions = append(keys.orderDecisions, digests[0][:]...)
-			keys.addReceiptIDs(summary.receiptID[:])
+			keys.addReceiptID(summary.receiptID[:])
 		}
 		for index := 1; summary.isForIssuer && index < len(digests); index++ {
 			keys.registry = append(keys.registry, digests[index][:]...)
 		}
 		count, position.index = count+1, position.index+1
 	}
+	l.prefetchOpenExports()
 	l.prefetchRecords()
 	return position
+}
+
+// prefetchOpenExports adds the keys of the inputs, which only those records name.
+func (l *Ledger) prefetchOpenExports() {
+	keys := &l.prefetchKeys
+	l.openExports.Prefetch(keys.openExports)
+	for orderID := range slices.Chunk(keys.openExports, orderIDSize) {
+		value, _ := l.openExports.Get(orderID)
+		for offset := openExportPrefixSize; offset < len(value); offset += openInputSize {
+			keys.addReceiptID(value[offset : offset+idSize])
+			keys.receiptTails = append(keys.receiptTails, value[offset:offset+idSize]...)
+		}
+	}
+	keys.openExports = keys.openExports[:0]
 }
 
 // prefetchStatement covers the states after the first, which a summary lacks.
 func (l *Ledger) prefetchStatement(statement *preparedMessage) {
 	for index := 1; statement.isForDestination && index < len(statement.States); index++ {
-		l.prefetchKeys.addReceiptIDs(statement.States[index].ID[:])
+		l.prefetchKeys.addReceiptID(statement.States[index].ID[:])
 	}
 	l.prefetchRecords()
 }
@@ -63,8 +82,8 @@ func (l *Ledger) prefetchInputs(order *receipt.Order) {
 	l.prefetchRecords()
 }
 
-func (k *prefetchKeys) addReceiptIDs(ids []byte) {
-	k.receipts, k.tombstones = append(k.receipts, ids...), append(k.tombstones, ids...)
+func (k *prefetchKeys) addReceiptID(id []byte) {
+	k.receipts, k.tombstones = append(k.receipts, id...), append(k.tombstones, id...)
 }
 
 func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
@@ -80,7 +99,7 @@ func (l *Ledger) prefetchIssuedStates(states []issuedState) {
 	keys := &l.prefetchKeys
 	l.valueBuffer = l.valueBuffer[:0]
 	for index := range states {
-		keys.addReceiptIDs(states[index].state.ID[:])
+		keys.addReceiptID(states[index].state.ID[:])
 		keys.registry = append(keys.registry, states[index].digest[:]...)
 		l.valueBuffer = append(l.valueBuffer, states[index].warrantHash[:warrantKeySize]...)
 	}
@@ -104,10 +123,16 @@ func (l *Ledger) prefetchTimers(batch timerBatch) {
 
 func (l *Ledger) prefetchRecords() {
 	keys := &l.prefetchKeys
-	l.receipts.Prefetch(keys.receipts)
-	l.tombstones.Prefetch(keys.tombstones)
-	l.registry.Prefetch(keys.registry)
-	l.requestDecisions.Prefetch(keys.requestDecisions)
-	l.orderDecisions.Prefetch(keys.orderDecisions)
-	*keys = prefetchKeys{keys.receipts[:0], keys.tombstones[:0], keys.registry[:0], keys.requestDecisions[:0], keys.orderDecisions[:0]}
+	flushKeys := func(target *table.Table, collected *[]byte) {
+		if len(*collected) > 0 {
+			target.Prefetch(*collected)
+			*collected = (*collected)[:0]
+		}
+	}
+	flushKeys(l.receipts, &keys.receipts)
+	flushKeys(l.receiptTails, &keys.receiptTails)
+	flushKeys(l.tombstones, &keys.tombstones)
+	flushKeys(l.registry, &keys.registry)
+	flushKeys(l.requestDecisions, &keys.requestDecisions)
+	flushKeys(l.orderDecisions, &keys.orderDecisions)
 }

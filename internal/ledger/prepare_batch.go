@@ -35,14 +35,15 @@ type batchArena struct {
 }
 
 type messageSummary struct {
-	kind        message.Kind
-	isMalformed bool
+	kind                     message.Kind
+	isMalformed, hasOneState bool
 	// The roles of this ledger that the message is for.
 	isForSource, isForDestination, isForIssuer bool
 	// The arena's digests in this range are the order ID and the statement's Digests.
 	digestStart, digestEnd uint32
-	// receiptID is the first one that the message names.
+	// receiptID and version are those of the first receipt that the message names.
 	receiptID receipt.ID
+	version   uint64
 }
 
 // workspace is the memory that one call of PrepareRequests or PrepareBatches reuses for each input.
@@ -102,7 +103,7 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author l
 		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID,
 	}
 	if len(m.States) > 0 {
-		summary.receiptID = m.States[0].ID
+		summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
 	}
 	arena.digests = append(append(arena.digests, receipt.Digest(m.OrderID)), m.Digests()...)
 	summary.digestEnd = uint32(len(arena.digests))
@@ -134,6 +135,32 @@ func (b *PreparedBatch) VisitStatements(visit func(*message.Statement)) {
 		if summary.isForSource || summary.isForDestination || (summary.kind == message.KindReturn && !summary.isMalformed) {
 			b.reloadStatement(index, &work.message.Statement)
 			visit(&work.message.Statement)
+		}
+	}
+}
+
+// VisitClaims calls visit for what an auditor compares in a prepared batch: each
+// state of an Export to this destination, with its version; each Settle to this
+// source, as KindSettle; and each Return. It rarely has to decode a message.
+func (b *PreparedBatch) VisitClaims(visit func(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion)) {
+	for index := range b.Encoded {
+		summary := b.getSummary(index)
+		if summary.isMalformed {
+			continue
+		}
+		orderID := (*receipt.OrderID)(&b.arena.digests[summary.digestStart])
+		switch isExport := summary.isForDestination && summary.kind == message.KindExport; {
+		case summary.isForSource:
+			visit(message.KindSettle, orderID, message.ReceiptVersion{})
+		case summary.kind == message.KindReturn || (isExport && summary.hasOneState):
+			visit(summary.kind, orderID, message.ReceiptVersion{ID: summary.receiptID, Version: summary.version})
+		case isExport:
+			work := workspacePool.Get().(*workspace)
+			b.reloadStatement(index, &work.message.Statement)
+			for _, state := range work.message.States {
+				visit(message.KindExport, orderID, message.ReceiptVersion{ID: state.ID, Version: state.Version})
+			}
+			workspacePool.Put(work)
 		}
 	}
 }

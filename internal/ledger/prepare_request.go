@@ -47,7 +47,6 @@ type requestBody struct {
 type issuedState struct {
 	state               *receipt.State
 	digest, warrantHash receipt.Digest
-	warrantIndexKey     uint64
 }
 
 var orderBody = &requestBody{Request: message.Request{Kind: message.RequestOrder}}
@@ -119,8 +118,7 @@ func (b *requestBody) prepareIssue(id receipt.OrderID) {
 	states := b.ComputeIssuedStates(id)
 	b.issued = make([]issuedState, len(states))
 	for index := range states {
-		number := b.Warrants[index].Number
-		b.issued[index] = issuedState{&states[index], states[index].Digest(), message.HashWarrantNumber(number), message.IndexKeyOfWarrant(number)}
+		b.issued[index] = issuedState{&states[index], states[index].Digest(), message.HashWarrantNumber(b.Warrants[index].Number)}
 	}
 }
 

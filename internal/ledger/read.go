@@ -80,7 +80,7 @@ type OpenExport struct {
 // ScanOpenExports visits this source's open orders, in the manner of ScanReceipts.
 func (l *Ledger) ScanOpenExports(cursor uint64, visit func(OpenExport) bool) (next uint64, done bool) {
 	return l.openExports.Scan(cursor, func(key, value []byte) bool {
-		return visit(OpenExport{OrderID: receipt.OrderID(key), Destination: label.LedgerID(value[0]), InputCount: len(value[openExportPrefixSize:]) / idSize})
+		return visit(OpenExport{OrderID: receipt.OrderID(key), Destination: label.LedgerID(value[0]), InputCount: len(value[openExportPrefixSize:]) / openInputSize})
 	})
 }
 

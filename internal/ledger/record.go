@@ -39,7 +39,6 @@ type record struct {
 type outgoingInput struct {
 	orderID     receipt.OrderID
 	destination label.LedgerID
-	itemType    receipt.ItemType
 	position    receipt.Position
 	// returnConfirmedBy holds the issuers whose Confirm arrived before the Return.
 	returnConfirmedBy label.Set
@@ -84,7 +83,7 @@ func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
 	if destination.isOutgoing = flags&flagOutgoing != 0; destination.isOutgoing {
 		outgoing := &destination.outgoing
 		reader.ReadInto(outgoing.orderID[:])
-		outgoing.destination, outgoing.itemType = label.LedgerID(reader.ReadUint8()), receipt.ItemType(reader.ReadUint8())
+		outgoing.destination = label.LedgerID(reader.ReadUint8())
 		outgoing.position = receipt.Position{Item: int(reader.ReadUvarint()), Index: int(reader.ReadUvarint())}
 		outgoing.returnConfirmedBy.Decode(&reader)
 	}
@@ -100,7 +99,7 @@ func (l *Ledger) storeRecord(source *record) {
 	}
 	if outgoing := &source.outgoing; source.isOutgoing {
 		head[0] |= flagOutgoing
-		buffer = append(append(buffer, outgoing.orderID[:]...), byte(outgoing.destination), byte(outgoing.itemType))
+		buffer = append(append(buffer, outgoing.orderID[:]...), byte(outgoing.destination))
 		buffer = codec.AppendCount(codec.AppendCount(buffer, outgoing.position.Item), outgoing.position.Index)
 		buffer = outgoing.returnConfirmedBy.AppendTo(buffer)
 	}
@@ -124,21 +123,27 @@ type tombstone struct {
 	version uint64
 }
 
+func (t tombstone) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(t.status), byte(t.movedTo)), t.version)
+}
+
+func decodeTombstone(value []byte) tombstone {
+	return tombstone{message.Status(value[0]), label.LedgerID(value[1]), binary.BigEndian.Uint64(value[2:])}
+}
+
 func (l *Ledger) getTombstone(id receipt.ID) (tombstone, bool) {
 	value, found := l.tombstones.Get(id[:])
 	if !found {
 		return tombstone{}, false
 	}
-	return tombstone{message.Status(value[0]), label.LedgerID(value[1]), binary.BigEndian.Uint64(value[2:])}, true
+	return decodeTombstone(value), true
 }
 
 // retireReceipt replaces any record of id by a tombstone.
 func (l *Ledger) retireReceipt(id receipt.ID, retired tombstone) {
 	l.receipts.Delete(id[:])
 	l.receiptTails.Delete(id[:])
-	value := [tombstoneSize]byte{byte(retired.status), byte(retired.movedTo)}
-	binary.BigEndian.PutUint64(value[2:], retired.version)
-	l.tombstones.Put(id[:], value[:])
+	l.tombstones.Put(id[:], retired.appendTo(make([]byte, 0, tombstoneSize)))
 }
 
 func (l *Ledger) hasAnyRecord(id receipt.ID) bool {

@@ -1,13 +1,14 @@
 package ledger
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// maxExportLabelEntries keeps an Export within proof.MaxDeliveryBytes. Only a
+// network of over 64 ledgers can reach it.
+const maxExportLabelEntries = 64 * receipt.MaxInputs
 
 // exportBuffers holds this source's inputs of the order in hand.
 type exportBuffers struct {
@@ -38,7 +39,7 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) 
 		l.versions = append(l.versions, message.ReceiptVersion{ID: input.state.ID, Version: input.state.Version})
 	}
 	l.export.states, l.export.labels = states, labels
-	l.openExport(orderID, destination, l.export.records)
+	l.openExport(orderID, order, l.export.records)
 	l.decideRequest(&orderID, DecisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
 	l.emitEvent(&message.Event{Kind: message.EventExported, ID: orderID, Ledger: destination, Versions: l.versions})
@@ -73,6 +74,7 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		return message.ReasonDestinationUnresponsive
 	}
 	l.export.records = l.export.records[:0]
+	entryCount := 0
 	for position, input := range order.Inputs {
 		if input.Source != l.id {
 			continue
@@ -86,10 +88,11 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		if reason := l.checkLabel(&order.Header, loaded.label.Ledgers(), loaded.label.DisputedBy); reason != message.ReasonNone {
 			return reason
 		}
-		loaded.isOutgoing = true
-		loaded.outgoing = outgoingInput{
-			orderID: orderID, destination: destination, itemType: order.Items[position.Item].Type, position: position,
+		if entryCount += loaded.label.Size(); entryCount > maxExportLabelEntries {
+			return message.ReasonLabelsTooLarge
 		}
+		loaded.isOutgoing = true
+		loaded.outgoing = outgoingInput{orderID: orderID, destination: destination, position: position}
 	}
 	return message.ReasonNone
 }
@@ -133,58 +136,15 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, reas
 	l.rejectRequest(orderID, reason)
 }
 
-// openExportPrefixSize covers the destination and the pinned height.
-const openExportPrefixSize = 9
-
-func (l *Ledger) openExport(orderID receipt.OrderID, destination label.LedgerID, inputs []record) {
-	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
-	for index := range inputs {
-		if value = append(value, inputs[index].state.ID[:]...); !inputs[index].isConfirmed() {
-			pinnedHeight = min(pinnedHeight, inputs[index].pinnedHeight)
-			l.unpinHeight(inputs[index].pinnedHeight)
-		}
-	}
-	value[0], l.valueBuffer = byte(destination), value
-	binary.BigEndian.PutUint64(value[1:], pinnedHeight)
-	l.openExports.Put(orderID[:], value)
-	l.pinHeight(pinnedHeight)
-}
-
-// findOpenExport returns the packed IDs of the OUTGOING inputs of an order, or
-// nil unless destination is that order's.
-func (l *Ledger) findOpenExport(orderID receipt.OrderID, destination label.LedgerID) []byte {
-	value, found := l.openExports.Get(orderID[:])
-	if !found || label.LedgerID(value[0]) != destination {
-		return nil
-	}
-	return value[openExportPrefixSize:]
-}
-
-func (l *Ledger) closeExport(orderID receipt.OrderID) {
-	value, _ := l.openExports.Get(orderID[:])
-	l.unpinHeight(binary.BigEndian.Uint64(value[1:]))
-	l.openExports.Delete(orderID[:])
-	l.valueBuffer = l.blockedOrders.takeValues(l.valueBuffer[:0], orderID)
-	for blocked := range slices.Chunk(l.valueBuffer, orderIDSize) {
-		l.readyOrders = append(l.readyOrders, receipt.OrderID(blocked))
-	}
-}
-
 // handleSettle replaces the order's OUTGOING inputs by tombstones.
 func (l *Ledger) handleSettle(settle *preparedMessage) {
-	inputIDs := l.findOpenExport(settle.OrderID, settle.Author)
-	if inputIDs == nil {
+	inputs := l.findOpenExport(settle.OrderID, settle.Author)
+	if inputs == nil {
 		return
 	}
-	for id := range slices.Chunk(inputIDs, idSize) {
-		// The destination role has already replaced the inputs of a same-ledger order.
-		if input := &l.record; l.loadRecord(receipt.ID(id), input) && input.isOutgoingUnder(&settle.OrderID) {
-			retired := tombstone{status: message.StatusConsumed, movedTo: settle.Author, version: input.state.Version}
-			if input.outgoing.itemType == receipt.Transfer {
-				retired.status = message.StatusMoved
-			}
-			l.retireReceipt(input.state.ID, retired)
-		}
+	// The destination role has already replaced the inputs of a same-ledger order.
+	for ; settle.Author != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
+		l.retireReceipt(receipt.ID(inputs), decodeTombstone(inputs[idSize:]))
 	}
 	l.closeExport(settle.OrderID)
 }
@@ -192,7 +152,7 @@ func (l *Ledger) handleSettle(settle *preparedMessage) {
 // handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.
 func (l *Ledger) handleReturn(returned *preparedMessage) {
 	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
-	if len(l.findOpenExport(returned.OrderID, returned.Author)) != len(returned.Steps)*idSize || !returned.Order.IsComplete() {
+	if len(l.findOpenExport(returned.OrderID, returned.Author)) != len(returned.Steps)*openInputSize || !returned.Order.IsComplete() {
 		return
 	}
 	l.export.records = l.export.records[:0]

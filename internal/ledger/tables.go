@@ -43,7 +43,7 @@ type tables struct {
 	tombstones   *table.Table // receipt ID -> tombstone
 
 	requestDecisions *table.Table // request ID, or order ID at a source -> Decision
-	openExports      *table.Table // order ID -> destination, pinned height, IDs of the OUTGOING inputs
+	openExports      *table.Table // order ID -> see openExportPrefixSize
 
 	orderDecisions *table.Table // order ID at its destination -> Decision
 	waitingOrders  *table.Table // order ID -> waitingOrder

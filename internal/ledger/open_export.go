@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// An open export is its destination and pinned height, then each OUTGOING
+// input's ID with the tombstone that a Settle will leave.
+const (
+	openExportPrefixSize = 9
+	openInputSize        = idSize + tombstoneSize
+)
+
+func (l *Ledger) openExport(orderID receipt.OrderID, order *receipt.Order, inputs []record) {
+	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
+	for index := range inputs {
+		input := &inputs[index]
+		retired := tombstone{status: message.StatusConsumed, movedTo: order.Header.Destination, version: input.state.Version}
+		if order.Items[input.outgoing.position.Item].Type == receipt.Transfer {
+			retired.status = message.StatusMoved
+		}
+		if value = retired.appendTo(append(value, input.state.ID[:]...)); !input.isConfirmed() {
+			pinnedHeight = min(pinnedHeight, input.pinnedHeight)
+			l.unpinHeight(input.pinnedHeight)
+		}
+	}
+	value[0], l.valueBuffer = byte(order.Header.Destination), value
+	binary.BigEndian.PutUint64(value[1:], pinnedHeight)
+	l.openExports.Put(orderID[:], value)
+	l.pinHeight(pinnedHeight)
+}
+
+// findOpenExport returns the encoded OUTGOING inputs of an order, or
+// nil unless destination is that order's.
+func (l *Ledger) findOpenExport(orderID receipt.OrderID, destination label.LedgerID) []byte {
+	value, found := l.openExports.Get(orderID[:])
+	if !found || label.LedgerID(value[0]) != destination {
+		return nil
+	}
+	return value[openExportPrefixSize:]
+}
+
+func (l *Ledger) closeExport(orderID receipt.OrderID) {
+	value, _ := l.openExports.Get(orderID[:])
+	l.unpinHeight(binary.BigEndian.Uint64(value[1:]))
+	l.openExports.Delete(orderID[:])
+	l.valueBuffer = l.blockedOrders.takeValues(l.valueBuffer[:0], orderID)
+	for blocked := range slices.Chunk(l.valueBuffer, orderIDSize) {
+		l.readyOrders = append(l.readyOrders, receipt.OrderID(blocked))
+	}
+}
