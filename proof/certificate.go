@@ -1,12 +1,12 @@
 package proof
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/bits"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 )
 
 // ErrInvalidCertificate matches every certificate that can never verify.
@@ -37,7 +37,7 @@ type Certificate struct {
 func VoteDigest(view uint64, headerHash Hash) Hash {
 	var storage [55]byte
 	buffer := binary.BigEndian.AppendUint64(append(storage[:0], "tessera/vote\x00"...), view)
-	return sha256.Sum256(append(buffer, headerHash[:]...))
+	return hashing.Sum256(append(buffer, headerHash[:]...))
 }
 
 // AddSignature adds the signature of the replica at index, in any order. It

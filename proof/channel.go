@@ -1,12 +1,11 @@
 package proof
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -27,24 +26,21 @@ type ChannelLeaf struct {
 func (l ChannelLeaf) Hash() Hash {
 	var storage [55]byte
 	buffer := append(append(storage[:0], "tessera/leaf\x00"...), byte(l.Peer))
-	return sha256.Sum256(binary.BigEndian.AppendUint64(append(buffer, l.SentRoot[:]...), l.ReceivedCount))
+	return hashing.Sum256(binary.BigEndian.AppendUint64(append(buffer, l.SentRoot[:]...), l.ReceivedCount))
 }
 
-// HashMessage returns the Merkle leaf of an encoded message in its batch.
-func HashMessage(message []byte) Hash { return merkle.HashLeaf(message) }
-
-// HashBatch returns the digest of a channel's batch. It covers the sequence
+// hashBatch returns the digest of a channel's batch. It covers the sequence
 // number, so any hash path from it to a ChannelLeaf proves the batch's position.
-func HashBatch(sequence uint64, time receipt.Timestamp, messagesRoot Hash) Hash {
+func hashBatch(sequence uint64, time receipt.Timestamp, messagesRoot Hash) Hash {
 	var storage [55]byte
 	buffer := binary.BigEndian.AppendUint64(append(storage[:0], "Tbatch"...), sequence)
-	return sha256.Sum256(append(binary.BigEndian.AppendUint64(buffer, uint64(time)), messagesRoot[:]...))
+	return hashing.Sum256(append(binary.BigEndian.AppendUint64(buffer, uint64(time)), messagesRoot[:]...))
 }
 
 // HashPair returns an interior node between batch digests and ChannelLeaf.SentRoot.
 func HashPair(left, right Hash) Hash {
 	var storage [72]byte
-	return sha256.Sum256(append(append(append(storage[:0], "Tpair"...), left[:]...), right[:]...))
+	return hashing.Sum256(append(append(append(storage[:0], "Tpair"...), left[:]...), right[:]...))
 }
 
 // HashStep is one application of HashPair on a path toward ChannelLeaf.SentRoot.

@@ -32,20 +32,14 @@ func AppendBatchPrefix(buffer []byte, time receipt.Timestamp, messageCount int) 
 	return codec.AppendCount(binary.BigEndian.AppendUint64(buffer, uint64(time)), messageCount)
 }
 
-func (b *Batch) appendMessageHashes(hashes []Hash) []Hash {
-	for _, message := range b.Messages {
-		hashes = append(hashes, HashMessage(message))
-	}
-	return hashes
-}
-
-func (b *Batch) computeDigest(sequence uint64) Hash {
+// ComputeDigest returns the digest of b as the batch with the given sequence number.
+func (b *Batch) ComputeDigest(sequence uint64) Hash {
 	var storage [32]Hash
 	hashes := storage[:0]
 	if len(b.Messages) > len(storage) {
 		hashes = make([]Hash, 0, len(b.Messages))
 	}
-	return HashBatch(sequence, b.Time, merkle.ComputeRoot(b.appendMessageHashes(hashes)))
+	return hashBatch(sequence, b.Time, merkle.ComputeRoot(merkle.AppendLeafHashes(hashes, b.Messages)))
 }
 
 // Delivery carries consecutive batches of one channel, or none, and the
@@ -73,7 +67,7 @@ func (d *Delivery) VerifyInclusion() error {
 	}
 	hash := d.Previous
 	for index := range d.Batches {
-		hash = HashPair(hash, d.Batches[index].computeDigest(d.FirstSequence+uint64(index)))
+		hash = HashPair(hash, d.Batches[index].ComputeDigest(d.FirstSequence+uint64(index)))
 	}
 	return d.verifyPath(hash)
 }

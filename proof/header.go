@@ -1,11 +1,11 @@
 package proof
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -42,7 +42,7 @@ func (h *Header) Hash() Hash {
 // link a header to its parent.
 func (h *Header) BodyDigest() Hash {
 	var buffer [160]byte
-	return sha256.Sum256(h.appendBody(append(buffer[:0], "tessera/body\x00"...)))
+	return hashing.Sum256(h.appendBody(append(buffer[:0], "tessera/body\x00"...)))
 }
 
 // HashLink returns the hash of the header with the given position and body digest.
@@ -50,7 +50,7 @@ func HashLink(network receipt.NetworkID, ledger label.LedgerID, height uint64, p
 	var storage [112]byte
 	buffer := append(append(storage[:0], "tessera/header\x00"...), network[:]...)
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(ledger)), height)
-	return sha256.Sum256(append(append(buffer, parent[:]...), bodyDigest[:]...))
+	return hashing.Sum256(append(append(buffer, parent[:]...), bodyDigest[:]...))
 }
 
 func (h *Header) appendBody(buffer []byte) []byte {

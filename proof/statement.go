@@ -31,7 +31,7 @@ type StatementProof struct {
 // The proof shares no memory with d.
 func (d *Delivery) ProveMessage(batchIndex, messageIndex int) StatementProof {
 	batch := &d.Batches[batchIndex]
-	tree := merkle.NewTree(batch.appendMessageHashes(nil))
+	tree := merkle.NewTree(merkle.AppendLeafHashes(nil, batch.Messages))
 	result := StatementProof{
 		ChannelProof: d.ChannelProof,
 		Sequence:     d.FirstSequence + uint64(batchIndex),
@@ -44,7 +44,7 @@ func (d *Delivery) ProveMessage(batchIndex, messageIndex int) StatementProof {
 		if index == batchIndex {
 			continue
 		}
-		if digest := d.Batches[index].computeDigest(d.FirstSequence + uint64(index)); index < batchIndex {
+		if digest := d.Batches[index].ComputeDigest(d.FirstSequence + uint64(index)); index < batchIndex {
 			steps[0].Sibling = HashPair(steps[0].Sibling, digest)
 		} else {
 			steps = append(steps, HashStep{Sibling: digest})
@@ -64,12 +64,12 @@ func (p *StatementProof) ParseStatement() (*message.Statement, error) {
 
 // VerifyInclusion checks everything except the certificate.
 func (p *StatementProof) VerifyInclusion() error {
-	root, ok := p.MessagePath.computeRoot(HashMessage(p.Message))
+	root, ok := p.MessagePath.computeRoot(merkle.HashLeaf(p.Message))
 	if !ok {
 		return fmt.Errorf("%w: %d hashes are not a path to message %d of %d",
 			ErrInvalidProof, len(p.MessagePath.Hashes), p.MessagePath.Index, p.MessagePath.LeafCount)
 	}
-	return p.verifyPath(HashBatch(p.Sequence, p.Time, root))
+	return p.verifyPath(hashBatch(p.Sequence, p.Time, root))
 }
 
 // Verify checks the message's inclusion and the certificate.

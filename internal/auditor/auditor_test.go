@@ -56,6 +56,21 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 	expectSuspects(0, 0, 2, 1002, prooftest.NewTransfer(hops[len(hops)-1].Settled, 2).Export)
 }
 
+func TestLaggingFeedIsNotSuspect(t *testing.T) {
+	var versions exportedVersions
+	for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(500) {
+		if versions.addVersion(uint64(1000 + offset)) {
+			t.Fatalf("the first export of version %d is suspect", 1000+offset)
+		}
+	}
+	if !versions.addVersion(1001) {
+		t.Fatal("the second export of an old version is not suspect")
+	}
+	if versions.addVersion(1 << 60); !versions.addVersion(1002) {
+		t.Fatal("an invented version hides a second export")
+	}
+}
+
 func TestRecentMapIsBounded(t *testing.T) {
 	recent := recentMap[int]{capacity: 10}
 	for key := range uint64(103) {

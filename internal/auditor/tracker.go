@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"hash/maphash"
+	"math"
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
@@ -15,6 +16,8 @@ const (
 	maxTrackedBatches = 1 << 19
 	// versionWindow is how many of a receipt's latest versions are remembered.
 	versionWindow = 64
+	// maxMissingVersions is the most that the lag of feeds is assumed to explain.
+	maxMissingVersions = 4096
 )
 
 // recentMap keeps at least the capacity/2 entries that were set last.
@@ -41,18 +44,34 @@ func (m *recentMap[V]) setValue(key uint64, value V) {
 	m.current[key] = value
 }
 
-// exportedVersions has bit i set if version highest-i has been exported.
-type exportedVersions struct{ highest, bits uint64 }
+// exportedVersions summarizes the exported versions of one receipt.
+type exportedVersions struct {
+	// bits has bit i set if version highest-i has been exported.
+	highest, bits uint64
+	// count versions have been added, the lowest of them highest-span.
+	count, span uint32
+}
 
-// addVersion reports whether version may have been added before.
+// addVersion reports whether version may have been added before. Below the
+// window it counts instead, because one ledger's feed can be many hops behind
+// the others: a version is repeated if none in the span is missing.
 func (e *exportedVersions) addVersion(version uint64) (isRepeated bool) {
+	if e.count == 0 {
+		e.highest = version
+	}
+	lowest := min(version, e.highest-uint64(e.span))
 	if version > e.highest {
 		e.highest, e.bits = version, e.bits<<(version-e.highest)
 	}
 	age := e.highest - version
-	isRepeated = age >= versionWindow || e.bits>>age&1 != 0
+	e.span = uint32(min(e.highest-lowest, math.MaxInt32))
+	if e.bits>>age&1 != 0 || e.count > e.span {
+		return true
+	}
 	e.bits |= 1 << age
-	return isRepeated
+	e.count++
+	// An invented high version must not disable the check.
+	return age >= versionWindow && e.span+1-e.count > maxMissingVersions
 }
 
 // tracker finds the claims that may conflict with an earlier one. Its memory is

@@ -32,12 +32,13 @@ type State struct {
 	changedPeers label.Set
 	openBatches  []openBatch // By peer.
 	record       []byte
+	messages     [][]byte
 }
 
 // openBatch collects the messages of the current block to one peer.
 type openBatch struct {
 	messages []byte
-	hashes   []proof.Hash
+	count    int
 	isUrgent bool
 }
 
@@ -134,23 +135,27 @@ func (s *State) Send(to label.LedgerID, encoded []byte, urgent bool) {
 	s.ensurePeer(to)
 	s.changedPeers.Add(to)
 	batch := &s.openBatches[to]
-	if len(batch.messages)+len(encoded) > s.options.BatchBytes || len(batch.hashes) == proof.MaxBatchMessages {
+	if len(batch.messages)+len(encoded) > s.options.BatchBytes || batch.count == proof.MaxBatchMessages {
 		s.closeBatch(to)
 	}
 	batch.messages = codec.AppendBytes(batch.messages, encoded)
-	batch.hashes = append(batch.hashes, proof.HashMessage(encoded))
+	batch.count++
 	batch.isUrgent = batch.isUrgent || urgent
 }
 
 func (s *State) closeBatch(to label.LedgerID) {
 	peer, open := &s.peers[to], &s.openBatches[to]
-	if len(open.hashes) == 0 {
+	if open.count == 0 {
 		return
 	}
 	if peer.acknowledgedCount == peer.sentCount {
 		peer.waitingSince = s.time
 	}
-	digest := proof.HashBatch(peer.sentCount, s.time, merkle.ComputeRoot(open.hashes))
+	s.messages = s.messages[:0]
+	for reader := codec.NewReader(open.messages); reader.Len() > 0; {
+		s.messages = append(s.messages, reader.ReadBytes())
+	}
+	digest := (&proof.Batch{Time: s.time, Messages: s.messages}).ComputeDigest(peer.sentCount)
 	peer.sentCount++
 	peer.sentBytes += uint64(len(open.messages))
 	if open.isUrgent {
@@ -158,7 +163,7 @@ func (s *State) closeBatch(to label.LedgerID) {
 	}
 
 	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: digest, before: peer.sent}
-	s.record = proof.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.hashes))
+	s.record = proof.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, open.count)
 	s.record = append(s.record, open.messages...)
 	key := makeOutboxKey(to, peer.sentCount)
 	s.outbox.Put(key[:], s.record)
@@ -166,7 +171,7 @@ func (s *State) closeBatch(to label.LedgerID) {
 	if peer.sent.addBatch(peer.sentCount, digest); countUpdatedLevels(peer.sentCount) > 1 {
 		peer.upperLevels = peer.sent.foldLevels(1)
 	}
-	*open = openBatch{messages: open.messages[:0], hashes: open.hashes[:0]}
+	*open = openBatch{messages: open.messages[:0]}
 }
 
 // FinishBlock stores the block's batches and returns Header.ChannelsRoot.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/internal/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -106,12 +105,9 @@ func (c *Chain) ChangeKeys() *proof.EpochChange {
 
 // SendMessages certifies a block with one batch, and returns its delivery with all links.
 func (c *Chain) SendMessages(to label.LedgerID, messages ...[]byte) *proof.Delivery {
-	var hashes []proof.Hash
-	for _, encoded := range messages {
-		hashes = append(hashes, proof.HashMessage(encoded))
-	}
-	leaf := proof.ChannelLeaf{Peer: to, SentRoot: proof.HashPair(proof.Hash{}, proof.HashBatch(0, 0, merkle.ComputeRoot(hashes)))}
-	delivery := &proof.Delivery{Batches: []proof.Batch{{Messages: messages}}}
+	batch := proof.Batch{Messages: messages}
+	leaf := proof.ChannelLeaf{Peer: to, SentRoot: proof.HashPair(proof.Hash{}, batch.ComputeDigest(0))}
+	delivery := &proof.Delivery{Batches: []proof.Batch{batch}}
 	for index, header := range c.Headers[max(0, len(c.Headers)-proof.MaxDeliveryLinks):] {
 		if index == 0 {
 			delivery.Links.Base = header.Parent

@@ -1,0 +1,63 @@
+# Detection
+
+## Problem
+
+The taint must show on all ledgers within 2 s of the second version, and detection must cost almost nothing while nobody lies.
+
+## Head comparison
+
+- Only replicas with equal indexes talk, in turns: 39 connections each instead of 156. Two liars spoil at most two of four turns.
+- Summaries are acknowledged, so an idle network sends none. A periodic refresh was the alternative; it is either costly or slow after a
+  partition. Under load, sending them was 0.9% of a system-wide profile of 40 ledgers. Halving the rate would break the rule of one
+  comparison a second, so it stays.
+- A wrong first idea: ignore a head above one's own, since the other side will compare. If X announces first, and Y gets a higher forked
+  header later, neither compares. Such heads are now kept until the chain reaches them.
+- Memory holds 64 to 128 headers per ledger. A second version disclosed later is compared with the archive, which has an index key per
+  sender and eight heights.
+- The clock rule cannot use periodic samples: one block after a step of a day would fix the ledger's time there. A replica notices the
+  step itself, and prepares nothing until another ledger answers or 2 s pass.
+
+## Resolver
+
+- The search backwards has depth one. An `Export` consumes what its own author produced: an honest author has already sent that on the
+  same channel, and a dishonest one would not answer.
+- A step is examined after 0.8 s and not 1 s, to leave time for three commits. It was 0.5 s until channels began to hold batches for 400 ms.
+- An outage parks thousands of honest steps, and each examination reads archive blocks. So a replica examines 4 steps a second, in bursts
+  of up to 16. Relay is therefore no substitute for a ledger that is down.
+- Ordering authors by their last turn was not fair enough. The flood test failed because the budget was empty whenever the scan passed
+  the other author's step. Half of the burst is now reserved.
+- Not solved: a scan visits 20,000 parked steps a second, so a flood of a million delays the resolver by up to 50 s. The auditors are
+  not affected by it.
+
+## Auditor
+
+- Sending all statements to two auditors would repeat the replicas' decoding and hashing. Replicas instead emit claims of about 18 or 33
+  bytes from the statements that execution has decoded, and proofs are fetched only on a conflict.
+- A table of recent (ID, version) pairs would cover about a minute at peak. A 64-bit window of versions per receipt does not grow with the rate.
+  Suspecting every version below the window was wrong: a fast receipt can outrun one ledger's feed. Missing versions are now counted.
+- Following one replica lets it hide a claim; the union of two lets one invent claims and flood the investigations. A block counts
+  when two replicas agree on it.
+
+## Reconciliation
+
+Repeating scans until two agree never ends under load. A pass scans each ledger, applies the events of the blocks that the scan spanned,
+and advances ledgers until each block that another one cites is included. One case was missed at first: a receipt scanned `ACTIVE` at its
+source and settled before the destination's scan began would count twice. Six runs on 5 ledgers with 50,000 receipts at 2,000
+transfers/s reported no difference, in 0.73 to 0.96 s each.
+
+## Measured taint latency
+
+`tessera-chaos demo equivocation --ledgers 8 --descendants 100000`, with 200 transfers/s, on 8 cores that other work kept busy. The time
+runs from before the liar's block to the end of all 100,000 reads.
+
+| Liar and lie | Three runs, ms |
+|---|---|
+| Issuer, fork | 673, 606, 614 |
+| Issuer, double spend | 303, 793, 700 |
+| Intermediate, double spend | 526, 578, 783 |
+| Issuer, fork, a lying replica in each ledger | 623, 579, 768 |
+| Issuer, double spend, a lying replica in each ledger | 1,521, 392, 769 |
+
+Every run tainted all descendants and nothing else. In five of the six fork runs the committed evidence was the double export, which an
+auditor found first. The p99 of the unrelated transfers was 521 to 1,292 ms, above 1 s in three runs; it includes the set-up, whose
+splits create the 100,000 descendants at once.
