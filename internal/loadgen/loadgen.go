@@ -103,7 +103,7 @@ func Run(ctx context.Context, sdk *client.Client, input io.Reader, options Optio
 	var background sync.WaitGroup
 	background.Go(r.monitorProgress)
 	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
-		background.Go(func() { r.ready.runWorker(r.startTasks) })
+		background.Go(func() { r.ready.runWorker((&worker{runner: r}).startTasks) })
 	}
 	state := newFinalState()
 	err := r.runPhases(trace.NewReader(input), state)

@@ -1,35 +1,94 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/trace"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// attempt is a request that is built but not yet signed by the owners.
+type attempt struct {
+	task    *task
+	request *client.Request
+	outputs []receipt.State
+}
+
+// worker starts tasks, and signs all orders of one batch together.
+type worker struct {
+	*runner
+	attempts []attempt
+	// These have one element per signature.
+	signers  []signature.Signer
+	items    []signature.Item
+	requests []*client.Request
+}
+
+// computedSignature is a Signer that returns a signature of SignBatch.
+type computedSignature struct{ item *signature.Item }
+
+func (c computedSignature) PublicKey() [32]byte    { return c.item.PublicKey }
+func (c computedSignature) Sign([32]byte) [64]byte { return c.item.Signature }
+
 // startTasks makes one attempt at each operation. A retry goes through it again.
-func (r *runner) startTasks(tasks []*task) {
+func (w *worker) startTasks(tasks []*task) {
+	w.attempts, w.signers, w.items, w.requests = w.attempts[:0], w.signers[:0], w.items[:0], w.requests[:0]
 	for _, current := range tasks {
-		if current.started.IsZero() {
-			current.started = time.Now()
-		}
-		err := context.Cause(r.ctx)
-		if err == nil {
-			err = r.loadInputs(current)
-		}
-		if err == nil {
-			err = r.sendOperation(current)
-		}
-		if err != nil {
-			r.finishTask(current, err)
+		if err := w.prepareTask(current); err != nil {
+			w.finishTask(current, err)
 		}
 	}
+	signature.SignBatch(w.signers, w.items)
+	for index, request := range w.requests {
+		request.Sign(computedSignature{&w.items[index]})
+	}
+	for _, signed := range w.attempts {
+		w.sendReadProbes(signed.task, maxProbeDelay*time.Duration(signed.request.ID[31])/255)
+		w.submitRequest(signed.request, func(outcome *client.Outcome, err error) { w.handleOutcome(signed.task, signed.outputs, outcome, err) })
+	}
+}
+
+// prepareTask sends a read at once, and adds any other operation to w.attempts.
+func (w *worker) prepareTask(current *task) error {
+	if current.started.IsZero() {
+		current.started = time.Now()
+	}
+	if err := cmp.Or(context.Cause(w.ctx), w.loadInputs(current)); err != nil {
+		return err
+	}
+	buildRequest := (*runner).buildOrder
+	switch current.operation.Type {
+	case trace.Read:
+		w.sendRead(current)
+		return nil
+	case trace.Issue, trace.Redeem:
+		buildRequest = (*runner).buildOperatorRequest
+	}
+	request, err := buildRequest(w.runner, current)
+	if err != nil {
+		return err
+	}
+	outputs, err := computeOutputs(request)
+	if err != nil {
+		return current.newTraceError("%v", err)
+	}
+	w.attempts = append(w.attempts, attempt{task: current, request: request, outputs: outputs})
+	firstSigner := len(w.signers)
+	for index := range current.inputs {
+		if signer := current.inputs[index].owner.signer; !slices.Contains(w.signers[firstSigner:], signer) {
+			w.signers, w.items, w.requests = append(w.signers, signer), append(w.items, signature.Item{Digest: request.ID}), append(w.requests, request)
+		}
+	}
+	return nil
 }
 
 func (r *runner) loadInputs(current *task) error {
@@ -54,35 +113,6 @@ func (r *runner) loadInputs(current *task) error {
 	} else if len(current.inputs) > 0 {
 		current.newOwner = current.inputs[0].owner
 	}
-	return nil
-}
-
-func (r *runner) sendOperation(current *task) error {
-	var request *client.Request
-	var err error
-	switch current.operation.Type {
-	case trace.Read:
-		r.sendRead(current)
-		return nil
-	case trace.Issue, trace.Redeem:
-		request, err = r.buildOperatorRequest(current)
-	default:
-		request, err = r.buildOrder(current)
-	}
-	if err != nil {
-		return err
-	}
-	for index, input := range current.inputs {
-		if index == 0 || message.FindSignature(request.Signatures, &input.state.Owner) < 0 {
-			request.Sign(input.owner.signer)
-		}
-	}
-	outputs, err := computeOutputs(request)
-	if err != nil {
-		return current.newTraceError("%v", err)
-	}
-	r.sendReadProbes(current, maxProbeDelay*time.Duration(request.ID[31])/255)
-	r.submitRequest(request, func(outcome *client.Outcome, err error) { r.handleOutcome(current, outputs, outcome, err) })
 	return nil
 }
 
