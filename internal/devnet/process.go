@@ -89,7 +89,8 @@ func (p process) start() (isStarted bool, err error) {
 	// Later entries win, so the user's environment overrides the defaults.
 	command.Env = append([]string{childVariable + "=1", "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// A session of its own would give the busiest replica the CPU share of an idle one.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := startCommand(command); err != nil {
 		return false, fmt.Errorf("start %s: %w", p.name, err)
 	}

@@ -98,6 +98,14 @@ func TestIndependentOperators(t *testing.T) {
 	requireNoError(t, os.Rename(alpha.joinReplicaPath(0, "next.key"), alpha.joinReplicaPath(0, "replica.key")))
 	alpha.startReplica(0)
 
+	t.Log("Restore a backup.")
+	beta.runCommand("replica", "backup", "--config", beta.joinReplicaPath(1, "replica.toml"), "--output", "backup")
+	alpha.runCommand("transfer", id, "--to-ledger", "Beta")
+	beta.stopReplica[1]()
+	requireNoError(t, os.RemoveAll(beta.joinReplicaPath(1, "data")))
+	beta.runCommand("replica", "restore", "--config", beta.joinReplicaPath(1, "replica.toml"), "--input", "backup")
+	beta.startReplica(1)
+
 	t.Log("Move a replica to a new machine, which has only its key.")
 	gamma.stopReplica[2]()
 	authority.runCommand("manifest", "set-address", addresses[16], "--ledger", "Gamma", "--replica", "2")

@@ -31,7 +31,8 @@ func openStream(t *testing.T, manifest *proof.Manifest, clientCredentials identi
 		config.GetClientCertificate = nil
 	}
 	connection, err := grpc.NewClient(manifest.Ledgers[0].Replicas[0].Address, grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithDefaultCallOptions(grpc.ForceCodec(service.Codec{})))
+		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithDefaultCallOptions(
+			grpc.ForceCodec(service.Codec{}), grpc.MaxCallRecvMsgSize(api.MaxResponseBatchBytes)))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return service.NewReplicaClient(connection).Exchange(newContext(t))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -36,6 +37,8 @@ type Client struct {
 	Role Role
 	// Ledger is the ledger of an operator.
 	Ledger label.LedgerID
+	// Key is that of the certificate. All its streams have one share of memory.
+	Key receipt.PublicKey
 }
 
 // canSeeLedger reports whether c may list all the contents of ledger.
@@ -46,6 +49,8 @@ func (c Client) canSeeLedger(ledger label.LedgerID) bool {
 // session accounts for one client stream, or for the requests from one replica.
 type session struct {
 	client Client
+	// account is nil for a replica.
+	account *account
 	// isOpen is false for a replica and after the stream's end: responses are dropped.
 	isOpen               bool
 	pendingBytes         int
@@ -54,7 +59,14 @@ type session struct {
 	backgroundQueryCount int
 }
 
+// account sums the sessions of one certificate, closed ones included.
+type account struct {
+	openSessionCount int
+	pendingBytes     int
+}
+
 type sessions struct {
+	accounts map[receipt.PublicKey]*account
 	clients  map[ClientID]*session
 	replicas [proof.ReplicaCount]session
 	// responding lists the sessions that may have an unsent response.
@@ -67,6 +79,26 @@ type sessions struct {
 func (all *sessions) charge(s *session, size int) {
 	s.pendingBytes += size
 	all.pendingBytes += size
+	if s.account != nil {
+		s.account.pendingBytes += size
+		all.maybeDeleteAccount(s)
+	}
+}
+
+func (all *sessions) openSession(client Client) *session {
+	if all.accounts == nil {
+		all.accounts = map[receipt.PublicKey]*account{}
+	}
+	s := &session{client: client, isOpen: true, account: cmp.Or(all.accounts[client.Key], new(account))}
+	s.account.openSessionCount++
+	all.clients[client.ID], all.accounts[client.Key] = s, s.account
+	return s
+}
+
+func (all *sessions) maybeDeleteAccount(s *session) {
+	if *s.account == (account{}) && all.accounts[s.client.Key] == s.account {
+		delete(all.accounts, s.client.Key)
+	}
 }
 
 // replyAddress identifies one entry of a client's request batch.
@@ -82,8 +114,7 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client Client, bat
 	}
 	s := r.sessions.clients[client.ID]
 	if s == nil {
-		s = &session{client: client, isOpen: true}
-		r.sessions.clients[client.ID] = s
+		s = r.sessions.openSession(client)
 	}
 	for _, submit := range batch.Submits {
 		r.handleSubmit(replyAddress{s, submit.Tag}, submit.Request)
@@ -103,15 +134,21 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client Client, bat
 func (r *Replica) HandleClientClose(client ClientID) {
 	if s := r.sessions.clients[client]; s != nil {
 		s.isOpen = false
+		s.account.openSessionCount--
+		r.sessions.maybeDeleteAccount(s)
 		delete(r.sessions.clients, client)
 	}
 }
 
 // reserveMemory charges size to the entry's session, or responds with an error.
-// A session holds at most as much as stays free, so a flood leaves room for others.
+// A certificate holds at most as much as stays free, so a flood leaves room for others.
 func (r *Replica) reserveMemory(to replyAddress, size int) bool {
 	free := r.config.Options.MaxPendingBytes - r.sessions.pendingBytes
-	if to.session.pendingBytes+size > free {
+	heldBytes := to.session.pendingBytes
+	if to.session.account != nil {
+		heldBytes = to.session.account.pendingBytes
+	}
+	if heldBytes+size > free {
 		r.counters.EntriesOverloaded++
 		r.respondWithError(to, api.ErrorCode_OVERLOADED, errOverloaded)
 		return false

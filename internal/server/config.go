@@ -35,6 +35,10 @@ type Config struct {
 	Profiling      bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof to monitor_address."`
 	RetentionSize  ByteSize   `toml:"retention_size,omitempty" comment:"The archive size above which old history is deleted."`
 	LogLevel       slog.Level `toml:"log_level,omitempty"`
+	// SharedMachine makes a lightly loaded replica run on one thread, which saves
+	// CPU (journal/transport.md). It is off by default because a sudden burst then
+	// waits for threads. Turn it on where replicas outnumber cores.
+	SharedMachine bool `toml:"shared_machine,omitempty" comment:"Uses only as many threads as the load needs."`
 }
 
 // NewConfig returns the default configuration of replica id.

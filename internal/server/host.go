@@ -42,16 +42,20 @@ func (s *server) RunParallel(count int, work func(index int)) {
 
 // RunInBackground implements replica.Host. The replica bounds the number of tasks.
 func (s *server) RunInBackground(work func(), done func(now receipt.Timestamp)) {
-	s.backgroundTasks.Add(1)
-	go func() {
+	s.backgroundTasks.Go(func() {
 		work()
-		s.backgroundTasks.Done()
 		s.loop.submit(done)
-	}()
+	})
 }
 
 func (s *server) receiveFrame(from proof.ReplicaID, frame []byte) {
 	s.loop.submitFrom(&s.peerQuotas[from.Ledger][from.Index], len(frame), func(now receipt.Timestamp) {
 		s.machine.HandlePeerMessage(now, from, frame)
 	})
+}
+
+func (s *server) handleDisconnect(peer proof.ReplicaID) {
+	if peer.Ledger == s.identity.ID.Ledger {
+		s.loop.submitFrom(&s.peerQuotas[peer.Ledger][peer.Index], 0, func(receipt.Timestamp) { s.machine.HandlePeerDisconnect(peer) })
+	}
 }

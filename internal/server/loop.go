@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -27,64 +28,100 @@ type sourceQuota struct {
 }
 
 // eventLoop serializes all calls into the replica. It works in rounds: all
-// queued inputs, then advance. It has no goroutine of its own: the goroutine
-// that finds it idle runs the round, which saves a wake-up per input
-// (journal/transport.md).
+// queued inputs, then one advance.
 type eventLoop struct {
-	clock   func() time.Time
-	advance func(now receipt.Timestamp) (next receipt.Timestamp, err error)
-	// failure receives the error that stopped the loop.
-	failure chan error
+	clock func() time.Time
+	// wakeup has an element whenever a round is due.
+	wakeup chan struct{}
 
 	mutex          sync.Mutex
-	changed        sync.Cond
+	queueTaken     sync.Cond
 	queue          []input
 	round          uint64
 	roundStartTime time.Time
 	busyTime       time.Duration
 	isRunning      bool
 	isStopped      bool
-	timer          *time.Timer
-	timerTime      time.Time // Zero when the timer is not armed.
-
-	spareQueue []input // Only the running goroutine uses it.
 }
 
-// newEventLoop returns a loop that only queues inputs until start.
 func newEventLoop(clock func() time.Time) *eventLoop {
-	l := &eventLoop{clock: clock, failure: make(chan error, 1)}
-	l.changed.L = &l.mutex
+	l := &eventLoop{clock: clock, wakeup: make(chan struct{}, 1)}
+	l.queueTaken.L = &l.mutex
 	return l
 }
 
-func (l *eventLoop) start(advance func(now receipt.Timestamp) (receipt.Timestamp, error)) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.advance, l.timer = advance, time.AfterFunc(0, l.handleTimer)
+// run works until stop or an error of advance.
+func (l *eventLoop) run(advance func(now receipt.Timestamp) (next receipt.Timestamp, err error)) error {
+	defer l.stop()
+	timer := time.NewTimer(maxTimerDelay)
+	defer timer.Stop()
+	var inputs []input
+	for {
+		var isStopped bool
+		if inputs, isStopped = l.startRound(inputs[:0]); isStopped {
+			return nil
+		}
+		for _, call := range inputs {
+			call(l.readClock())
+		}
+		clear(inputs)
+		next, err := advance(l.readClock())
+		if err != nil {
+			return err
+		}
+		l.finishRound()
+		timer.Reset(min(next.Sub(l.readClock()), maxTimerDelay))
+		select {
+		case <-l.wakeup:
+		case <-timer.C:
+		}
+	}
 }
 
-// stop discards queued and later inputs, and waits for the current round.
+// startRound exchanges the queue for spare.
+func (l *eventLoop) startRound(spare []input) (inputs []input, isStopped bool) {
+	// On one thread, readers that woke together can add their input only now.
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	select {
+	case <-l.wakeup:
+	default:
+	}
+	inputs, l.queue = l.queue, spare
+	l.round, l.isRunning, l.roundStartTime = l.round+1, true, time.Now()
+	l.queueTaken.Broadcast()
+	return inputs, l.isStopped
+}
+
+func (l *eventLoop) finishRound() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isRunning, l.busyTime = false, l.busyTime+time.Since(l.roundStartTime)
+}
+
+// stop discards queued and later inputs, and makes run return after its round.
 func (l *eventLoop) stop() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isStopped, l.queue = true, nil
-	l.changed.Broadcast()
-	for l.isRunning {
-		l.changed.Wait()
-	}
+	l.queueTaken.Broadcast()
+	l.requestRound()
 }
 
-// submit queues call, and runs a round if the loop is idle.
+// submit queues call without blocking.
 func (l *eventLoop) submit(call input) { l.submitFrom(&sourceQuota{}, 0, call) }
 
-// submitFrom is submit for an input of sizeBytes that counts against quota.
+// submitFrom queues an input of sizeBytes once quota has room.
 func (l *eventLoop) submitFrom(quota *sourceQuota, sizeBytes int, call input) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for quota.round == l.round && quota.bytes >= maxSourceBytes && !l.isStopped {
-		l.changed.Wait()
+		l.queueTaken.Wait()
 	}
 	if l.isStopped {
-		l.mutex.Unlock()
 		return
 	}
 	if quota.round != l.round {
@@ -92,69 +129,15 @@ func (l *eventLoop) submitFrom(quota *sourceQuota, sizeBytes int, call input) {
 	}
 	quota.bytes += sizeBytes + inputOverheadBytes
 	l.queue = append(l.queue, call)
-	if l.isRunning || l.advance == nil {
-		l.mutex.Unlock()
-		return
-	}
-	// The caller must get back to its connection, so it runs one round only.
-	if l.runRound(); l.isRunning {
-		go l.runUntilIdle()
-	}
-	l.mutex.Unlock()
+	l.requestRound()
 }
 
-func (l *eventLoop) runUntilIdle() {
-	l.mutex.Lock()
-	for l.isRunning {
-		l.runRound()
+// requestRound is called with mutex held.
+func (l *eventLoop) requestRound() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
 	}
-	l.mutex.Unlock()
-}
-
-// runRound is called with mutex held, and releases it meanwhile. It leaves
-// isRunning set if more input has arrived.
-func (l *eventLoop) runRound() {
-	inputs := l.queue
-	l.queue, l.isRunning, l.roundStartTime = l.spareQueue[:0], true, time.Now()
-	l.round++
-	l.changed.Broadcast()
-	l.mutex.Unlock()
-
-	for _, call := range inputs {
-		call(l.readClock())
-	}
-	clear(inputs)
-	l.spareQueue = inputs
-	next, err := l.advance(l.readClock())
-
-	l.mutex.Lock()
-	endTime := time.Now()
-	l.busyTime += endTime.Sub(l.roundStartTime)
-	if err != nil {
-		l.isStopped, l.queue = true, nil
-		l.failure <- err
-	}
-	if l.isRunning = len(l.queue) > 0; l.isStopped {
-		l.changed.Broadcast()
-	} else if !l.isRunning {
-		l.armTimer(endTime, min(next.Sub(l.readClock()), maxTimerDelay))
-	}
-}
-
-// armTimer only ever moves the timer earlier, since a reset can wake a thread
-// and an early round is harmless. The caller holds mutex.
-func (l *eventLoop) armTimer(now time.Time, delay time.Duration) {
-	if dueTime := now.Add(max(delay, 0)); l.timerTime.IsZero() || dueTime.Before(l.timerTime) {
-		l.timerTime = dueTime
-		l.timer.Reset(delay)
-	}
-}
-
-func (l *eventLoop) handleTimer() {
-	l.mutex.Lock()
-	l.timerTime = time.Time{}
-	l.mutex.Unlock()
-	l.submit(func(receipt.Timestamp) {})
 }
 
 func (l *eventLoop) readClock() receipt.Timestamp { return receipt.NewTimestamp(l.clock()) }

@@ -14,7 +14,7 @@ import (
 
 func startIdleLoop(t *testing.T) *eventLoop {
 	loop := newEventLoop(time.Now)
-	loop.start(func(receipt.Timestamp) (receipt.Timestamp, error) { return math.MaxInt64, nil })
+	go func() { _ = loop.run(func(receipt.Timestamp) (receipt.Timestamp, error) { return math.MaxInt64, nil }) }()
 	t.Cleanup(loop.stop)
 	return loop
 }
@@ -47,7 +47,7 @@ func TestLoopRunsInputsSeriallyAndInSourceOrder(t *testing.T) {
 func TestFloodingSourceBlocksOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, release := startIdleLoop(t), make(chan struct{})
-		go loop.submit(func(receipt.Timestamp) { <-release })
+		loop.submit(func(receipt.Timestamp) { <-release })
 		synctest.Wait()
 		var submittedCount atomic.Int32
 		go func() {
@@ -71,13 +71,13 @@ func TestLoopAdvancesOnTimeAndStopsOnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, expectedErr := newEventLoop(time.Now), errors.New("sync failed")
 		dueTime := loop.readClock().Add(4321 * time.Millisecond)
-		loop.start(func(now receipt.Timestamp) (receipt.Timestamp, error) {
+		err := loop.run(func(now receipt.Timestamp) (receipt.Timestamp, error) {
 			if now >= dueTime {
 				return 0, expectedErr
 			}
 			return dueTime, nil
 		})
-		if err := <-loop.failure; !errors.Is(err, expectedErr) || loop.readClock() != dueTime {
+		if !errors.Is(err, expectedErr) || loop.readClock() != dueTime {
 			t.Errorf("failure is %v at %v, expected %v at %v", err, loop.readClock(), expectedErr, dueTime)
 		}
 		loop.submit(func(receipt.Timestamp) { t.Error("an input ran after the failure") })

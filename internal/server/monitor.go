@@ -71,7 +71,7 @@ func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
 	}
 	if loop.roundAge < blockedLoopTimeout {
 		result := make(chan replicaSample, 1)
-		go s.loop.submit(func(receipt.Timestamp) { result <- replicaSample{s.machine.Status(), s.machine.Statistics()} })
+		s.loop.submit(func(receipt.Timestamp) { result <- replicaSample{s.machine.Status(), s.machine.Statistics()} })
 		select {
 		case sample = <-result:
 			return sample, true

@@ -70,6 +70,7 @@ func waitForResponse(t *testing.T, url, expected string) (text string) {
 func startServer(t *testing.T, network *devnet.Network, index uint8) (url string, diskMutex *sync.RWMutex) {
 	config, err := network.LoadConfig(proof.ReplicaID{Index: index})
 	requireNoError(t, err)
+	config.SharedMachine = false // The servers share this process.
 	disk, result := blockingFS{storage.NewDirectoryFS(config.DataDirectory), new(sync.RWMutex)}, make(chan error, 1)
 	go func() {
 		result <- server.Run(t.Context(), config, server.Dependencies{FS: disk, Logger: slog.New(slog.DiscardHandler)})

@@ -32,11 +32,12 @@ import (
 // heapBallastBytes sets the least allocation between two garbage collections.
 // The tables are outside the Go heap, which would otherwise be so small that
 // the collector ran every few blocks. The ballast itself is never resident.
-const heapBallastBytes = 32 << 20
+const heapBallastBytes = 8 << 20
 
 // Machine is what the server calls on a *replica.Replica, one call at a time.
 type Machine interface {
 	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandlePeerDisconnect(peer proof.ReplicaID)
 	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
 	HandleClientClose(client replica.ClientID)
 	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
@@ -89,6 +90,7 @@ type server struct {
 	// Only the event loop uses these.
 	machine     Machine
 	keyringFile keyringFile
+	threads     *threadGovernor // nil unless Config.SharedMachine
 }
 
 // Run serves as the configured replica until ctx ends or the replica fails. An
@@ -135,19 +137,20 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)
 	}
+	if config.SharedMachine {
+		s.threads = newThreadGovernor()
+	}
 	return s.runMachine(ctx)
 }
 
 func (s *server) runMachine(ctx context.Context) (err error) {
 	s.logger.Info("replica started", "height", s.machine.Status().Height)
-	s.loop.start(s.advance)
-	select {
-	case <-ctx.Done():
-		s.logger.Info("replica is stopping")
-	case err = <-s.loop.failure:
+	defer context.AfterFunc(ctx, s.loop.stop)()
+	if err = s.loop.run(s.advance); err != nil {
 		s.logger.Error("replica failed", "error", err)
+	} else {
+		s.logger.Info("replica is stopping")
 	}
-	s.loop.stop()
 	s.backgroundTasks.Wait()
 	s.machine.Close()
 	return err
@@ -155,6 +158,9 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 
 func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
 	next, err := s.machine.Advance(now)
+	if s.threads != nil {
+		s.threads.adjustThreads()
+	}
 	if s.keyringFile.checkForChange() {
 		keyring := s.identity.Keyring
 		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
@@ -173,7 +179,8 @@ func (s *server) startListeners(config Config) (closeListeners func(), err error
 	}
 	clients := newClientListener(s, listener.Addr())
 	s.transport = transport.New(transport.Config{
-		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, AcceptClient: clients.addConnection, Logger: s.logger,
+		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, HandleDisconnect: s.handleDisconnect,
+		AcceptClient: clients.addConnection, Logger: s.logger,
 	})
 	closeMonitor, err := s.startMonitor(config)
 	if err != nil {

@@ -82,7 +82,7 @@ func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
 }
 
 func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id replica.ClientID, queue *responseQueue) error {
-	client := replica.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger}
+	client := replica.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger, Key: queue.client.PublicKey}
 	var quota sourceQuota
 	for {
 		if err := queue.waitForCapacity(); err != nil {

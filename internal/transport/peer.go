@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tevora-clearing/tessera/proof"
@@ -14,7 +16,7 @@ import (
 const (
 	// maxInlineFrameBytes bounds a frame that the caller of Send encrypts and
 	// writes itself, which saves a thread wake-up (journal/transport.md).
-	maxInlineFrameBytes = 32 << 10
+	maxInlineFrameBytes = 2 * flushIntervalBytes
 	// queuedFrameOverheadBytes makes the byte limit bound the frame count too.
 	queuedFrameOverheadBytes = 64
 
@@ -197,8 +199,12 @@ func (p *peer) serveConnection(source *connection) {
 	p.transport.config.Logger.Debug("connection closed", "peer", p.id.String(), "error", err)
 	source.close()
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.removeClosedConnections()
+	isLast := p.newest == nil
+	p.mutex.Unlock()
+	if isLast && p.transport.ctx.Err() == nil && !errors.Is(err, syscall.ETIMEDOUT) {
+		p.transport.config.HandleDisconnect(p.id)
+	}
 }
 
 func (p *peer) receiveFrames(source *connection) error {

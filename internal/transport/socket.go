@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -23,6 +26,13 @@ var ciphertextBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// tryRead takes its argument and leaves its result in read, so that Read does not allocate.
+	tryRead func(descriptor uintptr) (isDone bool)
+	read    struct {
+		data      []byte
+		byteCount int
+		err       error
+	}
 
 	// mutex is needed because crypto/tls also writes from Read, for a key update.
 	mutex       sync.Mutex
@@ -36,7 +46,12 @@ func newSocket(connection net.Conn) (*socket, error) {
 		return nil, fmt.Errorf("connection is a %T, expected a TCP connection", connection)
 	}
 	raw, err := file.SyscallConn()
-	return &socket{Conn: connection, raw: raw}, err
+	s := &socket{Conn: connection, raw: raw}
+	s.tryRead = func(descriptor uintptr) bool {
+		s.read.byteCount, s.read.err = readDescriptor(descriptor, s.read.data)
+		return !errors.Is(s.read.err, syscall.EAGAIN)
+	}
+	return s, err
 }
 
 func (s *socket) startBuffering() { s.isBuffering = true }
@@ -44,7 +59,7 @@ func (s *socket) startBuffering() { s.isBuffering = true }
 // Write implements net.Conn.
 func (s *socket) Write(record []byte) (int, error) {
 	if !s.isBuffering {
-		return s.Conn.Write(record)
+		return s.writeAll(record)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -66,11 +81,8 @@ func (s *socket) tryFlush() (isComplete bool) {
 	if s.buffer == nil {
 		return true
 	}
-	data, writtenBytes := *s.buffer, 0
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		writtenBytes = writeWithoutBlocking(descriptor, data)
-		return true
-	})
+	data := *s.buffer
+	writtenBytes := s.writeWithoutBlocking(data)
 	if *s.buffer = data[:copy(data, data[writtenBytes:])]; len(*s.buffer) > 0 {
 		return false
 	}
@@ -88,13 +100,39 @@ func (s *socket) flush() error {
 	if buffer == nil {
 		return nil
 	}
-	_, err := s.Conn.Write(*buffer)
+	_, err := s.writeAll(*buffer)
 	*buffer = (*buffer)[:0]
 	ciphertextBuffers.Put(buffer)
 	return err
 }
 
-func writeWithoutBlocking(descriptor uintptr, data []byte) (writtenBytes int) {
-	writtenBytes, _ = syscall.Write(int(descriptor), data)
+// Read implements net.Conn. crypto/tls serializes its calls.
+func (s *socket) Read(data []byte) (int, error) {
+	s.read.data = data
+	err := s.raw.Read(s.tryRead)
+	switch s.read.data = nil; {
+	case err != nil || s.read.err != nil:
+		return 0, cmp.Or(err, s.read.err)
+	case s.read.byteCount == 0 && len(data) > 0:
+		return 0, io.EOF
+	}
+	return s.read.byteCount, nil
+}
+
+// writeWithoutBlocking leaves errors for a blocking write to report.
+func (s *socket) writeWithoutBlocking(data []byte) (writtenBytes int) {
+	_ = s.raw.Write(func(descriptor uintptr) bool {
+		writtenBytes, _ = writeDescriptor(descriptor, data)
+		return true
+	})
 	return max(writtenBytes, 0)
+}
+
+func (s *socket) writeAll(data []byte) (int, error) {
+	writtenBytes := s.writeWithoutBlocking(data)
+	if writtenBytes == len(data) {
+		return writtenBytes, nil
+	}
+	remainingBytes, err := s.Conn.Write(data[writtenBytes:])
+	return writtenBytes + remainingBytes, err
 }

@@ -6,3 +6,11 @@ import "syscall"
 
 // limitRetransmission keeps the platform's default timeout.
 func limitRetransmission(syscall.RawConn) error { return nil }
+
+func readDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Read(int(descriptor), data)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}

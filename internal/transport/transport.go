@@ -40,6 +40,9 @@ type Config struct {
 	Identity *identity.Replica
 	Listener net.Listener
 	Receive  ReceiveFunc
+	// HandleDisconnect is called, after the last frame, when a peer has closed or
+	// reset its last connection, as the exit of its process does.
+	HandleDisconnect func(peer proof.ReplicaID)
 	// AcceptClient takes ownership of a gRPC connection whose certificate is not
 	// yet verified. The connection counts as a pending handshake until it returns.
 	AcceptClient func(connection *tls.Conn)

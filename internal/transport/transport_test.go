@@ -24,15 +24,17 @@ type receivedFrame struct {
 
 // testLedger is four transports whose frames arrive in unbuffered channels.
 type testLedger struct {
-	t          testing.TB
-	keyring    *proof.Keyring
-	keys       [proof.ReplicaCount]ed25519.PrivateKey
-	transports [proof.ReplicaCount]*Transport
-	received   [proof.ReplicaCount]chan receivedFrame
+	t       testing.TB
+	keyring *proof.Keyring
+	// disconnected receives the peers that any transport has lost.
+	disconnected chan proof.ReplicaID
+	keys         [proof.ReplicaCount]ed25519.PrivateKey
+	transports   [proof.ReplicaCount]*Transport
+	received     [proof.ReplicaCount]chan receivedFrame
 }
 
 func newTestLedger(t testing.TB) *testLedger {
-	ledger, manifest := &testLedger{t: t}, &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
+	ledger, manifest := &testLedger{t: t, disconnected: make(chan proof.ReplicaID, 64)}, &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
 	var listeners [proof.ReplicaCount]net.Listener
 	for index := range listeners {
 		ledger.keys[index], listeners[index] = identity.GenerateKey(), ledger.openListener("127.0.0.1:0")
@@ -58,7 +60,8 @@ func (l *testLedger) startTransport(index uint8, listener net.Listener) {
 	transport := New(Config{
 		Identity: &identity.Replica{Keyring: l.keyring, ID: proof.ReplicaID{Index: index}, Key: l.keys[index]},
 		Listener: listener, Logger: slog.New(slog.DiscardHandler),
-		AcceptClient: func(connection *tls.Conn) { _ = connection.Close() },
+		HandleDisconnect: func(peer proof.ReplicaID) { l.disconnected <- peer },
+		AcceptClient:     func(connection *tls.Conn) { _ = connection.Close() },
 		Receive: func(from proof.ReplicaID, frame []byte) {
 			select {
 			case received <- receivedFrame{from, frame}:
@@ -94,7 +97,7 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 	ledger.requireFrame(0, 1, content[:1])
 	// The inline frames overflow the kernel's buffers, because nothing reads yet.
 	var frames [][]byte
-	for offset := range 600 {
+	for offset := range 40 {
 		frames = append(frames, content[offset:maxInlineFrameBytes])
 	}
 	for _, size := range []int{0, 1, tlsRecordBytes - lengthPrefixBytes, maxInlineFrameBytes + 1, flushIntervalBytes + 1, len(content), 3} {
@@ -129,6 +132,9 @@ func TestSenderReconnectsAfterRestart(t *testing.T) {
 	ledger.sendFrame(0, 1, nil)
 	ledger.requireFrame(0, 1, nil)
 	_ = ledger.transports[1].Close()
+	if peer := <-ledger.disconnected; peer.Index != 1 {
+		t.Errorf("the disconnected peer is %s, expected index 1", peer)
+	}
 	ledger.startTransport(1, ledger.openListener(ledger.keyring.Manifest().Ledgers[0].Replicas[1].Address))
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		ledger.sendFrame(0, 1, nil)
