@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Claim says that a ledger received a statement that decides Subject. It
@@ -22,27 +23,19 @@ type Claim struct {
 
 // ClaimWriter encodes the claims of one block, batch by batch.
 type ClaimWriter struct {
-	// Receiver is the ledger of the block.
-	Receiver label.LedgerID
 	// Block is the result.
 	Block []byte
 	batch []byte
 }
 
-// AddStatement adds the claims of a received message to the current batch. It
-// omits the copies that only issuers get, so that an honest network has one
-// claim per exported receipt version.
-func (w *ClaimWriter) AddStatement(statement *message.Statement) {
-	switch kind := statement.Kind; {
-	case kind == message.KindExport && statement.Order.Header.Destination == w.Receiver:
-		for index := range statement.States {
-			state := &statement.States[index]
-			w.batch = binary.AppendUvarint(append(append(w.batch, byte(kind)), state.ID[:]...), state.Version)
-		}
-	case kind == message.KindSettleNotice || (kind == message.KindSettle && statement.Order.Sources().Contains(w.Receiver)):
-		w.batch = append(append(w.batch, byte(message.KindSettle)), statement.OrderID[:]...)
-	case kind == message.KindReturn:
-		w.batch = append(append(w.batch, byte(kind)), statement.OrderID[:]...)
+// AddClaim adds the Export of a receipt version, or the outcome of an order, to
+// the current batch. The caller omits the copies that only issuers get, so that
+// an honest network has one claim per exported version.
+func (w *ClaimWriter) AddClaim(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion) {
+	if w.batch = append(w.batch, byte(kind)); kind == message.KindExport {
+		w.batch = binary.AppendUvarint(append(w.batch, exported.ID[:]...), exported.Version)
+	} else {
+		w.batch = append(w.batch, orderID[:]...)
 	}
 }
 

@@ -14,14 +14,18 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-func encodeClaims(t testing.TB, author, receiver label.LedgerID, sequence uint64, encoded []byte) []byte {
+func encodeClaims(t testing.TB, author label.LedgerID, sequence uint64, encoded []byte) []byte {
 	t.Helper()
 	statement, err := message.ParseStatement(prooftest.Network, author, encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
-	writer := auditfeed.ClaimWriter{Receiver: receiver}
-	writer.AddStatement(statement)
+	var writer auditfeed.ClaimWriter
+	var exported message.ReceiptVersion
+	if statement.Kind == message.KindExport {
+		exported = message.ReceiptVersion{ID: statement.States[0].ID, Version: statement.States[0].Version}
+	}
+	writer.AddClaim(statement.Kind, &statement.OrderID, exported)
 	writer.FinishBatch(author, sequence)
 	return writer.Block
 }
@@ -30,11 +34,11 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 	tracker := newTracker(100)
 	expectSuspects := func(expected int, author, receiver label.LedgerID, sequence int, encoded []byte) {
 		t.Helper()
-		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, receiver, uint64(sequence), encoded)); err != nil || len(suspects) != expected {
+		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, uint64(sequence), encoded)); err != nil || len(suspects) != expected {
 			t.Fatalf("suspects are %v and error is %v, expected %d suspects", suspects, err, expected)
 		}
 	}
-	// The receipt alternates between ledgers 0 and 1. Ledger 2 gets an issuer's copies.
+	// The receipt alternates between ledgers 0 and 1.
 	hops := []prooftest.Transfer{prooftest.NewTransfer(prooftest.NewState(0, 1), 1)}
 	for len(hops) < 2*versionWindow {
 		state := hops[len(hops)-1].Settled
@@ -45,8 +49,7 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 			hop := hops[start+offset]
 			for destination, retransmission := hop.Settled.Controller, 0; retransmission < 2; retransmission++ {
 				expectSuspects(0, 1-destination, destination, start+offset, hop.Export)
-				expectSuspects(0, 1-destination, 2, start+offset, hop.Export)
-				expectSuspects(0, destination, 1-destination, start+offset, hop.SettleNotice)
+				expectSuspects(0, destination, 1-destination, start+offset, hop.Settle)
 			}
 		}
 	}
@@ -84,12 +87,12 @@ func TestRecentMapIsBounded(t *testing.T) {
 func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
 	state := prooftest.NewState(0, 1)
 	export := prooftest.NewTransfer(state, 1).Export
-	blocks := [][]byte{encodeClaims(t, 0, 1, 0, export), encodeClaims(t, 0, 1, 1, export)}
+	blocks := [][]byte{encodeClaims(t, 0, 0, export), encodeClaims(t, 0, 1, export)}
 	honest := auditfeed.Page{Height: 2, Items: blocks}
 	for name, lie := range map[string]auditfeed.Page{
 		"hidden_claim":   {Height: 2, Items: [][]byte{blocks[0], nil}},
 		"hidden_block":   {Height: 1, Items: blocks[:1]},
-		"invented_claim": {Height: 2, Items: [][]byte{blocks[0], encodeClaims(t, 0, 1, 7, export)}},
+		"invented_claim": {Height: 2, Items: [][]byte{blocks[0], encodeClaims(t, 0, 7, export)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			factory := promauto.With(nil)
@@ -110,7 +113,7 @@ func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
 
 func FuzzParseClaims(f *testing.F) {
 	transfer := prooftest.NewTransfer(prooftest.NewState(0, 1), 1)
-	f.Add((&auditfeed.Page{Items: [][]byte{encodeClaims(f, 0, 1, 0, transfer.Export), encodeClaims(f, 1, 0, 0, transfer.Return)}}).Encode())
+	f.Add((&auditfeed.Page{Items: [][]byte{encodeClaims(f, 0, 0, transfer.Export), encodeClaims(f, 1, 0, transfer.Return)}}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		page, _ := auditfeed.ParsePage(encoded)
 		for _, block := range page.Items {

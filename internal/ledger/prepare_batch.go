@@ -124,21 +124,6 @@ func (b *PreparedBatch) reloadStatement(index int, statement *message.Statement)
 	}
 }
 
-// VisitStatements calls visit for each Return of a prepared batch, and each
-// Export, Decline and Settle that is for this ledger as a destination or source.
-// The statement is valid only during the call.
-func (b *PreparedBatch) VisitStatements(visit func(*message.Statement)) {
-	work := workspacePool.Get().(*workspace)
-	defer workspacePool.Put(work)
-	for index := range b.Encoded {
-		summary := b.getSummary(index)
-		if summary.isForSource || summary.isForDestination || (summary.kind == message.KindReturn && !summary.isMalformed) {
-			b.reloadStatement(index, &work.message.Statement)
-			visit(&work.message.Statement)
-		}
-	}
-}
-
 // VisitClaims calls visit for what an auditor compares in a prepared batch: each
 // state of an Export to this destination, with its version; each Settle to this
 // source, as KindSettle; and each Return. It rarely has to decode a message.

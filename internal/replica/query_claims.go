@@ -6,13 +6,14 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
-	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
 	// claimCacheBlocks bounds the claimCache, which is filled for claimCacheLifetime after a query.
-	claimCacheBlocks   = 64
+	claimCacheBlocks   = 128
 	claimCacheLifetime = 5 * time.Second
 )
 
@@ -40,33 +41,33 @@ func (r *Replica) cacheClaims(height uint64, inputs *blockInputs) {
 	if cache.lastHeight = height; isUnused {
 		return
 	}
-	writer, batches := &cache.writer, inputs.batches
-	writer.Receiver, writer.Block = r.config.ID.Ledger, writer.Block[:0]
-	for _, delivery := range inputs.deliveries {
+	block := encodeClaims(&cache.writer, inputs.deliveries, inputs.batches)
+	cache.blocks = append(cache.blocks[max(0, len(cache.blocks)+1-claimCacheBlocks):], slices.Clone(block))
+}
+
+// encodeClaims reuses the memory of writer. batches holds every batch of deliveries, in order.
+func encodeClaims(writer *auditfeed.ClaimWriter, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) []byte {
+	writer.Block = writer.Block[:0]
+	for _, delivery := range deliveries {
 		for sequence := delivery.FirstSequence; sequence < delivery.EndSequence(); sequence, batches = sequence+1, batches[1:] {
-			batches[0].VisitStatements(writer.AddStatement)
+			batches[0].VisitClaims(writer.AddClaim)
 			writer.FinishBatch(delivery.Sender(), sequence)
 		}
 	}
-	cache.blocks = append(cache.blocks[max(0, len(cache.blocks)+1-claimCacheBlocks):], slices.Clone(writer.Block))
+	return writer.Block
 }
 
 // readClaims is safe on any thread.
 func (r *Replica) readClaims(height uint64) ([]byte, error) {
 	deliveries, err := readDeliveries(r.store, height)
-	writer := auditfeed.ClaimWriter{Receiver: r.config.ID.Ledger}
-	var statement message.Statement
+	var batches []ledger.PreparedBatch
 	for _, delivery := range deliveries {
-		for index, batch := range delivery.Batches {
-			for _, encoded := range batch.Messages {
-				if statement.Parse(r.config.Genesis.Network, delivery.Sender(), encoded) == nil {
-					writer.AddStatement(&statement)
-				}
-			}
-			writer.FinishBatch(delivery.Sender(), delivery.FirstSequence+uint64(index))
+		for _, batch := range delivery.Batches {
+			batches = append(batches, ledger.PreparedBatch{Sender: delivery.Sender(), SendTime: batch.Time, Encoded: batch.Messages})
 		}
 	}
-	return writer.Block, err
+	r.ledger.PrepareBatches(batches)
+	return encodeClaims(new(auditfeed.ClaimWriter), deliveries, batches), err
 }
 
 // parseHeightRange returns the committed part of the range in q, within one page.
