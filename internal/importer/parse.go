@@ -135,10 +135,10 @@ func (p *parser) addRow(current row) (err error) {
 	if warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade]); err != nil {
 		return wrapError(columnCommodity, err)
 	}
-	if _, _, err := receipt.ConvertQuantity("1", values[columnUnit]); err != nil {
-		return wrapError(columnUnit, err)
-	}
 	if warrant.Quantity, err = p.parseQuantity(values[columnQuantity], values[columnUnit]); err != nil {
+		if _, _, err := receipt.ConvertQuantity("1", values[columnUnit]); err != nil {
+			return wrapError(columnUnit, err)
+		}
 		return wrapError(columnQuantity, err)
 	}
 	if warrant.Owner, err = p.resolveOwner(values[columnOwner]); err != nil {

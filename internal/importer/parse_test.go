@@ -120,3 +120,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkParse100000Rows(b *testing.B) {
+	text := []byte(strings.TrimSpace(header) + ",facility,brand\n")
+	for index := range 100_000 {
+		text = fmt.Appendf(text, "W-%07d,copper,A,24.%04d,t,alice,Antwerp,Aurubis\n", index, index%9973)
+	}
+	for b.Loop() {
+		if _, err := parseText(string(text), Options{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
