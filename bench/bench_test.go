@@ -50,7 +50,7 @@ func TestApplicationRejectsUnauthorizedSends(t *testing.T) {
 
 func TestFindHighestRate(t *testing.T) {
 	for _, capacity := range []int{0, 300, 4000, 50_000} {
-		actual, err := findHighestRate(4000, 3, func(rate int) (bool, error) { return rate <= capacity, nil })
+		actual, err := findHighestRate(4000, func(rate int) (bool, error) { return rate <= capacity, nil })
 		if err != nil || actual > capacity || actual < capacity*9/10 {
 			t.Errorf("capacity %d: result is %d, error is %v", capacity, actual, err)
 		}

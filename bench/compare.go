@@ -28,8 +28,8 @@ const (
 	// A trial has a growing backlog if its second half achieves less than this share of its rate.
 	minRateShare = 0.95
 	minRate      = 100
-	// trialTimeout bounds a trial's set-up, backlog and final read.
-	trialTimeout = 3 * time.Minute
+	// rateResolution is the final distance between the passing and the failing rate.
+	rateResolution = 0.1
 )
 
 // report is the part of a run's report that both systems produce.
@@ -74,11 +74,11 @@ func (r *report) checkCriteria(workload trace.Workload, expectedDigest string) e
 }
 
 type comparison struct {
-	workload       trace.Workload
-	startRates     map[string]int
-	bisectionCount int
-	peerArguments  []string
-	directory      string
+	workload      trace.Workload
+	startRates    map[string]int
+	trialTimeout  time.Duration
+	peerArguments []string
+	directory     string
 }
 
 func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err error) {
@@ -97,7 +97,7 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 	}
 	highestRates := map[string]int{}
 	for _, system := range slices.Sorted(maps.Keys(c.startRates)) {
-		highestRates[system], err = findHighestRate(c.startRates[system], c.bisectionCount, func(rate int) (bool, error) {
+		highestRates[system], err = findHighestRate(c.startRates[system], func(rate int) (bool, error) {
 			return c.runTrial(ctx, output, system, rate)
 		})
 		if err != nil {
@@ -113,22 +113,24 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 	return nil
 }
 
-// findHighestRate doubles or halves rate until one rate has passed and one has
+// findHighestRate moves rate in growing steps until one rate has passed and one has
 // failed, and then bisects. It returns 0 if no rate of at least minRate passes.
-func findHighestRate(rate, bisectionCount int, runTrial func(rate int) (bool, error)) (int, error) {
+func findHighestRate(rate int, runTrial func(rate int) (bool, error)) (int, error) {
 	passingRate, failingRate := 0, 0
-	for rate >= minRate && bisectionCount >= 0 {
+	for step := 1 + 2*rateResolution; rate >= minRate; step += rateResolution {
 		switch hasPassed, err := runTrial(rate); {
 		case err != nil:
 			return 0, err
 		case hasPassed:
-			passingRate, rate = rate, 2*rate
+			passingRate, rate = rate, int(float64(rate)*step)
 		default:
-			failingRate, rate = rate, rate/2
+			failingRate, rate = rate, int(float64(rate)/step)
 		}
 		if passingRate > 0 && failingRate > 0 {
+			if float64(failingRate) <= (1+rateResolution)*float64(passingRate) {
+				break
+			}
 			rate = int(math.Sqrt(float64(passingRate) * float64(failingRate)))
-			bisectionCount--
 		}
 	}
 	return passingRate, nil
@@ -146,7 +148,7 @@ func (c *comparison) runTrial(ctx context.Context, output io.Writer, system stri
 	}
 	expectedDigest := computeDigest(expected.finalState)
 	defer os.RemoveAll(dataDirectory)
-	trialContext, cancel := context.WithTimeout(ctx, time.Duration(workload.Seconds)*time.Second+trialTimeout)
+	trialContext, cancel := context.WithTimeout(ctx, time.Duration(workload.Seconds)*time.Second+c.trialTimeout)
 	defer cancel()
 
 	var result report

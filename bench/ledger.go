@@ -46,8 +46,15 @@ type peerOptions struct {
 }
 
 var defaultPeerOptions = peerOptions{
-	mempool: mempoolNone, commitTimeout: 30 * time.Millisecond, gossipSleep: 10 * time.Millisecond, flushTimeout: 2 * time.Millisecond,
+	mempool: mempoolNone, commitTimeout: 5 * time.Millisecond, gossipSleep: 10 * time.Millisecond, flushTimeout: 2 * time.Millisecond,
 }
+
+// With many ledgers the cost per block dominates, so the default timers are slower.
+const (
+	maxSmallNetworkLedgers    = 10
+	largeNetworkCommitTimeout = 150 * time.Millisecond
+	largeNetworkGossipSleep   = 30 * time.Millisecond
+)
 
 // peerLedger is four CometBFT validators that talk over encrypted loopback TCP.
 type peerLedger struct {

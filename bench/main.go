@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -43,7 +45,7 @@ func newCompareCommand() *cobra.Command {
 	flags.Uint64Var(&c.workload.Seed, "seed", 1, "seed of the traces")
 	flags.StringToIntVar(&c.startRates, "start-rates", map[string]int{tesseraSystem: 16000, peerSystem: 4000},
 		"first rate of each system's search; a system that is not listed is skipped")
-	flags.IntVar(&c.bisectionCount, "bisections", 2, "trials after a passing and a failing rate are known")
+	flags.DurationVar(&c.trialTimeout, "timeout", 3*time.Minute, "time for a trial's set-up, backlog and final read, beyond --seconds")
 	flags.StringSliceVar(&c.peerArguments, "peer-arguments", nil, "further arguments of 'bench cometbft'")
 	command.AddCommand(newPeerCommand())
 	return command
@@ -59,6 +61,9 @@ func newPeerCommand() *cobra.Command {
 			workload, err := loadPlan(arguments[0])
 			if err != nil {
 				return err
+			}
+			if workload.ledgerCount > maxSmallNetworkLedgers && !slices.ContainsFunc([]string{"commit-timeout", "gossip-sleep"}, command.Flags().Changed) {
+				options.commitTimeout, options.gossipSleep = largeNetworkCommitTimeout, largeNetworkGossipSleep
 			}
 			debug.SetGCPercent(peerGCPercent)
 			result, err := runPeer(command.Context(), workload, arguments[1], options)

@@ -59,3 +59,17 @@ holds only what is rarely read: records past a table's memory limit.
 Two guesses were wrong. An update was expected to cost 250 ns, but its two dependent cache misses
 cost about 600 ns on this virtual machine, which led to `Prefetch`. Restore was expected to be bound by
 index insertion, but the profile is dominated by copying into newly mapped pages.
+
+## After profiling 160 processes
+
+Each change by itself, in three alternating runs on a busy machine:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Write digest: xxHash64 instead of SHA-256 | `BenchmarkColdTables`, ns per update | 937, 818, 851 | 1,095, 718, 895 |
+| `Prefetch` from 256 records instead of about 6,500 | the same | 1,095, 718, 895 | 270, 361, 389 |
+| Page faults taken ahead, in the background | the writer's CPU per insertion, ns | 802, 458, 620 | 417, 444, 411 |
+
+Small tables were assumed to stay in the cache, but other processes evict them between blocks. The
+checksum showed no gain above the noise in a benchmark that cache misses dominate. It stayed because
+the digest only has to detect accidents: a lying replica is outvoted, and proofs use the event tree.

@@ -20,7 +20,9 @@ an invalid signature on its neighbours.
   takes 52-59 µs, about what those 16 uncached checks cost extra, so new keys cannot thrash the cache.
 - **Groups of 1-4 signatures** spread each comb over the idle lanes. The square root that decodes R then
   is the largest part: 251 dependent squarings of 16 ns.
-- **Signing** gives each lane 32 bits of the nonce, with constant-time table selection.
+- **Signing** gives each lane 32 bits of the nonce, with constant-time table selection. `SignBatch` gives
+  each lane its own signature and shares one inversion: in three runs on a busy machine, 4.6-6.1 µs per
+  signature in batches of 64 and 6.7-8.0 µs in batches of 8, against 16-19 µs singly.
 - **The generator tracks limb bounds** and fails if an addition could overflow or an IFMA operand could
   exceed 52 bits. Random signatures would never find such a bug.
 
@@ -56,6 +58,8 @@ signature the lanes alone gain nothing, and the tables gain a factor of four.
   (table addition, four runs each: 102-142 ns before, 112-122 ns, then 102-154 ns). Both stayed, because
   the result uses fewer registers.
 - Profile of cached keys: table additions 52%, square roots 9%, SHA-512 9%, doublings 7%, scalar
-  reduction about 8%. Vectorizing the hash and the reduction could save about 0.5 µs per signature.
+  reduction about 8%. The hash was vectorized later (`hashing.md`); the reduction was not.
+- Cold tables cost less than feared. Rotating over 30 verifiers, batches of 24 took 2.9-3.7 µs per
+  signature against 2.2-3.0 µs with one. Prefetching eight steps ahead instead of three gave 3.0-3.9 µs.
 - A planted bug that ignores failed point decoding survived every verdict test, because a point off the
   curve almost never satisfies the equation. Decoding now has its own differential fuzz test.

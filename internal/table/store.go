@@ -158,6 +158,6 @@ func (s *Store) hashWrite(tableID uint32, operation uint64, key, value []byte) {
 }
 
 func (s *Store) flushWrites() {
-	s.writeHash.Write(s.writeBuffer)
+	_, _ = s.writeHash.Write(s.writeBuffer) // never fails
 	s.writeBuffer = s.writeBuffer[:0]
 }

@@ -1,0 +1,32 @@
+# The CometBFT peer
+
+## Problem
+
+Tessera has its own consensus because CometBFT was expected to cost too much with 40 ledgers. A
+comparison supports that only if the peer is tuned as well as we can tune it. `bench/README.md` describes
+the method and what favours the peer.
+
+## Tuning
+
+All variants verify each owner signature once per node in parallel batches, with the transaction index,
+recheck and bandwidth limits off. One run each on 32 cores, with 1 million receipts for 10 s. The base
+has no mempool, a commit timeout of 30 ms and a gossip sleep of 10 ms.
+
+| Variant | 4 ledgers, 30,000/s: p50, p99 ms | Cores | 40 ledgers, 10,000/s: p50, p99 ms | Cores |
+|---|---|---|---|---|
+| Standard mempool with gossip | 1,153, 2,627 | 21.5 | 1,166, 3,166 | 21.4 |
+| Standard mempool, submitted to all four nodes | 602, 1,311 | 15.5 | 649, 2,469 | 19.5 |
+| Base | 208, 366 | 11.0 | 518, 2,346 | 14.1 |
+| Commit timeout 5 ms | 196, 327 | 11.5 | 502, 832 | 15.2 |
+| Commit timeout 100 ms | 309, 446 | 8.5 | 433, 647 | 14.5 |
+| Commit timeout 150 ms, gossip sleep 30 ms | 483, 705 | 6.2 | 411, 636 | 12.2 |
+| Base with Tessera's verifier | 171, 246 | 8.2 | 547, 874 | 13.9 |
+
+The defaults are the variants with the lowest p99 that use CometBFT's own verifier: 5 ms for up to ten
+ledgers, and 150 ms with 30 ms above that.
+
+## A wrong guess
+
+The estimate before the code, 11,100-15,900 transactions per second for one ledger on 8 cores, suggested
+a much weaker peer. Half of the CPU time at 4 ledgers is the mempool and its gossip, which an
+application can bypass. The comparison uses that stronger peer, although it lowers Tessera's ratio.
