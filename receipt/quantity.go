@@ -21,10 +21,12 @@ var ErrInvalidQuantity = errors.New("invalid quantity")
 
 var decimalPattern = regexp.MustCompile(`^(\d{1,40}\.?|\d{0,40}\.\d{1,40})$`)
 
+var separatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "")
+
 // parseUnit returns the milligrams per unit. "ton" and "oz" are rejected
 // because each names several different masses.
 func parseUnit(unit string) (*big.Rat, error) {
-	normalized := strings.NewReplacer(" ", "", "_", "", "-", "", ".", "").Replace(strings.ToLower(unit))
+	normalized := separatorRemover.Replace(strings.ToLower(unit))
 	switch strings.TrimSuffix(normalized, "s") {
 	case "t", "mt", "tonne", "metricton", "metrictonne":
 		return big.NewRat(int64(Tonne), 1), nil

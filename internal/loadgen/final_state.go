@@ -108,9 +108,8 @@ func (r *runner) readFinalEntries(ledger label.LedgerID, entries []*finalEntry, 
 	for index, entry := range entries {
 		ids[index] = entry.id
 	}
-	r.mutex.Lock()
-	r.runningCount += len(ids)
-	r.mutex.Unlock()
+	r.runningCount.Add(int64(len(ids)))
+	defer r.runningCount.Add(-int64(len(ids)))
 	views, err := r.readUntilDrained(ledger, ids, drainDeadline)
 	if err == nil {
 		err = r.sampleEndorsements(ledger, views)
@@ -126,7 +125,6 @@ func (r *runner) readFinalEntries(ledger label.LedgerID, entries []*finalEntry, 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.runningCount -= len(ids)
 	r.finishedCount += len(ids)
 	r.measurements.addFailures(len(failures), failures...)
 	return nil

@@ -23,14 +23,14 @@ type issue struct {
 func (t *task) addIssue(operation *trace.Operation) {
 	t.numbers = append(t.numbers, operation.Receipt)
 	t.issues = append(t.issues, issue{operation.Commodity, operation.Grade, operation.QuantityGrams, operation.Owner, operation.LineNumber})
-	t.weight = len(t.issues)
+	t.weight = int64(len(t.issues))
 }
 
 // addToIssueBatch reports whether operation is a set-up issue that can share a request, and if so admits it.
 func (s *scheduler) addToIssueBatch(operation *trace.Operation) bool {
 	isSetupIssue := operation.Type == trace.Issue && !operation.IsTimed() && !s.hasTimedTask
 	// The trace's leading issues are independent while their numbers ascend. They
-	// skip lastTasks, and the first other line waits for all of them instead.
+	// skip the dependency table, and the first other line waits for all of them instead.
 	if !s.tracksDependencies && (!isSetupIssue || operation.Receipt < s.nextLeadingNumber) {
 		s.waitForWeight(0)
 		s.tracksDependencies = true
@@ -40,9 +40,9 @@ func (s *scheduler) addToIssueBatch(operation *trace.Operation) bool {
 	}
 	batch := s.issueBatches[operation.Ledger]
 	if batch == nil {
-		batch = &task{operation: *operation, blockerCount: 1, issues: make([]issue, 0, issueBatchSize)}
+		batch = &task{operation: *operation, issues: make([]issue, 0, issueBatchSize)}
 	}
-	if s.nextLeadingNumber = operation.Receipt + 1; s.tracksDependencies && !s.claimNumber(batch, operation.Receipt) {
+	if s.nextLeadingNumber = operation.Receipt + 1; s.tracksDependencies && !s.dependencies.claimNumber(batch, operation.Receipt) {
 		return false
 	}
 	s.issueBatches[operation.Ledger] = batch
@@ -52,26 +52,13 @@ func (s *scheduler) addToIssueBatch(operation *trace.Operation) bool {
 	return true
 }
 
-// claimNumber makes batch the last task on a receipt, unless there already is one.
-func (s *scheduler) claimNumber(batch *task, number int64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lastTasks[number] != nil {
-		return false
-	}
-	s.lastTasks[number] = batch
-	return true
-}
-
-func (s *scheduler) flushIssueBatch(ledger int) (totalWeight int) {
+func (s *scheduler) flushIssueBatch(ledger int) (totalWeight int64) {
 	batch := s.issueBatches[ledger]
 	delete(s.issueBatches, ledger)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.weight += batch.weight
-	s.removeBlocker(batch, batch.scheduled)
+	totalWeight = s.weight.Add(batch.weight)
+	s.removeBlocker(batch)
 	s.ready.pushTasks(batch)
-	return s.weight
+	return totalWeight
 }
 
 func (r *runner) buildWarrants(issues []issue) []message.Warrant {
@@ -83,8 +70,6 @@ func (r *runner) buildWarrants(issues []issue) []message.Warrant {
 			Quantity: line.quantityGrams * receipt.Gram,
 		}
 	}
-	r.model.mutex.Lock()
-	defer r.model.mutex.Unlock()
 	for index, line := range issues {
 		warrants[index].Owner = r.model.getOwner(line.ownerNumber).publicKey
 	}

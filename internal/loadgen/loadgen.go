@@ -151,7 +151,7 @@ func (r *runner) monitorProgress() {
 		case <-ticker.C:
 		}
 		r.mutex.Lock()
-		phase, finishedCount, runningCount, failedCount := r.phase, r.finishedCount, r.runningCount, r.measurements.FailedCount
+		phase, finishedCount, runningCount, failedCount := r.phase, r.finishedCount, r.runningCount.Load(), r.measurements.FailedCount
 		r.mutex.Unlock()
 		if phase != previousPhase {
 			previousPhase, previousCount = phase, 0

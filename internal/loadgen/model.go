@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
@@ -14,7 +15,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const recordsPerPage = 1024
+const (
+	recordsPerPage = 1024
+	// Past unconditionalPageCount, a page is added only while a quarter of the further records are in use.
+	unconditionalPageCount = 1024
+)
 
 // owner is the key of one owner number of the trace.
 type owner struct {
@@ -82,14 +87,15 @@ type record struct {
 	status                recordStatus
 }
 
-// model maps the trace's numbers to keys and to expected states. Callers hold
-// mutex, once for a whole operation, until the last operation has finished.
+// model maps the trace's numbers to keys and to expected states. It is safe for
+// concurrent use on different receipts.
 type model struct {
-	mutex sync.Mutex
+	// mutex guards the maps and slices, but not the contents of the records.
+	mutex sync.RWMutex
 	// pages holds the records of dense numbers, and sparse those of all others.
 	pages         map[int64]*[recordsPerPage]record
 	sparse        map[int64]*record
-	recordCount   int
+	recordCount   atomic.Int64
 	backings      map[int64]receipt.Backing
 	kinds         []string
 	kindIndexes   map[string]uint32
@@ -105,20 +111,36 @@ func newModel() *model {
 	}
 }
 
+// getOrCreate returns table[key], and calls create with the write lock if there is none.
+func getOrCreate[Key comparable, Value any](mutex *sync.RWMutex, table map[Key]Value, key Key, create func() Value) Value {
+	mutex.RLock()
+	value, found := table[key]
+	mutex.RUnlock()
+	if found {
+		return value
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if value, found = table[key]; !found {
+		value = create()
+		table[key] = value
+	}
+	return value
+}
+
 // getOwner returns the key of an owner number, which it generates on first use.
 func (m *model) getOwner(number int64) *owner {
-	found := m.ownerByNumber[number]
-	if found == nil {
+	return getOrCreate(&m.mutex, m.ownerByNumber, number, func() *owner {
 		var seed [ed25519.SeedSize]byte
 		_, _ = rand.Read(seed[:]) // It never fails.
 		signer := signature.NewSigner(ed25519.NewKeyFromSeed(seed[:]))
-		found = &owner{number: number, index: uint32(len(m.owners)), publicKey: signer.PublicKey(), signer: signer}
-		m.owners = append(m.owners, found)
-		m.ownerByNumber[number], m.ownerByKey[found.publicKey] = found, found
-	}
-	return found
+		created := &owner{number: number, index: uint32(len(m.owners)), publicKey: signer.PublicKey(), signer: signer}
+		m.owners, m.ownerByKey[created.publicKey] = append(m.owners, created), created
+		return created
+	})
 }
 
+// findRecord returns the record of number, or nil. The caller holds m.mutex.
 func (m *model) findRecord(number int64) *record {
 	if found := m.sparse[number]; found != nil {
 		return found
@@ -130,34 +152,47 @@ func (m *model) findRecord(number int64) *record {
 }
 
 func (m *model) findOrCreateRecord(number int64) *record {
+	m.mutex.RLock()
 	found := m.findRecord(number)
+	m.mutex.RUnlock()
 	if found == nil {
-		// Past the first 1,024 pages, a page is added only while a quarter of the slots are in use.
-		if (len(m.pages)-1024)*recordsPerPage < 4*(m.recordCount-len(m.sparse)) {
-			m.pages[number/recordsPerPage] = new([recordsPerPage]record)
-		} else {
-			m.sparse[number] = new(record)
-		}
-		found = m.findRecord(number)
+		found = m.createRecord(number)
 	}
 	if found.status == recordAbsent {
-		m.recordCount++
+		m.recordCount.Add(1)
 	}
 	return found
 }
 
+func (m *model) createRecord(number int64) *record {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.findRecord(number) != nil: // Another goroutine has added the page.
+	case (len(m.pages)-unconditionalPageCount)*recordsPerPage < 4*(int(m.recordCount.Load())-len(m.sparse)):
+		m.pages[number/recordsPerPage] = new([recordsPerPage]record)
+	default:
+		m.sparse[number] = new(record)
+	}
+	return m.findRecord(number)
+}
+
+// setStatus marks a receipt as retired or failed.
 func (m *model) setStatus(number int64, status recordStatus) {
-	m.findOrCreateRecord(number).status = status
-	delete(m.backings, number)
+	stored := m.findOrCreateRecord(number)
+	if stored.status = status; stored.quantity == 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.backings, number)
+	}
 }
 
 func (m *model) storeExpectation(number int64, expected *expectation) {
 	state := &expected.state
-	kindIndex, found := m.kindIndexes[state.Kind]
-	if !found {
-		kindIndex = uint32(len(m.kinds))
-		m.kinds, m.kindIndexes[state.Kind] = append(m.kinds, state.Kind), kindIndex
-	}
+	kindIndex := getOrCreate(&m.mutex, m.kindIndexes, state.Kind, func() uint32 {
+		m.kinds = append(m.kinds, state.Kind)
+		return uint32(len(m.kinds) - 1)
+	})
 	stored := m.findOrCreateRecord(number)
 	*stored = record{
 		id: state.ID, origin: state.Origin, visited: expected.visited, version: uint32(state.Version),
@@ -166,13 +201,15 @@ func (m *model) storeExpectation(number int64, expected *expectation) {
 	if len(state.Backing) == 1 {
 		stored.issuer, stored.quantity = state.Backing[0].Issuer, state.Backing[0].Quantity
 	} else {
-		m.backings[number] = state.Backing
+		getOrCreate(&m.mutex, m.backings, number, func() receipt.Backing { return state.Backing })
 	}
 }
 
 // loadExpectation returns the last state of a live or retired receipt. That of
 // a retired one has no backing.
 func (m *model) loadExpectation(number int64) (expectation, recordStatus) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
 	stored := m.findRecord(number)
 	if stored == nil {
 		return expectation{}, recordAbsent
@@ -193,7 +230,9 @@ func (m *model) loadExpectation(number int64) (expectation, recordStatus) {
 
 // listNumbers returns the numbers of all records in ascending order.
 func (m *model) listNumbers() []int64 {
-	numbers := make([]int64, 0, m.recordCount)
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	numbers := make([]int64, 0, m.recordCount.Load())
 	for _, pageNumber := range slices.Sorted(maps.Keys(m.pages)) {
 		page := m.pages[pageNumber]
 		for index := range page {
@@ -209,5 +248,7 @@ func (m *model) listNumbers() []int64 {
 
 // findOwner returns the owner with publicKey, or nil.
 func (m *model) findOwner(publicKey receipt.PublicKey) *owner {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
 	return m.ownerByKey[publicKey]
 }

@@ -92,8 +92,6 @@ func (w *worker) prepareTask(current *task) error {
 }
 
 func (r *runner) loadInputs(current *task) error {
-	r.model.mutex.Lock()
-	defer r.model.mutex.Unlock()
 	current.inputs = current.firstInput[:0]
 	for index, number := range current.numbers {
 		expected, status := r.model.loadExpectation(number)

@@ -88,9 +88,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 			r.finishTask(current, fmt.Errorf("after a refusal: %w", err))
 			return
 		}
-		r.model.mutex.Lock()
 		r.model.storeExpectation(current.numbers[index], expected)
-		r.model.mutex.Unlock()
 		r.refreshInputs(current, index+1)
 	})
 }
@@ -105,8 +103,6 @@ func (r *runner) applySavedOutcome(current *task, outputs []receipt.State, views
 	} else if len(views) != len(outputs) {
 		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), len(outputs))
 	}
-	r.model.mutex.Lock()
-	defer r.model.mutex.Unlock()
 	visited := foldSet(label.NewSet(current.getDestination()))
 	if operationType != trace.Transfer {
 		for index := range current.inputs {

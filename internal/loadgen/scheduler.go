@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/trace"
@@ -34,17 +35,18 @@ type task struct {
 	firstNumber [1]int64
 	firstInput  [1]expectation
 	inputCount  int
-	weight      int
-	// blockerCount counts unfinished predecessors, plus 1 until the task is due.
-	blockerCount int
-	successors   []*task
-	issues       []issue
+	weight      int64
+	// blockerCount counts unfinished predecessors, less 1 once the task is due. At -1 the task starts.
+	blockerCount   atomic.Int32
+	predecessorEnd atomic.Pointer[time.Time]
+	successors     []*task
+	issues         []issue
 
-	inputs                    []expectation
-	newOwner                  *owner
-	scheduled, ready, started time.Time
-	retryCount                int
-	labelEntryCount           int
+	inputs             []expectation
+	newOwner           *owner
+	scheduled, started time.Time
+	retryCount         int
+	labelEntryCount    int
 }
 
 // scheduler starts each task when it is due and all earlier tasks on its receipts have finished.
@@ -60,18 +62,20 @@ type scheduler struct {
 	tracksDependencies bool
 	nextLeadingNumber  int64
 
-	// mutex guards the remaining fields and each task's blockerCount, successors and ready.
-	mutex                       sync.Mutex
-	weightDropped               sync.Cond
-	weight, awaitedWeight       int
-	lastTasks                   map[int64]*task
-	phase                       string
-	runningCount, finishedCount int
-	measurements                *Measurements
+	dependencies         dependencyTable
+	weight, runningCount atomic.Int64
+
+	// mutex guards the remaining fields.
+	mutex         sync.Mutex
+	weightDropped sync.Cond
+	awaitedWeight int64
+	phase         string
+	finishedCount int
+	measurements  *Measurements
 }
 
 func (s *scheduler) initScheduler() {
-	s.issueBatches, s.lastTasks, s.measurements = map[int]*task{}, map[int64]*task{}, newMeasurements()
+	s.issueBatches, s.measurements = map[int]*task{}, newMeasurements()
 	s.setupStart, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
 }
 
@@ -99,7 +103,7 @@ func (r *runner) dispatchTrace(reader *trace.Reader) error {
 }
 
 func newTask(operation *trace.Operation) *task {
-	created := &task{operation: *operation, weight: 1, blockerCount: 1}
+	created := &task{operation: *operation, weight: 1}
 	if operation.Type == trace.Issue {
 		created.addIssue(operation)
 		return created
@@ -124,7 +128,8 @@ func (r *runner) admitTask(next *task) {
 	if !r.hasTimedTask {
 		next.weight = setupOrderWeight
 	}
-	totalWeight := r.linkTask(next)
+	totalWeight := r.weight.Add(next.weight)
+	r.dependencies.linkTask(next)
 	// An untimed line after a timed one sorts first, so it is due at once.
 	if !r.hasTimedTask {
 		r.releaseTask(next)
@@ -148,29 +153,14 @@ func (s *scheduler) insertUpcoming(next *task) {
 	s.upcoming = slices.Insert(s.upcoming, index, next)
 }
 
-// linkTask makes next a successor of the last unfinished task on each of its receipts.
-func (s *scheduler) linkTask(next *task) (totalWeight int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, number := range next.numbers {
-		if previous := s.lastTasks[number]; previous != nil {
-			previous.successors = append(previous.successors, next)
-			next.blockerCount++
-		}
-		s.lastTasks[number] = next
-	}
-	s.weight += next.weight
-	return s.weight
-}
-
-func (s *scheduler) waitForWeight(limit int) {
+func (s *scheduler) waitForWeight(limit int64) {
 	for ledger := range s.issueBatches {
 		s.flushIssueBatch(ledger)
 	}
 	s.flushDueTasks()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.awaitedWeight = limit; s.weight > limit; {
+	for s.awaitedWeight = limit; s.weight.Load() > limit; {
 		s.weightDropped.Wait()
 	}
 }
@@ -218,20 +208,16 @@ func (s *scheduler) releaseTask(due *task) {
 }
 
 func (s *scheduler) flushDueTasks() {
-	s.mutex.Lock()
-	unblocked := slices.DeleteFunc(s.due, func(due *task) bool { return !s.removeBlocker(due, due.scheduled) })
-	s.mutex.Unlock()
-	s.ready.pushTasks(unblocked...)
+	s.ready.pushTasks(slices.DeleteFunc(s.due, func(due *task) bool { return !s.removeBlocker(due) })...)
 	s.due = s.due[:0]
 }
 
-// removeBlocker reports whether blocked can start. The caller holds s.mutex.
-func (s *scheduler) removeBlocker(blocked *task, removedAt time.Time) bool {
-	blocked.ready = selectLater(blocked.ready, removedAt)
-	if blocked.blockerCount--; blocked.blockerCount > 0 {
+// removeBlocker reports whether blocked can start.
+func (s *scheduler) removeBlocker(blocked *task) bool {
+	if blocked.blockerCount.Add(-1) >= 0 {
 		return false
 	}
-	s.runningCount += blocked.countLines()
+	s.runningCount.Add(int64(blocked.countLines()))
 	return true
 }
 
@@ -241,44 +227,43 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.abortRun(err)
 	}
 	if err != nil {
-		r.model.mutex.Lock()
 		for _, number := range finished.numbers {
 			r.model.setStatus(number, recordFailed)
 		}
-		r.model.mutex.Unlock()
 	}
+	successors := r.dependencies.unlinkTask(finished)
 	now := time.Now()
+	for _, successor := range successors {
+		if successor.predecessorEnd.Store(&now); r.removeBlocker(successor) {
+			r.ready.pushTasks(successor)
+		}
+	}
+	r.runningCount.Add(-int64(finished.countLines()))
+	measured := finished.buildSample(now, err)
+
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil {
 		r.measurements.addFailures(finished.countLines(), fmt.Sprintf("line %d: %s: %v", finished.operation.LineNumber, finished.operation.Type, err))
 	}
 	if finished.operation.IsTimed() {
-		measured := finished.buildSample(now, err)
 		r.measurements.addSample(now, &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
-	for _, number := range finished.numbers {
-		if r.lastTasks[number] == finished {
-			delete(r.lastTasks, number)
-		}
-	}
-	for _, successor := range finished.successors {
-		if r.removeBlocker(successor, now) {
-			r.ready.pushTasks(successor)
-		}
-	}
-	r.runningCount -= finished.countLines()
 	r.finishedCount += finished.countLines()
-	if r.weight -= finished.weight; r.weight <= r.awaitedWeight {
+	if r.weight.Add(-finished.weight) <= r.awaitedWeight {
 		r.weightDropped.Signal()
 	}
 }
 
 func (t *task) buildSample(end time.Time, err error) sample {
+	ready := t.scheduled
+	if predecessorEnd := t.predecessorEnd.Load(); predecessorEnd != nil {
+		ready = selectLater(ready, *predecessorEnd)
+	}
 	measured := sample{
 		operationType: t.operation.Type, inputCount: max(t.inputCount, 1),
-		latency: end.Sub(t.ready), lag: t.started.Sub(t.scheduled), isFailed: err != nil,
+		latency: end.Sub(ready), lag: t.started.Sub(t.scheduled), isFailed: err != nil,
 	}
 	if t.operation.Type == trace.Transfer && len(t.inputs) > 0 {
 		measured.source, measured.destination = t.inputs[0].state.Controller, t.getDestination()
