@@ -1,0 +1,37 @@
+# The load generator
+
+## Problem
+
+The generator shares the machine with 160 replicas, so its CPU and memory count against the targets. It must sign each
+transfer, know the exact state of 20 million receipts, and not hide queueing.
+
+## Decisions
+
+- **64 pointer-free bytes per receipt**, in pages. Owners and kinds are indexes, and the visited ledgers are folded into
+  64 bits, so the label check is exact only up to 64 ledgers. The history checker is exact for all.
+- **Routes are drawn as pairs.** Drawing a Zipf source and then a different Zipf destination makes the busiest ledger a
+  net exporter, and its hot receipts run out. Redrawing both makes flows symmetric, but flattens the distribution a little.
+- **Schedule lag includes the wait for the receipt's previous operation.** Latency excludes it, so otherwise a backlog
+  on hot receipts would appear in no figure. A consequence: a small trace cannot sustain a high rate. With 200,000
+  receipts at 6,000/s and p99 near 600 ms, a 6 s trace took 7.3 to 8.2 s.
+
+## Cost
+
+The first version and the SDK together took 4.75 s of CPU for 50,674 transfers on 8 ledgers (94 µs each; a loaded 8-core
+machine). Signing was the largest single item, at 15 µs.
+
+| Change | Measurement |
+|---|---|
+| Sign a worker's batch in one call, across IFMA lanes | 8 ledgers, 36,000 scheduled transfers, three alternating runs. Signing: 0.44, 0.43, 0.41 s before; 0.25, 0.19, 0.18 s after. Whole process: 2.47, 2.44, 2.41 s before; 2.01, 1.85, 1.81 s after. |
+| Wake one worker per 64 tasks, not one per task; a sorted slice instead of a heap | Not measured alone. Batch signing needs it. |
+| One task per 1,000 set-up issues; four windows of the final read in flight | Not measured alone. |
+| Per-receipt ownership of records, and a sharded dependency table | Not measured alone; see below. |
+
+## A wrong guess
+
+To speed up the set-up, the model's mutex was taken once per operation instead of once per call. A profile at 30,000/s on
+32 cores then showed that the two functions now inside the lock cost 7.3 s in a 23 s run, mostly cache misses. That would have
+limited the generator to under 100,000/s. The dependency order already gives each task exclusive use of its records, so
+the lock now covers only the lookup.
+
+Not done: moving the records to huge pages outside the Go heap. Loading them was 3.8% of the generator's profile.
