@@ -51,6 +51,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeGauge("pending_requests", "Requests that wait for a block.", float64(sample.PendingRequests))
 	output.writeGauge("pending_bytes", "Memory held by unanswered client entries.", float64(sample.PendingBytes))
 	output.writeGauge("state_bytes", "Memory held by the replicated state.", float64(sample.StateBytes))
+	output.writeGauge("archive_bytes", "Disk space of the log and archive.", float64(sample.archiveBytes))
 	output.writeGauge("faulty_ledgers", "Ledgers that this ledger knows to be faulty.", float64(sample.FaultyLedgerCount))
 	output.writeFields("records", "Records in the ledger's tables.", prometheus.GaugeValue, sample.Records)
 	output.writeFields("replica_events_total", "Client and block activity.", prometheus.CounterValue, sample.Counters)

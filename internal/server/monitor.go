@@ -59,6 +59,7 @@ func (s *server) serveStatus(response http.ResponseWriter, _ *http.Request) {
 type replicaSample struct {
 	replica.Status
 	replica.Statistics
+	archiveBytes int64
 }
 
 // sampleReplica asks the replica through the event loop, so that a replica that
@@ -71,7 +72,9 @@ func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
 	}
 	if loop.roundAge < blockedLoopTimeout {
 		result := make(chan replicaSample, 1)
-		s.loop.submit(func(receipt.Timestamp) { result <- replicaSample{s.machine.Status(), s.machine.Statistics()} })
+		s.loop.submit(func(receipt.Timestamp) {
+			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes()}
+		})
 		select {
 		case sample = <-result:
 			return sample, true

@@ -88,6 +88,7 @@ type server struct {
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
+	store       *storage.Store
 	machine     Machine
 	keyringFile keyringFile
 	threads     *threadGovernor // nil unless Config.SharedMachine
@@ -117,7 +118,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	s := &server{identity: self, store: store, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {
 		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
