@@ -1,10 +1,14 @@
 package byzantine
 
 import (
+	"time"
+
 	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/proof"
 )
+
+const oldPayloadCount = 16
 
 // variant is the second block of an equivocating leader's round.
 type variant struct {
@@ -12,6 +16,8 @@ type variant struct {
 	// receivers get block instead of the replica's own.
 	receivers proof.SignerSet
 	lock      consensus.Lock
+	// oldPayloads is a sample of earlier proposals.
+	oldPayloads [oldPayloadCount][]byte
 }
 
 func parseConsensusFrame(frame []byte) consensus.Message {
@@ -41,6 +47,7 @@ func (r *Replica) observeConsensus(from proof.ReplicaID, message consensus.Messa
 	switch message := message.(type) {
 	case *consensus.Proposal:
 		if r.behavior.has(Equivocate) {
+			r.variant.oldPayloads[r.random.IntN(oldPayloadCount)] = message.Block.Payload
 			r.host.Send(from, encodeConsensusFrame(&consensus.Prepare{Share: r.signPrepare(message.View, message.Block)}))
 		}
 	case *consensus.Prepare:
@@ -81,8 +88,11 @@ func (r *Replica) substituteVariant(to proof.ReplicaID, proposal *consensus.Prop
 	own, v := proposal.Block, &r.variant
 	if v.block == nil || v.lock.View() != proposal.View || v.lock.Height != own.Height {
 		v.block = &consensus.Block{Height: own.Height, Parent: own.Parent, Time: own.Time + 1, Payload: own.Payload}
-		if len(own.Payload) > 0 && r.drawLie(Corrupt, 2) {
+		if len(own.Payload) > 0 && r.drawLie(Corrupt, 4) {
 			v.block.Payload = r.flipBit(own.Payload)
+		} else if r.drawLie(Equivocate, 2) {
+			v.block.Payload = r.mixPayload(own.Payload)
+			v.block.Time = own.Time.Add(time.Duration(r.random.Int64N(int64(time.Second))))
 		}
 		v.lock = consensus.Lock{Height: own.Height, BlockHash: v.block.Hash(), Prepares: proof.Certificate{View: proposal.View}}
 		v.lock.Prepares.AddSignature(r.config.ID.Index, r.signPrepare(proposal.View, v.block).Signature)
@@ -93,4 +103,25 @@ func (r *Replica) substituteVariant(to proof.ReplicaID, proposal *consensus.Prop
 	}
 	proposal.Block = v.block
 	return true
+}
+
+// mixPayload returns a valid payload that no honest leader builds: inputs of
+// own and of an earlier proposal, repeated, omitted and in any order.
+func (r *Replica) mixPayload(own []byte) []byte {
+	var all replica.Payload
+	slot := &r.variant.oldPayloads[r.random.IntN(oldPayloadCount)]
+	for _, encoded := range [...][]byte{own, *slot} {
+		if payload, err := replica.ParsePayload(encoded); err == nil {
+			all.Requests, all.Deliveries = append(all.Requests, payload.Requests...), append(all.Deliveries, payload.Deliveries...)
+		}
+	}
+	*slot = own
+	drawSample := func(inputs [][]byte) (sample [][]byte) {
+		for range inputs {
+			sample = append(sample, inputs[r.random.IntN(len(inputs))])
+		}
+		return sample
+	}
+	mixed := replica.Payload{Requests: drawSample(all.Requests), Deliveries: drawSample(all.Deliveries)}
+	return mixed.Encode()
 }

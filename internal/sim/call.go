@@ -126,8 +126,8 @@ func (c *Call) handleResponse(answer response) {
 			c.covered |= sender
 		}
 		c.maybeExpire()
-	case answer.err != nil && strings.Contains(answer.err.Text, archive.ErrPruned.Error()) && c.Request.Kind != message.RequestOrder:
-		// The ledger has decided, and pruned the event before the deadline.
+	case answer.err != nil && strings.Contains(answer.err.Text, archive.ErrPruned.Error()) && ledger == c.decider:
+		// The ledger has decided, and pruned the event while it still has the decision.
 		c.notFound |= sender
 		c.maybeExpire()
 	}
@@ -145,9 +145,10 @@ func (c *Call) maybeExpire() {
 		// checker needs one, and gets it from the observed blocks.
 		events := s.Events(c.decider)
 		if index := slices.IndexFunc(events, func(event message.Event) bool { return c.isFinalEvent(c.decider, &event) }); index >= 0 {
-			expiry = &events[index]
+			c.finish(&events[index])
+		} else if headers := s.chains[c.decider].headers; len(headers) == 0 || headers[len(headers)-1].Time > c.ID.Deadline() {
+			c.finish(expiry)
 		}
-		c.finish(expiry)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // target is the ledger that a fault applies to. Its roles keep a run within the
-// fault model: one replica lies, and one, possibly the same, loses synced data.
+// fault model: one replica lies, and one, possibly the same, has a wrong clock.
 type target struct {
 	*Simulation
 	nodes            []*Node
@@ -38,12 +38,13 @@ var faults = []fault{
 		return t.failDisks(func(disk *memfs.FS) { disk.SetSpaceLimit(disk.UsedBytes()) })
 	}},
 	{"DiskError", func(t target) func() { return t.failDisks(func(disk *memfs.FS) { disk.FailAfter(t.Random.IntN(20)) }) }},
-	{"WipedDisk", func(t target) func() { return stopNodes([]*Node{t.unreliable}, (*Node).Wipe) }},
+	{"WipedDisk", target.wipeDisk},
 	{"CorruptDisk", target.corruptDisk},
 	{"StaleDisk", target.rollBackDisk},
 	{"DuplicateProcess", target.duplicateProcess},
 	{"KeyRotation", func(t target) func() { return func() { t.RotateKeys(t.drawNodes()[0]) } }},
 	{"ReplicaClockSkew", func(t target) func() { return t.skewClocks([]*Node{t.unreliable}, 24*time.Hour) }},
+	{"TimeSkip", func(t target) func() { return func() { t.SkipTime(3 * time.Hour) } }},
 	{"LedgerClockSkew", func(t target) func() { return t.skewClocks(t.nodes, 10*time.Second) }},
 }
 
@@ -147,10 +148,33 @@ func (t target) failDisks(fail func(*memfs.FS)) func() {
 	}
 }
 
+// mayBeRecovering is always true of a liar that has lost data, since it can notice an old disk at any time.
+func (n *Node) mayBeRecovering() bool {
+	if !n.HasLostData || n.IsFaulty || !n.IsRunning() {
+		return n.HasLostData
+	}
+	_, _, hasGap := n.store.FindGap()
+	return hasGap || n.Status().Recovering
+}
+
+// canLoseData reports whether all replicas but node are intact.
+func (t target) canLoseData(node *Node) bool {
+	return !slices.ContainsFunc(t.nodes, func(other *Node) bool { return other != node && other.mayBeRecovering() })
+}
+
+func (t target) wipeDisk() func() {
+	node := drawElement(t.Random, t.nodes...)
+	if !t.canLoseData(node) {
+		return nil
+	}
+	node.Wipe()
+	return node.Start
+}
+
 func (t target) corruptDisk() func() {
-	node := t.unreliable
+	node := drawElement(t.Random, t.nodes...)
 	// Damage in the last sync is indistinguishable from a torn write until the idle sync.
-	if !node.IsRunning() || node.store.SyncIdle() != nil {
+	if !t.canLoseData(node) || !node.IsRunning() || node.store.SyncIdle() != nil {
 		return nil
 	}
 	name := node.Disk.FlipRandomBit(drawElement(t.Random, ".log", ".log", ".index", ".snapshot"))
@@ -164,12 +188,12 @@ func (t target) corruptDisk() func() {
 
 // rollBackDisk puts an old copy back without the restore command, which makes the replica the liar.
 func (t target) rollBackDisk() func() {
-	if t.liar != t.unreliable {
+	if !t.canLoseData(t.liar) {
 		return nil
 	}
 	backup := t.liar.Disk.Clone()
+	t.liar.HasLostData = true
 	return func() {
-		t.liar.IsFaulty = true
 		t.liar.ReplaceDisk(backup)
 		t.liar.Start()
 	}
@@ -177,7 +201,7 @@ func (t target) rollBackDisk() func() {
 
 // duplicateProcess runs the liar twice, each process with a part of the peers.
 func (t target) duplicateProcess() func() {
-	if t.liar != t.unreliable {
+	if !t.canLoseData(t.liar) {
 		return nil
 	}
 	duplicate := t.liar.StartDuplicate(t.liar.Disk.Clone())

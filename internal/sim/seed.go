@@ -24,11 +24,7 @@ const (
 // RunSeed runs the random workload and faults that seed determines, with a liar
 // in each ledger, and then the healed phase. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: seed %d: panic: %v\n%s", ErrViolation, seed, cause, debug.Stack())
-		}
-	}()
+	defer convertPanic(seed, &err)
 	options := drawOptions(seed)
 	options.Trace = trace
 	s := New(options)
@@ -45,14 +41,26 @@ func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	}
 	s.RunUntil(faultPhase+maxFaultDuration, func() bool { return openFaultCount == 0 })
 	s.Tracef("the healed phase starts")
+	enableRecovery(targets)
+	return s.Coverage, s.Finish()
+}
+
+// convertPanic, when deferred, turns a panic into an error that names seed.
+func convertPanic(seed uint64, err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%w: seed %d: panic: %v\n%s", ErrViolation, seed, cause, debug.Stack())
+	}
+}
+
+// enableRecovery stops each liar that a recovering replica needs, so that it
+// restarts as an honest replica. The other liars keep lying.
+func enableRecovery(targets []target) {
 	for _, t := range targets {
-		// A recovering replica needs the three others. Otherwise the liar keeps lying.
-		if t.unreliable.HasLostData && t.unreliable != t.liar {
+		if !t.canLoseData(t.liar) {
 			t.liar.Kill()
 			t.liar.Behavior = 0
 		}
 	}
-	return s.Coverage, s.Finish()
 }
 
 func drawOptions(seed uint64) Options {
@@ -64,10 +72,11 @@ func drawOptions(seed uint64) Options {
 		options.Storage.RetentionBytes = drawElement[int64](random, 0, 32<<10)
 	}
 	if random.IntN(4) == 0 {
-		// Limits that a hundred orders reach: records spill, and batches and deliveries split.
+		// Limits that a hundred orders reach: records spill, batches split and clients are refused.
 		channel := &options.Replica.Channel
 		channel.BatchBytes, channel.OutboxMemoryBytes, channel.DeliveryBytes = 512, 1024, 1024
 		options.Replica.TombstoneMemoryBytes, options.Replica.ParkedStepMemoryBytes = 256, 256
+		options.Replica.MaxPendingBytes = 128 << 10
 	}
 	options.Liars = map[proof.ReplicaID]byzantine.Behavior{}
 	for ledger := range label.NewRangeSet(options.LedgerCount).All() {
