@@ -9,13 +9,12 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// Limits of one block. The leader leaves the rest for the next block, and a
-// follower does not prepare a block that exceeds them.
+// Limits of one block. The leader leaves the rest for the next block.
 const (
 	maxBlockRequests = 16384
 	// maxBlockRequestWeight bounds the sum of weighRequest, except for a single request.
 	maxBlockRequestWeight = 4 << 20
-	// maxBlockDeliveryBytes bounds the deliveries, except for a single one.
+	// maxBlockDeliveryBytes bounds the deliveries, except for a single one. Followers enforce only MaxPayloadBytes.
 	maxBlockDeliveryBytes = 8 << 20
 	// MaxPayloadBytes bounds an encoded Payload.
 	MaxPayloadBytes = 14 << 20

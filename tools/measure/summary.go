@@ -36,6 +36,12 @@ type summary struct {
 	// SnapshotCount counts the busiest ledger's snapshots that completed during the timed part.
 	SnapshotCount int          `json:"snapshot_count"`
 	Fault         *faultResult `json:"fault,omitempty"`
+
+	// The remaining fields need the --exclude-ledger flag of 'bench run'.
+	UnrelatedP99  float64 `json:"unrelated_p99_ms,omitempty"`
+	MaxRelatedGap float64 `json:"max_related_gap_ms,omitempty"`
+	// LastSlowSecond is the last second in which that ledger's p99 exceeded 1 s.
+	LastSlowSecond int `json:"last_slow_second,omitempty"`
 }
 
 func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
@@ -48,6 +54,12 @@ func buildSummary(report *loadgen.Report, samples []sample) summary {
 		ReadP99: report.Operations["read"].Latency.P99, MergeP99: report.Operations["merge"].Latency.P99,
 		MaxScheduleLag: report.MaxScheduleLag, FailedOperations: report.FailedOperations, Retries: report.Retries,
 		SetupSeconds: roundToHundredths(report.SetupSeconds), CoresUsed: map[string]float64{},
+	}
+	result.UnrelatedP99, result.MaxRelatedGap = report.Unrelated.TransferLatency.P99, report.MaxRelatedGap
+	for _, second := range report.RelatedSeconds {
+		if second.TransferLatency.P99 > 1000 {
+			result.LastSlowSecond = second.Second
+		}
 	}
 	for _, current := range samples {
 		result.PeakMemory = max(result.PeakMemory, roundToHundredths(float64(current.memoryBytes)/(1<<30)))
