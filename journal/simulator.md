@@ -1,0 +1,42 @@
+# The simulator
+
+## Problem
+
+The models behind the design covered neither the code, nor snapshots, key epochs, channels, execution or torn writes.
+Real processes are too slow to search schedules, and do not replay a failure.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What runs? | The production replica and storage, on an in-memory file system | A model of storage: torn writes and repair were the unmodelled part |
+| Signatures | Symbolic: the key followed by the digest | Ed25519, which adds cost and no schedules |
+| Liars | A wrapper that alters a production replica's inputs and outputs, and a second process with the same key | A separate adversary that executes blocks. It would need a second replica implementation, and could not run in `tessera-chaos` |
+| Two controllers or none | Merge the ledgers' event lists in causal order after the run | Checking in order of observation: a replica can send a certificate and lose power before its commit is observed |
+| Promises | The checker of `tessera check`, fed by the simulated client | A second checker |
+| Planted bugs | Source substitutions with `go test -overlay` | Switches in production types |
+
+Checks close to the cause matter more than seeds. A missing sync needs a rare schedule to become a fork, but the replica
+soon sees its own forgotten vote. With the checks "recovers only after an injected loss" and "signs once per round", each
+of the 11 planted bugs that random seeds must catch failed within the first 25 seeds. The twelfth, a read that ignores the
+replica's last vote, has a scripted scenario.
+
+## Cost
+
+A seed makes about 160 blocks and 640 commits. The aim was tens of milliseconds, and was missed: 2,500 seeds without
+snapshots took 135 ms of CPU each, and 1,500 with them 149 ms, on a busy 8-core machine. About 60% is in the replicas' own
+`Advance`, so a faster event queue would gain little. On 32 cores, 20,000 seeds took 164 s.
+
+## What it found
+
+- A ledger stopped when its replicas restarted with new keys before the key change's certificate was synced
+  (`two-vote-rounds.md`).
+- In 1 of 20,000 seeds, a client waited for good. Its order's refusal was pruned, while a later export of the same order by
+  the same ledger was still in the archive, so the replica waited for a refusal that had already happened.
+- A replica answered with a retryable error, without end, for a decision whose block was pruned.
+
+## Errors in the simulator itself
+
+- The final read ran once no event left a receipt `OUTGOING`. A source's tombstone has no event, so the read could come too early.
+- With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
+  the observed blocks, because the checker needs one. A real client is told that the history is pruned.
