@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -89,7 +90,14 @@ func parseLastStep(t *testing.T, author label.LedgerID, sent *message.Message) m
 	if err != nil || parsed.OrderID != sent.OrderID {
 		t.Fatalf("%v: order ID is %v and error is %v, expected %v", sent.Kind, parsed.OrderID, err, sent.OrderID)
 	}
-	return parsed.Steps[len(parsed.Steps)-1]
+	var reloaded message.Statement
+	reloaded.Reload(author, sent.AppendTo(nil), parsed.OrderID, parsed.Digests())
+	for index, step := range reloaded.Steps {
+		if step.Item = parsed.Steps[index].Item; !reflect.DeepEqual(step, parsed.Steps[index]) {
+			t.Errorf("%v: reloaded step %d is %+v, expected %+v", sent.Kind, index, step, parsed.Steps[index])
+		}
+	}
+	return reloaded.Steps[len(parsed.Steps)-1]
 }
 
 func TestStepsConsumeWhatEarlierStepsProduce(t *testing.T) {

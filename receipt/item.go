@@ -122,6 +122,10 @@ func (i *Item) validate(ledgerCount int) error {
 }
 
 func (i *Item) computeLeafHash() merkle.Hash {
+	if i.Type != Transfer {
+		// A larger stack buffer keeps a ten-way merge or split off the heap.
+		return hashing.Sum256(i.AppendTo(append(make([]byte, 0, 1<<10), itemTag...)))
+	}
 	return hashing.Sum256(i.AppendTo(append(make([]byte, 0, hashBufferSize), itemTag...)))
 }
 

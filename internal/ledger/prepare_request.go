@@ -54,11 +54,6 @@ var orderBody = &requestBody{Request: message.Request{Kind: message.RequestOrder
 // Request returns the decoded request, which the caller must not modify. For an order it has only Kind.
 func (r *PreparedRequest) Request() *message.Request { return &r.body.Request }
 
-// Release does nothing.
-//
-// Deprecated: a request holds no pooled memory.
-func (r *PreparedRequest) Release() {}
-
 // PrepareRequests decodes and validates requests. With verify, it also checks
 // their signatures, in one call of the verifier, and their proofs. Without it,
 // the result depends only on encoded, as the replay of certified blocks needs.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/byzantine"
@@ -72,11 +71,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 // modulo 3 dishonest ledgers, and a lying replica in each honest one. It checks
 // the soundness statement throughout, and detection at the end. trace may be nil.
 func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: seed %d: panic: %v\n%s", ErrViolation, seed, cause, debug.Stack())
-		}
-	}()
+	defer recoverAsViolation(seed, &err)
 	options, dishonest := drawOptions(seed), label.NewRangeSet(int(seed%3))
 	options.Trace, options.LedgerCount = trace, dishonestLedgerCount
 	for id := range options.Liars {
@@ -99,13 +94,7 @@ func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err erro
 	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
 		d.checkSafety()
 	}
-	for _, t := range targets {
-		// A recovering replica needs the three others.
-		if t.unreliable.HasLostData && t.unreliable != t.liar {
-			t.liar.Kill()
-			t.liar.Behavior = 0
-		}
-	}
+	unblockRecovery(targets)
 	return d.Coverage, d.finish()
 }
 
