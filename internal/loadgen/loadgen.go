@@ -144,7 +144,7 @@ func (r *runner) monitorProgress() {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	lastProgress, previousCount, previousPhase := time.Now(), 0, ""
-	for {
+	for printedFailureCount := 0; ; {
 		select {
 		case <-r.ctx.Done():
 			return
@@ -152,7 +152,12 @@ func (r *runner) monitorProgress() {
 		}
 		r.mutex.Lock()
 		phase, finishedCount, runningCount, failedCount := r.phase, r.finishedCount, r.runningCount.Load(), r.measurements.FailedCount
+		newFailures := r.measurements.Failures[printedFailureCount:]
 		r.mutex.Unlock()
+		for _, failure := range newFailures {
+			fmt.Fprintf(r.Progress, "failed: %s\n", failure)
+			printedFailureCount++
+		}
 		if phase != previousPhase {
 			previousPhase, previousCount = phase, 0
 		}
