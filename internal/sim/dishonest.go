@@ -71,7 +71,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 // modulo 3 dishonest ledgers, and a lying replica in each honest one. It checks
 // the soundness statement throughout, and detection at the end. trace may be nil.
 func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	defer recoverAsViolation(seed, &err)
+	defer convertPanic(seed, &err)
 	options, dishonest := drawOptions(seed), label.NewRangeSet(int(seed%3))
 	options.Trace, options.LedgerCount = trace, dishonestLedgerCount
 	for id := range options.Liars {
@@ -94,7 +94,7 @@ func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err erro
 	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
 		d.checkSafety()
 	}
-	unblockRecovery(targets)
+	enableRecovery(targets)
 	return d.Coverage, d.finish()
 }
 
