@@ -10,7 +10,7 @@ import (
 const (
 	// parallelChunkSize is the number of requests or messages that is worth a thread's wake-up.
 	parallelChunkSize = 256
-	// receiptViewWeight estimates the event bytes that one receipt ID of a request causes.
+	// receiptViewWeight estimates the event bytes that one receipt ID or warrant of a request causes.
 	receiptViewWeight = 256
 )
 
@@ -37,7 +37,8 @@ func (i *blockInputs) release() {
 
 // weighRequest bounds the size of a block's events along with that of its payload.
 func weighRequest(request *ledger.PreparedRequest) int {
-	return len(request.Encoded) + receiptViewWeight*len(request.Request().ReceiptIDs)
+	body := request.Request()
+	return len(request.Encoded) + receiptViewWeight*(len(body.ReceiptIDs)+len(body.Warrants))
 }
 
 // decodeInputs decodes payload and, with verify, checks its request signatures.

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -114,7 +116,11 @@ func (r *Replica) finishHeightLookup(lookup heightLookup) {
 		return
 	}
 	for _, w := range lookup.watches {
-		r.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))
+		if errors.Is(lookup.err, archive.ErrPruned) {
+			r.respondWithNotFound(w, false)
+		} else {
+			r.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))
+		}
 	}
 }
 
@@ -125,8 +131,9 @@ func (r *Replica) finishSearch(w *watch, result searchResult) {
 	case result.events == nil:
 		r.respondWithNotFound(w, result.covered)
 	default:
-		// After an export to this ledger itself, w stays until the refusal commits.
 		r.resolveWatches(result.events)
+		// An export to this ledger itself does not end w, and can no longer settle.
+		r.respondWithNotFound(w, result.covered)
 	}
 }
 
