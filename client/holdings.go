@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ type HoldingsCursor struct {
 // ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and
 // the ledgers that did not answer. It is not a snapshot: a receipt that moves
 // during the call can be missing.
-func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []message.ReceiptView, unavailable label.Set, err error) {
+func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := askLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
@@ -68,27 +69,35 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 		}
 		pages = append(pages, response.value...)
 	}
-	return SortHoldings(slices.Concat(pages...)), unavailable, nil
+	return MergeHoldings(pages...), unavailable, nil
 }
 
-// SortHoldings orders views by ID and keeps only the highest version of each,
-// because a receipt that moves during a listing can be seen on two ledgers.
-func SortHoldings(views []message.ReceiptView) []message.ReceiptView {
-	// Views are large, so pointers are sorted instead.
-	pointers := make([]*message.ReceiptView, len(views))
-	for index := range views {
-		pointers[index] = &views[index]
+// MergeHoldings returns the views of pages, ordered by ID. It keeps only the highest
+// version of each, because a receipt that moves during a listing can be seen twice.
+func MergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
+	// The ID's prefix is copied, so that comparisons rarely touch the large views.
+	type entry struct {
+		prefix uint64
+		view   *message.ReceiptView
 	}
-	slices.SortFunc(pointers, func(a, b *message.ReceiptView) int {
-		return cmp.Or(compareIDs(a.State.ID, b.State.ID), cmp.Compare(b.State.Version, a.State.Version))
-	})
-	sorted := make([]message.ReceiptView, 0, len(views))
-	for index, view := range pointers {
-		if index == 0 || view.State.ID != pointers[index-1].State.ID {
-			sorted = append(sorted, *view)
+	var entries []entry
+	for _, page := range pages {
+		for index := range page {
+			entries = append(entries, entry{binary.BigEndian.Uint64(page[index].State.ID[:]), &page[index]})
 		}
 	}
-	return sorted
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return cmp.Or(compareIDs(a.view.State.ID, b.view.State.ID), cmp.Compare(b.view.State.Version, a.view.State.Version))
+	})
+	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.prefix == b.prefix && a.view.State.ID == b.view.State.ID })
+	views := make([]*message.ReceiptView, len(entries))
+	for index := range entries {
+		views[index] = entries[index].view
+	}
+	return views
 }
 
 func compareIDs(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }

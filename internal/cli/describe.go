@@ -110,10 +110,10 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 }
 
 // writeReceiptTable writes one line per view.
-func (d *describer) writeReceiptTable(output io.Writer, views []message.ReceiptView) {
+func (d *describer) writeReceiptTable(output io.Writer, views []*message.ReceiptView) {
 	rows := make([][]string, len(views))
-	for index := range views {
-		view, state := &views[index], &views[index].State
+	for index, view := range views {
+		state := &view.State
 		rows[index] = []string{
 			state.ID.String(), state.Kind, receipt.FormatQuantity(state.Backing.Total()), d.describeOwner(state.Owner),
 			d.manifest.DescribeLedger(state.Controller), view.Label.Ledgers().String(), d.describeStatus(view),
@@ -146,7 +146,7 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 			s.newDescriber().writeReceipt(output, &outcome.Receipts[0], nil)
 		case len(outcome.Receipts) > 1:
 			fmt.Fprintln(output)
-			s.newDescriber().writeReceiptTable(output, outcome.Receipts)
+			s.newDescriber().writeReceiptTable(output, display.ListPointers(outcome.Receipts))
 		}
 	})
 	switch {

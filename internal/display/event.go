@@ -71,7 +71,7 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	details := &source.Details
 	event := Event{
 		Type: strings.ToLower(details.Kind.String()), Ledger: source.Ledger, Height: source.Height, Time: source.Time.Time(),
-		OrderID: details.ID, Receipts: NewReceipts(details.Receipts), Reason: details.Reason.Describe(),
+		OrderID: details.ID, Receipts: NewReceipts(ListPointers(details.Receipts)), Reason: details.Reason.Describe(),
 	}
 	for _, input := range details.Inputs {
 		event.Inputs = append(event.Inputs, Input{ID: input.ID, Version: input.Version, Ledger: input.Source})

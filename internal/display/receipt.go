@@ -66,12 +66,21 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 }
 
 // NewReceipts returns the JSON forms of views. The result is never nil.
-func NewReceipts(views []message.ReceiptView) []Receipt {
+func NewReceipts(views []*message.ReceiptView) []Receipt {
 	receipts := make([]Receipt, len(views))
-	for index := range views {
-		receipts[index] = NewReceipt(&views[index])
+	for index, view := range views {
+		receipts[index] = NewReceipt(view)
 	}
 	return receipts
+}
+
+// ListPointers returns the address of each of views.
+func ListPointers(views []message.ReceiptView) []*message.ReceiptView {
+	pointers := make([]*message.ReceiptView, len(views))
+	for index := range views {
+		pointers[index] = &views[index]
+	}
+	return pointers
 }
 
 // Outcome is the JSON form of an outcome.
@@ -87,7 +96,7 @@ type Outcome struct {
 // NewOutcome returns the JSON form of outcome.
 func NewOutcome(outcome *client.Outcome) Outcome {
 	result := Outcome{
-		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.Reason.Describe(), Receipts: NewReceipts(outcome.Receipts),
+		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.Reason.Describe(), Receipts: NewReceipts(ListPointers(outcome.Receipts)),
 	}
 	if outcome.Cause != nil {
 		result.Reason = outcome.Cause.Error()

@@ -46,7 +46,7 @@ func testParticipantPrivacy(t *testing.T, authority profile) {
 	feed, feedError := sdk.ReadFeed(ctx, self, ledgers, nil)
 	history, historyError := sdk.GetHistory(ctx, 0, issued.Receipts[0].State.ID)
 	requireNoError(t, errors.Join(holdingsError, feedError, historyError))
-	requireDeepEqual(t, "holdings", holdings, issued.Receipts[:1])
+	requireDeepEqual(t, "holdings", holdings, []*message.ReceiptView{&issued.Receipts[0]})
 	requireDeepEqual(t, "receipts in the history", history.Events[0].Details.Receipts, issued.Receipts[:1])
 	requireDeepEqual(t, "feed", feed.Events, history.Events)
 

@@ -52,7 +52,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 		nextCursor = encodeCursor(holdingsCursor{remaining[0], *position})
 	}
 	return map[string]any{
-		"receipts": display.NewReceipts(client.SortHoldings(views)), "next_cursor": nextCursor, "unavailable_ledgers": unavailable,
+		"receipts": display.NewReceipts(client.MergeHoldings(views)), "next_cursor": nextCursor, "unavailable_ledgers": unavailable,
 	}, nil
 }
 

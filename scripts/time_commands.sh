@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Times each user command and gateway endpoint three times on a temporary devnet,
+# with small inputs, a 500-hop history and RECEIPT_COUNT receipts of one owner.
+# Usage: scripts/time_commands.sh [RECEIPT_COUNT]. It needs tessera, curl and jq on PATH.
+set -euo pipefail
+receipt_count=${1:-1000000}
+work_directory=$(mktemp -d)
+cd "$work_directory"
+export TESSERA_DIR=$work_directory/devnet
+trap 'jobs -p | xargs -r kill; tessera devnet down >/dev/null; rm -rf "$work_directory"' EXIT
+
+# time_command NAME COMMAND prints three times in milliseconds. COMMAND is evaluated anew for each.
+time_command() {
+  printf '%-40s' "$1"
+  for _ in 1 2 3; do
+    local started_at=${EPOCHREALTIME/[.,]/}
+    eval "$2" >output
+    printf ' %6d' $(((${EPOCHREALTIME/[.,]/} - started_at) / 1000))
+  done
+  echo
+}
+call_api() { curl --silent --show-error --fail --header "Authorization: Bearer $token" "$url/v1/$1" "${@:2}"; }
+time_endpoint() { time_command "$1" "call_api $2"; }
+issue_copper() { tessera issue --ledger 0 --owner alice --kind copper/A --quantity 25t --warrant "$EPOCHREALTIME" --quiet; }
+
+tessera devnet up --ledgers 4 --detach >/dev/null
+for name in alice bob; do tessera key create $name >/dev/null; done
+tessera gateway --listen 127.0.0.1:0 --json >gateway.json &
+until [ -s gateway.json ]; do sleep 0.1; done
+url=$(jq -r .url gateway.json)
+token=$(cat "$TESSERA_DIR/gateway/token")
+id=$(issue_copper)
+
+time_command "issue" issue_copper
+time_command "transfer" "tessera transfer $id --to-ledger 1"
+order_id=$(awk 'NR == 1 { print $3 }' output)
+time_command "issue, issue, merge" "tessera merge \$(issue_copper) \$(issue_copper) --to-ledger 1"
+time_command "issue, split" "tessera split \$(issue_copper) --quantity 1t"
+time_command "issue, redeem" "tessera redeem \$(issue_copper)"
+for name in endorse show history; do time_command $name "tessera $name $id"; done
+time_command "order status" "tessera order status $order_id"
+time_command "order create" "rm -f order.json; tessera order create --transfer $id=alice --to-ledger 2 --output order.json"
+for name in "sign --yes" submit; do time_command "order $name" "tessera order $name order.json"; done
+time_command "holdings" "tessera holdings --owner alice"
+time_command "proof export" "tessera proof export $id --output proof.json"
+time_command "proof verify" "tessera proof verify proof.json"
+
+time_endpoint "POST transfer" "transfer --data '{\"receipts\": [\"$id\"], \"to_ledger\": 1}'"
+time_endpoint "POST endorse" "endorse --data '{\"receipt\": \"$id\"}'"
+for name in show sign submit; do time_endpoint "POST orders/$name" "orders/$name --data @order.json"; done
+time_endpoint "POST proofs/verify" "proofs/verify --data @proof.json"
+time_endpoint "GET orders/ID" "orders/$order_id"
+for suffix in "" /history /proof; do time_endpoint "GET receipts/ID$suffix" "receipts/$id$suffix"; done
+for path in owners/alice/{holdings,events} keys network status incidents ledgers/0/exposure reconciliation; do time_endpoint "GET $path" "$path"; done
+
+for hop in $(seq 500); do call_api transfer --data "{\"receipts\": [\"$id\"], \"to_ledger\": $((hop % 4))}" >/dev/null; done
+time_command "history, 500 hops" "tessera history $id"
+time_endpoint "GET history, 500 hops" "receipts/$id/history?limit=10000"
+
+{
+  echo warrant,commodity,grade,quantity,unit,owner
+  seq -f 'W%.0f,zinc,A,25,t,bob' "$receipt_count"
+} >warrants.csv
+tessera import warrants.csv --ledger 3 >/dev/null 2>&1
+for name in "holdings --owner alice" "holdings --owner bob" "exposure 3" "exposure 3 --json" reconcile "holdings --owner bob --json"; do
+  time_command "$name, large" "tessera $name"
+done
+basket=$(call_api "owners/bob/holdings?limit=1000" | jq -r '[.receipts[].id] | join(" ")')
+time_command "transfer, 1000 receipts" "tessera transfer $basket --to-ledger 2"
+for path in owners/{alice,bob}/{holdings,events} "warrants?number=W1" ledgers/3/exposure; do time_endpoint "GET $path, large" "$path"; done
