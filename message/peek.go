@@ -1,6 +1,7 @@
 package message
 
 import (
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -9,4 +10,15 @@ import (
 // encoded EventExported without decoding the rest.
 func PeekExported(encoded []byte) (id receipt.OrderID, destination label.LedgerID) {
 	return receipt.OrderID(encoded[1:]), label.LedgerID(encoded[1+len(id)])
+}
+
+// PeekDestination returns the destination of an encoded Request that starts as an order does.
+func PeekDestination(encoded []byte) (destination label.LedgerID, isOrder bool) {
+	reader := codec.NewReader(encoded)
+	if RequestKind(reader.ReadUint8()) != RequestOrder {
+		return 0, false
+	}
+	var header receipt.OrderHeader
+	header.Decode(&reader)
+	return header.Destination, reader.Err() == nil
 }

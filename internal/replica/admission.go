@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,7 +14,20 @@ import (
 // waiting for its next proposal.
 const admissionBatchSize = 4 * parallelChunkSize
 
+// congestedWindowBytes is how much a client may have pending and still add an
+// order for a congested destination, so that only heavy clients are held back.
+const congestedWindowBytes = 8 << 10
+
+var errCongested = errors.New("the destination has a backlog of this ledger's messages")
+
 func (r *Replica) handleSubmit(to replyAddress, encoded []byte) {
+	if account := to.session.account; !r.congestedPeers.IsEmpty() && account != nil && account.pendingBytes > congestedWindowBytes {
+		if destination, isOrder := message.PeekDestination(encoded); isOrder && r.congestedPeers.Contains(destination) {
+			r.counters.EntriesOverloaded++
+			r.respondWithError(to, api.ErrorCode_OVERLOADED, errCongested)
+			return
+		}
+	}
 	r.enqueueArrival(arrival{replyAddress: to, encoded: encoded})
 }
 

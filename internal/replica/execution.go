@@ -109,6 +109,7 @@ func (r *Replica) adoptState() {
 	if r.committed.Header.Height > 0 {
 		certified := r.committed
 		r.endpoint.HandleCommit(r.now, &certified)
+		r.congestedPeers = r.endpoint.FindCongestedPeers()
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -77,6 +78,8 @@ type Replica struct {
 	committed proof.CertifiedHeader
 	// committedAt is the local time of that commit, and ledgerTimer the ledger's next timer after it.
 	committedAt, ledgerTimer receipt.Timestamp
+	// congestedPeers have a backlog as of that commit.
+	congestedPeers label.Set
 	// inputs caches the decoded payload of the block in flight.
 	inputs *blockInputs
 	// executed is the result of the uncommitted block that tables hold, or nil.
