@@ -37,7 +37,7 @@ func newVerifiers() map[string]Verifier {
 }
 
 func verifyWithReference(item Item) bool {
-	return voi.VerifyWithOptions(item.PublicKey[:], item.Digest[:], item.Signature[:], zip215Options)
+	return voi.VerifyWithOptions(item.PublicKey[:], item.Digest[:], item.Signature[:], &voi.Options{Verify: voi.VerifyOptionsZIP_215})
 }
 
 func checkVerdicts(t *testing.T, verifier Verifier, items []Item, getExpected func(Item) bool) {
@@ -209,10 +209,12 @@ func FuzzVerify(f *testing.F) {
 				item.PublicKey[offset-64] ^= mask
 			}
 		}
-		isValid, verifier := verifyWithReference(item), NewVerifier()
+		isValid, verifiers := verifyWithReference(item), newVerifiers()
 		items := append(slices.Repeat([]Item{original}, int(shape%10)), item)
 		for _, batch := range [][]Item{items, slices.Repeat([]Item{original, item}, cachingRepetitions), items} {
-			checkVerdicts(t, verifier, batch, func(checked Item) bool { return checked != item || isValid })
+			for _, verifier := range verifiers {
+				checkVerdicts(t, verifier, batch, func(checked Item) bool { return checked != item || isValid })
+			}
 		}
 	})
 }
@@ -246,5 +248,15 @@ func TestSignBatchMatchesLibrary(t *testing.T) {
 		if SignBatch(signers, items); !slices.Equal(items, expected) {
 			t.Fatalf("a batch of %d differs from the library's signatures", size)
 		}
+	}
+}
+
+// Errors of +1 and -1 in s cancel in a batch equation without distinct weights.
+func TestCancellingErrorsAreRejected(t *testing.T) {
+	items := []Item{signItem(1, 1), signItem(1, 1)}
+	addToLittleEndian(items[0].Signature[32:], big.NewInt(1))
+	addToLittleEndian(items[1].Signature[32:], big.NewInt(-1))
+	for _, verifier := range newVerifiers() {
+		checkVerdicts(t, verifier, items, func(Item) bool { return false })
 	}
 }

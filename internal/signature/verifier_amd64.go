@@ -158,20 +158,3 @@ func (b *vectorBatch) computeChallenges(lanes []uint8) (challenges [laneCount][3
 	}
 	return challenges
 }
-
-func (item *Item) encodeChallengeInput() (message [96]byte) {
-	copy(message[:], item.Signature[:32])
-	copy(message[32:], item.PublicKey[:])
-	copy(message[64:], item.Digest[:])
-	return message
-}
-
-func reduceDigest(digest [64]byte) (result scalar.Scalar) {
-	_, _ = result.SetBytesModOrderWide(digest[:]) // fails only for a wrong length
-	return result
-}
-
-func encodeScalar(value scalar.Scalar) (encoded [32]byte) {
-	_ = value.ToBytes(encoded[:]) // fails only for a wrong length
-	return encoded
-}
