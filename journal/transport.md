@@ -43,6 +43,7 @@ Each row below adds one change to the row above (10 ledgers, 10,000 receipts, 1,
 - The inline write stayed for another reason than the one it was built for: on one thread, a proposal queued for a goroutine would wait until the
   leader had executed its block. That is why its limit rose together with the thread change, and the two were not measured apart.
 - Timer slack and the adaptive thread count trade latency for CPU, so only a devnet turns them on.
+- At full size, p99 rose during snapshots, whose writer shared the one thread. A background task of over 10 ms now adds a thread. This was not measured alone.
 - Devnet processes get a process group and not a session, because Linux shares CPU equally between sessions. This was not measured.
 
 ## Overload

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -42,9 +43,13 @@ func (s *server) RunParallel(count int, work func(index int)) {
 
 // RunInBackground implements replica.Host. The replica bounds the number of tasks.
 func (s *server) RunInBackground(work func(), done func(now receipt.Timestamp)) {
+	s.threads.addTasks(time.Now(), 1)
 	s.backgroundTasks.Go(func() {
 		work()
-		s.loop.submit(done)
+		s.loop.submit(func(now receipt.Timestamp) {
+			s.threads.addTasks(time.Now(), -1)
+			done(now)
+		})
 	})
 }
 

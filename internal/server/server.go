@@ -88,10 +88,11 @@ type server struct {
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
-	store       *storage.Store
-	machine     Machine
-	keyringFile keyringFile
-	threads     *threadGovernor // nil unless Config.SharedMachine
+	store         *storage.Store
+	machine       Machine
+	keyringFile   keyringFile
+	threads       *threadGovernor
+	adaptsThreads bool
 }
 
 // Run serves as the configured replica until ctx ends or the replica fails. An
@@ -119,6 +120,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
 	s := &server{identity: self, store: store, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	s.threads, s.adaptsThreads = newThreadGovernor(), config.SharedMachine
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {
 		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
@@ -138,9 +140,6 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)
 	}
-	if config.SharedMachine {
-		s.threads = newThreadGovernor()
-	}
 	return s.runMachine(ctx)
 }
 
@@ -159,7 +158,7 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 
 func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
 	next, err := s.machine.Advance(now)
-	if s.threads != nil {
+	if s.adaptsThreads {
 		s.threads.adjustThreads()
 	}
 	if s.keyringFile.checkForChange() {

@@ -14,6 +14,10 @@ const (
 	coresPerThread = 0.3
 	// usageDecay is the share of the recent peak usage that survives an interval.
 	usageDecay = 0.9
+	// A background task of longTaskDuration adds a thread for spareThreadDuration,
+	// so that the event loop does not wait behind the rest of a snapshot.
+	longTaskDuration    = 10 * time.Millisecond
+	spareThreadDuration = 2 * time.Second
 )
 
 // threadGovernor sets GOMAXPROCS by the process's recent CPU usage. With one
@@ -23,6 +27,11 @@ type threadGovernor struct {
 	sampleTime     time.Time
 	sampleCPUTime  time.Duration
 	peakCores      float64
+
+	taskCount int
+	// busySince is when taskCount last left zero.
+	busySince        time.Time
+	spareThreadUntil time.Time
 }
 
 func newThreadGovernor() *threadGovernor {
@@ -31,18 +40,35 @@ func newThreadGovernor() *threadGovernor {
 
 // adjustThreads is cheap enough to call in every round.
 func (g *threadGovernor) adjustThreads() {
-	elapsed := time.Since(g.sampleTime)
-	if elapsed < threadAdjustmentInterval {
-		return
+	now := time.Now()
+	if elapsed := now.Sub(g.sampleTime); elapsed >= threadAdjustmentInterval {
+		cpuTime := readCPUTime()
+		g.recordUsage(float64(cpuTime-g.sampleCPUTime) / float64(elapsed))
+		g.sampleTime, g.sampleCPUTime = now, cpuTime
 	}
-	cpuTime := readCPUTime()
-	runtime.GOMAXPROCS(g.chooseThreadCount(float64(cpuTime-g.sampleCPUTime) / float64(elapsed)))
-	g.sampleTime, g.sampleCPUTime = g.sampleTime.Add(elapsed), cpuTime
+	runtime.GOMAXPROCS(g.chooseThreadCount(now))
 }
 
-func (g *threadGovernor) chooseThreadCount(usedCores float64) int {
+// addTasks records the start (1) or the end (-1) of a background task.
+func (g *threadGovernor) addTasks(now time.Time, difference int) {
+	if g.taskCount == 0 {
+		g.busySince = now
+	} else if now.Sub(g.busySince) >= longTaskDuration {
+		g.spareThreadUntil = now.Add(spareThreadDuration)
+	}
+	g.taskCount += difference
+}
+
+func (g *threadGovernor) recordUsage(usedCores float64) {
 	g.peakCores = max(usedCores, g.peakCores*usageDecay)
-	return min(max(int(math.Ceil(g.peakCores/coresPerThread)), 1), g.maxThreadCount)
+}
+
+func (g *threadGovernor) chooseThreadCount(now time.Time) int {
+	threadCount := max(int(math.Ceil(g.peakCores/coresPerThread)), 1)
+	if now.Before(g.spareThreadUntil) || (g.taskCount > 0 && now.Sub(g.busySince) >= longTaskDuration) {
+		threadCount++
+	}
+	return min(threadCount, g.maxThreadCount)
 }
 
 func readCPUTime() time.Duration {

@@ -1,6 +1,9 @@
 package server
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestThreadCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	governor := threadGovernor{maxThreadCount: 8}
@@ -8,12 +11,23 @@ func TestThreadCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 		usedCores                    float64
 		intervalCount, expectedCount int
 	}{{0.1, 1, 1}, {1, 1, 4}, {4, 1, 8}, {0, 1, 8}, {0, 30, 1}} {
-		var threadCount int
 		for range step.intervalCount {
-			threadCount = governor.chooseThreadCount(step.usedCores)
+			governor.recordUsage(step.usedCores)
 		}
-		if threadCount != step.expectedCount {
+		if threadCount := governor.chooseThreadCount(time.Now()); threadCount != step.expectedCount {
 			t.Errorf("%+v: thread count is %d", step, threadCount)
 		}
+	}
+}
+
+func TestLongBackgroundTaskAddsAThread(t *testing.T) {
+	governor, startTime := threadGovernor{maxThreadCount: 8}, time.Now()
+	endTime := startTime.Add(longTaskDuration)
+	governor.addTasks(startTime, 1)
+	actual := [4]int{governor.chooseThreadCount(startTime), governor.chooseThreadCount(endTime)}
+	governor.addTasks(endTime, -1)
+	actual[2], actual[3] = governor.chooseThreadCount(endTime), governor.chooseThreadCount(endTime.Add(spareThreadDuration))
+	if expected := [4]int{1, 2, 2, 1}; actual != expected {
+		t.Errorf("thread counts are %v, expected %v", actual, expected)
 	}
 }
