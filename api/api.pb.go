@@ -644,7 +644,9 @@ type NotFound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Whether the replica's archive covers the order's whole lifetime.
-	Covered       bool `protobuf:"varint,2,opt,name=covered,proto3" json:"covered,omitempty"`
+	Covered bool `protobuf:"varint,2,opt,name=covered,proto3" json:"covered,omitempty"`
+	// The height from which the archive was searched without a gap, or 0.
+	FirstHeight   uint64 `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *NotFound) GetCovered() bool {
 		return x.Covered
 	}
 	return false
+}
+
+func (x *NotFound) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
 }
 
 // ReadResult answers a Read.
@@ -907,10 +916,11 @@ const file_api_api_proto_rawDesc = "" +
 	"eventIndex\x12\x1f\n" +
 	"\vevent_count\x18\x05 \x01(\rR\n" +
 	"eventCount\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"6\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"Y\n" +
 	"\bNotFound\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"4\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\x12!\n" +
+	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\"4\n" +
 	"\n" +
 	"ReadResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +

@@ -559,6 +559,11 @@ func (m *NotFound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHeight))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Covered {
 		i--
 		if m.Covered {
@@ -939,6 +944,9 @@ func (m *NotFound) SizeVT() (n int) {
 	}
 	if m.Covered {
 		n += 2
+	}
+	if m.FirstHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2335,6 +2343,25 @@ func (m *NotFound) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Covered = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstHeight", wireType)
+			}
+			m.FirstHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

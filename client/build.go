@@ -49,7 +49,7 @@ func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destin
 	if err := order.Validate(c.keyring.LedgerCount()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	request := NewOrder(c.Network(), order, states)
+	request := c.MarkNew(NewOrder(c.Network(), order, states))
 	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -118,5 +118,5 @@ func (c *Client) BuildEndorse(ledger label.LedgerID, ids []receipt.ID, options O
 
 func (c *Client) buildRequest(content message.Request, options Options) *Request {
 	content.Reference, content.Deadline = options.Reference, options.computeDeadline()
-	return NewRequest(c.Network(), content)
+	return c.MarkNew(NewRequest(c.Network(), content))
 }

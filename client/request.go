@@ -28,6 +28,25 @@ type Request struct {
 	// InputStates optionally holds the states of an order's inputs, in order.
 	// The Client then recomputes the outputs that the destination certifies.
 	InputStates []receipt.State
+
+	// Blocks up to these heights, of the deciding ledger and of the only source,
+	// were certified before the request existed. Zero means unknown.
+	priorDeciderHeight, priorSourceHeight uint64
+}
+
+// MarkNew declares that no ledger can have received request yet, and returns it.
+// Its expiry can then be established from archives that are pruned to less than
+// two hours. The Build methods call it. Calling it for a request that was already
+// sent can turn a saved order into a false refusal.
+func (c *Client) MarkNew(request *Request) *Request {
+	sources, decider := request.getRoute()
+	request.priorDeciderHeight = c.getCertifiedHeight(decider)
+	if sources.Len() == 1 {
+		for source := range sources.All() {
+			request.priorSourceHeight = c.getCertifiedHeight(source)
+		}
+	}
+	return request
 }
 
 // NewRequest returns the unsigned Request of content on network.

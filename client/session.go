@@ -36,10 +36,11 @@ func (r replicaSet) hasHonestReplica() bool        { return r.count() > proof.Ma
 // session multiplexes all calls to one ledger onto one stream per replica. Its
 // methods need its lock unless they take it themselves.
 type session struct {
-	client      *Client
-	ledger      label.LedgerID
-	streams     [proof.ReplicaCount]*stream
-	headerCache [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
+	client          *Client
+	ledger          label.LedgerID
+	streams         [proof.ReplicaCount]*stream
+	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
+	certifiedHeight atomic.Uint64
 
 	mutex     sync.Mutex
 	now       time.Time // when the lock was taken

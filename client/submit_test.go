@@ -160,6 +160,32 @@ func TestOutcomeRules(t *testing.T) {
 	}
 }
 
+func TestExpiryFromPrunedArchive(t *testing.T) {
+	t.Parallel()
+	const certifiedHeight = 50
+	network := startFakeNetwork(t)
+	earlier := network.scriptReplies(t, destinationLedger, func(r reply) {
+		if r.Index == 1 {
+			network.height.Store(certifiedHeight - 1)
+			r.certifyEvent(r.Ledger, r.settled)
+		}
+	})
+	outcome, err := network.client.Submit(newContext(t, hangTimeout), earlier)
+	requireOutcome(t, outcome, err, Saved, nil)
+	scriptArchive := func(firstHeight uint64) *Request {
+		return network.scriptReplies(t, destinationLedger, func(r reply) {
+			r.response.NotFound = append(r.response.NotFound, &api.NotFound{Tag: r.tag, FirstHeight: firstHeight})
+		})
+	}
+	outcome, err = network.client.Submit(newContext(t, hangTimeout), scriptArchive(certifiedHeight+2))
+	requireOutcome(t, outcome, err, Pending, ErrPruned)
+	outcome, err = network.client.Submit(newContext(t, hangTimeout), scriptArchive(certifiedHeight+1))
+	requireOutcome(t, outcome, err, Refused, nil)
+	// The same archive has lost the block that saved the earlier order.
+	outcome, err = network.client.Submit(newContext(t, hangTimeout), earlier)
+	requireOutcome(t, outcome, err, Pending, ErrPruned)
+}
+
 func TestRejectionByOneOfSeveralSourcesIsNotFinal(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)

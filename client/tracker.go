@@ -182,11 +182,22 @@ func (s *session) handleAccepted(replica *stream, tag uint64) {
 	}
 }
 
+// isCoveredBy reports whether the replica searched every block that can have the decision.
+func (t *tracker) isCoveredBy(response *api.NotFound) bool {
+	if response.Covered || t.request == nil || response.FirstHeight == 0 {
+		return response.Covered
+	}
+	if t.isDecider {
+		return response.FirstHeight-1 <= t.request.priorDeciderHeight
+	}
+	return response.FirstHeight-1 <= t.request.priorSourceHeight
+}
+
 func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
 	t := s.trackers[response.Tag]
 	switch {
 	case t == nil:
-	case response.Covered && t.canRefuse:
+	case t.canRefuse && t.isCoveredBy(response):
 		if t.expired.add(replica); t.expired.count() >= proof.QuorumSize {
 			s.completeTracker(t, Outcome{Status: Refused, Reason: message.ReasonExpired}, nil)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -62,7 +63,18 @@ func (s *session) verifyHeader(encoded []byte) (*proof.CertifiedHeader, error) {
 		return nil, err
 	}
 	slot.Store(&certified)
+	if height := certified.Header.Height; height > s.certifiedHeight.Load() {
+		s.certifiedHeight.Store(height) // A race can only leave a lower certified height.
+	}
 	return &certified, nil
+}
+
+// getCertifiedHeight returns the height of a recent verified header of ledger, or 0.
+func (c *Client) getCertifiedHeight(ledger label.LedgerID) uint64 {
+	if s := c.sessions[ledger].Load(); s != nil {
+		return s.certifiedHeight.Load()
+	}
+	return 0
 }
 
 func verifyEvent(certified *proof.CertifiedHeader, response *api.Outcome) (Outcome, error) {

@@ -159,7 +159,7 @@ func (r *runner) buildOperatorRequest(current *task) (*client.Request, error) {
 		r.abortRun(err)
 		return nil, err
 	}
-	request := client.NewRequest(r.client.Network(), content)
+	request := r.client.MarkNew(client.NewRequest(r.client.Network(), content))
 	request.InputStates = current.listInputStates()
 	request.SignAsOperator(operator)
 	return request, nil
@@ -185,7 +185,7 @@ func (r *runner) buildOrder(current *task) (*client.Request, error) {
 	if !r.Confirmed {
 		order.Header.Mode = order.DefaultMode()
 	}
-	return client.NewOrder(r.client.Network(), order, states), nil
+	return r.client.MarkNew(client.NewOrder(r.client.Network(), order, states)), nil
 }
 
 func buildSplit(state *receipt.State, parts []trace.SplitOutput) (receipt.Item, error) {

@@ -43,7 +43,9 @@ type searchResult struct {
 	// events is the block with the most final decision, or nil.
 	events  *blockEvents
 	covered bool
-	err     error
+	// firstHeight is where the searched part of the archive starts.
+	firstHeight uint64
+	err         error
 }
 
 func (l *outcomeLookups) cacheBlock(events *blockEvents) {
@@ -129,11 +131,11 @@ func (r *Replica) finishSearch(w *watch, result searchResult) {
 	case result.err != nil:
 		r.failWatch(w, fmt.Errorf("search the archive: %w", result.err))
 	case result.events == nil:
-		r.respondWithNotFound(w, result.covered)
+		r.respondWithNotFound(w, result)
 	default:
 		r.resolveWatches(result.events)
 		// An export to this ledger itself does not end w, and can no longer settle.
-		r.respondWithNotFound(w, result.covered)
+		r.respondWithNotFound(w, result)
 	}
 }
 
@@ -142,6 +144,7 @@ func searchDecision(store Store, id receipt.OrderID) (result searchResult) {
 	earliest := int64(max(id.Deadline(), 0).Add(-decisionHorizon))
 	isCovered := func() bool {
 		height, time := store.FirstHeight()
+		result.firstHeight = max(result.firstHeight, height)
 		return height == 1 || (time > 0 && time < earliest)
 	}
 	// Pruning shrinks the archive during the search, and recovery extends it.

@@ -123,10 +123,10 @@ func (r *Replica) respondWithAcceptance(event []byte) {
 	}
 }
 
-func (r *Replica) respondWithNotFound(w *watch, covered bool) {
+func (r *Replica) respondWithNotFound(w *watch, result searchResult) {
 	r.endWatch(w, func(to replyAddress) {
 		batch := r.getResponse(to.session, binary.MaxVarintLen64)
-		batch.NotFound = append(batch.NotFound, &api.NotFound{Tag: to.tag, Covered: covered})
+		batch.NotFound = append(batch.NotFound, &api.NotFound{Tag: to.tag, Covered: result.covered, FirstHeight: result.firstHeight})
 	})
 }
 
@@ -147,7 +147,7 @@ func (r *Replica) maybeExpireWatch(w *watch) {
 	switch {
 	case w.isSearching || r.committed.Header.Time <= w.id.Deadline():
 	case w.isComplete:
-		r.respondWithNotFound(w, true)
+		r.respondWithNotFound(w, searchResult{covered: true})
 	default:
 		r.lookups.addSearch(w)
 	}

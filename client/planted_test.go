@@ -1,0 +1,25 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/planted"
+)
+
+func TestPlantedBugs(t *testing.T) {
+	var bugs []planted.Bug
+	for _, bug := range []struct{ name, file, old, new, test, expectedOutput string }{
+		{"unverified certificate", "verify.go", "VerifyCertificate(&certified); err != nil", "VerifyCertificate(&certified); false", "TestLyingWatcher/forged", "outcome is REFUSED"},
+		{"unverified event", "verify.go", "VerifyInclusion(); err != nil", "VerifyInclusion(); false", "TestLyingWatcher/edited", "outcome is REFUSED"},
+		{"header of any ledger", "verify.go", "certified.Header.Ledger != s.ledger", "false", "TestLyingWatcher/other_ledger", "outcome is REFUSED"},
+		{"event of any order", "tracker.go", "outcome.OrderID != t.id", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
+		{"expiry from one replica", "tracker.go", "t.expired.count() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
+		{"any rejection is final", "submit.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
+		{"read from two replicas", "read.go", "agreeing.count() >= proof.QuorumSize", "agreeing.count() >= 2", "TestReadNeeds/two_against", "error is <nil>"},
+	} {
+		bugs = append(bugs, planted.Bug{
+			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, TestArguments: []string{"-run", bug.test}, ExpectedOutput: bug.expectedOutput,
+		})
+	}
+	planted.Run(t, bugs)
+}
