@@ -61,5 +61,5 @@ func (r *runner) sendDoubleSpendProbe(saved *task) {
 		Items:  []receipt.Item{receipt.NewTransfer(&spent.state, spent.state.Owner)},
 	}, []receipt.State{spent.state})
 	request.Sign(spent.owner.signer)
-	r.submitRequest(request, func(*client.Outcome, error) { r.finishProbe() })
+	r.submitRequest(r.client.MarkNew(request), func(*client.Outcome, error) { r.finishProbe() })
 }

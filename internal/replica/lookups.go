@@ -119,7 +119,7 @@ func (r *Replica) finishHeightLookup(lookup heightLookup) {
 	}
 	for _, w := range lookup.watches {
 		if errors.Is(lookup.err, archive.ErrPruned) {
-			r.respondWithNotFound(w, false)
+			r.respondWithNotFound(w, searchResult{})
 		} else {
 			r.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))
 		}

@@ -1,0 +1,55 @@
+# History, holdings and the gateway
+
+## Events without Merkle proofs
+
+The first plan was to prove each history event. But one `Issued` event holds up to 4,096 owners' receipts and one `Settled` event a whole
+basket, so a proof would show a participant everybody else's IDs. Replicas now cut an event down to one receipt or item, and the client
+needs two equal answers. This also saves building a tree per block. A page's end depends only on matches, because the indexes' false
+positives differ between replicas.
+
+That was not enough: the reduced event still had its order ID, which gives access to the whole outcome. A participant's history now omits
+order IDs. Warrant numbers can be guessed, so searching by them needs the operator's or an auditor's role.
+
+History follows the sources that events name, starting at the controller. Asking all ledgers would let an unrelated one insert events.
+
+## Holdings by scanning
+
+An owner index would add table writes to every transfer and memory to every receipt; it was not built. A query scans 32,768 slots,
+which are the same on all replicas. The client reads the union of two replicas' IDs, since a busy owner's lists are rarely equal.
+
+The first version failed if any ledger was down, which made it useless whenever one of 40 operators was. Lists now name the missing ledgers.
+
+## Timings
+
+`scripts/time_commands.sh`, 4 ledgers, three runs each, on an 8-core machine that was shared with other work (load average 47 at the end).
+Times include starting the process or curl, so they are upper bounds.
+
+| Input | Time |
+|---|---|
+| Each single command on a small network | 35 to 217 ms |
+| Each timed endpoint on a small network | 15 to 154 ms |
+| `history`, 500 hops; over HTTP | 189 to 215 ms; 73 to 119 ms |
+| `transfer` of 1,000 receipts | 241 to 429 ms |
+| With 1 million receipts: `holdings` of a small owner | 208 to 248 ms |
+| First HTTP page of the holdings; of the feed, for the owner of the million | 38 to 47 ms; 214 to 311 ms |
+| `holdings` of the million, before the change below: text; JSON | 11.2 to 12.8 s; 24.6 to 29.8 s |
+| `exposure`: text; JSON; first HTTP page | 12.5 to 13.1 s; 17.9 to 22.6 s; 9.1 to 11.1 s |
+| `reconcile` | 5.6 to 6.1 s |
+
+The worst, `holdings --json`, copied all views twice and indented one large document. It now sorts pointers and formats chunks in
+parallel. Alternating runs: 14.5, 14.5 and 13.4 s before, and 5.6, 6.1 and 9.2 s after; CPU fell from 12.3-15.2 s to 6.7-6.9 s.
+
+At 300 transfers/s, p99 was 406, 389 and 463 ms alone, and 672, 680 and 623 ms while that listing ran. Settlement did not stall. The
+machine had no idle core, so the run cannot separate the replicas' scans from the listing process's own CPU use.
+
+## Idempotency
+
+Deriving the order from the key cannot work: a retry would read the receipt's new state and sign a second, valid order. The gateway
+therefore syncs the signed request to a file named by the key's hash, with an atomic link that decides between concurrent retries,
+before it sends anything. Keys never expire, because an expired key could act twice.
+
+## The feed
+
+A settlement does not name the previous owner, so a seller could not be found from events alone. An index lookup per settled event would
+have fixed that at a cost for every reader. Instead each settled input carries 12 bytes of its owner's key. The cursor is one height per
+ledger, so the gateway keeps no feed state. Each reader scans every block at two replicas, which limits the number of followed owners at peak load.
