@@ -73,3 +73,11 @@ Each change by itself, in three alternating runs on a busy machine:
 Small tables were assumed to stay in the cache, but other processes evict them between blocks. The
 checksum showed no gain above the noise in a benchmark that cache misses dominate. It stayed because
 the digest only has to detect accidents: a lying replica is outvoted, and proofs use the event tree.
+
+## Huge pages
+
+On this virtual machine, a dependent random load from 512 MiB takes 329-344 ns with small pages and
+187-211 ns with huge pages, so the tables ask for huge pages. The first touch costs more: 1.3-3.8 s per
+GiB against 0.7. Giving the Go heap the same advice failed. In three alternating 10 s runs of 8 replicas,
+user time was unchanged (11.5-13.6 s without, 11.2-12.9 s with), system time rose from 2.0-3.3 s to
+6.9-9.1 s, and memory from 0.9-1.0 GiB to 1.1-1.6 GiB.

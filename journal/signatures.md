@@ -26,8 +26,8 @@ an invalid signature on its neighbours.
 - **The generator tracks limb bounds** and fails if an addition could overflow or an IFMA operand could
   exceed 52 bits. Random signatures would never find such a bug.
 
-`GODEBUG=cpu.avx512ifma=off` selects the library, as does any processor without IFMA. The library's
-batches are limited to 64, which bounds the work that one invalid signature causes there.
+`GODEBUG=cpu.avx512ifma=off` selects the portable verifier (last section), as does any processor without
+IFMA. "Library" below is curve25519-voi's own batch verifier, in batches of at most 64.
 
 ## Measurements
 
@@ -63,3 +63,29 @@ signature the lanes alone gain nothing, and the tables gain a factor of four.
   signature against 2.2-3.0 µs with one. Prefetching eight steps ahead instead of three gave 3.0-3.9 µs.
 - A planted bug that ignores failed point decoding survived every verdict test, because a point off the
   curve almost never satisfies the equation. Decoding now has its own differential fuzz test.
+
+## Processors without AVX-512
+
+One type of 32-core machine has only AVX2 and ADX, and verification dominated there. Three designs were
+built. The figures are µs per signature on the Zen 5 machine with AVX-512 disabled: the 5th percentile of
+60 calls, because it was heavily shared. Ranges cover three runs; AVX2 had one.
+
+| Keys, batch | Library | Merged keys (chosen) | Combs on AVX2 lanes | Combs on ADX, merged keys for the rest |
+|---|---|---|---|---|
+| Replicas, 1 | 28-29 | 31-33 | 31 | 14-20 |
+| Replicas, 3 | 22-23 | 21-23 | 17 | 12-17 |
+| Replicas, 100 | 13.6-14.0 | 12.6-13.2 | 10.5 | 10.7-12.8 |
+| Owners, 20 | 15.2-22.1 | 12.9-13.2 | 18.7 | 14.1-18.5 |
+| Owners, 100 | 14.2-15.5 | 11.1-11.8 | 14.2 | 12.5-17.8 |
+| New keys, 1 | 32 | 34-36 | 125 | as merged keys |
+| New keys, 100 | 18.3-20.1 | 15.0-15.1 | 31 | as merged keys |
+
+The chosen verifier has one term per distinct key in the batch equation, caches decoded keys, and bisects
+a failed batch. It gains about 20% on owners and loses about 10% on single signatures.
+
+Both comb ports were expected to reach 7-9 µs. Eight field multiplications take 65 ns with AVX2 and 75 ns
+with ADX, against 13 ns with IFMA, and at that price the batch equation's fewer additions matter more
+than the tables. The ADX port halves the cost of votes, but a network of 4 ledgers at 2,000 transfers per
+second did not gain: its replicas used 12.7, 14.1 and 13.9 s of user time, against 10.3, 14.0 and 11.6 s
+without it. Both ports are in `experiments/signature-backends`. Without IFMA, verification stays about
+three times as expensive.
