@@ -30,7 +30,8 @@ const (
 
 type equivocationOptions struct {
 	ledgerCount, descendantCount, rate int
-	liar, lie                          string
+	liar, lie, outage                  string
+	outageDuration                     time.Duration
 	hasLyingReplicas                   bool
 }
 
@@ -42,13 +43,15 @@ type equivocationReport struct {
 	UnrelatedCount      int `json:"unrelated_count"`
 	FalselyTaintedCount int `json:"falsely_tainted_count"`
 	// TaintLatencyMs runs from before the liar certifies the second version to
-	// the end of the reads that showed every descendant tainted.
+	// the end of the reads that showed every descendant tainted, except those of Outage.
 	TaintLatencyMs int64  `json:"taint_latency_ms"`
 	EvidenceKind   string `json:"evidence_kind"`
 	Evidence       string `json:"evidence"`
 	// These describe the transfers of the unrelated receipts during the demo.
 	TransferCount int   `json:"transfer_count"`
 	TransferP99Ms int64 `json:"transfer_p99_ms"`
+	// Outage is set with --outage. DescendantCount and TaintedCount include its counts.
+	Outage *outageReport `json:"outage,omitempty"`
 }
 
 func init() {
@@ -68,7 +71,10 @@ func newEquivocationCommand(env *environment) *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.descendantCount, "descendants", 10_000, "receipts that descend from the first version")
 	flags.StringVar(&options.liar, "liar", "issuer", "the liar's role in the receipt's history: issuer or intermediate")
-	flags.StringVar(&options.lie, "lie", "fork", "how it certifies the second version: fork, or double-spend in one chain")
+	flags.StringVar(&options.lie, "lie", "fork", "how it certifies the second version: fork; double-spend, in one chain; or header-fork,\n"+
+		"which has no second sale, so that only head comparison can detect it")
+	flags.StringVar(&options.outage, "outage", "", "what happens to the last ledger during the lie: partition or restart")
+	flags.DurationVar(&options.outageDuration, "outage-duration", 10*time.Second, "minimum duration of --outage")
 	flags.IntVar(&options.ledgerCount, "ledgers", 6, "number of ledgers")
 	flags.IntVar(&options.rate, "rate", 200, "transfers per second of unrelated receipts")
 	flags.BoolVar(&options.hasLyingReplicas, "lying-replicas", false, "also make one replica of every ledger lie")
@@ -82,7 +88,7 @@ func newEquivocationCommand(env *environment) *cobra.Command {
 					return err
 				}
 			}
-			report, err := runEquivocation(ctx, cluster.Directory, options, env.stderr)
+			report, err := runEquivocation(ctx, cluster, options, env.stderr)
 			if err != nil {
 				return err
 			}
@@ -96,20 +102,30 @@ func (o *equivocationOptions) validate() error {
 	switch {
 	case !slices.Contains([]string{"issuer", "intermediate"}, o.liar):
 		return fmt.Errorf("--liar is %q, expected issuer or intermediate", o.liar)
-	case !slices.Contains([]string{"fork", "double-spend"}, o.lie):
-		return fmt.Errorf("--lie is %q, expected fork or double-spend", o.lie)
+	case !slices.Contains([]string{"fork", "double-spend", "header-fork"}, o.lie):
+		return fmt.Errorf("--lie is %q, expected fork, double-spend or header-fork", o.lie)
 	case o.descendantCount < 1 || o.descendantCount > demoMaxDescendants:
 		return fmt.Errorf("--descendants is %d, expected 1 to %d", o.descendantCount, demoMaxDescendants)
 	case o.ledgerCount < demoMinLedgerCount || o.ledgerCount > label.MaxLedgers:
 		return fmt.Errorf("--ledgers is %d, expected %d to %d", o.ledgerCount, demoMinLedgerCount, label.MaxLedgers)
 	case o.rate < 1:
 		return fmt.Errorf("--rate is %d, expected at least 1", o.rate)
+	case o.outage == "":
+	case outageFaults[o.outage] == "":
+		return fmt.Errorf("--outage is %q, expected partition or restart", o.outage)
+	case o.ledgerCount == demoMinLedgerCount || o.descendantCount < o.ledgerCount:
+		return fmt.Errorf("--ledgers is %d and --descendants is %d, but --outage needs over %d ledgers and a descendant per ledger",
+			o.ledgerCount, o.descendantCount, demoMinLedgerCount)
 	}
 	return nil
 }
 
 func (r *equivocationReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%s\n\n%d of %d descendants showed the taint within %d ms.\n", r.Evidence, r.TaintedCount, r.DescendantCount, r.TaintLatencyMs)
+	if outage := r.Outage; outage != nil {
+		fmt.Fprintf(output, "That time excludes the %d at ledger %d, which showed it within %d ms of the end of its outage.\n",
+			outage.TaintedCount, outage.Ledger, outage.TaintLatencyMs)
+	}
 	fmt.Fprintf(output, "%d of %d receipts that had passed through the liar and been endorsed are tainted.\n", r.FalselyTaintedCount, r.UnrelatedCount)
 	fmt.Fprintf(output, "They made %d transfers meanwhile, with a p99 latency of %d ms.\n", r.TransferCount, r.TransferP99Ms)
 }

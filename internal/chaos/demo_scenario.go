@@ -26,12 +26,17 @@ const (
 	taintWaitTimeout = 30 * time.Second
 )
 
-func runEquivocation(ctx context.Context, directory string, options equivocationOptions, progress io.Writer) (report *equivocationReport, err error) {
-	trader, err := newDemoTrader(directory)
+func runEquivocation(ctx context.Context, cluster *Cluster, options equivocationOptions, progress io.Writer) (report *equivocationReport, err error) {
+	trader, err := newDemoTrader(cluster.Directory)
 	if err != nil {
 		return nil, err
 	}
 	defer trader.client.Close()
+	var outage *demoOutage
+	if kind, found := outageFaults[options.outage]; found {
+		outage = &demoOutage{cluster: cluster, kind: kind, ledger: label.LedgerID(options.ledgerCount - 1), duration: options.outageDuration}
+		trader.loadLedgers = trader.loadLedgers[:len(trader.loadLedgers)-1]
+	}
 
 	fmt.Fprintf(progress, "Moving %d unrelated receipts through ledger %d, and then among the others\n", options.rate, demoLiar)
 	unrelated, err := trader.createEndorsedReceipts(ctx, options.rate)
@@ -40,7 +45,7 @@ func runEquivocation(ctx context.Context, directory string, options equivocation
 	}
 	stopLoad := trader.startLoad(ctx, unrelated)
 	report = &equivocationReport{UnrelatedCount: len(unrelated)}
-	err = trader.measureTaint(ctx, options, report, progress)
+	err = trader.measureTaint(ctx, options, outage, report, progress)
 	latencies, loadErr := stopLoad()
 	if err = errors.Join(err, loadErr); err != nil {
 		return nil, err
@@ -57,7 +62,8 @@ func runEquivocation(ctx context.Context, directory string, options equivocation
 	return report, err
 }
 
-func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptions, report *equivocationReport, progress io.Writer) error {
+// measureTaint submits the lie and times the taint. outage may be nil.
+func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptions, outage *demoOutage, report *equivocationReport, progress io.Writer) error {
 	fmt.Fprintf(progress, "Ledger %d sells a receipt to ledger %d, which splits it into %d\n", demoLiar, demoFirstBuyer, options.descendantCount)
 	original, err := t.giveReceiptToLiar(ctx, options.liar == "issuer")
 	if err != nil {
@@ -71,21 +77,42 @@ func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptio
 	if count, err := t.countTainted(ctx, descendants, 0); err != nil || count > 0 {
 		return errors.Join(fmt.Errorf("%d descendants are tainted before the lie", count), err)
 	}
-
-	fmt.Fprintf(progress, "Ledger %d sells the same receipt to ledger %d (%s)\n", demoLiar, demoSecondBuyer, options.lie)
-	second := t.buildOrder(original, demoSecondBuyer, t.listTransfers(original))
-	lie := byzantine.NewFork(&second.Request, original, demoFirstBuyer)
-	if options.lie != "fork" {
-		lie = byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeStatement(message.KindExport, &second.Request, original, label.NewSet(demoSecondBuyer))}}
+	report.DescendantCount = len(descendants)
+	if outage != nil {
+		fmt.Fprintf(progress, "Ledger %d has an outage (%s)\n", outage.ledger, options.outage)
+		if descendants, err = outage.beginOutage(ctx, descendants); err != nil {
+			return err
+		}
 	}
-	start := time.Now()
+
+	fmt.Fprintf(progress, "Ledger %d sends a second version to ledger %d (%s)\n", demoLiar, demoSecondBuyer, options.lie)
+	lie, start := t.buildLie(options.lie, original), time.Now()
 	if err := t.submitLie(ctx, lie); err != nil {
 		return err
 	}
-	report.DescendantCount = len(descendants)
 	report.TaintedCount, err = t.countTainted(ctx, descendants, taintWaitTimeout)
-	report.TaintLatencyMs = time.Since(start).Milliseconds()
+	if report.TaintLatencyMs = time.Since(start).Milliseconds(); err != nil || outage == nil {
+		return err
+	}
+	if report.Outage, err = outage.measureRecovery(ctx, t); err == nil {
+		report.TaintedCount += report.Outage.TaintedCount
+	}
 	return err
+}
+
+// buildLie returns the lie that a value of --lie names.
+func (t *demoTrader) buildLie(name string, original []receipt.State) byzantine.Lie {
+	second, victims := t.buildOrder(original, demoSecondBuyer, t.listTransfers(original)), label.NewSet(demoSecondBuyer)
+	switch name {
+	case "fork":
+		return byzantine.NewFork(&second.Request, original, demoFirstBuyer)
+	case "header-fork":
+		// Neither branch has a statement, so no issuer or auditor sees a conflict.
+		tick := (&message.Message{Kind: message.KindTick}).AppendTo(nil)
+		return byzantine.Lie{ForkVictims: victims, Messages: []byzantine.Forgery{{To: label.NewSet(demoFirstBuyer, demoSecondBuyer), Encoded: tick}}}
+	default:
+		return byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeStatement(message.KindExport, &second.Request, original, victims)}}
+	}
 }
 
 // giveReceiptToLiar returns one receipt at the liar. An intermediate liar then

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,12 +19,15 @@ func TestEquivocationDemo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
-	for liar, lie := range map[string]string{"issuer": "double-spend", "intermediate": "fork"} {
-		t.Run(liar+"_"+lie, func(t *testing.T) {
+	for name, flags := range map[string]string{
+		"issuer_double_spend_with_partition": "--liar issuer --lie double-spend --ledgers 5 --outage partition",
+		"intermediate_fork":                  "--liar intermediate --lie fork --ledgers 4",
+		"header_fork_with_restart":           "--liar issuer --lie header-fork --ledgers 5 --outage restart",
+	} {
+		t.Run(name, func(t *testing.T) {
 			var stdout bytes.Buffer
-			exitCode := Main(t.Context(), []string{
-				"demo", "equivocation", "--liar", liar, "--lie", lie, "--descendants", "1001", "--ledgers", "4", "--rate", "10", "--json", "--dir", t.TempDir(),
-			}, &stdout, t.Output())
+			arguments := strings.Fields("demo equivocation --descendants 1001 --rate 10 --outage-duration 2s --json " + flags)
+			exitCode := Main(t.Context(), append(arguments, "--dir", t.TempDir()), &stdout, t.Output())
 			var report equivocationReport
 			if err := json.Unmarshal(stdout.Bytes(), &report); err != nil || exitCode != 0 || report.TaintedCount != 1001 || report.FalselyTaintedCount != 0 {
 				t.Fatalf("exit code is %d with output %s, expected 1001 tainted descendants and no other taint", exitCode, &stdout)
@@ -73,7 +77,7 @@ func TestIncidentCommands(t *testing.T) {
 	expectOutput(0, `"incidents": \[\]`, "evidence", "list", "--json")
 
 	options := equivocationOptions{descendantCount: 5, liar: "intermediate", lie: "double-spend"}
-	expectNoError(t, trader.measureTaint(ctx, options, new(equivocationReport), t.Output()))
+	expectNoError(t, trader.measureTaint(ctx, options, nil, new(equivocationReport), t.Output()))
 	// The original is still OUTGOING at its issuer, beside five descendants and the second copy.
 	expectOutput(0, `confirm them\n.*\ncopper/A +all +6 +50 t`, "exposure", "1")
 	expectOutput(0, `^id,class,.*\n(.*,unconfirmed,copper/A,.*,3,.*ACTIVE\n){4}$`, "exposure", "1", "--csv", "--controller", "3")

@@ -30,6 +30,8 @@ type demoTrader struct {
 	profile       identity.Profile
 	owner         client.Signer
 	honestLedgers []label.LedgerID
+	// loadLedgers issue and exchange the unrelated receipts.
+	loadLedgers []label.LedgerID
 }
 
 func newDemoTrader(directory string) (*demoTrader, error) {
@@ -37,9 +39,10 @@ func newDemoTrader(directory string) (*demoTrader, error) {
 	if err != nil {
 		return nil, err
 	}
+	honestLedgers := label.NewRangeSet(connection.Keyring().LedgerCount()).Subtract(label.NewSet(demoLiar)).Members()
 	return &demoTrader{
 		client: connection, profile: identity.Profile{Directory: directory}, owner: client.NewSigner(identity.GenerateKey()),
-		honestLedgers: label.NewRangeSet(connection.Keyring().LedgerCount()).Subtract(label.NewSet(demoLiar)).Members(),
+		honestLedgers: honestLedgers, loadLedgers: honestLedgers,
 	}, nil
 }
 
@@ -105,7 +108,7 @@ func (t *demoTrader) splitReceipt(ctx context.Context, state receipt.State, dest
 // createEndorsedReceipts returns count receipts that have passed through the liar.
 // None is from demoIssuer, from which the liar may withhold statements later.
 func (t *demoTrader) createEndorsedReceipts(ctx context.Context, count int) ([]receipt.State, error) {
-	issuers := t.honestLedgers[1:]
+	issuers := t.loadLedgers[1:]
 	groups := make([][]receipt.State, min(count, max(len(issuers), (count+demoSplitSize-1)/demoSplitSize)))
 	var group errgroup.Group
 	for index := range groups {
@@ -134,8 +137,8 @@ func (t *demoTrader) startLoad(ctx context.Context, states []receipt.State) func
 				if time.Sleep(time.Until(scheduled)); isStopped.Load() {
 					return nil
 				}
-				position, count := slices.Index(t.honestLedgers, states[index].Controller), len(t.honestLedgers)
-				moved, err := t.transferReceipts(ctx, states[index:index+1], t.honestLedgers[(position+1+(index+hop)%(count-1))%count])
+				position, count := slices.Index(t.loadLedgers, states[index].Controller), len(t.loadLedgers)
+				moved, err := t.transferReceipts(ctx, states[index:index+1], t.loadLedgers[(position+1+(index+hop)%(count-1))%count])
 				if err != nil {
 					return err
 				}
