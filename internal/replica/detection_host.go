@@ -26,6 +26,11 @@ func (h detectionHost) IsAccused(ledger label.LedgerID) bool {
 	return h.detection.faulty.Contains(ledger) || h.detection.accusations[ledger] != nil
 }
 
+func (h detectionHost) IsBacklogged() bool {
+	since, found := h.endpoint.OldestPending()
+	return found && h.now.Sub(since) > h.config.Options.Detection.Resolver.ParkedDelay
+}
+
 func (h detectionHost) SubmitAccusation(accusation proof.Accusation) {
 	if accused := accusation.Accused(); !h.IsAccused(accused) {
 		h.logger.Warn("submitting evidence", "accused", accused, "kind", accusation.KindName())

@@ -2,16 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/internal/statesync"
 	"github.com/tevora-clearing/tessera/internal/table"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // blockOverheadBytes charges each block for its certificate, its lock and the
@@ -65,7 +61,7 @@ type snapshots struct {
 	// captured awaits the end of the write in progress.
 	captured       *table.Snapshot
 	capturedHeight uint64
-	isWriting      bool
+	write          *snapshotWrite
 
 	syncer      *statesync.Syncer
 	isRestoring bool
@@ -123,52 +119,10 @@ func (s *snapshots) releaseCaptured() {
 	}
 }
 
-func (r *Replica) maybeWriteSnapshot() {
-	s := &r.snapshots
-	if s.captured == nil || s.isWriting {
-		return
-	}
-	captured, height, startedAt := s.captured, s.capturedHeight, r.now
-	s.captured, s.isWriting = nil, true
-	var err error
-	r.host.RunInBackground(func() { err = r.writeSnapshot(captured, height) }, func(now receipt.Timestamp) {
-		switch s.isWriting = false; {
-		case err == nil:
-			r.logger.Info("wrote a snapshot", "height", height, "duration", now.Sub(startedAt))
-		case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrPruned):
-			r.logger.Warn("skipped a snapshot whose block is unreadable", "height", height, "error", err)
-		default:
-			r.halt(fmt.Errorf("write the snapshot at height %d: %w", height, err))
-		}
-	})
-}
-
-// writeSnapshot runs in the background.
-func (r *Replica) writeSnapshot(captured *table.Snapshot, height uint64) error {
-	defer captured.Release()
-	entry, err := r.store.ReadEntry(height)
-	if err != nil {
-		return err
-	}
-	writer, err := r.store.CreateSnapshot(entry, r.config.Keyring.EncodeEpochChain(r.config.ID.Ledger))
-	if err != nil {
-		return err
-	}
-	err = captured.WriteChunks(func(data []byte) error {
-		for chunk := range slices.Chunk(data, r.config.Options.Snapshot.ChunkBytes) {
-			if err := writer.AppendChunk(chunk); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		err = writer.Commit()
-	}
-	return errors.Join(err, writer.Close())
-}
-
 func (r *Replica) closeSnapshots() {
 	r.snapshots.releaseCaptured()
+	if r.snapshots.write != nil {
+		_ = r.snapshots.write.closeFile() // The next start removes a partial file.
+	}
 	r.snapshots.syncer.Close()
 }

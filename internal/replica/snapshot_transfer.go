@@ -22,11 +22,10 @@ func (r *Replica) handleSnapshotFrame(from uint8, body []byte) {
 
 func (r *Replica) advanceSnapshots() receipt.Timestamp {
 	r.halt(r.store.Err())
-	r.maybeWriteSnapshot()
 	r.maybeRestoreFetched()
 	next, err := r.snapshots.syncer.Advance(r.now, r.computeMinSnapshotHeight())
 	r.halt(err)
-	return next
+	return min(next, r.advanceSnapshotWrite())
 }
 
 // computeMinSnapshotHeight returns the lowest height of a snapshot that is worth

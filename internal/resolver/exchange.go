@@ -44,9 +44,9 @@ func parseMessage(encoded []byte) (request proofRequest, response *proof.Stateme
 }
 
 type openRequest struct {
-	to         proof.ReplicaID
-	step       ledger.ParkedStep
-	blockLimit int
+	to      proof.ReplicaID
+	step    ledger.ParkedStep
+	attempt int
 }
 
 // exchange is the state of the requests between resolvers.
@@ -65,10 +65,10 @@ func appendBounded[T any](values []T, value T, limit int) []T {
 }
 
 // requestProducer asks another of the author's replicas at each attempt.
-func (r *Resolver) requestProducer(step ledger.ParkedStep, attempt, blockLimit int) {
+func (r *Resolver) requestProducer(step ledger.ParkedStep, attempt int) {
 	to := proof.ReplicaID{Ledger: step.Author, Index: uint8((int(r.id.Index) + attempt) % proof.ReplicaCount)}
 	if to != r.id {
-		r.openRequests = appendBounded(r.openRequests, openRequest{to, step, blockLimit}, maxOpenRequests)
+		r.openRequests = appendBounded(r.openRequests, openRequest{to, step, attempt}, maxOpenRequests)
 		r.host.SendToResolver(to, (&proofRequest{step.OrderID, step.Input.ID, step.Missing}).encode())
 	}
 }
@@ -100,12 +100,13 @@ func (r *Resolver) serveRequest(from proof.ReplicaID, request *proofRequest) {
 			replicaCount++
 		}
 	}
-	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests {
+	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests || !r.servedBudgets[from.Ledger].isAvailable(r.now) {
 		return
 	}
 	r.served = append(r.served, from)
 	var producers []proof.StatementProof
-	r.host.RunInBackground(func() { producers = r.archive.findProducer(request, from.Ledger) }, func() {
+	r.runSearch(func(archive Archive) { producers = archive.findProducer(request, from.Ledger) }, func(readBytes int) {
+		r.servedBudgets[from.Ledger] = r.servedBudgets[from.Ledger].addBytes(r.now, readBytes, servedBytesPerSecond)
 		index := slices.Index(r.served, from)
 		if r.served = slices.Delete(r.served, index, index+1); len(producers) > 0 {
 			r.host.SendToResolver(from, producers[0].AppendTo(request.encode()))
@@ -132,11 +133,11 @@ func (r *Resolver) handleProducer(open *openRequest, producer *proof.StatementPr
 	}
 	others := slices.Clone(r.fetched)
 	r.fetched = appendBounded(r.fetched, *producer, maxFetchedStatements)
-	r.searchForEvidence(func() *proof.Evidence {
+	r.searchForEvidence(open.attempt, func(archive Archive) *proof.Evidence {
 		if evidence := proof.FindEvidence(keyring, *producer); evidence != nil {
 			return evidence
 		}
-		others = append(others, r.archive.FindDecisions(getSubject(statement.Kind, &open.step), open.blockLimit)...)
+		others = append(others, archive.FindDecisions(getSubject(statement.Kind, &open.step), computeBlockLimit(open.attempt))...)
 		return proof.FindConflict(keyring, producer, others)
 	})
 	return nil

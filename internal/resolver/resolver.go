@@ -43,6 +43,8 @@ type Host interface {
 	IsAccused(ledger label.LedgerID) bool
 	// SubmitPayload submits a request to this ledger, and may drop it.
 	SubmitPayload(kind message.RequestKind, payload []byte)
+	// IsBacklogged reports whether received deliveries have waited unusually long for a block.
+	IsBacklogged() bool
 	// RunInBackground calls work on any thread, and then done on the Resolver's.
 	RunInBackground(work, done func())
 }
@@ -51,6 +53,7 @@ type Host interface {
 type Registry interface {
 	ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (next uint64, done bool)
 	ScanSpilledSteps(afterKey []byte, visit func(ledger.ParkedStep) bool) (done bool)
+	ChannelProgress(sender label.LedgerID) (clock, appliedAt receipt.Timestamp)
 	FindParkedStep(key ledger.StepKey) (ledger.ParkedStep, bool)
 	ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool)
 }
@@ -95,6 +98,7 @@ type Resolver struct {
 	nextInvalidSearch map[label.LedgerID]receipt.Timestamp
 	searchCount       int
 	exchange
+	throttle
 }
 
 // New returns the Resolver of replica id.
@@ -105,6 +109,7 @@ func New(id proof.ReplicaID, archive Archive, host Host, options Options) *Resol
 }
 
 func (r *Resolver) resetTimers() {
+	r.throttle = newThrottle()
 	r.attempts, r.budgetTime, r.nextScan = map[ledger.StepKey]attempts{}, 0, 0
 	r.lastExamined, r.nextInvalidSearch = map[label.LedgerID]receipt.Timestamp{}, map[label.LedgerID]receipt.Timestamp{}
 }
@@ -118,14 +123,14 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 	if now < r.lastScan {
 		r.resetTimers()
 	}
-	if now < r.nextScan {
+	if r.now = now; now < r.nextScan {
 		return r.nextScan
 	}
-	r.lastScan, r.nextScan = now, never
+	r.lastScan, r.nextScan, r.isBacklogged = now, never, r.host.IsBacklogged()
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		if r.scheduleScan(idleScanInterval); !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
 			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
-			r.searchForEvidence(func() *proof.Evidence { return r.archive.findInvalidStatement(author, height) })
+			r.searchForEvidence(0, func(archive Archive) *proof.Evidence { return archive.findInvalidStatement(author, height) })
 		}
 		return true
 	})
@@ -163,6 +168,8 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			r.scheduleScan(scanInterval)
 		} else if previous := r.attempts[step.Key]; now < previous.nextTime {
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
+		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.isAvailable(now)) {
+			r.scheduleScan(scanInterval)
 		} else if r.isWorthExamining(step, registry) {
 			if previous.count == 0 {
 				r.scheduleScan(scanInterval)
@@ -217,12 +224,15 @@ func (r *Resolver) isWorthExamining(step ledger.ParkedStep, registry Registry) b
 	return !isExportParked
 }
 
+// computeBlockLimit starts small: most conflicts are recent, and a busy receipt is in hundreds of blocks.
+func computeBlockLimit(attempt int) int {
+	return min(MaxSearchBlocks, 8<<(2*min(attempt, maxBackoffDoublings)))
+}
+
 func (r *Resolver) examineStep(step ledger.ParkedStep, attempt int) {
-	// Most conflicts are recent, and a busy receipt is in hundreds of blocks.
-	blockLimit := min(MaxSearchBlocks, 8<<(2*min(attempt, maxBackoffDoublings)))
 	if !r.host.IsAccused(step.Author) && step.Kind != message.KindRestore {
-		r.searchForEvidence(func() *proof.Evidence {
-			decisions := r.archive.FindDecisions(getSubject(step.Kind, &step), blockLimit)
+		r.searchForEvidence(attempt, func(archive Archive) *proof.Evidence {
+			decisions := archive.FindDecisions(getSubject(step.Kind, &step), computeBlockLimit(attempt))
 			for index := range decisions {
 				if decisions[index].Author() != step.Author {
 					continue
@@ -237,7 +247,7 @@ func (r *Resolver) examineStep(step ledger.ParkedStep, attempt int) {
 	// An Export consumes what its own author produced. An honest author has sent
 	// that statement earlier on the same channel, and a dishonest one would not answer.
 	if step.Kind != message.KindExport {
-		r.requestProducer(step, attempt, blockLimit)
+		r.requestProducer(step, attempt)
 	}
 }
 
@@ -249,10 +259,11 @@ func getSubject(kind message.Kind, step *ledger.ParkedStep) proof.Subject {
 	return proof.Subject{Order: step.OrderID}
 }
 
-func (r *Resolver) searchForEvidence(find func() *proof.Evidence) {
+func (r *Resolver) searchForEvidence(attempt int, find func(Archive) *proof.Evidence) {
 	var evidence *proof.Evidence
 	r.searchCount++
-	r.host.RunInBackground(func() { evidence = find() }, func() {
+	r.runSearch(func(archive Archive) { evidence = find(archive) }, func(readBytes int) {
+		r.chargeAttempt(attempt, readBytes)
 		if r.searchCount--; evidence != nil {
 			r.host.SubmitAccusation(evidence)
 		}

@@ -25,11 +25,12 @@ const (
 // testReplica is a Host and a Registry. One of them answers for all replicas of its ledger.
 type testReplica struct {
 	*Resolver
-	network        *testNetwork
-	blocks         []*proof.Delivery
-	blockReadCount int
-	parked         []ledger.ParkedStep
-	invalidHeight  uint64
+	network                        *testNetwork
+	blocks                         []*proof.Delivery
+	blockReadCount                 int
+	parked                         []ledger.ParkedStep
+	invalidHeight                  uint64
+	hasBacklog, hasLaggingChannels bool
 }
 
 type testNetwork struct {
@@ -104,6 +105,15 @@ func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(ledger.ParkedSte
 		}
 	}
 	return cursor, true
+}
+
+func (r *testReplica) IsBacklogged() bool { return r.hasBacklog }
+
+func (r *testReplica) ChannelProgress(label.LedgerID) (clock, appliedAt receipt.Timestamp) {
+	if r.hasLaggingChannels {
+		appliedAt = r.network.now
+	}
+	return 0, appliedAt
 }
 
 func (r *testReplica) ScanSpilledSteps([]byte, func(ledger.ParkedStep) bool) bool { return true }

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/archive"
+	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// A snapshot is written one chunk at a time, so that it delays neither the log's
+// syncs nor the event loop. These are fractions of SnapshotOptions.Period.
+const (
+	// writeDurationDivisor gives the duration of a large snapshot's write.
+	writeDurationDivisor = 3
+	// chunkIntervalDivisor gives the longest time between two chunks.
+	chunkIntervalDivisor = 200
+	// replicaDelayDivisor gives the time between the starts of two replicas.
+	replicaDelayDivisor = 60
+)
+
+var errWriteAbandoned = errors.New("the snapshot write was abandoned")
+
+// snapshotWrite is a snapshot on its way to the disk. While isRunning is set, only
+// the background task uses the fields below it.
+type snapshotWrite struct {
+	height        uint64
+	startedAt     receipt.Timestamp
+	nextChunkAt   receipt.Timestamp
+	chunkInterval time.Duration
+	isRunning     bool
+
+	captured   *table.Snapshot
+	pullChunk  func() ([]byte, error, bool)
+	stopChunks func()
+	file       archive.SnapshotWriter
+}
+
+func (r *Replica) startSnapshotWrite() *snapshotWrite {
+	period, captured := r.config.Options.Snapshot.Period, r.snapshots.captured
+	chunkCount := time.Duration(r.tables.SizeBytes()/table.ChunkSize + 1)
+	w := &snapshotWrite{
+		height: r.snapshots.capturedHeight, startedAt: r.now, captured: captured,
+		nextChunkAt:   r.now.Add(period / replicaDelayDivisor * time.Duration(r.config.ID.Index)),
+		chunkInterval: min(period/writeDurationDivisor/chunkCount, period/chunkIntervalDivisor),
+	}
+	w.pullChunk, w.stopChunks = iter.Pull2(func(yield func([]byte, error) bool) {
+		err := captured.WriteChunks(func(data []byte) error {
+			if !yield(data, nil) {
+				return errWriteAbandoned
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errWriteAbandoned) {
+			yield(nil, err)
+		}
+	})
+	return w
+}
+
+// advanceSnapshotWrite starts the next chunk if it is due, and returns when it will be.
+func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
+	s := &r.snapshots
+	if s.write == nil && s.captured != nil {
+		s.write, s.captured = r.startSnapshotWrite(), nil
+	}
+	w := s.write
+	if w == nil || w.isRunning {
+		return never
+	}
+	// Pacing ends if the next snapshot is waiting, or if the clock was set back.
+	if s.captured == nil && r.now < w.nextChunkAt && r.now >= w.startedAt {
+		return w.nextChunkAt
+	}
+	w.isRunning, w.nextChunkAt = true, w.nextChunkAt.Add(w.chunkInterval)
+	var isFinished bool
+	var err error
+	r.host.RunInBackground(func() {
+		if isFinished, err = r.writeNextChunk(w); isFinished || err != nil {
+			isFinished, err = true, errors.Join(err, w.closeFile())
+		}
+	}, func(now receipt.Timestamp) {
+		if w.isRunning = false; isFinished {
+			r.finishSnapshotWrite(now, err)
+		}
+	})
+	return never
+}
+
+func (r *Replica) finishSnapshotWrite(now receipt.Timestamp, err error) {
+	w := r.snapshots.write
+	switch r.snapshots.write = nil; {
+	case err == nil:
+		r.logger.Info("wrote a snapshot", "height", w.height, "duration", now.Sub(w.startedAt))
+	case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrPruned):
+		r.logger.Warn("skipped a snapshot whose block is unreadable", "height", w.height, "error", err)
+	default:
+		r.halt(fmt.Errorf("write the snapshot at height %d: %w", w.height, err))
+	}
+}
+
+// writeNextChunk runs in the background.
+func (r *Replica) writeNextChunk(w *snapshotWrite) (isFinished bool, err error) {
+	if w.file == nil {
+		entry, err := r.store.ReadEntry(w.height)
+		if err == nil {
+			w.file, err = r.store.CreateSnapshot(entry, r.config.Keyring.EncodeEpochChain(r.config.ID.Ledger))
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	data, err, hasChunk := w.pullChunk()
+	if !hasChunk {
+		return true, w.file.Commit()
+	}
+	for chunk := range slices.Chunk(data, r.config.Options.Snapshot.ChunkBytes) {
+		if err := w.file.AppendChunk(chunk); err != nil {
+			return false, err
+		}
+	}
+	return false, err
+}
+
+// closeFile also releases the captured pages.
+func (w *snapshotWrite) closeFile() error {
+	w.stopChunks()
+	w.captured.Release()
+	if w.file == nil {
+		return nil
+	}
+	return w.file.Close()
+}
