@@ -45,11 +45,13 @@ mechanism, failed 28,695 of 30,000, mostly because idle channels kept decisions 
 |---|---|---|
 | Scripts for both unsound rules and the model's defects | `go test ./internal/ledger -run TestScripts` | pass |
 | Random schedules without consensus: 0-2 liars forge and reorder any message; soundness is checked after every block | `go test ./internal/ledger -run TestRandomSchedules -schedules 6000` | 0 of 6,000 failed |
-| Simulator: production replicas, 0-2 dishonest ledgers, 15 kinds of lie, faults | `go test ./internal/sim -run TestDishonestSeeds -dishonest-seeds 1500` | 0 of 1,500 failed, with 2,191 commits of evidence, 2,500 disputes and 1,240 relays |
+| Simulator: production replicas, 0-2 dishonest ledgers, 15 kinds of lie, faults | `go test ./internal/sim -run TestDishonestSeeds -dishonest-seeds 4000` | 0 of 4,000 failed. An earlier run of 1,500 had 2,191 commits of evidence, 2,500 disputes and 1,240 relays. |
 | Planted bugs in the ledger's rules | `TESSERA_PLANTED_BUGS=1 go test ./internal/ledger -run TestPlantedBugs` | 28 of 28 caught |
 | Planted bugs in endorsement and evidence verification | `TESSERA_PLANTED_BUGS=1 go test ./internal/sim -run TestDishonestPlantedBugs` | 8 of 8 caught |
 
 The random schedules found one real bug, in an optimization, while every script passed ([ledger-speed.md](ledger-speed.md)).
+One simulator run failed 6 of 603 seeds on liveness. Its healed phase had left a ledger with both a recovering replica and a lying one,
+which is outside the fault model; it now shares the healed phase of the honest runs.
 
 A dishonest ledger is the production replica with a wrapped executor and host, and it gets its lies in ordinary requests, so the simulator
 and real processes share the code. We rejected running two copies of a ledger under the same keys, which yields forks and no other lie. Our
