@@ -44,3 +44,12 @@ One replica of 5 million receipts was killed on a 2-ledger network at 3,000 tran
 | Conditions | Restart, s | Rebuild from an empty disk, s |
 |---|---|---|
 | Plain snapshots; 8 cores overloaded by other work | 8.7, 13.9, 5.8, 6.0 | 21.5, 13.2, 12.1 |
+| Compressed; load average 44-74 on 8 cores | 18.6, 14.0, 12.5, 15.5 | 37.0, 22.5, 12.6 |
+
+The rows had different competing load, so they do not show what compression costs.
+
+## Pacing
+
+With 20 million receipts at 30,000 transfers/s on 32 cores, the per-second p99 rose from about 220 ms to 400-500 ms during
+snapshots, which reached the disk at 700 MB/s. A snapshot is now written one chunk per background task over up to 10 s, and the
+replicas of a ledger start 0.5 s apart. Pages stay copy-on-write for longer.
