@@ -57,7 +57,8 @@ type ReceiptScan struct {
 
 // Page is a part of a list.
 type Page struct {
-	// Height is the replica's committed height.
+	// Height is the replica's committed height. For QueryEvents it is at most the
+	// end of the range, so that the answers of honest replicas are equal.
 	Height uint64
 	// Cursor continues a ReceiptScan unless IsLast.
 	Cursor uint64

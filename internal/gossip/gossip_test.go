@@ -253,3 +253,22 @@ func FuzzParseSummary(f *testing.F) {
 		_ = replica.HandleMessage(1e15, proof.ReplicaID{Ledger: 2}, encoded)
 	})
 }
+
+func TestPartitionDoesNotAdmitClockThatIsAhead(t *testing.T) {
+	for _, partitionDelay := range []time.Duration{0, 3 * time.Second} {
+		network := newTestNetwork(t)
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = 24 * time.Hour
+		}
+		network.runFor(partitionDelay)
+		for _, replica := range network.getLedger(0) {
+			network.silent = append(network.silent, replica.id)
+		}
+		network.runFor(30 * time.Second)
+		network.expectReadiness(0, ErrWaitingForLedgers)
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = 0
+		}
+		network.expectReadiness(0, nil)
+	}
+}

@@ -32,15 +32,21 @@ type readiness struct {
 	// ledger that was within maxClockLead, and of the last that was behind by clockLead.
 	agreedUntil, aheadUntil receipt.Timestamp
 	clockLead               time.Duration
+	// isClockSuspect is set from a forward step or a measured lead until another
+	// ledger agrees or the clock is set back. It has no timeout, because a
+	// partition must not let a wrong time into a block.
+	isClockSuspect bool
 }
 
 // setTime detects clock steps, which make earlier comparisons meaningless.
 func (n *Node) setTime(now receipt.Timestamp) {
 	switch elapsed := now.Sub(n.now); {
 	case elapsed > maxClockLead:
-		n.readiness = readiness{probeEnd: now.Add(n.options.ProbeTimeout)}
+		n.readiness = readiness{isClockSuspect: true}
 	case elapsed < -n.options.Interval:
-		n.readiness = readiness{probeEnd: n.probeEnd.Add(elapsed), silentLedgers: n.silentLedgers}
+		n.readiness = readiness{
+			probeEnd: n.probeEnd.Add(elapsed), silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead,
+		}
 		n.nextRound = now
 	}
 	n.now = now
@@ -50,19 +56,20 @@ func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) 
 	n.silentLedgers.Remove(ledger)
 	validUntil := n.now.Add(clockSampleRounds * n.options.Interval)
 	if ledgerTime >= n.now.Add(-maxClockLead) {
-		n.agreedUntil = validUntil
+		n.agreedUntil, n.isClockSuspect = validUntil, false
 		return
 	}
 	if n.now >= max(n.agreedUntil, n.aheadUntil) {
 		n.nextRound = n.now // Ask the others at once: this ledger's clock may be the wrong one.
 	}
 	n.aheadUntil, n.clockLead = validUntil, n.now.Sub(ledgerTime)
+	n.isClockSuspect = n.now >= n.agreedUntil
 }
 
 // needsProbe renews an agreement two rounds before it ends, so that a ledger
 // whose clock is behind does not interrupt this one.
 func (n *Node) needsProbe(peer *peer) bool {
-	isClockInDoubt := n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
+	isClockInDoubt := n.isClockSuspect || n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
 	return peer.id.Ledger != n.id.Ledger && (isClockInDoubt || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger)))
 }
 
@@ -77,8 +84,8 @@ func (n *Node) CheckReady(now receipt.Timestamp) error {
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
 	case now < n.probeEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
-	case now < n.probeEnd && now >= n.agreedUntil:
-		return fmt.Errorf("%w: none has confirmed a clock step of over %v", ErrWaitingForLedgers, maxClockLead)
+	case n.isClockSuspect || now < n.probeEnd && now >= n.agreedUntil:
+		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead", ErrWaitingForLedgers, maxClockLead)
 	}
 	return nil
 }

@@ -107,7 +107,6 @@ func isSuspect(view *message.ReceiptView) bool { return !view.Confirmed || !view
 
 // advanceTo applies the events up to height, waiting for the replica to commit them.
 func (l *ledgerCut) advanceTo(ctx context.Context, height uint64) error {
-	var event message.Event
 	for progressTime := time.Now(); l.height < height; {
 		page, err := QueryPage(ctx, l.client, l.replica, auditfeed.QueryEvents, auditfeed.HeightRange{After: l.height, Through: height})
 		switch {
@@ -122,15 +121,42 @@ func (l *ledgerCut) advanceTo(ctx context.Context, height uint64) error {
 		}
 		for _, block := range page.Items {
 			l.height++
-			for events := codec.NewReader(block); events.Len() > 0; l.applyEvent(&event) {
-				reader := codec.NewReader(events.ReadBytes())
-				if event.Decode(&reader); reader.Finish() != nil {
-					return reader.Err()
-				}
+			if err := visitEvents(block, l.applyEvent); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// visitEvents decodes the events of one block. An event is valid only during the call of visit.
+func visitEvents(block []byte, visit func(*message.Event)) error {
+	var event message.Event
+	for events := codec.NewReader(block); events.Len() > 0; visit(&event) {
+		reader := codec.NewReader(events.ReadBytes())
+		if event.Decode(&reader); reader.Finish() != nil {
+			return reader.Err()
+		}
+	}
+	return nil
+}
+
+// appendConsumedVersions appends the versions that an event of ledger consumes.
+func appendConsumedVersions(consumed []heldVersion, ledger label.LedgerID, event *message.Event) []heldVersion {
+	for _, input := range event.Inputs {
+		consumed = append(consumed, heldVersion{input.ReceiptVersion, input.Source})
+	}
+	for index := range event.Receipts {
+		switch held := (heldVersion{getVersion(&event.Receipts[index]), ledger}); event.Kind {
+		case message.EventRestored:
+			held.Version--
+			consumed = append(consumed, held)
+		case message.EventRedeemed:
+			consumed = append(consumed, held)
+		default:
+		}
+	}
+	return consumed
 }
 
 func (l *ledgerCut) applyEvent(event *message.Event) {
@@ -142,27 +168,21 @@ func (l *ledgerCut) applyEvent(event *message.Event) {
 			l.addOutgoing(event.Ledger, event.ID, version)
 		}
 	}
+	l.consumed = appendConsumedVersions(l.consumed, l.replica.Ledger, event)
 	for _, input := range event.Inputs {
-		l.consumed = append(l.consumed, heldVersion{input.ReceiptVersion, input.Source})
 		l.sourceHeights[input.Source] = max(l.sourceHeights[input.Source], input.SourceHeight)
 	}
 	for index := range event.Receipts {
 		view := &event.Receipts[index]
-		held := heldVersion{getVersion(view), l.replica.Ledger}
 		switch event.Kind {
-		case message.EventSettled:
+		case message.EventSettled, message.EventRestored:
 			l.addView(view)
-		case message.EventRestored:
-			l.addView(view)
-			held.Version--
-			l.consumed = append(l.consumed, held)
 		case message.EventIssued:
 			if l.addView(view); l.height > l.totals.Height {
 				l.addOutstanding(view.State.Kind, new(big.Int).SetUint64(view.State.Backing.Total()))
 			}
 		case message.EventRedeemed:
-			l.consumed = append(l.consumed, held)
-			l.redeemed[held.ReceiptVersion] = l.height > l.totals.Height
+			l.redeemed[getVersion(view)] = l.height > l.totals.Height
 		default:
 		}
 	}

@@ -9,11 +9,8 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
-	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -57,6 +54,10 @@ type ExposedReceipt struct {
 	Status     string            `json:"status"`
 }
 
+func (r *ExposedReceipt) getHeldVersion() heldVersion {
+	return heldVersion{message.ReceiptVersion{ID: r.ID, Version: r.Version}, r.Controller}
+}
+
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.
 type Quantity struct{ big.Int }
 
@@ -84,16 +85,26 @@ type Exposure struct {
 	Failures []Failure `json:"failures"`
 }
 
-// MeasureExposure scans the given controllers, or else all. It lists every receipt
-// that stays at one of them during the call; one that moves meanwhile may be missing.
+// MeasureExposure scans the given controllers, or else all, and then applies the
+// events of the blocks that they committed meanwhile. So a receipt that moves
+// among them during the call is listed once.
 func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers ...label.LedgerID) Exposure {
-	parts, errs := CallLedgers(c.Keyring().LedgerCount(), func(controller label.LedgerID) ([]ExposedReceipt, error) {
+	scans, errs := CallLedgers(c.Keyring().LedgerCount(), func(controller label.LedgerID) (*exposureScan, error) {
 		if len(controllers) > 0 && !slices.Contains(controllers, controller) {
 			return nil, nil
 		}
-		return listExposedReceipts(ctx, c, controller, ledger)
+		return scanExposure(ctx, c, controller, ledger)
 	})
-	receipts := slices.Concat(parts...)
+	advanceScans(ctx, scans, errs)
+	var receipts []ExposedReceipt
+	isConsumed := map[heldVersion]bool{}
+	for _, scan := range scans {
+		if scan != nil {
+			receipts = append(receipts, scan.receipts...)
+			maps.Copy(isConsumed, scan.isConsumed)
+		}
+	}
+	receipts = slices.DeleteFunc(receipts, func(exposed ExposedReceipt) bool { return isConsumed[exposed.getHeldVersion()] })
 	slices.SortFunc(receipts, func(a, b ExposedReceipt) int {
 		return cmp.Or(bytes.Compare(a.ID[:], b.ID[:]), cmp.Compare(b.Version, a.Version), cmp.Compare(a.Controller, b.Controller))
 	})
@@ -108,48 +119,6 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 		Ledger: ledger, TotalsByKind: sumReceipts(receipts, false), TotalsByOwner: sumReceipts(receipts, true),
 		Receipts: append([]ExposedReceipt{}, receipts...), Failures: listFailures(errs),
 	}
-}
-
-// listExposedReceipts scans two replicas, one of which is honest, and reads from
-// a quorum the receipts on which they differ.
-func listExposedReceipts(ctx context.Context, c *client.Client, controller, ledger label.LedgerID) (receipts []ExposedReceipt, err error) {
-	var scans []map[receipt.ID][]byte
-	for index := uint8(0); len(scans) < 2; index++ {
-		if index == proof.ReplicaCount {
-			return nil, err
-		}
-		// The first leader, replica 0, is asked last.
-		replica, scan := proof.ReplicaID{Ledger: controller, Index: proof.ReplicaCount - 1 - index}, map[receipt.ID][]byte{}
-		if _, err = scanReceipts(ctx, c, replica, auditfeed.ReceiptScan{Ledger: &ledger}, func(view *message.ReceiptView, encoded []byte) {
-			scan[view.State.ID] = encoded
-		}); err == nil {
-			scans = append(scans, scan)
-		}
-	}
-	addView := func(view *message.ReceiptView) {
-		if state := &view.State; view.Label.Ledgers().Contains(ledger) {
-			receipts = append(receipts, ExposedReceipt{
-				state.ID, state.Version, classifyReceipt(view, ledger), state.Kind, state.Backing.Total(), state.Owner, controller, view.Status.String(),
-			})
-		}
-	}
-	var view message.ReceiptView
-	differing := scans[1]
-	for id, encoded := range scans[0] {
-		if !bytes.Equal(differing[id], encoded) {
-			differing[id] = nil
-			continue
-		}
-		delete(differing, id)
-		reader := codec.NewReader(encoded)
-		view.Decode(&reader)
-		addView(&view)
-	}
-	views, err := c.Read(ctx, controller, slices.Collect(maps.Keys(differing))...)
-	for index := range views {
-		addView(&views[index])
-	}
-	return receipts, err
 }
 
 func sumReceipts(receipts []ExposedReceipt, byOwner bool) []*Total {

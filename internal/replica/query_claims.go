@@ -89,8 +89,7 @@ func fillPage(page *auditfeed.Page, heights auditfeed.HeightRange, readItem func
 	return nil
 }
 
-func (r *Replica) answerFromArchive(q query, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) {
-	page := auditfeed.Page{Height: r.committed.Header.Height}
+func (r *Replica) answerFromArchive(q query, page auditfeed.Page, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) {
 	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
 		err := fillPage(&page, heights, readItem)
 		return page.Encode(), api.ErrorCode_PRUNED, err
@@ -104,19 +103,19 @@ func (r *Replica) handleClaimsQuery(q query) {
 	}
 	cache := &r.detection.claims
 	cache.queriedAt = r.now
+	page := auditfeed.Page{Height: r.committed.Header.Height}
 	beforeCache := cache.lastHeight - uint64(len(cache.blocks))
 	if heights.After < heights.Through && (heights.After < beforeCache || heights.Through > cache.lastHeight) {
-		r.answerFromArchive(q, heights, r.readClaims)
+		r.answerFromArchive(q, page, heights, r.readClaims)
 		return
 	}
-	page := auditfeed.Page{Height: r.committed.Header.Height}
 	_ = fillPage(&page, heights, func(height uint64) ([]byte, error) { return cache.blocks[height-beforeCache-1], nil })
 	r.respondToQuery(q, page.Encode())
 }
 
 func (r *Replica) handleAuditEventsQuery(q query) {
 	if heights, ok := r.parseHeightRange(q); ok {
-		r.answerFromArchive(q, heights, func(height uint64) ([]byte, error) {
+		r.answerFromArchive(q, auditfeed.Page{Height: heights.Through}, heights, func(height uint64) ([]byte, error) {
 			_, events, err := r.store.ReadCommit(height)
 			return events, err
 		})

@@ -1,0 +1,151 @@
+// Command promisecheck records SDK calls on real replica processes under faults
+// and checks them against docs/guarantees.md. It shares the fault injection with
+// tessera-chaos, whose run supplies background load, but neither its client
+// workload nor its checker.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/chaos"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+const maxPrintedViolations = 20
+
+type options struct {
+	network        devnet.Options
+	background     trace.Workload
+	workerCount    int
+	schedulePath   string
+	hasDoubleSpend bool
+}
+
+func main() {
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	exitIfChildProcess(ctx)
+	violations, err := runCheck(ctx, parseOptions(os.Args[1:]))
+	for _, found := range violations[:min(len(violations), maxPrintedViolations)] {
+		fmt.Printf("%s: %s\n", found.rule, found.text)
+	}
+	if err != nil || len(violations) > 0 {
+		log.Fatalf("FAILED: %d violations, error: %v", len(violations), err)
+	}
+	fmt.Println("PASSED both checks")
+}
+
+// exitIfChildProcess runs a replica or an auditor, which a chaos.Cluster starts
+// as a subcommand of this executable.
+func exitIfChildProcess(ctx context.Context) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(chaos.Main(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	}
+}
+
+func parseOptions(arguments []string) (parsed options) {
+	flags := flag.NewFlagSet("promisecheck", flag.ExitOnError)
+	flags.IntVar(&parsed.network.LedgerCount, "ledgers", 4, "number of ledgers")
+	flags.BoolVar(&parsed.network.Policies.RequireConfirmed, "require-confirmed", false, "give every ledger the policy require_confirmed")
+	flags.TextVar(&parsed.network.RetentionSize, "retention-size", parsed.network.RetentionSize, "archive size limit of each replica")
+	flags.IntVar(&parsed.background.Seconds, "seconds", 60, "duration of the load and of the random faults")
+	flags.Uint64Var(&parsed.background.Seed, "seed", 1, "seed of the load and of the random faults")
+	flags.IntVar(&parsed.background.Rate, "rate", 50, "transfers per second of the background load")
+	flags.IntVar(&parsed.background.ReceiptCount, "receipts", 20_000, "receipts of the background load")
+	flags.IntVar(&parsed.workerCount, "workers", 32, "concurrent recorded clients")
+	flags.StringVar(&parsed.schedulePath, "schedule", "", "fault schedule without dishonest ledgers (default: random faults)")
+	flags.BoolVar(&parsed.hasDoubleSpend, "double-spend", false, "the last ledger spends a receipt twice in the middle of the run")
+	_ = flags.Parse(arguments) // It exits on an error.
+	return parsed
+}
+
+func (o *options) loadFaults() (faults []chaos.Fault, err error) {
+	ledgerCount, duration := o.network.LedgerCount, time.Duration(o.background.Seconds)*time.Second
+	if o.hasDoubleSpend {
+		faults = append(faults, chaos.Fault{
+			At: chaos.Duration{Duration: duration / 2}, Duration: chaos.Duration{Duration: time.Second},
+			Kind: chaos.DishonestLedger, Target: chaos.Selector(fmt.Sprint(ledgerCount - 1)), Lie: "double_spend",
+		})
+	}
+	if o.schedulePath == "" {
+		return append(faults, chaos.GenerateSchedule(ledgerCount, duration, o.background.Seed)...), nil
+	}
+	content, err := os.ReadFile(o.schedulePath)
+	if err != nil {
+		return nil, err
+	}
+	scheduled, err := chaos.ReadSchedule(bytes.NewReader(content), ledgerCount)
+	return append(faults, scheduled...), err
+}
+
+// runCheck removes the network's directory only if the run passes.
+func runCheck(ctx context.Context, o options) ([]violation, error) {
+	o.background.LedgerCount = o.network.LedgerCount
+	if err := o.background.Validate(); err != nil {
+		return nil, err
+	}
+	faults, err := o.loadFaults()
+	if err != nil {
+		return nil, err
+	}
+	dishonest, err := chaos.ListDishonestLedgers(faults, o.network.LedgerCount)
+	if err != nil {
+		return nil, err
+	}
+	o.background.LedgerCount -= len(dishonest)
+	directory, err := os.MkdirTemp("", "promisecheck-")
+	if err != nil {
+		return nil, err
+	}
+	log.Printf("starting %d ledgers in %s", o.network.LedgerCount, directory)
+	cluster, err := chaos.StartCluster(ctx, directory, o.network, dishonest...)
+	if err != nil {
+		return nil, err
+	}
+	calls, err := recordCalls(ctx, cluster, faults, o)
+	err = errors.Join(err, cluster.Stop(), writeCalls(filepath.Join(directory, "calls.jsonl"), calls))
+	printCallCounts(calls)
+	violations := checkCalls(calls, label.NewSet(dishonest...))
+	if err != nil || len(violations) > 0 {
+		return violations, err
+	}
+	return nil, os.RemoveAll(directory)
+}
+
+func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, o options) ([]call, error) {
+	var background bytes.Buffer
+	if err := trace.Generate(&background, o.background); err != nil {
+		return nil, err
+	}
+	r, err := openRecorder(ctx, cluster.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer r.closeClients()
+	stopWorkers := startWorkers(r, o.workerCount, o.background.Seed)
+	result, err := cluster.RunTrace(ctx, &background, faults,
+		loadgen.Options{Deadline: 5 * time.Second, StallTimeout: loadgen.DefaultStallTimeout, Progress: os.Stderr})
+	if err == nil {
+		if result.WriteText(os.Stdout); !result.Passed {
+			err = errors.New("the background run failed")
+		}
+	}
+	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
+	defer timer.Stop()
+	err = errors.Join(err, stopWorkers())
+	r.recordFinalState()
+	return r.calls, err
+}

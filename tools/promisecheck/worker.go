@@ -1,0 +1,181 @@
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	minWorkerReceipts, maxWorkerReceipts = 4, 8
+	// Lifetimes up to maxRacingLifetime end around the time of the settlement.
+	maxRacingLifetime = 400 * time.Millisecond
+	maxLifetime       = 4 * time.Second
+	maxStepDelay      = 300 * time.Millisecond
+)
+
+// worker trades receipts of its own.
+type worker struct {
+	*recorder
+	random *rand.Rand
+	// states may be stale, which only causes refusals.
+	states []receipt.State
+}
+
+func startWorkers(r *recorder, workerCount int, seed uint64) (stopWorkers func() error) {
+	var group errgroup.Group
+	var isStopped atomic.Bool
+	for index := range workerCount {
+		w := &worker{recorder: r, random: rand.New(rand.NewPCG(seed, uint64(index)))}
+		group.Go(func() (err error) {
+			for err == nil && !isStopped.Load() {
+				if time.Sleep(w.drawDuration(maxStepDelay)); len(w.states) < minWorkerReceipts {
+					w.issueReceipt()
+				} else {
+					err = w.tradeReceipts()
+				}
+			}
+			return err
+		})
+	}
+	return func() error {
+		isStopped.Store(true)
+		return group.Wait()
+	}
+}
+
+func (w *worker) drawLedger() label.LedgerID { return label.LedgerID(w.random.IntN(w.ledgerCount)) }
+func (w *worker) drawOwner() receipt.PublicKey {
+	return w.owners[w.random.IntN(ownerCount)].PublicKey()
+}
+
+func (w *worker) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(1 + w.random.Int64N(int64(limit)))
+}
+
+func (w *worker) drawLifetime() time.Duration {
+	if w.random.IntN(3) == 0 {
+		return w.drawDuration(maxRacingLifetime)
+	}
+	return maxLifetime
+}
+
+func (w *worker) issueReceipt() {
+	issuer := w.drawLedger()
+	warrant := message.Warrant{Number: cryptorand.Text(), Kind: "tin/A", Quantity: 25 * receipt.Tonne, Owner: w.drawOwner()}
+	request := w.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Lifetime: w.drawLifetime()})
+	request.SignAsOperator(w.operators[issuer])
+	w.applyResult(w.submitUntilFinal(order{request, call{Ledger: issuer, OrderID: request.ID, Owner: warrant.Owner}}, callTimeout))
+}
+
+// drawOrder returns an order that spends the first of w.states, and possibly the next two.
+func (w *worker) drawOrder() (_ order, err error) {
+	first := w.states[0]
+	terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{first}}
+	options := client.Options{
+		Reference: cryptorand.Text(), Lifetime: w.drawLifetime(), Confirmed: w.random.IntN(4) == 0, AllowTainted: w.random.IntN(2) == 0,
+	}
+	var request *client.Request
+	switch choice, canSplit := w.random.IntN(12), len(w.states) < maxWorkerReceipts; {
+	case choice == 0 && first.Backing.Issuers() == label.NewSet(first.Controller):
+		terms.Ledger, terms.IsRedemption = first.Controller, true
+		request = w.writer.BuildRedeem(first, options)
+		request.SignAsOperator(w.operators[first.Controller])
+	case choice == 1 && canSplit && first.Backing.Total() > 1:
+		terms.Ledger, terms.Owner = first.Controller, first.Owner
+		request, err = w.writer.BuildSplit(first, []uint64{first.Backing.Total() / 2}, options)
+	case choice == 2 && canSplit:
+		terms.Ledger, terms.Owner = first.Controller, first.Owner
+		request, err = w.writer.BuildSplitByIssuer(first, options)
+	case choice == 3:
+		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
+		request, err = w.writer.BuildMerge(terms.Inputs, terms.Ledger, terms.Owner, options)
+	case choice <= 5:
+		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
+		fallthrough
+	default:
+		request, err = w.writer.BuildTransfer(terms.Inputs, terms.Ledger, terms.Owner, options)
+	}
+	if err != nil {
+		return order{}, err
+	}
+	for _, owner := range w.owners {
+		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
+			request.Sign(owner)
+		}
+	}
+	terms.OrderID = request.ID
+	return order{request, terms}, nil
+}
+
+// tradeReceipts submits one order, or two that conflict, and reads their inputs meanwhile.
+func (w *worker) tradeReceipts() error {
+	w.random.Shuffle(len(w.states), func(a, b int) { w.states[a], w.states[b] = w.states[b], w.states[a] })
+	results := make([]call, 1+w.random.IntN(4)/3)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for index := range results {
+		signed, err := w.drawOrder()
+		if err != nil {
+			return err
+		}
+		first, firstTimeout, readDelay := w.states[0], w.drawLifetime(), w.drawDuration(maxRacingLifetime/2)
+		group.Go(func() {
+			results[index] = w.submitUntilFinal(signed, firstTimeout)
+			ids := []receipt.ID{first.ID}
+			for _, output := range results[index].Views {
+				ids = append(ids, output.State.ID)
+			}
+			w.readReceipts(callRead, callTimeout, signed.terms.Ledger, ids...)
+		})
+		choice := w.random.IntN(8)
+		group.Go(func() {
+			switch time.Sleep(readDelay); choice {
+			case 0:
+				w.findReceipt(first.ID)
+			case 1:
+				w.requestOutcome(callStatus, signed, callTimeout)
+			default:
+				w.readReceipts(callRead, callTimeout, signed.terms.Ledger, first.ID)
+				w.readReceipts(callRead, callTimeout, first.Controller, first.ID)
+			}
+		})
+	}
+	group.Wait()
+	for _, result := range results {
+		w.applyResult(result)
+	}
+	return nil
+}
+
+func (w *worker) removeState(id receipt.ID) (found bool) {
+	previousCount := len(w.states)
+	w.states = slices.DeleteFunc(w.states, func(state receipt.State) bool { return state.ID == id })
+	return len(w.states) < previousCount
+}
+
+func (w *worker) applyResult(result call) {
+	for _, input := range result.Inputs {
+		views := w.readReceipts(callRead, callTimeout, input.Controller, input.ID)
+		if result.Status == client.Saved {
+			w.removeState(input.ID)
+		} else if len(views) == 1 && views[0].Status == message.StatusActive && w.removeState(input.ID) {
+			w.states = append(w.states, views[0].State)
+		}
+	}
+	if result.Status == client.Saved && !result.IsRedemption {
+		for _, output := range result.Views {
+			w.states = append(w.states, output.State)
+		}
+	}
+}
