@@ -48,7 +48,7 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 // waitForRequest returns the request id once ledger has it, or ErrNotFound once
 // the request has expired there without a record.
 func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) (request *Request, err error) {
-	for {
+	for isDecided := false; ; {
 		err = c.Query(ctx, ledger, api.QueryRequest, id[:], func(answer []byte) error {
 			content, err := message.ParseRequest(answer)
 			if err != nil {
@@ -62,26 +62,28 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 		if err == nil || ctx.Err() != nil {
 			return request, err
 		}
-		if err = c.checkExpiry(ctx, ledger, id); err != nil {
+		if isDecided {
+			return nil, fmt.Errorf("%w: ledger %d has an outcome for order %v, but not the order that names its destination", ErrPruned, ledger, id)
+		}
+		if isDecided, err = c.pollDecision(ctx, ledger, id); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// checkExpiry watches id at ledger for requestPollInterval. It returns
+// pollDecision watches id at ledger for up to requestPollInterval. It returns
 // ErrNotFound as soon as the ledger can no longer get a record of id.
-func (c *Client) checkExpiry(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) error {
+func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) (isDecided bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestPollInterval)
 	defer cancel()
 	outcome, err := waitForResult(func(done func(Outcome, error)) {
 		c.startOperation(&operation{ctx: ctx, id: id, done: done}, label.Set{}, ledger)
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if outcome.Status == Refused && outcome.certified == nil {
-		return ErrNotFound
+		return false, ErrNotFound
 	}
-	<-ctx.Done()
-	return nil
+	return outcome.certified != nil, nil
 }

@@ -208,6 +208,24 @@ func TestGetOutcomeIgnoresLedgerOutsideOrder(t *testing.T) {
 	requireOutcome(t, outcome, err, Pending, nil)
 }
 
+func TestGetOutcomeReportsPrunedRequest(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	request, settled := network.newTransfer(t)
+	network.setScript(fakeScript{
+		query: func(proof.ReplicaID, *api.Query) []byte { return nil },
+		decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+			if r := (reply{replica, network, tag, response, settled}); r.Ledger == destinationLedger {
+				r.certifyEvent(r.Ledger, settled)
+			} else {
+				r.claimExpiry(true)
+			}
+		},
+	})
+	outcome, err := network.client.GetOutcome(newContext(t, hangTimeout), request.ID)
+	requireOutcome(t, outcome, err, Pending, ErrPruned)
+}
+
 func TestSubmitResendsAfterStreamsBreak(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)

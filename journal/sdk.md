@@ -46,7 +46,8 @@ Replacing the table of open calls by a ring was not built: its lookups were 4% o
   ledger ever committed is `REFUSED` by ID alone only when all ledgers answer.
 - **Expiry with a short archive.** A replica's archive had to reach two hours before the deadline. A fault run with 32 MiB of retention then
   left 602 operations without an outcome, although they were seconds old. Comparing clocks would make safety depend on them. Instead the SDK
-  records, when it builds an order, a height that it has already seen certified, and replicas report where their search started. Recording it
+  records, when it builds an order, a height that it has already seen certified, and replicas report where their search started. The same
+  fault run then had no failed operation and no violation. Recording it
   at first submission was rejected, because another party may have submitted the order earlier. A client that has verified no header of that
   ledger, such as a new command-line process, still gets `ErrPruned`.
 - **Finding the controller.** Taking the highest version would let a dishonest ledger hide a receipt behind an invented tombstone. An
