@@ -11,11 +11,11 @@ import (
 
 // Limits of one block. The leader leaves the rest for the next block.
 const (
-	maxBlockRequests = 16384
+	maxBlockRequests = 3072
 	// maxBlockRequestWeight bounds the sum of weighRequest, except for a single request.
 	maxBlockRequestWeight = 4 << 20
 	// maxBlockDeliveryBytes bounds the deliveries, except for a single one. Followers enforce only MaxPayloadBytes.
-	maxBlockDeliveryBytes = 8 << 20
+	maxBlockDeliveryBytes = 2 << 20
 	// MaxPayloadBytes bounds an encoded Payload.
 	MaxPayloadBytes = 14 << 20
 )

@@ -3,7 +3,8 @@ package table
 import "slices"
 
 // maxRetainedUndoBytes bounds the undo buffer that is kept between transactions.
-const maxRetainedUndoBytes = 8 << 20
+// It exceeds what a full block needs, so that an overloaded replica does not regrow it for each.
+const maxRetainedUndoBytes = 64 << 20
 
 // undoLog holds what the open transaction overwrote.
 type undoLog struct {
