@@ -52,7 +52,7 @@ func (r *runner) shouldRepeatCall(err error) bool {
 }
 
 // submitRequest calls handle with the final outcome of request or with an error, and records the history.
-func (r *runner) submitRequest(request *client.Request, handle func(*client.Outcome, error)) {
+func (r *runner) submitRequest(request *client.Request, handle func(client.Outcome, error)) {
 	start := readClock()
 	r.client.SubmitAsync(r.ctx, request, func(outcome client.Outcome, err error) {
 		if r.History != nil {
@@ -70,12 +70,12 @@ func (r *runner) submitRequest(request *client.Request, handle func(*client.Outc
 		if err == nil && outcome.Status == client.Pending {
 			err = fmt.Errorf("order %v is PENDING: %w", request.ID, cmp.Or(outcome.Cause, context.Cause(r.ctx)))
 		}
-		handle(&outcome, err)
+		handle(outcome, err)
 	})
 }
 
 // readReceipt calls handle with ledger's view of id or with an error, and records the history.
-func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(*message.ReceiptView, error)) {
+func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(message.ReceiptView, error)) {
 	start := readClock()
 	r.client.ReadAsync(r.ctx, ledger, id, func(view message.ReceiptView, err error) {
 		if r.shouldRepeatCall(err) {
@@ -85,6 +85,6 @@ func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(*
 		if err == nil && r.History != nil {
 			r.History.WriteRecord(history.NewReadRecord(start, max(start, readClock()), ledger, view))
 		}
-		handle(&view, err)
+		handle(view, err)
 	})
 }

@@ -53,7 +53,7 @@ func (w *worker) startTasks(tasks []*task) {
 	}
 	for _, signed := range w.attempts {
 		w.sendReadProbes(signed.task, maxProbeDelay*time.Duration(signed.request.ID[31])/255)
-		w.submitRequest(signed.request, func(outcome *client.Outcome, err error) { w.handleOutcome(signed.task, signed.outputs, outcome, err) })
+		w.submitRequest(signed.request, func(outcome client.Outcome, err error) { w.handleOutcome(signed.task, signed.outputs, &outcome, err) })
 	}
 }
 
@@ -77,7 +77,7 @@ func (w *worker) prepareTask(current *task) error {
 	if err != nil {
 		return err
 	}
-	outputs, err := computeOutputs(request)
+	outputs, err := computeOutputs(current, request)
 	if err != nil {
 		return current.newTraceError("%v", err)
 	}
@@ -114,11 +114,12 @@ func (r *runner) loadInputs(current *task) error {
 	return nil
 }
 
-func computeOutputs(request *client.Request) ([]receipt.State, error) {
-	switch request.Kind {
-	case message.RequestOrder:
+// computeOutputs returns the states of the receipts that request creates.
+func computeOutputs(current *task, request *client.Request) ([]receipt.State, error) {
+	switch current.operation.Type {
+	case trace.Merge, trace.Split:
 		return receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
-	case message.RequestIssue:
+	case trace.Issue:
 		return request.ComputeIssuedStates(request.ID), nil
 	default:
 		return nil, nil
@@ -209,9 +210,9 @@ func buildSplit(state *receipt.State, parts []trace.SplitOutput) (receipt.Item, 
 
 func (r *runner) sendRead(current *task) {
 	expected := &current.inputs[0]
-	r.readReceipt(expected.state.Controller, expected.state.ID, func(view *message.ReceiptView, err error) {
+	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
 		if err == nil {
-			err, current.labelEntryCount = expected.checkView(view), view.Label.Size()
+			err, current.labelEntryCount = expected.checkView(&view), view.Label.Size()
 		}
 		r.finishTask(current, err)
 	})

@@ -26,7 +26,7 @@ func (r *runner) handleOutcome(current *task, outputs []receipt.State, outcome *
 	case err != nil:
 		r.finishTask(current, err)
 	case outcome.Status == client.Saved:
-		err = r.applySavedOutcome(current, outputs, outcome.Receipts)
+		err = r.applySavedOutcome(current, outputs, outcome)
 		r.sendReadProbes(current, 0)
 		r.sendDoubleSpendProbe(current)
 		r.finishTask(current, err)
@@ -72,7 +72,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 		return
 	}
 	expected := &current.inputs[index]
-	r.readReceipt(expected.state.Controller, expected.state.ID, func(view *message.ReceiptView, err error) {
+	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
 		if err == nil && view.Status == message.StatusOutgoing {
 			r.retryWhenRestored(current, index)
 			return
@@ -82,7 +82,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 				expected.state.Version, expected.state.Origin = view.State.Version, view.State.Origin
 				expected.visited |= foldSet(label.NewSet(current.getDestination()))
 			}
-			err = expected.checkView(view)
+			err = expected.checkView(&view)
 		}
 		if err != nil {
 			r.finishTask(current, fmt.Errorf("after a refusal: %w", err))
@@ -93,33 +93,37 @@ func (r *runner) refreshInputs(current *task, index int) {
 	})
 }
 
-// applySavedOutcome checks views against the computed outputs and updates the model.
-func (r *runner) applySavedOutcome(current *task, outputs []receipt.State, views []message.ReceiptView) error {
-	operationType := current.operation.Type
-	if operationType == trace.Redeem {
+// applySavedOutcome checks outcome against the expected states and updates the model.
+func (r *runner) applySavedOutcome(current *task, created []receipt.State, outcome *client.Outcome) error {
+	views, expectedCount, isTransfer := outcome.Receipts, len(created), current.operation.Type == trace.Transfer
+	if isTransfer {
+		expectedCount = len(current.inputs)
+	}
+	if current.operation.Type == trace.Redeem {
 		if len(views) != 1 || views[0].Status != message.StatusRedeemed || views[0].State.ID != current.inputs[0].state.ID {
 			return fmt.Errorf("the saved outcome is %+v, expected one REDEEMED receipt", views)
 		}
-	} else if len(views) != len(outputs) {
-		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), len(outputs))
+	} else if len(views) != expectedCount {
+		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), expectedCount)
 	}
-	visited := foldSet(label.NewSet(current.getDestination()))
-	if operationType != trace.Transfer {
+	destination := current.getDestination()
+	visited := foldSet(label.NewSet(destination))
+	if !isTransfer {
 		for index := range current.inputs {
 			visited |= current.inputs[index].visited
 			r.model.setStatus(current.numbers[index], recordRetired)
 		}
 	}
-	for index := range outputs {
-		expected := expectation{state: outputs[index], owner: current.newOwner, visited: visited}
-		var number int64
-		switch operationType {
-		case trace.Issue:
-			number, expected.owner = current.numbers[index], r.model.getOwner(current.issues[index].ownerNumber)
-		case trace.Transfer:
-			number, expected.visited = current.numbers[index], visited|current.inputs[index].visited
-		default:
-			number = current.numbers[current.inputCount+index]
+	for index, number := range current.numbers[len(current.numbers)-expectedCount:] {
+		expected := expectation{owner: current.newOwner, visited: visited}
+		if state := &expected.state; isTransfer {
+			*state, expected.visited = current.inputs[index].state, visited|current.inputs[index].visited
+			state.Version, state.Owner, state.Controller, state.Origin = state.Version+1, expected.owner.publicKey, destination, outcome.OrderID.Origin()
+		} else {
+			*state = created[index]
+		}
+		if current.issues != nil {
+			expected.owner = r.model.getOwner(current.issues[index].ownerNumber)
 		}
 		if err := expected.checkView(&views[index]); err != nil {
 			return err

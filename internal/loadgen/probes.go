@@ -45,7 +45,7 @@ func (r *runner) sendReadProbes(current *task, delay time.Duration) {
 		if isSource {
 			ledger = state.Controller
 		}
-		time.AfterFunc(delay, func() { r.readReceipt(ledger, state.ID, func(*message.ReceiptView, error) { r.finishProbe() }) })
+		time.AfterFunc(delay, func() { r.readReceipt(ledger, state.ID, func(message.ReceiptView, error) { r.finishProbe() }) })
 	}
 }
 
@@ -61,5 +61,5 @@ func (r *runner) sendDoubleSpendProbe(saved *task) {
 		Items:  []receipt.Item{receipt.NewTransfer(&spent.state, spent.state.Owner)},
 	}, []receipt.State{spent.state})
 	request.Sign(spent.owner.signer)
-	r.submitRequest(r.client.MarkNew(request), func(*client.Outcome, error) { r.finishProbe() })
+	r.submitRequest(r.client.MarkNew(request), func(client.Outcome, error) { r.finishProbe() })
 }

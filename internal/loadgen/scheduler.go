@@ -234,7 +234,7 @@ func (r *runner) finishTask(finished *task, err error) {
 	successors := r.dependencies.unlinkTask(finished)
 	now := time.Now()
 	for _, successor := range successors {
-		if successor.predecessorEnd.Store(&now); r.removeBlocker(successor) {
+		if successor.predecessorEnd.Store(new(now)); r.removeBlocker(successor) {
 			r.ready.pushTasks(successor)
 		}
 	}
