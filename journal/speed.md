@@ -1,0 +1,89 @@
+# Speed of the main job
+
+## Problem
+
+The target is 100,000 saved transfers/s on 32 cores, and [the roofline](roofline.md) estimated 160 µs of CPU per transfer. The
+first complete system needed 1,171 µs on 32 cores. On 8 cores it could not carry 5,000/s at all.
+
+All runs used `tools/measure` with 40 ledgers, on a 32-vCPU AMD EPYC virtual machine with IFMA, or on 8 of its cores. The host
+is shared: steal time ranged from 0 to 11%. **Each row on this page is one short run**, good for finding the next bottleneck and
+for differences above about 10%. No run had a failed operation. [docs/performance.md](../docs/performance.md) has the final figures.
+
+## To the baseline: 5,000/s offered on 8 cores
+
+| Change | Receipts | Saved/s | p99 | µs per transfer |
+|---|---|---|---|---|
+| First version, library verifier | 0.3 M | about 1,400; stopped after 50 s | | |
+| IFMA verifier | 0.3 M | 2,420 | 7.6 s | 3,203 |
+| Block interval from a block's fixed cost ([pacing](pacing.md)) | 1 M | 3,460 | 5.0 s | 2,106 |
+| The same with `GOMAXPROCS=1` alone | 1 M | 3,718 | 5.1 s | 1,689 |
+| The same with 3 ms of timer slack alone | 1 M | 4,832 | 1.8 s | 1,536 |
+| The same with both | 1 M | 4,792 | 2.6 s | 1,237 |
+
+The last four ran at the same time on separate groups of 8 cores. The third row also has a larger hot set than the second, so
+its gain is not that of pacing alone.
+
+Our guess was that signatures were the problem. They were a quarter of the profile, and making them four times cheaper did not
+stop the collapse. The cheapest large gain was in no profile of Go code: each process's `sysmon` thread polls every 20 µs after
+every wake-up, and 160 processes wake up constantly. Timer slack stretches those sleeps.
+
+**`baseline` is commit `ad068ad`**, which added the slack. With 1 million receipts for 60 s on 8 cores it saved all of the offered
+5,075 transfers/s (reported as 4,990/s, because the report includes the last second's drain) at p50 479 ms and p99 705 ms, for
+1,411 µs each. Its final digest equalled the one that a separate script computed from the trace.
+
+## From the baseline, on 32 cores
+
+| State | Receipts | Offered/s | Saved/s | p99 | µs per transfer |
+|---|---|---|---|---|---|
+| Before the baseline, with IFMA | 2 M | 30,000 | 20,675 | 2.7 s | 1,171 |
+| Baseline, plus adaptive SDK batching and digest arenas | 4 M | 30,000 | 28,809 | 827 ms | 744 |
+| The same | 4 M | 50,000 | 33,147 | 7.5 s | 652 |
+| Fewer wake-ups, adaptive thread count, no session per replica, batch signing | 4 M | 50,000 | 48,806 | 438 ms | 448 |
+| The same | 6 M | 80,000 | 34,420 | 17 s | 554 |
+| Back-pressure on sources | 5 M | 70,000 | 52,243 | 5.4 s | 474 |
+| Undo buffer kept between blocks, alone | 5 M | 70,000 | 68,780 | 737 ms | 376 |
+| Blocks capped at 2 MiB of deliveries and 3,072 requests, alone (two runs) | 5 M | 70,000 | 68,763; 68,590 | 451; 397 ms | 386; 375 |
+| Resolver throttled | 8 M | 90,000 | 61,292 | 8.2 s | 399 |
+
+The rows that bundle several changes were not separated at this scale. [ledger-speed.md](ledger-speed.md), [transport.md](transport.md),
+[sdk.md](sdk.md), [signatures.md](signatures.md) and [channels.md](channels.md) have smaller measurements of the parts.
+
+Three cliffs made throughput *fall* under overload, and none showed in a benchmark of one package:
+
+- **Hedged requests.** The SDK repeated a request to all four replicas after a fixed delay, so a slow network got four times the load.
+- **The resolver.** Honest steps stayed parked for over 0.8 s, and 160 resolvers read 900 MB/s of archive in search of a liar.
+- **The undo buffer.** It was dropped when above 8 MiB. Once a backlog made blocks that large, regrowing it took a third of the
+  busiest leader's thread, which made the next block larger.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimization, from profiles of the 50,000/s run | 617 against 619 µs at 30,000/s |
+| `SCHED_BATCH` for all processes, so that wake-ups do not preempt the busiest ledger | 60,732/s at p99 1.9 s, against 68,590/s at 397 ms |
+
+## Against the roofline
+
+A system-wide profile with 90,000/s offered had the machine 84% busy. Its shares, applied to the 375 µs measured at 70,000/s:
+
+| Part | Share of busy time | µs | Roofline, µs |
+|---|---|---|---|
+| Executing blocks, mostly table misses | 24% | 90 | 30 |
+| Signature checks, certificates included | 12% | 45 | 50 |
+| Decoding and hashing requests, messages and batches | about 12% | 45 | 34 |
+| Load generator and SDK | about 16% | 60 | 27 |
+| System calls and page faults | 15% | 55 | 20 |
+| The rest: copies, scheduler, collector, snapshots, auditors | 21% | 80 | not estimated |
+
+The roofline was right about signatures and wrong about memory. It priced a table operation at two 150 ns misses with everything
+else in cache. With 160 processes nothing stays in cache, and under nested paging a random load costs 195 to 335 ns. The first
+touch of a page costs up to 3.7 s per GiB on this machine, because the guest returns free pages to its host.
+
+Two limits now lie close together, and both are below the target:
+
+- **The busiest ledger's thread.** At about 75,000/s it needs 0.6 core, of which 0.37 is execution. It spends the rest of the time
+  waiting for a core, for its parallel stages and for two vote rounds, because one block is in flight.
+- **The machine.** 375 µs per transfer fills 32 cores at 85,000/s.
+
+Reaching 100,000/s needs both a fifth less CPU and a shorter serial path. Not tried: decoding the next block's deliveries while
+the current one executes, and executing a block in shards by receipt ID, with the issuer's registry as a separate shard.
