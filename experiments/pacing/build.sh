@@ -27,4 +27,6 @@ build_variant fixed-30ms 30 0 400
 build_variant fixed-50ms 50 0 400
 build_variant fixed-50ms-no-hold 50 0 0
 build_variant adaptive-6 50 6 400
+build_variant adaptive-6-hold-100ms 50 6 100
 build_variant adaptive-16 50 16 400
+build_variant adaptive-16-hold-100ms 50 16 100

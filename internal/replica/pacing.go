@@ -11,7 +11,7 @@ const (
 	burstBlocks = 8
 	// intervalPerOverhead stretches the block interval when commits are slow,
 	// so that a machine short of CPU spends it on requests and not on blocks.
-	intervalPerOverhead = 16
+	intervalPerOverhead = 6
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
 	overheadPayloadBytes = 64 << 10
 )
