@@ -7,16 +7,22 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/offheap"
 )
 
 // benchHeapHeadroom is how far the load generator's heap may grow between collections.
 const benchHeapHeadroom = 512 << 20
+
+// adviseHugeHeapOnce covers the heap of a run with 20 million receipts. A second
+// call would reuse the range, and so zero all of it.
+var adviseHugeHeapOnce = sync.OnceFunc(func() { offheap.AdviseHugeHeap(2 << 30) })
 
 type benchRunFlags struct {
 	options                                                   loadgen.Options
@@ -60,6 +66,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 }
 
 func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*loadgen.Report, error) {
+	adviseHugeHeapOnce()
 	s, err := env.openSession()
 	if err != nil {
 		return nil, err
