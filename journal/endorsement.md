@@ -46,14 +46,41 @@ mechanism, failed 28,695 of 30,000, mostly because idle channels kept decisions 
 | Scripts for both unsound rules and the model's defects | `go test ./internal/ledger -run TestScripts` | pass |
 | Random schedules without consensus: 0-2 liars forge and reorder any message; soundness is checked after every block | `go test ./internal/ledger -run TestRandomSchedules -schedules 6000` | 0 of 6,000 failed |
 | Simulator: production replicas, 0-2 dishonest ledgers, 15 kinds of lie, faults | `go test ./internal/sim -run TestDishonestSeeds -dishonest-seeds 4000` | 0 of 4,000 failed. An earlier run of 1,500 had 2,191 commits of evidence, 2,500 disputes and 1,240 relays. |
-| Planted bugs in the ledger's rules | `TESSERA_PLANTED_BUGS=1 go test ./internal/ledger -run TestPlantedBugs` | 28 of 28 caught |
+| Planted bugs in the ledger's rules | `TESSERA_PLANTED_BUGS=1 go test ./internal/ledger -run TestPlantedBugs` | 31 of 31 caught |
 | Planted bugs in endorsement and evidence verification | `TESSERA_PLANTED_BUGS=1 go test ./internal/sim -run TestDishonestPlantedBugs` | 8 of 8 caught |
 
 The random schedules found one real bug, in an optimization, while every script passed ([ledger-speed.md](ledger-speed.md)).
-One simulator run failed 6 of 603 seeds on liveness. Its healed phase had left a ledger with both a recovering replica and a lying one,
-which is outside the fault model; it now shares the healed phase of the honest runs.
 
 A dishonest ledger is the production replica with a wrapped executor and host, and it gets its lies in ordinary requests, so the simulator
 and real processes share the code. We rejected running two copies of a ledger under the same keys, which yields forks and no other lie. Our
 fork shows its victim one divergent header and then goes silent; it does not maintain two growing chains. The simulator's auditor is a
 model that watches the wire, not the auditor process.
+
+## Independent review of a change to the healed phase
+
+One simulator run failed 6 of 603 seeds on liveness, and commit c27c22b changed the test instead of the system. A reviewer who wrote
+neither ran seeds 1 to 800 at its parent commit, under three rules for making a ledger's lying replica honest when the faults end.
+
+| Rule | Liars made honest | Seeds failed |
+|---|---|---|
+| Old: the one replica drawn as `unreliable` has ever lost data | 16 | 6 (145, 226, 279, 581, 731, 744) |
+| New: any other replica has lost data and is stopped, recovering or has an archive gap | 13 | 0 |
+| Minimal: as the new rule, without the archive gap | 10 | 0 |
+
+**The old test was wrong.** Disk faults could select any replica, but the rule examined one. In each failure, one replica was recovering
+and the liar was silent. A recovering replica must not sign until a block with its nonce commits, so two voters remained and the ledger
+had to halt. No seed violated safety.
+
+**The new test is as strict, and is accepted.** Its seeds, workload, timeouts and assertions are unchanged, and safety is still checked
+while both faults overlap. It leaves 12 liars active that the old rule stopped without need. It stops 9 that the old rule left: 8 beside a
+recovering replica, and 1 beside an archive gap. The last is more than these runs need, but hides nothing: the minimal rule passes too.
+
+## What a dishonest ledger can make another one store
+
+- **Archive.** An unconfirmed receipt protects its block, and all later ones, from pruning. The starting design had no bound, so one
+  invented receipt would have disabled retention. Protection now ends at twice the retention size plus 4 GiB. Past that, the ledger can no
+  longer prove that receipt's `Export` to its issuer.
+- **Tables.** We first wrote that growth ends once the liar is declared faulty. That holds only for receipts: its statements are still
+  parked, and its exports still leave refusals (`TestFaultyLedgerAddsParkedStepsButNoReceipts`). Parked steps spill to disk. Refusals and
+  the timers of early `Confirm`s stay in memory until times that the liar chooses. There is no quota, because pausing a channel lets a
+  liar stop an honest ledger's confirmations (planted bug `channel_pauses_at_parked_step_quota`). Spilling those two tables is not built.

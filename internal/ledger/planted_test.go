@@ -67,5 +67,21 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: []string{".", "-failfast", "-run", pattern, "-schedules", "1000"},
 		})
 	}
-	planted.Run(t, bugs)
+	planted.Run(t, append(bugs, []planted.Bug{
+		{
+			// Invented steps never apply, so the pause never ends and equals dropping the messages.
+			Name: "channel_pauses_at_parked_step_quota", File: "ledger.go", Old: "l.handleMessage(&l.received, batch.SenderHeight)",
+			New: "if l.ScanSpilledSteps(nil, func(step ParkedStep) bool { return step.Author != batch.Sender }) {\n" +
+				"l.handleMessage(&l.received, batch.SenderHeight)\n}",
+			TestArguments: []string{".", "-run", "TestFaultScenarios/parked_step_flood"}, ExpectedOutput: "expected the ACTIVE, confirmed state",
+		},
+		{
+			Name: "issued_ids_are_predictable", File: "../../message/warrant.go", Old: "r.OperatorSignature[:]...", New: "r.OperatorSignature[:0]...",
+			TestArguments: []string{"../../message", "-run", "TestIssuedIDsDependOnTheOperatorSignature"}, ExpectedOutput: "is predictable",
+		},
+		{
+			Name: "label_entries_are_unbounded", File: "source.go", Old: "entryCount > maxExportLabelEntries", New: "false",
+			TestArguments: []string{".", "-run", "TestExportLabelEntryLimit"}, ExpectedOutput: "the first Exported",
+		},
+	}...))
 }

@@ -95,6 +95,16 @@ func runLongHistory(t *testing.T, policies proof.Policies) {
 	}
 }
 
+// forgeExport delivers an Export of states from liar to destination and to the first state's issuers.
+func (n *network) forgeExport(liar, destination label.LedgerID, states []receipt.State) {
+	_, request := n.buildOrder(destination, states)
+	forgery := byzantine.ForgeStatement(message.KindExport, request, states, states[0].Backing.Issuers().Union(label.NewSet(destination)))
+	for to := range forgery.To.All() {
+		n.enqueueMessage(liar, sentMessage{to: to, encoded: forgery.Encoded, sendTime: n.now})
+	}
+	n.deliverMessages()
+}
+
 func runParkedStepFlood(t *testing.T) {
 	const issuer, liar, victim, other, floodSize, memoryBytes = 0, 1, 2, 3, 1000, 8 << 10
 	n := newNetwork(t, make([]proof.Policies, 4), label.NewSet(liar), memoryBytes)
@@ -103,12 +113,7 @@ func runParkedStepFlood(t *testing.T) {
 	for number := range uint64(floodSize) {
 		invented = append(invented, byzantine.InventState(liar, issuer, receipt.PublicKey{2}, number))
 	}
-	_, request := n.buildOrder(victim, invented)
-	forgery := byzantine.ForgeStatement(message.KindExport, request, invented, label.NewSet(issuer, victim))
-	for to := range forgery.To.All() {
-		n.enqueueMessage(liar, sentMessage{to: to, encoded: forgery.Encoded, sendTime: n.now})
-	}
-	n.deliverMessages()
+	n.forgeExport(liar, victim, invented)
 
 	var residentCount, spilledCount int
 	n.nodes[issuer].ScanParkedSteps(0, func(ledger.ParkedStep) bool { residentCount++; return true })

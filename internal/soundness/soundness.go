@@ -130,15 +130,19 @@ func (c *Checker) checkBacking(honest Ledgers, selection string, isSelected func
 		if required := view.State.Backing.Issuers().Union(label.NewSet(view.State.Controller)); !required.IsSubsetOf(view.Label.Ledgers()) {
 			return fmt.Errorf("has label %v, which lacks one of its issuers and controller %v", view.Label, required)
 		}
+		if !isSelected(view) {
+			return nil
+		}
+		genuineIssuers := c.genuineIssuers[view.State.Digest()]
 		for _, share := range view.State.Backing {
-			if honest[share.Issuer] == nil || !isSelected(view) {
+			if honest[share.Issuer] == nil {
 				continue
 			}
 			quantity := remaining[stock{share.Issuer, view.State.Kind}]
 			if quantity == nil || quantity.Sub(quantity, new(big.Int).SetUint64(share.Quantity)).Sign() < 0 {
 				return fmt.Errorf("makes the live receipts %s exceed what issuer %d has outstanding", selection, share.Issuer)
 			}
-			if !c.genuineIssuers[view.State.Digest()].Contains(share.Issuer) {
+			if !genuineIssuers.Contains(share.Issuer) {
 				return fmt.Errorf("is among the live receipts %s, but does not descend from issuer %d through signed orders", selection, share.Issuer)
 			}
 		}
