@@ -38,7 +38,7 @@ every wake-up, and 160 processes wake up constantly. Timer slack stretches those
 | Before the baseline, with IFMA | 2 M | 30,000 | 20,675 | 2.7 s | 1,171 |
 | Baseline, plus adaptive SDK batching and digest arenas | 4 M | 30,000 | 28,809 | 827 ms | 744 |
 | The same | 4 M | 50,000 | 33,147 | 7.5 s | 652 |
-| Fewer wake-ups, adaptive thread count, no session per replica, batch signing | 4 M | 50,000 | 48,806 | 438 ms | 448 |
+| Fewer wake-ups, adaptive thread count, one scheduler group for all replicas, batch signing | 4 M | 50,000 | 48,806 | 438 ms | 448 |
 | The same | 6 M | 80,000 | 34,420 | 17 s | 554 |
 | Back-pressure on sources | 5 M | 70,000 | 52,243 | 5.4 s | 474 |
 | Undo buffer kept between blocks, alone | 5 M | 70,000 | 68,780 | 737 ms | 376 |
@@ -50,7 +50,8 @@ The rows that bundle several changes were not separated at this scale. [ledger-s
 
 Three cliffs made throughput *fall* under overload, and none showed in a benchmark of one package:
 
-- **Hedged requests.** The SDK repeated a request to all four replicas after a fixed delay, so a slow network got four times the load.
+- **Hedged requests.** The SDK repeated a request to all four replicas after a fixed delay, so a slow network got up to four
+  times the load. We inferred this from the code and did not measure it alone.
 - **The resolver.** Honest steps stayed parked for over 0.8 s, and 160 resolvers read 900 MB/s of archive in search of a liar.
 - **The undo buffer.** It was dropped when above 8 MiB. Once a backlog made blocks that large, regrowing it took a third of the
   busiest leader's thread, which made the next block larger.
