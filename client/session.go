@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ const (
 	maxQueuedBytes = api.MaxRequestBatchBytes / 2
 	// entryOverheadBytes bounds the envelope of one entry.
 	entryOverheadBytes = 32
+	// With more than maxFullScanCount trackers, a scan skips those without a due
+	// timeout, and so notices their canceled contexts up to a silence timeout late.
+	maxFullScanCount = 32
 )
 
 // replicaSet is a set of the replicas of one ledger.
@@ -38,6 +42,7 @@ func (r replicaSet) hasHonestReplica() bool        { return r.count() > proof.Ma
 type session struct {
 	client          *Client
 	ledger          label.LedgerID
+	createdAt       time.Time
 	streams         [proof.ReplicaCount]*stream
 	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight atomic.Uint64
@@ -47,7 +52,7 @@ type session struct {
 	callbacks []func()  // run after the lock is released
 
 	lastTag     uint64
-	trackers    map[uint64]*tracker
+	trackers    trackerTable
 	readBatches map[uint64]*readBatch
 	queuedReads []readEntry
 	queries     map[uint64]*queryCall
@@ -68,8 +73,8 @@ type session struct {
 
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
-		client: client, ledger: ledger, pacer: pacer{minLinger: client.linger},
-		trackers: map[uint64]*tracker{}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
+		client: client, ledger: ledger, createdAt: time.Now(), pacer: pacer{minLinger: client.linger},
+		trackers: trackerTable{pages: map[uint64]*trackerPage{}}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 	}
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
@@ -183,9 +188,11 @@ func (s *session) handleTick() {
 	if s.now.Sub(s.trackedAt) >= s.pacer.getScanInterval() {
 		s.pacer.addRetryBudget(retryBudgetPerScan)
 		s.trackedAt = s.now
-		for _, t := range s.trackers {
-			s.advanceTracker(t)
+		dueAge := s.now.Sub(s.createdAt)
+		if s.trackers.count <= maxFullScanCount || s.fatalError != nil {
+			dueAge = math.MaxInt64
 		}
+		s.trackers.scanTrackers(dueAge, s.advanceTracker)
 	}
 	for _, batch := range s.readBatches {
 		s.advanceReadBatch(batch)
@@ -195,7 +202,7 @@ func (s *session) handleTick() {
 	}
 	s.maybeRefresh()
 	s.tickScheduled = false
-	if len(s.trackers)+len(s.readBatches)+len(s.queries) > 0 {
+	if s.trackers.count+len(s.readBatches)+len(s.queries) > 0 {
 		s.activate()
 	}
 }
@@ -220,12 +227,12 @@ func (s *session) handleConnectionState(replica *stream, err error) {
 		return
 	}
 	replica.queued, replica.queuedBytes, s.suspect = nil, 0, replica
-	for _, t := range s.trackers {
+	s.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
 		if t.sent.contains(replica) {
 			t.sent.remove(replica)
 			s.advanceTracker(t)
 		}
-	}
+	})
 	for _, batch := range s.readBatches {
 		batch.sent.remove(replica)
 		s.advanceReadBatch(batch)
@@ -263,7 +270,7 @@ func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 
 func (s *session) handleError(replica *stream, response *api.Error) {
 	err := convertError(replica.id, response)
-	if t := s.trackers[response.Tag]; t != nil {
+	if t := s.trackers.findTracker(response.Tag); t != nil {
 		s.handleTrackerError(t, replica, err)
 	}
 	s.handleReadResponse(replica, response.Tag, nil, err)

@@ -19,6 +19,8 @@ type operation struct {
 	encoded   []byte   // nil if the operation only watches
 	done      func(Outcome, error)
 	completed atomic.Bool
+	// sourceSlot is the slot of one source's tracker.
+	sourceSlot atomic.Pointer[trackerSlot]
 }
 
 // Submit sends a signed request and waits for its outcome, retrying across

@@ -24,6 +24,7 @@ const (
 type tracker struct {
 	*operation
 	tag       uint64
+	slot      *trackerSlot
 	isDecider bool // this ledger's outcome is the operation's
 	isWatch   bool // the request is not submitted to this ledger
 	canRefuse bool // a rejection or an expiry at this ledger is final
@@ -52,18 +53,24 @@ func (s *session) addTracker(t *tracker) {
 	s.lock()
 	defer s.unlock()
 	t.tag, t.startedAt = s.allocateTag(), s.now
-	s.trackers[t.tag] = t
+	s.trackers.insertTracker(t)
+	if !t.isDecider {
+		t.sourceSlot.Store(t.slot)
+	}
 	s.pacer.addRetryBudget(retryBudgetPerRequest)
 	s.activate()
-	s.advanceTracker(t)
+	if s.advanceTracker(t); t.sent != 0 && !t.broadcast {
+		t.slot.idleUntil = s.now.Sub(s.createdAt) + s.pacer.getSilenceTimeout(t.isWatch)
+	}
 }
 
 // advanceTracker ends t or sends it to the replicas that are due: at first only
 // to the primary, which is the leader or the watcher, and on a delay to all.
 func (s *session) advanceTracker(t *tracker) {
+	t.slot.idleUntil = 0
 	switch {
 	case t.completed.Load():
-		delete(s.trackers, t.tag)
+		s.trackers.deleteTracker(t.tag)
 		return
 	case t.ctx.Err() != nil:
 		s.completeTracker(t, Outcome{Cause: s.explainDelay(t.lastError)}, nil)
@@ -126,15 +133,18 @@ func (s *session) sendTracker(t *tracker, replica *stream) {
 }
 
 func (s *session) completeTracker(t *tracker, outcome Outcome, err error) {
-	delete(s.trackers, t.tag)
+	s.trackers.deleteTracker(t.tag)
 	if t.completed.CompareAndSwap(false, true) {
+		if slot := t.sourceSlot.Load(); slot != nil {
+			slot.isObsolete.Store(true)
+		}
 		outcome.OrderID = t.id
 		s.queueCallback(func() { t.done(outcome, err) })
 	}
 }
 
 func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
-	t := s.trackers[verified.tag]
+	t := s.trackers.findTracker(verified.tag)
 	if t == nil {
 		return
 	}
@@ -175,7 +185,7 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 
 func (s *session) handleAccepted(replica *stream, tag uint64) {
 	replica.decidedAt = s.now
-	if t := s.trackers[tag]; t != nil && !t.isDecider {
+	if t := s.trackers.findTracker(tag); t != nil && !t.isDecider {
 		t.accepted.add(replica)
 		replica.latestAcceptedStart = t.startedAt
 		s.pacer.acceptance.addSample(t.startedAt, s.now)
@@ -194,7 +204,7 @@ func (t *tracker) isCoveredBy(response *api.NotFound) bool {
 }
 
 func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
-	t := s.trackers[response.Tag]
+	t := s.trackers.findTracker(response.Tag)
 	switch {
 	case t == nil:
 	case t.canRefuse && t.isCoveredBy(response):
@@ -218,7 +228,7 @@ func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
 	if !t.sent.contains(replica) {
 		return // Unsolicited errors must not extend the backoff.
 	}
-	t.lastError = err
+	t.lastError, t.slot.idleUntil = err, 0
 	if isPermanent(err) {
 		if t.invalid.add(replica); t.invalid.hasHonestReplica() {
 			s.completeTracker(t, Outcome{}, err)

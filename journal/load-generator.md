@@ -23,6 +23,9 @@ machine). Signing was the largest single item, at 15 µs.
 | Change | Measurement |
 |---|---|
 | Sign a worker's batch in one call, across IFMA lanes | 8 ledgers, 36,000 scheduled transfers, three alternating runs. Signing: 0.44, 0.43, 0.41 s before; 0.25, 0.19, 0.18 s after. Whole process: 2.47, 2.44, 2.41 s before; 2.01, 1.85, 1.81 s after. |
+| Advise huge pages for the Go heap, which gets none under the kernel's `madvise` setting | 4 ledgers, 80,000 transfers, three alternating runs on a noisy machine. Whole process: 3.63, 4.88, 3.82 s before; 3.36, 2.91, 3.56 s after. |
+| Keep the SDK's trackers in pages by tag, with the next timeout in the slot. At 69,000/s on 32 cores, cache misses in the timeout scan were 8.2% of the process. | 4 ledgers, 70,000 transfers, three alternating runs. The scan: 0.07, 0.09, 0.10 s before; 0.01, 0.04, 0.01 s after. The change in the whole process was within the noise. |
+| Derive a transfer's expected state directly, and pass results by value | Not measured alone. |
 | Wake one worker per 64 tasks, not one per task; a sorted slice instead of a heap | Not measured alone. Batch signing needs it. |
 | One task per 1,000 set-up issues; four windows of the final read in flight | Not measured alone. |
 | Per-receipt ownership of records, and a sharded dependency table | Not measured alone; see below. |
@@ -34,4 +37,5 @@ To speed up the set-up, the model's mutex was taken once per operation instead o
 limited the generator to under 100,000/s. The dependency order already gives each task exclusive use of its records, so
 the lock now covers only the lookup.
 
-Not done: moving the records to huge pages outside the Go heap. Loading them was 3.8% of the generator's profile.
+Not done: pooling requests and tasks. Marking and allocation were 11.6% and 8.9% of the process at 69,000/s, but the SDK may
+still read a request after its callback, so reuse needs a change to that contract.
