@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -38,6 +40,15 @@ func isLater(view, other *message.ReceiptView) bool {
 	return view.State.Version > other.State.Version || view.State.Version == other.State.Version && view.Status > other.Status
 }
 
+// outranksRecord prefers a live record to a tombstone, which has no label and
+// which any dishonest ledger can invent. followReceipt still reaches a real one.
+func outranksRecord(record, other *Receipt) bool {
+	if isLive := record.Status.IsLive(); isLive != other.Status.IsLive() {
+		return isLive
+	}
+	return isLater(&record.ReceiptView, &other.ReceiptView)
+}
+
 // FindReceipts searches all ledgers and returns each of ids as its controller
 // shows it, or else its last record. An ID has message.StatusUnknown only if
 // every ledger says so.
@@ -46,6 +57,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 	if err != nil {
 		return nil, err
 	}
+	c.addIssuersTaint(ctx, records, answered)
 	results := make([]Receipt, len(ids))
 	for index, id := range ids {
 		latest := Receipt{ReceiptView: message.ReceiptView{State: receipt.State{ID: id}}}
@@ -53,7 +65,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 		for _, record := range records[index] {
 			if isActive(record) {
 				active = append(active, record)
-			} else if isLater(&record.ReceiptView, &latest.ReceiptView) {
+			} else if outranksRecord(&record, &latest) {
 				latest = record
 			}
 		}
@@ -106,6 +118,34 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID) (records 
 		err = nil
 	}
 	return records, answered, err
+}
+
+// addIssuersTaint adds the faulty ledgers that the issuers of each record report
+// promptly, because a faulty controller need not admit its own taint.
+func (c *Client) addIssuersTaint(ctx context.Context, records [][]Receipt, reachable label.Set) {
+	var issuers label.Set
+	for _, record := range slices.Concat(records...) {
+		issuers = issuers.Union(record.State.Backing.Issuers().Subtract(label.NewSet(record.Ledger)))
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
+	defer cancel()
+	responses := askLedgers(issuers.Intersect(reachable), func(issuer label.LedgerID) (faulty label.Set, err error) {
+		answer, err := c.QueryMatching(ctx, issuer, auditfeed.QueryFaults, nil)
+		if err == nil {
+			err = json.Unmarshal(answer, &faulty)
+		}
+		return faulty, err
+	})
+	for range cap(responses) {
+		response := <-responses
+		for _, found := range records {
+			for index := range found {
+				if record := &found[index]; record.State.Backing.Contains(response.ledger) {
+					record.TaintedBy = record.TaintedBy.Union(record.Label.Ledgers().Intersect(response.value))
+				}
+			}
+		}
+	}
 }
 
 // removeStaleCopies reduces the ACTIVE views of one ID to at most one. A receipt

@@ -130,13 +130,14 @@ func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label
 	}), next, nil
 }
 
-// listCandidates returns the sorted union of the IDs that f+1 replicas list in
-// one range. A lying replica can add IDs, which the read removes, but not hide any.
+// listCandidates returns the sorted union of the IDs that a quorum lists in one
+// range. A quorum includes an honest replica that is not behind. A lying one can
+// add IDs, which the read removes.
 func (c *Client) listCandidates(ctx context.Context, owner Owner, ledger label.LedgerID, rangeIndex uint32) (ids []receipt.ID, isLastRange bool, err error) {
 	const idSize = len(receipt.ID{})
 	body := encodeQuery(api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: rangeIndex})
 	claims := map[bool]replicaSet{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, body, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
 		var result api.HoldingsResult
 		if err := json.Unmarshal(answer, &result); err != nil {
 			return err
@@ -148,7 +149,11 @@ func (c *Client) listCandidates(ctx context.Context, owner Owner, ledger label.L
 			ids = append(ids, receipt.ID(id))
 		}
 		isLastRange = result.IsLastRange
-		if claims[isLastRange] |= 1 << replicaIndex; !claims[isLastRange].hasHonestReplica() {
+		claims[isLastRange] |= 1 << replicaIndex
+		if !claims[isLastRange].hasHonestReplica() {
+			isLastRange = !isLastRange
+		}
+		if (claims[false] | claims[true]).count() < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		return nil

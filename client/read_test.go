@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -97,6 +98,7 @@ func TestFindReceipts(t *testing.T) {
 		"destination is down":             {[...]*record{outgoing, nil, unknown}, sourceLedger, message.StatusOutgoing, nil},
 		"unrelated ledger is down":        {[...]*record{moved, active, nil}, destinationLedger, message.StatusActive, nil},
 		"invented tombstone":              {[...]*record{moved, active, {message.StatusRedeemed, 7, false}}, destinationLedger, message.StatusActive, nil},
+		"invented tombstone in transit":   {[...]*record{outgoing, unknown, {message.StatusRedeemed, 7, false}}, sourceLedger, message.StatusOutgoing, nil},
 		"tainted second copy":             {[...]*record{moved, active, {message.StatusActive, 7, true}}, destinationLedger, message.StatusActive, nil},
 		"unknown everywhere":              {records: [...]*record{unknown, unknown, unknown}},
 		"undetected second copy":          {records: [...]*record{moved, active, active}, err: ErrDuplicateReceipt},
@@ -124,6 +126,52 @@ func TestFindReceipts(t *testing.T) {
 				t.Fatalf("result is %+v with error %v, expected %v at ledger %d with error %v", found, err, test.expectedStatus, test.expectedLedger, test.err)
 			}
 		})
+	}
+}
+
+func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
+	t.Parallel()
+	network, faulty := startFakeNetwork(t), label.NewSet(destinationLedger)
+	network.setScript(fakeScript{
+		query: func(replica proof.ReplicaID, _ *api.Query) []byte {
+			return encodeQuery(faulty.Subtract(label.NewSet(replica.Ledger)))
+		},
+		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			if replica.Ledger != destinationLedger {
+				return &message.ReceiptView{State: receipt.State{ID: id}}
+			}
+			return network.newView(id, 1, replica.Ledger)
+		},
+	})
+	// The issuers' answers are optional, so a slow machine may need several calls.
+	for ctx, taintedBy := newContext(t, hangTimeout), (label.Set{}); taintedBy != faulty; {
+		found, err := network.client.FindReceipts(ctx, receipt.ID{1})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			t.Fatalf("receipt is tainted by %v, expected %v: %v", taintedBy, faulty, err)
+		}
+		taintedBy = found[0].TaintedBy
+	}
+}
+
+func TestLyingAndLaggingReplicaCannotHideHoldings(t *testing.T) {
+	t.Parallel()
+	network, owned := startFakeNetwork(t), receipt.ID{1}
+	for liar := range uint8(proof.ReplicaCount) {
+		network.setScript(fakeScript{
+			query: func(replica proof.ReplicaID, _ *api.Query) []byte {
+				if replica.Index == liar || replica.Index == (liar+1)%proof.ReplicaCount {
+					return encodeQuery(api.HoldingsResult{IsLastRange: true})
+				}
+				return encodeQuery(api.HoldingsResult{ReceiptIDs: owned[:], IsLastRange: true})
+			},
+			read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+				return network.newView(id, 0, replica.Ledger)
+			},
+		})
+		views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
+		if requireNoError(t, err); len(views) != 1 {
+			t.Fatalf("with liar %d the holdings are %+v, expected %v", liar, views, owned)
+		}
 	}
 }
 

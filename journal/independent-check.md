@@ -1,0 +1,61 @@
+# The independent check
+
+## Problem
+
+The simulator, the load generator and `tessera check` were written with the system, so they could share its blind spots. The promises in
+`docs/guarantees.md` needed a check by someone who had written none of it.
+
+## Design
+
+`tools/promisecheck` reuses the fault injection of `tessera-chaos` and nothing of its workload or checker. Both checkers run at once.
+
+Adding rules to the existing checker would have been less code, but its workload rarely reaches the refusal paths. In the first run, the
+standard load had 3,491 saved and 235 refused orders. The new clients got 6,312 `SAVED`, 3,460 `REFUSED` and 470 `PENDING` answers to
+submissions, counting repeats. A third of their deadlines are under 400 ms, and a quarter of their steps send two conflicting orders.
+
+No linearizability search is needed: version and status order the steps of a receipt, so one sorted pass checks freshness.
+
+Three bugs planted in production code were each caught on real processes: a timeout reported as a refusal, a read from one replica,
+and a settlement that drops its inputs' labels. Each of the nine rules also catches an altered record.
+
+## Runs
+
+One shared 8-core machine, 32 clients unless stated. The runs span several commits.
+
+| Flags | Calls | Result |
+|---|---|---|
+| `-schedule every_fault.jsonl` | 34,666 | 343 violations. The 20 printed were the checker's error: an `OUTGOING` label rightly names the destination. |
+| the same with `-require-confirmed` | 33,644 | passed |
+| `-ledgers 5 -seed 2 -seconds 70 -double-spend` | 24,717 | passed |
+| `-ledgers 6 -seed 11 -seconds 120 -double-spend` | 51,410 | passed |
+| `-ledgers 3 -seed 3 -seconds 150 -rate 250 -receipts 300000 -retention-size 8MiB` | 76,366 | findings 1 and 2 |
+| the same, after the first fix | 102,279 | finding 2 |
+| the same, after both | 105,723 | passed |
+| 8 clients; one ledger partitioned, with its clocks a day ahead for 6 s | | finding 3; passed after the fix |
+
+No run showed a lost saved order, two controllers, a stale read or an incomplete label.
+
+## Findings
+
+| | Defect | Found by | Fix |
+|---|---|---|---|
+| 1 | With a pruned archive, 31 orders that expired during an outage never got an outcome. | a run | The SDK remembers a certified height from before the order existed. |
+| 2 | `GetOutcome` waited without an error for one saved order at the edge of a pruned archive. | a run | It reports that the request is pruned. |
+| 3 | A partitioned ledger whose clocks jumped a day ahead stopped settling, also after the correction. The clock check gave up after 2 s without a reply, and block time never decreases. | reading, then a run | The check has no timeout after a jump. The cost: a replica that was paused for over a minute needs to reach one other ledger. |
+| 4 | `exposure` listed 300 receipts where 200 were moving. | a test written for missing receipts | It applies the events between two certified heights. |
+| 5 | A lying and a lagging replica together hid holdings. | reading, then a test | The union of three lists, not two. |
+| 6 | Any ledger could make `show` report a receipt in transit as `REDEEMED`. | the same | A live record outranks a tombstone. |
+| 7 | A faulty controller could show its receipts as untainted. | the same | `FindReceipts` also asks the issuers, which adds one round trip. |
+
+## Wrong guesses
+
+- I expected defects in the restart rules, the read quorum and the race between a deadline and a settlement. Reading and the runs found
+  none. Most findings are in queries that combine several ledgers' answers.
+- The first fix of finding 4 still counted twice in one of two test runs. A receipt could settle before its destination's scan began and
+  yet be scanned as `ACTIVE` at its source. The source's `Exported` events now mark it.
+- My checker first excused every "pruned" answer, so only `tessera check` reported finding 1. It now requires one final outcome per order.
+
+## Left as limits
+
+A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
+ledger from starting. The other limits are in `docs/guarantees.md`.
