@@ -2,11 +2,11 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -25,8 +25,9 @@ type demoOutage struct {
 
 	// descendants are those that ledger controls.
 	descendants []receipt.State
+	startHeight uint64
 	endTime     time.Time
-	endFault    func() error
+	endFaults   []func() error
 }
 
 // outageReport is what client reads showed at the ledger of an outage.
@@ -48,10 +49,34 @@ func (o *demoOutage) beginOutage(ctx context.Context, descendants []receipt.Stat
 		}
 	}
 	o.endTime = time.Now().Add(o.duration)
-	if o.endFault, err = o.cluster.InjectFault(ctx, Fault{Kind: o.kind, Target: Selector(fmt.Sprint(o.ledger))}); err != nil {
-		return nil, err
+	for _, fault := range o.listFaults() {
+		endFault, err := o.cluster.InjectFault(ctx, fault)
+		if err != nil {
+			return nil, err
+		}
+		o.endFaults = append(o.endFaults, endFault)
 	}
-	return others, sleepUntil(ctx, time.Now().Add(outageLeadTime))
+	err = sleepUntil(ctx, time.Now().Add(outageLeadTime))
+	o.startHeight = o.findHeight(ctx)
+	return others, err
+}
+
+// findHeight returns the highest committed height among the ledger's running replicas.
+func (o *demoOutage) findHeight(ctx context.Context) (height uint64) {
+	for index := range uint8(proof.ReplicaCount) {
+		height = max(height, o.cluster.GetReplicaStatus(ctx, proof.ReplicaID{Ledger: o.ledger, Index: index}).Height)
+	}
+	return height
+}
+
+// listFaults also splits a partitioned ledger in half. A Partition does not
+// affect clients, so with a quorum the ledger would commit an auditor's evidence.
+func (o *demoOutage) listFaults() []Fault {
+	faults := []Fault{{Kind: o.kind, Target: Selector(fmt.Sprint(o.ledger))}}
+	if o.kind == Partition {
+		faults = append(faults, Fault{Kind: Partition, Target: Selector(fmt.Sprintf("%[1]d/0,%[1]d/1", o.ledger))})
+	}
+	return faults
 }
 
 // measureRecovery ends the outage after its duration and times the taint of its descendants.
@@ -59,15 +84,14 @@ func (o *demoOutage) measureRecovery(ctx context.Context, trader *demoTrader) (*
 	if err := sleepUntil(ctx, o.endTime); err != nil {
 		return nil, err
 	}
-	// A partition does not affect clients, so a read shows whether it was effective.
-	if o.kind == Partition {
-		if count, err := trader.countTainted(ctx, o.descendants, 0); err != nil || count > 0 {
-			return nil, errors.Join(fmt.Errorf("%d descendants at ledger %d are tainted during its partition", count, o.ledger), err)
-		}
+	if height := o.findHeight(ctx); height != o.startHeight {
+		return nil, fmt.Errorf("ledger %d went from height %d to %d during its outage", o.ledger, o.startHeight, height)
 	}
 	start := time.Now()
-	if err := o.endFault(); err != nil {
-		return nil, err
+	for _, endFault := range o.endFaults {
+		if err := endFault(); err != nil {
+			return nil, err
+		}
 	}
 	count, err := trader.countTainted(ctx, o.descendants, taintWaitTimeout)
 	return &outageReport{Ledger: o.ledger, DescendantCount: len(o.descendants), TaintedCount: count, TaintLatencyMs: time.Since(start).Milliseconds()}, err
