@@ -37,7 +37,7 @@ type FeedPage struct {
 func (c *Client) ReadFeed(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (FeedPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	responses := askLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
+	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
 		return c.readLedgerFeed(ctx, owner, ledger, cursor[ledger])
 	})
 	page := FeedPage{Next: FeedCursor{}}
@@ -77,7 +77,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 
 // GetFeedEnd returns the cursor that skips the past events of ledgers.
 func (c *Client) GetFeedEnd(ctx context.Context, ledgers label.Set) (FeedCursor, error) {
-	responses := askLedgers(ledgers, func(ledger label.LedgerID) (uint64, error) { return c.getHeight(ctx, ledger) })
+	responses := callLedgers(ledgers, func(ledger label.LedgerID) (uint64, error) { return c.getHeight(ctx, ledger) })
 	cursor := FeedCursor{}
 	for range cap(responses) {
 		response := <-responses

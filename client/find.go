@@ -86,7 +86,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID) (records [][]Receipt, answered label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := askAllLedgers(c, func(ledger label.LedgerID) ([]message.ReceiptView, error) { return c.Read(ctx, ledger, ids...) })
+	responses := callAllLedgers(c, func(ledger label.LedgerID) ([]message.ReceiptView, error) { return c.Read(ctx, ledger, ids...) })
 	records = make([][]Receipt, len(ids))
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
@@ -129,7 +129,7 @@ func (c *Client) addIssuersTaint(ctx context.Context, records [][]Receipt, reach
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
 	defer cancel()
-	responses := askLedgers(issuers.Intersect(reachable), func(issuer label.LedgerID) (faulty label.Set, err error) {
+	responses := callLedgers(issuers.Intersect(reachable), func(issuer label.LedgerID) (faulty label.Set, err error) {
 		answer, err := c.QueryMatching(ctx, issuer, auditfeed.QueryFaults, nil)
 		if err == nil {
 			err = json.Unmarshal(answer, &faulty)
@@ -202,17 +202,17 @@ type ledgerResponse[T any] struct {
 	err    error
 }
 
-func askAllLedgers[T any](c *Client, ask func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
-	return askLedgers(label.NewRangeSet(c.keyring.LedgerCount()), ask)
+func callAllLedgers[T any](c *Client, call func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
+	return callLedgers(label.NewRangeSet(c.keyring.LedgerCount()), call)
 }
 
-// askLedgers calls ask for each of ledgers concurrently. The capacity of the
+// callLedgers runs call for each of ledgers concurrently. The capacity of the
 // result is the number of responses.
-func askLedgers[T any](ledgers label.Set, ask func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
+func callLedgers[T any](ledgers label.Set, call func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
 	responses := make(chan ledgerResponse[T], ledgers.Len())
 	for ledger := range ledgers.All() {
 		go func() {
-			value, err := ask(ledger)
+			value, err := call(ledger)
 			responses <- ledgerResponse[T]{ledger, value, err}
 		}()
 	}

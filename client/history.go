@@ -47,7 +47,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 	for len(frontier) > 0 && !history.IsTruncated {
 		current := frontier
 		frontier = map[label.LedgerID][]receipt.ID{}
-		responses := askAllLedgers(c, func(ledger label.LedgerID) (History, error) { return c.readHistory(ctx, ledger, current[ledger]) })
+		responses := callAllLedgers(c, func(ledger label.LedgerID) (History, error) { return c.readHistory(ctx, ledger, current[ledger]) })
 		for range cap(responses) {
 			response := <-responses
 			if errors.Is(response.err, ErrUnavailable) {

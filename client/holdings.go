@@ -51,7 +51,7 @@ type HoldingsCursor struct {
 func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := askLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
+	responses := callLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
 		for cursor := new(HoldingsCursor); cursor != nil && err == nil; {
 			var page []message.ReceiptView
 			page, cursor, err = c.ListHoldingsPage(ctx, owner, ledger, *cursor, api.HoldingsRangeSize)

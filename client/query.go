@@ -88,7 +88,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 	var waiting []*stream
 	timer := time.NewTimer(nextReplicaDelay)
 	defer timer.Stop()
-	askNext := func() {
+	queryNextReplica := func() {
 		if len(candidates) > 0 {
 			replica := candidates[0]
 			candidates, waiting = candidates[1:], append(waiting, replica)
@@ -97,7 +97,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 		}
 	}
 	for range initialCount {
-		askNext()
+		queryNextReplica()
 	}
 	var lastError error
 	for responseCount, finalCount := 0, 0; finalCount < proof.QuorumSize; {
@@ -105,7 +105,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 		case <-ctx.Done():
 			return newTimeoutError(ctx, ledger, lastError)
 		case <-timer.C:
-			askNext()
+			queryNextReplica()
 		case response := <-responses:
 			waiting = slices.DeleteFunc(waiting, func(replica *stream) bool { return replica == response.replica })
 			if lastError = response.err; lastError == nil {
@@ -122,7 +122,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 			if responseCount++; responseCount >= proof.ReplicaCount {
 				timer.Reset(computeBackoff(responseCount/proof.ReplicaCount-1) / proof.ReplicaCount)
 			} else if responseCount >= initialCount || !errors.Is(lastError, errTooFewAnswers) {
-				askNext()
+				queryNextReplica()
 			}
 		}
 	}
@@ -171,7 +171,7 @@ func (c *Client) startQuery(ctx context.Context, replica proof.ReplicaID, kind s
 	defer s.unlock()
 	call := &queryCall{ctx: ctx, request: &api.Query{Tag: s.allocateTag(), Kind: kind, Body: body}, replica: s.streams[replica.Index], done: done}
 	s.queries[call.request.Tag] = call
-	s.activate()
+	s.scheduleTick()
 	s.advanceQuery(call)
 }
 

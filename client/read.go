@@ -116,7 +116,7 @@ func (s *session) sendQueuedReads() {
 		batch := &readBatch{request: &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}, entries: entries, sentAt: s.now}
 		batch.needsSpare = slices.ContainsFunc(entries, func(entry readEntry) bool { return entry.roundCount >= maxMismatches })
 		s.readBatches[batch.request.Tag] = batch
-		s.activate()
+		s.scheduleTick()
 		s.advanceReadBatch(batch)
 	}
 }

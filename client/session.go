@@ -171,8 +171,8 @@ func (s *session) flush() {
 	}
 }
 
-// activate keeps the timeout checks running. An idle session has no timer.
-func (s *session) activate() {
+// scheduleTick keeps the timeout checks running. An idle session has no timer.
+func (s *session) scheduleTick() {
 	if !s.tickScheduled {
 		s.tickScheduled = true
 		time.AfterFunc(s.pacer.getTickInterval(), s.handleTick)
@@ -203,7 +203,7 @@ func (s *session) handleTick() {
 	s.maybeRefresh()
 	s.tickScheduled = false
 	if s.trackers.count+len(s.readBatches)+len(s.queries) > 0 {
-		s.activate()
+		s.scheduleTick()
 	}
 }
 

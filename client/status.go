@@ -22,7 +22,7 @@ const requestPollInterval = time.Second
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
-	responses := askAllLedgers(c, func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
+	responses := callAllLedgers(c, func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
 	var lastError error
 	for range cap(responses) {
 		response := <-responses

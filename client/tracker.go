@@ -29,7 +29,7 @@ type tracker struct {
 	isWatch   bool // the request is not submitted to this ledger
 	canRefuse bool // a rejection or an expiry at this ledger is final
 
-	sent     replicaSet // have the entry, or have answered it for good
+	sent     replicaSet // have the entry, or have given a final answer
 	accepted replicaSet // claim that this source has decided
 	expired  replicaSet // claim that the order expired without a record
 	pruned   replicaSet // claim that their archive no longer covers the order
@@ -58,7 +58,7 @@ func (s *session) addTracker(t *tracker) {
 		t.sourceSlot.Store(t.slot)
 	}
 	s.pacer.addRetryBudget(retryBudgetPerRequest)
-	s.activate()
+	s.scheduleTick()
 	if s.advanceTracker(t); t.sent != 0 && !t.broadcast {
 		t.slot.idleUntil = s.now.Sub(s.createdAt) + s.pacer.getSilenceTimeout(t.isWatch)
 	}
@@ -101,7 +101,7 @@ func (s *session) advanceTracker(t *tracker) {
 			s.sendTracker(t, primary) // It is new, or another replica has become the primary.
 			return
 		}
-		if t.broadcast = s.isNeglected(t, primary, age) && s.pacer.spendRetryBudget(); !t.broadcast {
+		if t.broadcast = s.isStarved(t, primary, age) && s.pacer.spendRetryBudget(); !t.broadcast {
 			return
 		}
 	}
@@ -112,8 +112,8 @@ func (s *session) advanceTracker(t *tracker) {
 	}
 }
 
-// isNeglected reports whether primary has been silent, or has accepted much later requests than t.
-func (s *session) isNeglected(t *tracker, primary *stream, age time.Duration) bool {
+// isStarved reports whether primary has been silent, or has accepted much later requests than t.
+func (s *session) isStarved(t *tracker, primary *stream, age time.Duration) bool {
 	timeout := s.pacer.getSilenceTimeout(t.isWatch)
 	return age > timeout && t.accepted == 0 &&
 		(s.now.Sub(primary.decidedAt) > timeout || !t.isWatch && primary.latestAcceptedStart.Sub(t.startedAt) > timeout)

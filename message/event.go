@@ -252,43 +252,33 @@ const maxEventListLength = math.MaxUint16
 
 func (e *Event) decodeLists(reader *codec.Reader, fields eventFields) {
 	if fields&fieldReceipts != 0 {
-		e.Receipts = resize(e.Receipts, reader.ReadCount("receipt", maxEventListLength))
+		e.Receipts = codec.Resize(e.Receipts, reader.ReadCount("receipt", maxEventListLength))
 		for index := range e.Receipts {
 			e.Receipts[index].Decode(reader)
 		}
 	}
 	if fields&fieldInputs != 0 {
-		e.Inputs = resize(e.Inputs, reader.ReadCount("input", maxEventListLength))
+		e.Inputs = codec.Resize(e.Inputs, reader.ReadCount("input", maxEventListLength))
 		for index := range e.Inputs {
 			e.Inputs[index].decode(reader, len(e.Receipts))
 		}
 	}
 	if fields&fieldVersions != 0 {
-		e.Versions = resize(e.Versions, reader.ReadCount("version", maxEventListLength))
+		e.Versions = codec.Resize(e.Versions, reader.ReadCount("version", maxEventListLength))
 		for index := range e.Versions {
 			e.Versions[index].decode(reader)
 		}
 	}
 	if fields&fieldWarrants != 0 {
-		e.Warrants = resize(e.Warrants, len(e.Receipts))
+		e.Warrants = codec.Resize(e.Warrants, len(e.Receipts))
 		for index := range e.Warrants {
 			e.Warrants[index] = decodeWarrantDetails(reader)
 		}
-		e.AlreadyIssued = resize(e.AlreadyIssued, reader.ReadCount("already issued warrant", MaxWarrants))
+		e.AlreadyIssued = codec.Resize(e.AlreadyIssued, reader.ReadCount("already issued warrant", MaxWarrants))
 		for index := range e.AlreadyIssued {
-			e.AlreadyIssued[index] = decodeBounded(reader, "warrant index", MaxWarrants-1)
+			e.AlreadyIssued[index] = int(reader.ReadBounded("warrant index", MaxWarrants-1))
 		}
 	}
-}
-
-// decodeBounded reads a varint from 0 to limit.
-func decodeBounded(reader *codec.Reader, name string, limit int) int {
-	value := reader.ReadUvarint()
-	if limit < 0 || value > uint64(limit) {
-		reader.Failf("%s is %d, limit is %d", name, value, limit)
-		return 0
-	}
-	return int(value)
 }
 
 func (v *ReceiptVersion) appendTo(buffer []byte) []byte {
@@ -311,8 +301,8 @@ func (i *SettledInput) decode(reader *codec.Reader, outputCount int) {
 	reader.ReadInto(i.OwnerPrefix[:])
 	i.Source = label.LedgerID(reader.ReadUint8())
 	i.SourceHeight = reader.ReadUvarint()
-	i.FirstOutput = decodeBounded(reader, "first output index", outputCount)
-	i.OutputCount = decodeBounded(reader, "output count", outputCount-i.FirstOutput)
+	i.FirstOutput = int(reader.ReadBounded("first output index", uint64(outputCount)))
+	i.OutputCount = int(reader.ReadBounded("output count", uint64(outputCount-i.FirstOutput)))
 }
 
 // ParseEvent decodes exactly one Event.

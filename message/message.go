@@ -126,7 +126,7 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
 	switch m.Kind {
 	case KindExport:
 		m.Signatures = decodeSignatures(reader, &m.Order.Order, m.Signatures)
-		m.Labels = resize(m.Labels, reader.ReadCount("label", len(m.States)))
+		m.Labels = codec.Resize(m.Labels, reader.ReadCount("label", len(m.States)))
 		for index := range m.Labels {
 			m.Labels[index].Decode(reader)
 		}

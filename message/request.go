@@ -247,7 +247,7 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 	r.Reference = string(reader.ReadBytes())
 	switch r.Kind {
 	case RequestIssue:
-		r.Warrants = resize(r.Warrants, reader.ReadCount("warrant", MaxWarrants))
+		r.Warrants = codec.Resize(r.Warrants, reader.ReadCount("warrant", MaxWarrants))
 		for index := range r.Warrants {
 			r.Warrants[index].decode(reader)
 		}
@@ -257,7 +257,7 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 		reader.ReadInto(r.Input.Digest[:])
 		reader.ReadInto(r.Input.Owner[:])
 	case RequestEndorse, RequestRead:
-		r.ReceiptIDs = resize(r.ReceiptIDs, reader.ReadCount("receipt ID", MaxReceiptIDs))
+		r.ReceiptIDs = codec.Resize(r.ReceiptIDs, reader.ReadCount("receipt ID", MaxReceiptIDs))
 		for index := range r.ReceiptIDs {
 			reader.ReadInto(r.ReceiptIDs[index][:])
 		}

@@ -35,7 +35,7 @@ func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSig
 func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []OwnerSignature) []OwnerSignature {
 	signatures = signatures[:0]
 	for inputCount := order.InputCount(); ; {
-		inputIndex := decodeBounded(reader, "signer's input number", inputCount) - 1
+		inputIndex := int(reader.ReadBounded("signer's input number", uint64(inputCount))) - 1
 		if inputIndex < 0 {
 			return signatures
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -85,7 +86,7 @@ func (s *Statement) buildSteps() {
 	for index := range s.Steps {
 		digestCount += len(s.Steps[index].Outputs)
 	}
-	s.digests = resize(s.digests, digestCount)
+	s.digests = codec.Resize(s.digests, digestCount)
 	digests := s.digests
 	for index := range s.Steps {
 		step := &s.Steps[index]

@@ -104,5 +104,5 @@ func (c *CertifiedHeader) Decode(reader *codec.Reader) {
 
 // ParseCertifiedHeader decodes exactly one CertifiedHeader.
 func ParseCertifiedHeader(encoded []byte) (CertifiedHeader, error) {
-	return parse[CertifiedHeader](encoded)
+	return codec.Parse[CertifiedHeader](encoded)
 }

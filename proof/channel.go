@@ -92,8 +92,8 @@ func (p *ChannelProof) appendTo(buffer []byte) []byte {
 func (p *ChannelProof) decode(reader *codec.Reader) {
 	p.Certified.Decode(reader)
 	p.Receiver = label.LedgerID(reader.ReadUint8())
-	p.Acknowledged = readBounded(reader, "acknowledged batch count", maxCounter)
-	p.Steps = resize(p.Steps, reader.ReadCount("hash step", maxHashSteps))
+	p.Acknowledged = reader.ReadBounded("acknowledged batch count", maxCounter)
+	p.Steps = codec.Resize(p.Steps, reader.ReadCount("hash step", maxHashSteps))
 	for index := range p.Steps {
 		p.Steps[index].IsLeft = reader.ReadBool()
 		reader.ReadInto(p.Steps[index].Sibling[:])

@@ -83,4 +83,4 @@ func (d *Declaration) Decode(reader *codec.Reader) {
 }
 
 // ParseDeclaration decodes exactly one Declaration.
-func ParseDeclaration(encoded []byte) (Declaration, error) { return parse[Declaration](encoded) }
+func ParseDeclaration(encoded []byte) (Declaration, error) { return codec.Parse[Declaration](encoded) }

@@ -96,9 +96,9 @@ func (d *Delivery) Decode(reader *codec.Reader) {
 	start := reader.Offset()
 	d.decode(reader)
 	d.Links.Decode(reader, MaxDeliveryLinks)
-	d.FirstSequence = readBounded(reader, "first sequence number", maxCounter)
+	d.FirstSequence = reader.ReadBounded("first sequence number", maxCounter)
 	reader.ReadInto(d.Previous[:])
-	d.Batches = resize(d.Batches, reader.ReadCount("batch", MaxDeliveryBatches))
+	d.Batches = codec.Resize(d.Batches, reader.ReadCount("batch", MaxDeliveryBatches))
 	for index := range d.Batches {
 		batch := &d.Batches[index]
 		batch.Time = receipt.Timestamp(reader.ReadUint64())

@@ -8,6 +8,12 @@ import (
 	"github.com/tevora-clearing/tessera/internal/merkle"
 )
 
+// Limits of a MerklePath.
+const (
+	maxTreeDepth  = 30
+	maxTreeLeaves = 1 << maxTreeDepth
+)
+
 // ErrInvalidProof reports data that its certified header does not commit to.
 var ErrInvalidProof = errors.New("invalid proof")
 
@@ -25,13 +31,13 @@ func (p *MerklePath) computeRoot(leaf Hash) (Hash, bool) {
 }
 
 func (p *MerklePath) appendTo(buffer []byte) []byte {
-	return appendHashes(codec.AppendCount(codec.AppendCount(buffer, p.Index), p.LeafCount), p.Hashes)
+	return codec.AppendHashes(codec.AppendCount(codec.AppendCount(buffer, p.Index), p.LeafCount), p.Hashes)
 }
 
 func (p *MerklePath) decode(reader *codec.Reader) {
-	p.Index = int(readBounded(reader, "leaf index", maxTreeLeaves))
-	p.LeafCount = int(readBounded(reader, "leaf count", maxTreeLeaves))
-	p.Hashes = readHashes(reader, p.Hashes, "Merkle path hash", maxTreeDepth)
+	p.Index = int(reader.ReadBounded("leaf index", maxTreeLeaves))
+	p.LeafCount = int(reader.ReadBounded("leaf count", maxTreeLeaves))
+	p.Hashes = reader.ReadHashes(p.Hashes, "Merkle path hash", maxTreeDepth)
 }
 
 // EventProof proves that a ledger certified an event.
@@ -74,4 +80,4 @@ func (p *EventProof) Decode(reader *codec.Reader) {
 }
 
 // ParseEventProof decodes exactly one EventProof.
-func ParseEventProof(encoded []byte) (EventProof, error) { return parse[EventProof](encoded) }
+func ParseEventProof(encoded []byte) (EventProof, error) { return codec.Parse[EventProof](encoded) }

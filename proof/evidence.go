@@ -133,4 +133,4 @@ func (e *Evidence) Decode(reader *codec.Reader) {
 }
 
 // ParseEvidence decodes exactly one Evidence.
-func ParseEvidence(encoded []byte) (Evidence, error) { return parse[Evidence](encoded) }
+func ParseEvidence(encoded []byte) (Evidence, error) { return codec.Parse[Evidence](encoded) }

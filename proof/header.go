@@ -10,6 +10,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// maxCounter bounds heights and sequence numbers, so that sums of them cannot overflow.
+const maxCounter = 1 << 62
+
 // Hash is a SHA-256 hash.
 type Hash = [32]byte
 
@@ -69,9 +72,9 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 func (h *Header) Decode(reader *codec.Reader) {
 	reader.ReadInto(h.Network[:])
 	h.Ledger = label.LedgerID(reader.ReadUint8())
-	h.Height = readBounded(reader, "height", maxCounter)
+	h.Height = reader.ReadBounded("height", maxCounter)
 	reader.ReadInto(h.Parent[:])
-	h.Epoch = uint32(readBounded(reader, "epoch", math.MaxUint32))
+	h.Epoch = uint32(reader.ReadBounded("epoch", math.MaxUint32))
 	h.Time = receipt.Timestamp(reader.ReadUint64())
 	reader.ReadInto(h.InputsDigest[:])
 	reader.ReadInto(h.EventsRoot[:])

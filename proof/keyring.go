@@ -68,6 +68,16 @@ func (k *Keyring) Network() receipt.NetworkID { return k.Manifest().Network }
 // LedgerCount returns the number of ledgers in the latest manifest.
 func (k *Keyring) LedgerCount() int { return len(k.Manifest().Ledgers) }
 
+// Revision returns a number that increases whenever k learns a manifest or a key epoch.
+func (k *Keyring) Revision() uint64 {
+	contents := k.contents.Load()
+	revision := contents.manifest.Version
+	for _, epochs := range contents.epochs {
+		revision += uint64(len(epochs) - 1)
+	}
+	return revision
+}
+
 // Verifier returns the signature verifier of k.
 func (k *Keyring) Verifier() signature.Verifier { return k.verifier }
 

@@ -97,7 +97,7 @@ func (p *StatementProof) Decode(reader *codec.Reader) {
 
 // ParseStatementProof decodes exactly one StatementProof.
 func ParseStatementProof(encoded []byte) (StatementProof, error) {
-	return parse[StatementProof](encoded)
+	return codec.Parse[StatementProof](encoded)
 }
 
 // Relay gives an issuer statements that their authors sent to other ledgers.
@@ -142,4 +142,4 @@ func (r *Relay) Decode(reader *codec.Reader) {
 }
 
 // ParseRelay decodes exactly one Relay.
-func ParseRelay(encoded []byte) (Relay, error) { return parse[Relay](encoded) }
+func ParseRelay(encoded []byte) (Relay, error) { return codec.Parse[Relay](encoded) }

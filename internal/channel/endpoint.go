@@ -66,7 +66,7 @@ type Endpoint struct {
 // NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
 // HandleCommit brings it to the last committed block.
 func NewEndpoint(config Config) *Endpoint {
-	return &Endpoint{config: config, options: config.State.options, nextDue: Never, pendingSince: Never}
+	return &Endpoint{config: config, options: config.State.options, nextDue: receipt.Never, pendingSince: receipt.Never}
 }
 
 func (e *Endpoint) getPeer(id label.LedgerID) *peerState {

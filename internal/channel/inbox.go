@@ -27,7 +27,7 @@ type entry struct {
 	// source indexes queue.usage.
 	source                int
 	isVerified, isInvalid bool
-	// readySince is when the delivery could first be applied, or Never.
+	// readySince is when the delivery could first be applied, or receipt.Never.
 	readySince receipt.Timestamp
 }
 
@@ -110,7 +110,7 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 	for len(e.queues) <= int(id) {
 		e.queues = append(e.queues, queue{})
 	}
-	added := &entry{Delivery: delivery, source: int(from.Index), readySince: Never}
+	added := &entry{Delivery: delivery, source: int(from.Index), readySince: receipt.Never}
 	if isForwarded {
 		added.source += proof.ReplicaCount
 	}
@@ -166,7 +166,7 @@ func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
 // pruneQueues drops invalid and obsolete entries. Entries that have become
 // applicable are ready since now.
 func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
-	e.pendingSince = Never
+	e.pendingSince = receipt.Never
 	for index := range e.queues {
 		queue, peer := &e.queues[index], e.getPeer(label.LedgerID(index))
 		queue.entries = slices.DeleteFunc(queue.entries, func(queued *entry) bool {
@@ -177,7 +177,7 @@ func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
 			if peer.isChangedBy(queued.Delivery) {
 				queued.readySince = min(queued.readySince, now)
 			} else {
-				queued.readySince = Never
+				queued.readySince = receipt.Never
 			}
 			e.pendingSince = min(e.pendingSince, queued.readySince)
 			return false
@@ -187,5 +187,5 @@ func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
 
 // OldestPending returns since when a queued delivery has been ready for a block.
 func (e *Endpoint) OldestPending() (since receipt.Timestamp, found bool) {
-	return e.pendingSince, e.pendingSince != Never
+	return e.pendingSince, e.pendingSince != receipt.Never
 }

@@ -125,7 +125,7 @@ func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool,
 }
 
 func (l *testLedger) advanceEndpoints() (next receipt.Timestamp) {
-	next = Never
+	next = receipt.Never
 	for _, endpoint := range l.endpoints {
 		next = min(next, endpoint.Advance(l.network.now))
 	}
@@ -179,7 +179,7 @@ func (n *testNetwork) expectIdle() {
 	n.t.Helper()
 	n.expectDelivered()
 	for _, ledger := range n.ledgers {
-		if next := ledger.advanceEndpoints(); next != Never || ledger.state.outbox.Len() > 0 {
+		if next := ledger.advanceEndpoints(); next != receipt.Never || ledger.state.outbox.Len() > 0 {
 			n.t.Fatalf("ledger %d has %d outbox batches and a timer at %d, expected neither", ledger.id, ledger.state.outbox.Len(), next)
 		}
 		for _, endpoint := range ledger.endpoints {

@@ -4,14 +4,8 @@
 package channel
 
 import (
-	"math"
 	"time"
-
-	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// Never is the time of a timer that is not set.
-const Never = receipt.Timestamp(math.MaxInt64)
 
 // Options holds the timers and limits of channels.
 type Options struct {

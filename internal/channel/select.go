@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -31,7 +32,7 @@ func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 				e.verifyEntries(queued)
 			}
 		}
-		e.pruneQueues(Never)
+		e.pruneQueues(receipt.Never)
 		entries = e.selectEntries(maxBytes)
 	}
 	deliveries := make([]*proof.Delivery, len(entries))

@@ -49,7 +49,7 @@ type sender struct {
 	fallbackReceivers proof.SignerSet
 	peerView          uint64
 
-	// waitingSenders are owed an acknowledgement, no earlier than repeatTime.
+	// waitingSenders need an acknowledgement, no earlier than repeatTime.
 	waitingSenders proof.SignerSet
 	repeatTime     receipt.Timestamp
 	// receivedCount is that of the previous commit.
@@ -83,10 +83,10 @@ func (e *Endpoint) updateHoldTime(now receipt.Timestamp) {
 
 func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 	for len(e.senders) < len(e.peers) {
-		e.senders = append(e.senders, sender{sendTime: Never, retransmitTime: Never})
+		e.senders = append(e.senders, sender{sendTime: receipt.Never, retransmitTime: receipt.Never})
 	}
 	e.updateHoldTime(now)
-	e.nextDue = Never
+	e.nextDue = receipt.Never
 	for id := range e.peers {
 		peer, sender := &e.peers[id], &e.senders[id]
 		if peer.sentCount == 0 && peer.receivedCount == 0 {
@@ -94,7 +94,7 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 		}
 		if isNewView || sender.peerView != peer.view {
 			// A replaced leader, on either side, may have lost what was in flight.
-			sender.peerView, sender.fallbackEnd, sender.attemptCount, sender.retransmitTime = peer.view, 0, 0, Never
+			sender.peerView, sender.fallbackEnd, sender.attemptCount, sender.retransmitTime = peer.view, 0, 0, receipt.Never
 			sender.rewindTo(peer)
 		}
 		if id < len(e.queues) && peer.receivedCount > sender.receivedCount {
@@ -104,7 +104,7 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 		sender.receivedCount = peer.receivedCount
 		e.updateRetransmitTimer(now, peer, sender)
 		if e.getRank() != 0 && now >= sender.fallbackEnd {
-			sender.sendTime = Never
+			sender.sendTime = receipt.Never
 		} else if e.updateSendTimer(now, peer, sender); isNewView {
 			sender.sendTime = now // The certificate tells the peer who leads.
 		}
@@ -125,12 +125,12 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 			sender.rewindTo(peer)
 		}
 		// After several attempts, the time measures an outage and not a backlog.
-		if sender.retransmitTime != Never && sender.attemptCount <= 1 {
+		if sender.retransmitTime != receipt.Never && sender.attemptCount <= 1 {
 			sender.latency = max(sender.latency*3/4, now.Sub(sender.timerStart)>>sender.attemptCount)
 		}
-		sender.attemptCount, sender.retransmitTime = 0, Never
+		sender.attemptCount, sender.retransmitTime = 0, receipt.Never
 	}
-	if sender.retransmitTime == Never && peer.acknowledgedCount < peer.sentCount {
+	if sender.retransmitTime == receipt.Never && peer.acknowledgedCount < peer.sentCount {
 		// Any progress satisfies the leader. A follower expects all current
 		// batches, so that a leader cannot delay them by sending slowly.
 		if sender.expectedCount = peer.sentCount; e.getRank() == 0 {
@@ -158,7 +158,7 @@ func (e *Endpoint) canSendBatches(peer *peerState, sender *sender) bool {
 }
 
 func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
-	due := Never
+	due := receipt.Never
 	if e.canSendBatches(peer, sender) {
 		due = now.Add(e.options.HoldTime + e.extraHoldTime)
 		if peer.urgentCount > sender.nextCount || peer.sentBytes-sender.nextBytes >= uint64(e.options.DeliveryBytes) {
@@ -173,7 +173,7 @@ func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sende
 	sender.sendTime = min(sender.sendTime, due)
 }
 
-// Advance sends the deliveries that are due, and returns when the next is, or Never.
+// Advance sends the deliveries that are due, and returns when the next is, or receipt.Never.
 func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
 	if now < e.lastAdvance {
 		e.shiftTimers(now - e.lastAdvance)
@@ -181,7 +181,7 @@ func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
 	if e.lastAdvance = now; now < e.nextDue {
 		return e.nextDue
 	}
-	e.nextDue = Never
+	e.nextDue = receipt.Never
 	for index := range e.senders {
 		id, sender := label.LedgerID(index), &e.senders[index]
 		if now >= sender.sendTime {
@@ -204,7 +204,7 @@ func (e *Endpoint) shiftTimers(offset receipt.Timestamp) {
 	for index := range e.senders {
 		s := &e.senders[index]
 		for _, timer := range []*receipt.Timestamp{&s.sendTime, &s.retransmitTime, &s.fallbackEnd, &s.repeatTime} {
-			if *timer != Never {
+			if *timer != receipt.Never {
 				*timer += offset
 			}
 		}
@@ -228,7 +228,7 @@ func (e *Endpoint) sendNewBatches(now receipt.Timestamp, id label.LedgerID) {
 		e.sendFrame(id, receivers, e.encodeAcknowledgement(id))
 	}
 	sender.reportedCount, sender.reportedBytes = peer.receivedCount, peer.receivedBytes
-	sender.lastSendTime, sender.sendTime = now, Never
+	sender.lastSendTime, sender.sendTime = now, receipt.Never
 }
 
 // retransmitOldest sends one delivery to two rotating receivers, which is enough

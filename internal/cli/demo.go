@@ -44,7 +44,7 @@ func newDemoCommand(env *environment) *cobra.Command {
 	return command
 }
 
-// demo narrates real orders, and fails if one has an unexpected result.
+// demo submits and prints real orders, and fails if one has an unexpected result.
 type demo struct {
 	*session
 	output  io.Writer

@@ -98,7 +98,7 @@ func newEvidenceVerifyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "verify FILE", Short: "Verify an evidence file offline, from the manifest alone", Args: cobra.ExactArgs(1)}
 	manifestPath := command.Flags().String("manifest", "", "manifest `FILE` (default: the profile's)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		manifest, err := identity.ReadManifestFile(cmp.Or(*manifestPath, identity.Profile{Directory: env.directory}.ManifestPath()))
+		manifest, err := identity.ReadManifestFile(cmp.Or(*manifestPath, env.getProfile().ManifestPath()))
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ func newKeyCommand(env *environment) *cobra.Command {
 	command.AddCommand(&cobra.Command{
 		Use: "create NAME", Short: "Generate a key; an existing one is never replaced", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			key, err := identity.Profile{Directory: env.directory}.CreateKey(arguments[0])
+			key, err := env.getProfile().CreateKey(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -26,7 +26,7 @@ func newKeyCommand(env *environment) *cobra.Command {
 	}, &cobra.Command{
 		Use: "list", Short: "List the names and public keys", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			keys, err := identity.Profile{Directory: env.directory}.ListKeys()
+			keys, err := env.getProfile().ListKeys()
 			if err != nil {
 				return err
 			}

@@ -79,7 +79,7 @@ func newOrderSignCommand(env *environment) *cobra.Command {
 				return err
 			}
 		}
-		keys := wallet.Wallet{Profile: identity.Profile{Directory: env.directory}}
+		keys := wallet.Wallet{Profile: env.getProfile()}
 		if err := keys.SignDraft(request, *keyName); err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func newOrderSubmitCommand(env *environment) *cobra.Command {
 }
 
 func (env *environment) loadOrder(path string) (*proof.Manifest, *client.Request, error) {
-	manifest, err := identity.Profile{Directory: env.directory}.LoadManifest()
+	manifest, err := env.getProfile().LoadManifest()
 	if err != nil {
 		return nil, nil, err
 	}

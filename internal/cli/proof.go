@@ -46,7 +46,7 @@ func newProofVerifyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "verify FILE", Short: "Verify a proof against the manifest (offline)", Args: cobra.ExactArgs(1)}
 	manifestPath := command.Flags().String("manifest", "", "manifest file (default: the profile's)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		manifest, err := identity.ReadManifestFile(cmp.Or(*manifestPath, identity.Profile{Directory: env.directory}.ManifestPath()))
+		manifest, err := identity.ReadManifestFile(cmp.Or(*manifestPath, env.getProfile().ManifestPath()))
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (env *environment) openSession() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile := identity.Profile{Directory: env.directory}
+	profile := env.getProfile()
 	return &session{env: env, client: connection, profile: profile, wallet: &wallet.Wallet{Client: connection, Profile: profile}}, nil
 }
 

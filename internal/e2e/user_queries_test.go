@@ -51,10 +51,10 @@ func testParticipantPrivacy(t *testing.T, authority profile) {
 	requireDeepEqual(t, "feed", feed.Events, history.Events)
 
 	denials := map[string]error{}
-	impostor := client.Owner{PublicKey: other.PublicKey(), Signer: own}
+	mismatchedOwner := client.Owner{PublicKey: other.PublicKey(), Signer: own}
 	_, _, denials["holdings without a key"] = sdk.ListHoldings(ctx, client.Owner{PublicKey: other.PublicKey()}, ledgers)
-	_, _, denials["holdings with another key"] = sdk.ListHoldings(ctx, impostor, ledgers)
-	_, denials["feed with another key"] = sdk.ReadFeed(ctx, impostor, ledgers, nil)
+	_, _, denials["holdings with another key"] = sdk.ListHoldings(ctx, mismatchedOwner, ledgers)
+	_, denials["feed with another key"] = sdk.ReadFeed(ctx, mismatchedOwner, ledgers, nil)
 	_, denials["warrant search"] = sdk.FindWarrant(ctx, 0, issued.Event().Warrants[1].Number)
 	for name, grant := range map[string]struct {
 		ledger   label.LedgerID

@@ -110,7 +110,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/ledgers/{ledger}/exposure": g.getExposure,
 		"POST /v1/evidence/verify":          g.verifyEvidence,
 		"POST /v1/evidence/submit":          g.submitEvidence,
-		"GET /v1/reconciliation":            g.reconcile,
+		"GET /v1/reconciliation":            g.getReconciliation,
 	}
 }
 

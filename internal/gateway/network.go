@@ -103,6 +103,6 @@ func (g *gateway) getExposure(request *http.Request) (any, error) {
 	}{exposure, selected}, err
 }
 
-func (g *gateway) reconcile(request *http.Request) (any, error) {
+func (g *gateway) getReconciliation(request *http.Request) (any, error) {
 	return incident.Reconcile(request.Context(), g.client)
 }

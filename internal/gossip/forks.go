@@ -9,7 +9,7 @@ import (
 func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	ledger := delivery.Sender()
 	if int(ledger) >= len(n.chains) {
-		n.followKeyring()
+		n.syncWithKeyring()
 	}
 	// An acknowledgement alone has no links, and would break the chain.
 	if len(delivery.Batches) == 0 || int(ledger) >= len(n.chains) {

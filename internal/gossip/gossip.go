@@ -3,9 +3,9 @@
 // manifest; and their clocks. It does no I/O.
 //
 // A replica talks to the replica with its own index in every other ledger, and
-// to its own ledger's replicas. The four take turns, so two ledgers compare
-// heads once per Interval, and one lying replica in each spoils at most two of
-// four turns. Replicas whose knowledge has been acknowledged send nothing.
+// to its own ledger's replicas. The four alternate round-robin, so two ledgers compare
+// heads once per Interval, and one lying replica in each suppresses at most two of
+// four rounds. Replicas whose knowledge has been acknowledged send nothing.
 package gossip
 
 import (
@@ -52,9 +52,9 @@ type peer struct {
 	// acknowledged is the last Node.version that the peer has received.
 	acknowledged uint64
 	// version, manifestVersion and epochs are from its last summary, if hasReplied.
-	hasReplied, isOwedAcknowledgement bool
-	version, manifestVersion          uint64
-	epochs                            []uint64
+	hasReplied, isAcknowledgementPending bool
+	version, manifestVersion             uint64
+	epochs                               []uint64
 	// heads holds its heads by ledger. Those in unchecked have not matched this replica's chain.
 	heads       []head
 	unchecked   label.Set
@@ -87,21 +87,17 @@ func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Opti
 	for index := range uint8(proof.ReplicaCount) {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
-	n.followKeyring()
+	n.syncWithKeyring()
 	n.silentLedgers = label.NewRangeSet(len(n.chains)).Subtract(label.NewSet(id.Ledger))
 	return n
 }
 
-// followKeyring adds admitted ledgers and notices new keys.
-func (n *Node) followKeyring() {
-	manifest := n.keyring.Manifest()
-	for len(n.chains) < len(manifest.Ledgers) {
+// syncWithKeyring adds admitted ledgers and notices new keys.
+func (n *Node) syncWithKeyring() {
+	version := n.keyring.Revision()
+	for len(n.chains) < n.keyring.LedgerCount() {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: label.LedgerID(len(n.chains)), Index: n.id.Index}})
 		n.chains = append(n.chains, chain{})
-	}
-	version := manifest.Version
-	for ledger := range n.chains {
-		version += uint64(n.keyring.CurrentEpoch(label.LedgerID(ledger)))
 	}
 	if version != n.keyringVersion {
 		n.keyringVersion = version
@@ -130,14 +126,14 @@ func (n *Node) Advance(now receipt.Timestamp) receipt.Timestamp {
 	phase := interval * int64(n.id.Ledger) / int64(len(n.chains))
 	round := (int64(now) - phase) / interval
 	n.nextRound = receipt.Timestamp((round+1)*interval + phase)
-	n.followKeyring()
+	n.syncWithKeyring()
 	for index, peer := range n.peers {
 		if peer.id == n.id {
 			continue
 		}
-		hasTurn := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
-		n.checkHeads(peer, hasTurn)
-		if isProbe := n.needsProbe(peer); isProbe || (hasTurn && (peer.isOwedAcknowledgement || n.hasUpdatesFor(peer))) {
+		isScheduled := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
+		n.checkHeads(peer, isScheduled)
+		if isProbe := n.needsProbe(peer); isProbe || (isScheduled && (peer.isAcknowledgementPending || n.hasUpdatesFor(peer))) {
 			n.sendSummary(peer, isProbe || !peer.hasReplied, nil)
 		}
 	}
@@ -183,7 +179,7 @@ func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
 	if peer.hasReplied && peer.manifestVersion < manifest.Version {
 		outgoing.manifest = manifest.Encode()
 	}
-	peer.isOwedAcknowledgement = false
+	peer.isAcknowledgementPending = false
 	n.host.SendGossip(peer.id, outgoing.appendTo(nil))
 }
 
@@ -200,7 +196,7 @@ func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encode
 	if peer == nil {
 		return err
 	}
-	peer.isOwedAcknowledgement = peer.isOwedAcknowledgement || received.needsAcknowledgement
+	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
 	if peer.acknowledged = received.acknowledged; received.isProbe || received.acknowledged > n.version {
 		peer.acknowledged = 0
@@ -219,7 +215,7 @@ func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encode
 }
 
 func (n *Node) learnKeys(received *summary) error {
-	defer n.followKeyring()
+	defer n.syncWithKeyring()
 	if len(received.manifest) > 0 && received.manifestVersion > n.keyring.Manifest().Version {
 		manifest, err := proof.ParseManifest(received.manifest)
 		if err != nil {

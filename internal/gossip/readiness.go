@@ -69,8 +69,8 @@ func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) 
 // needsProbe renews an agreement two rounds before it ends, so that a ledger
 // whose clock is behind does not interrupt this one.
 func (n *Node) needsProbe(peer *peer) bool {
-	isClockInDoubt := n.isClockSuspect || n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
-	return peer.id.Ledger != n.id.Ledger && (isClockInDoubt || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger)))
+	needsClockSample := n.isClockSuspect || n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
+	return peer.id.Ledger != n.id.Ledger && (needsClockSample || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger)))
 }
 
 // CheckReady returns why the replica must not prepare a new block now. Block

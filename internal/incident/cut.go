@@ -34,7 +34,7 @@ type holding struct {
 	isSuspect bool
 }
 
-// ledgerCut is one replica's account of its ledger at height: a scan, which
+// ledgerCut is one replica's view of its ledger at height: a scan, which
 // spans many blocks, corrected by the events of those blocks.
 type ledgerCut struct {
 	client  *client.Client

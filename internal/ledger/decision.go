@@ -40,9 +40,6 @@ const (
 	DecisionRefused
 )
 
-// HasOutcome reports whether the decision's block has an outcome event for the request.
-func (s DecisionState) HasOutcome() bool { return s > DecisionExported }
-
 const decisionSize = 10
 
 type decision struct {

@@ -31,17 +31,6 @@ type Config struct {
 	ParkedStepMemoryBytes int
 }
 
-// Output receives the effects of a block. It must copy its arguments.
-type Output interface {
-	// SendMessage appends a message to the channel to another ledger, which
-	// may be missing from the manifest. A client is waiting for an urgent one.
-	SendMessage(to label.LedgerID, encoded []byte, urgent bool)
-	// EmitEvent appends an encoded message.Event to the block.
-	EmitEvent(encoded []byte)
-	// AddIndexKey makes the archive find the block under key. Keys may repeat.
-	AddIndexKey(key uint64)
-}
-
 // BlockContext holds the inputs of a block besides its requests and batches.
 type BlockContext struct {
 	Height uint64
@@ -66,19 +55,19 @@ type Ledger struct {
 	pinChanges []pinChange
 
 	// Reused buffers. None keeps its contents from one step to the next.
-	record        record
-	recordBuffer  []byte
-	valueBuffer   []byte
-	encodeBuffer  []byte
-	views         []message.ReceiptView
-	versions      []message.ReceiptVersion
-	export        exportBuffers
-	settlement    settlement
-	step          registryStep
-	awakenedSteps []byte
-	received      preparedMessage
-	order         message.Request
-	prefetchKeys  prefetchKeys
+	record       record
+	recordBuffer []byte
+	valueBuffer  []byte
+	encodeBuffer []byte
+	views        []message.ReceiptView
+	versions     []message.ReceiptVersion
+	export       exportBuffers
+	settlement   settlement
+	step         registryStep
+	readySteps   []byte
+	received     preparedMessage
+	order        message.Request
+	prefetchKeys prefetchKeys
 }
 
 // New declares the ledger's tables in store and returns the ledger.
@@ -208,42 +197,9 @@ func (l *Ledger) drainLocalWork() {
 	}
 }
 
-func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgent bool) {
-	if to == l.id {
-		l.localMessages = extend(l.localMessages)
-		last := &l.localMessages[len(l.localMessages)-1]
-		*last = outgoing.AppendTo((*last)[:0])
-		return
-	}
-	l.encodeBuffer = outgoing.AppendTo(l.encodeBuffer[:0])
-	l.output.SendMessage(to, l.encodeBuffer, urgent)
-}
-
-func (l *Ledger) emitEvent(event *message.Event) {
-	l.encodeBuffer = event.AppendTo(l.encodeBuffer[:0])
-	l.output.EmitEvent(l.encodeBuffer)
-	if event.ID != (receipt.OrderID{}) {
-		l.output.AddIndexKey(message.IndexKeyOfOrder(event.ID))
-	}
-	if event.Kind == message.EventReadResult {
-		return
-	}
-	for index := range event.Receipts {
-		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Receipts[index].State.ID))
-	}
-	for index := range event.Versions {
-		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Versions[index].ID))
-	}
-	for index := range event.Inputs {
-		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
-			l.output.AddIndexKey(message.IndexKeyOfReceipt(input.ID))
-		}
-	}
-}
-
-// extend lengthens values by one element. An element within the old capacity
+// extendSlice lengthens values by one element. An element within the old capacity
 // keeps its contents, so that its slices can be reused.
-func extend[T any](values []T) []T {
+func extendSlice[T any](values []T) []T {
 	if len(values) < cap(values) {
 		return values[:len(values)+1]
 	}

@@ -226,7 +226,7 @@ func (n *network) advanceTime(duration time.Duration, stalled label.Set, afterBl
 	for end := n.now.Add(duration); ; afterBlock() {
 		due, next := end+1, label.LedgerID(0)
 		for id := range label.NewRangeSet(len(n.nodes)).Subtract(stalled).All() {
-			if timer := n.nodes[id].NextTimer(); timer != ledger.NoTimer && timer.Add(-n.nodes[id].clockOffset) < due {
+			if timer := n.nodes[id].NextTimer(); timer != receipt.Never && timer.Add(-n.nodes[id].clockOffset) < due {
 				due, next = timer.Add(-n.nodes[id].clockOffset), id
 			}
 		}

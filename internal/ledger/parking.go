@@ -33,10 +33,10 @@ func (l *Ledger) parkStep(step *registryStep, missing *consumedDigest) {
 	}
 }
 
-// retryAwakenedSteps applies the queued parked steps, and those that they enable. It overwrites l.step.
-func (l *Ledger) retryAwakenedSteps() {
-	for offset := 0; offset < len(l.awakenedSteps); offset += len(StepKey{}) {
-		key := StepKey(l.awakenedSteps[offset:])
+// retryReadySteps applies the queued parked steps, and those that they enable. It overwrites l.step.
+func (l *Ledger) retryReadySteps() {
+	for offset := 0; offset < len(l.readySteps); offset += len(StepKey{}) {
+		key := StepKey(l.readySteps[offset:])
 		if !l.loadParkedStep(key) {
 			continue
 		}
@@ -46,7 +46,7 @@ func (l *Ledger) retryAwakenedSteps() {
 			l.parkedSteps.Delete(key[:])
 		}
 	}
-	l.awakenedSteps = l.awakenedSteps[:0]
+	l.readySteps = l.readySteps[:0]
 }
 
 func (l *Ledger) loadParkedStep(key StepKey) bool {

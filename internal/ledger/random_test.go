@@ -260,7 +260,7 @@ func (s *schedule) checkConservation() {
 			s.t.Errorf("ledger %d still needs the block at height %d", id, height)
 		}
 		expected := ledger.RecordCounts{Receipts: counts.Receipts, Tombstones: counts.Tombstones, RegisteredDigests: digestCounts[id]}
-		if counts != expected || issuer.NextTimer() != ledger.NoTimer {
+		if counts != expected || issuer.NextTimer() != receipt.Never {
 			s.t.Errorf("ledger %d has records %+v and next timer %d, expected %+v and none", id, counts, issuer.NextTimer(), expected)
 		}
 	}

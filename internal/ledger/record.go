@@ -164,6 +164,6 @@ func (l *Ledger) fillView(view *message.ReceiptView, source *record) {
 
 // appendView appends the view of source to l.views.
 func (l *Ledger) appendView(source *record) {
-	l.views = extend(l.views)
+	l.views = extendSlice(l.views)
 	l.fillView(&l.views[len(l.views)-1], source)
 }

@@ -95,7 +95,7 @@ func (l *Ledger) registerStatement(statement *preparedMessage) {
 		}
 		missing := l.applyStep(&l.step)
 		if missing == nil {
-			l.retryAwakenedSteps()
+			l.retryReadySteps()
 		} else if key := l.step.makeKey(); !l.relayedSteps.Delete(key[:]) {
 			l.parkStep(&l.step, missing)
 		}
@@ -109,7 +109,7 @@ func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) 
 			if l.selectStep(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
 				key := l.step.makeKey()
 				l.relayedSteps.Put(key[:], nil)
-				l.retryAwakenedSteps()
+				l.retryReadySteps()
 			}
 		}
 		if statement.issuers.Contains(l.id) {
@@ -132,7 +132,7 @@ func (l *Ledger) registerOwnSettlement(s *settlement) {
 			l.registerDigests([]receipt.Digest{s.outputs[index].Digest()})
 		}
 	}
-	l.retryAwakenedSteps()
+	l.retryReadySteps()
 }
 
 // applyStep replaces the step's consumed digests by its produced ones. If one
@@ -168,7 +168,7 @@ func (l *Ledger) findMissingDigest(consumed []consumedDigest) *consumedDigest {
 func (l *Ledger) registerDigests(digests []receipt.Digest) {
 	for index := range digests {
 		l.registry.Put(digests[index][:], nil)
-		l.awakenedSteps = l.stepWaiters.takeValues(l.awakenedSteps, digests[index])
+		l.readySteps = l.stepWaiters.takeValues(l.readySteps, digests[index])
 	}
 }
 

@@ -43,8 +43,8 @@ func (s *settlement) applyItems() (err error) {
 	return err
 }
 
-// gatherExports fills s from the Exports of all the order's sources.
-func (s *settlement) gatherExports(exports []heldExport) {
+// collectExports fills s from the Exports of all the order's sources.
+func (s *settlement) collectExports(exports []heldExport) {
 	first := exports[0]
 	s.orderID, s.order, s.states = first.OrderID, &first.Order.Order, first.States
 	s.inputs = s.inputs[:0]
@@ -71,7 +71,7 @@ func (s *settlement) gatherExports(exports []heldExport) {
 // records in waiting what the order waits for.
 func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (isSettled bool, reason message.Reason) {
 	s := &l.settlement
-	s.gatherExports(exports)
+	s.collectExports(exports)
 	if s.applyItems() != nil {
 		return false, message.ReasonInvalidItem
 	}
@@ -177,7 +177,7 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight ui
 func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
 	firstInput, firstOutput := len(s.eventInputs), len(s.records)
 	for range item.OutputCount() {
-		s.records = extend(s.records)
+		s.records = extendSlice(s.records)
 	}
 	joined := &s.records[firstOutput].label
 	joined.Reset()

@@ -10,7 +10,7 @@ import (
 // network of over 64 ledgers can reach it.
 const maxExportLabelEntries = 64 * receipt.MaxInputs
 
-// exportBuffers holds this source's inputs of the order in hand.
+// exportBuffers holds this source's inputs of the current order.
 type exportBuffers struct {
 	records []record
 	states  []receipt.State
@@ -79,7 +79,7 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		if input.Source != l.id {
 			continue
 		}
-		l.export.records = extend(l.export.records)
+		l.export.records = extendSlice(l.export.records)
 		loaded := &l.export.records[len(l.export.records)-1]
 		if reason := l.loadActiveInput(input, loaded); reason != message.ReasonNone {
 			return reason
@@ -157,7 +157,7 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 	}
 	l.export.records = l.export.records[:0]
 	for index := range returned.Steps {
-		l.export.records = extend(l.export.records)
+		l.export.records = extendSlice(l.export.records)
 		if input := &l.export.records[index]; !l.loadRecord(returned.States[index].ID, input) || !input.isOutgoingUnder(&returned.OrderID) {
 			return
 		}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -105,43 +103,6 @@ func declareTables(config *Config, store *table.Store) tables {
 		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution),
 		retention: declareTimerQueue(store, "retention", retentionResolution),
 	}
-}
-
-// cache holds decoded copies of the small tables, for one store generation.
-type cache struct {
-	isLoaded   bool
-	generation uint64
-
-	manifest        *proof.Manifest
-	encodedManifest []byte
-	knownLedgers    label.Set
-	faulty          label.Set
-
-	channelStates    [label.MaxLedgers]channelState
-	modifiedChannels label.Set
-}
-
-func (l *Ledger) refreshCache() {
-	if l.isLoaded && l.generation == l.store.Generation() {
-		return
-	}
-	l.isLoaded, l.generation = true, l.store.Generation()
-	l.faulty = decodeSet(l.getSetting(settingFaulty))
-	if encoded := l.getSetting(settingManifest); encoded == nil {
-		l.setManifest(l.genesis, nil)
-	} else if !bytes.Equal(encoded, l.encodedManifest) {
-		manifest, err := proof.ParseManifest(encoded)
-		checkStoredValue("manifest", err)
-		l.setManifest(manifest, encoded)
-	}
-	l.loadChannels()
-	l.deadlines.loadKeys()
-	l.retention.loadKeys()
-}
-
-func (l *Ledger) setManifest(manifest *proof.Manifest, encoded []byte) {
-	l.manifest, l.encodedManifest = manifest, bytes.Clone(encoded)
-	l.knownLedgers = label.NewRangeSet(len(manifest.Ledgers))
 }
 
 func (l *Ledger) getSetting(key byte) []byte {

@@ -79,7 +79,7 @@ func (q *timerQueue) addTimer(passed receipt.Timestamp, kind timerKind, argument
 	due := roundUpTime(passed, q.resolution)
 	index, found := q.addedIndexes[due]
 	if !found || len(q.added[index].timers) >= maxTimerBatchSize {
-		index, q.added = len(q.added), extend(q.added)
+		index, q.added = len(q.added), extendSlice(q.added)
 		q.added[index], q.addedIndexes[due] = timerBatch{due, q.added[index].timers[:0]}, index
 	}
 	batch := &q.added[index]
@@ -110,7 +110,7 @@ func (q *timerQueue) popBatch() timerBatch {
 
 func (q *timerQueue) getNextDueTime() receipt.Timestamp {
 	if len(q.keys) == 0 {
-		return NoTimer
+		return receipt.Never
 	}
 	return q.keys[0].getDueTime()
 }

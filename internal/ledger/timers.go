@@ -9,9 +9,6 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// NoTimer is the result of NextTimer when no timer is set.
-const NoTimer receipt.Timestamp = math.MaxInt64
-
 const (
 	deadlineResolution  = 250 * time.Millisecond
 	retentionResolution = time.Second
@@ -37,11 +34,11 @@ const (
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
-// work to do, or NoTimer.
+// work to do, or receipt.Never.
 func (l *Ledger) NextTimer() receipt.Timestamp {
 	l.refreshCache()
 	next := l.deadlines.getNextDueTime()
-	if due := l.retention.getNextDueTime(); due != NoTimer {
+	if due := l.retention.getNextDueTime(); due != receipt.Never {
 		next = min(next, roundUpTime(due, receipt.Timestamp(IdlePruningInterval.Microseconds())))
 	}
 	return next

@@ -6,7 +6,6 @@ package resolver
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	never = receipt.Timestamp(math.MaxInt64)
 	// A scan visits up to scanStepCount parked steps. The idle interval applies
 	// while no block is committed and no step is waiting for its first attempt.
 	scanStepCount    = 2048
@@ -126,7 +124,7 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 	if r.now = now; now < r.nextScan {
 		return r.nextScan
 	}
-	r.lastScan, r.nextScan, r.isBacklogged = now, never, r.host.IsBacklogged()
+	r.lastScan, r.nextScan, r.isBacklogged = now, receipt.Never, r.host.IsBacklogged()
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		if r.scheduleScan(idleScanInterval); !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
 			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
@@ -170,7 +168,7 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
 		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.isAvailable(now)) {
 			r.scheduleScan(scanInterval)
-		} else if r.isWorthExamining(step, registry) {
+		} else if r.needsExamination(step, registry) {
 			if previous.count == 0 {
 				r.scheduleScan(scanInterval)
 			}
@@ -212,9 +210,9 @@ func (r *Resolver) isMoreUrgent(step, other *ledger.ParkedStep) bool {
 	) < 0
 }
 
-// isWorthExamining is false for an Export whose author is already accused, and
+// needsExamination is false for an Export whose author is already accused, and
 // for a step that only waits for another parked step.
-func (r *Resolver) isWorthExamining(step ledger.ParkedStep, registry Registry) bool {
+func (r *Resolver) needsExamination(step ledger.ParkedStep, registry Registry) bool {
 	if step.Kind == message.KindExport {
 		return !r.host.IsAccused(step.Author)
 	}

@@ -27,8 +27,8 @@ const (
 	burstDuration = 16 * time.Second
 )
 
-// readBudget is the time by which the bytes read so far are paid for. A search is
-// charged afterwards and never cut short, so an old conflict is still found.
+// readBudget is the time at which the rate limit allows the bytes read so far. A search is
+// charged afterwards and never truncated, so an old conflict is still found.
 type readBudget receipt.Timestamp
 
 func (b readBudget) isAvailable(now receipt.Timestamp) bool { return receipt.Timestamp(b) <= now }

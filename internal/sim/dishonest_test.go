@@ -68,7 +68,7 @@ const (
 	incidentLiar
 	firstHolder
 	secondHolder
-	bystander
+	unrelatedLedger
 	incidentLedgerCount = 5
 )
 
@@ -96,7 +96,7 @@ func runIncident(t *testing.T, id string, policies proof.Policies, body func(inc
 			i := incident{dishonestNetwork: d, scenario: scenario{d.Simulation, t}}
 			states := d.issueReceipts(incidentIssuer, 2)
 			i.held = i.moveReceipt(states[0], incidentLiar)
-			endorsed := i.moveReceipt(i.moveReceipt(states[1], incidentLiar), bystander)
+			endorsed := i.moveReceipt(i.moveReceipt(states[1], incidentLiar), unrelatedLedger)
 			d.RunFor(time.Second)
 			body(i)
 			// A receipt that passed through the liar and was endorsed keeps moving, without a mark.
@@ -167,7 +167,7 @@ func TestProvableLies(t *testing.T) {
 	})
 	runIncident(t, "double_spend_withheld_from_issuer", proof.Policies{}, func(i incident) {
 		i.moveReceipt(i.held, firstHolder)
-		i.expectTaint(detectionTimeout, i.moveReceipt(i.forgeExport(i.held, secondHolder), bystander))
+		i.expectTaint(detectionTimeout, i.moveReceipt(i.forgeExport(i.held, secondHolder), unrelatedLedger))
 	})
 	runIncident(t, "double_spend_with_require_confirmed", proof.Policies{RequireConfirmed: true}, func(i incident) {
 		i.moveReceipt(i.held, firstHolder)
@@ -196,8 +196,8 @@ func TestProvableLies(t *testing.T) {
 		i.expectTaint(detectionTimeout, state)
 	})
 	runIncident(t, "taint_reaches_partitioned_ledger", proof.Policies{}, func(i incident) {
-		own := i.moveReceipt(i.issueReceipts(incidentLiar, 1)[0], bystander)
-		heal := i.Partition(i.Replicas(bystander)...)
+		own := i.moveReceipt(i.issueReceipts(incidentLiar, 1)[0], unrelatedLedger)
+		heal := i.Partition(i.Replicas(unrelatedLedger)...)
 		i.moveReceipt(i.held, firstHolder)
 		i.forgeExport(i.held, secondHolder, incidentIssuer)
 		i.RunFor(time.Minute)
@@ -214,7 +214,7 @@ func TestUnprovableLies(t *testing.T) {
 		i.scenario.expect(view.Label.DisputedBy == label.NewSet(incidentIssuer) && view.TaintedBy.IsEmpty(), "receipt is %+v, expected it disputed", view)
 		declaration := proof.Declaration{Network: i.Manifest.Network, Ledger: incidentLiar}
 		declaration.Sign(AuthoritySigner())
-		i.Client.Submit(message.Request{Kind: message.RequestDeclareFaulty, Ledger: bystander, Payload: declaration.AppendTo(nil)}, nil)
+		i.Client.Submit(message.Request{Kind: message.RequestDeclareFaulty, Ledger: unrelatedLedger, Payload: declaration.AppendTo(nil)}, nil)
 		i.expectTaint(detectionTimeout, invented)
 	})
 	runIncident(t, "withheld_statements", proof.Policies{}, func(i incident) {
@@ -236,7 +236,7 @@ func TestUnprovableLies(t *testing.T) {
 	})
 	runIncident(t, "parked_step_flood", proof.Policies{}, func(i incident) {
 		const floodSize = 1000
-		i.commitLie(byzantine.Lie{Flood: byzantine.Flood{Issuer: incidentIssuer, Destination: bystander, Count: floodSize}})
+		i.commitLie(byzantine.Lie{Flood: byzantine.Flood{Issuer: incidentIssuer, Destination: unrelatedLedger, Count: floodSize}})
 		i.RunFor(time.Second)
 		parkedCount := i.findCurrentLedger(incidentIssuer).CountRecords().ParkedSteps
 		i.scenario.expect(parkedCount == 2*floodSize, "%d steps are parked, expected %d", parkedCount, 2*floodSize)

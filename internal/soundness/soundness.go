@@ -50,10 +50,10 @@ func (c *Checker) RecordIssue(states []receipt.State) {
 func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Order, states []receipt.State) {
 	for itemIndex := range order.Items {
 		item := &order.Items[itemIndex]
-		var counterfeit label.Set
+		var forgedIssuers label.Set
 		for index, input := range item.Inputs {
 			genuine := c.genuineIssuers[input.Digest]
-			counterfeit = counterfeit.Union(states[index].Backing.Issuers().Subtract(genuine))
+			forgedIssuers = forgedIssuers.Union(states[index].Backing.Issuers().Subtract(genuine))
 			transit := receipt.TransitDigest(input.Digest, orderID, receipt.Position{Item: itemIndex, Index: index})
 			restored := receipt.RestoreState(&states[index], receipt.ReturnedDigest(transit))
 			c.genuineIssuers[restored.Digest()] = genuine
@@ -61,7 +61,7 @@ func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Orde
 		// An item that does not apply has no outputs to record.
 		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
 		for index := range outputs {
-			c.genuineIssuers[outputs[index].Digest()] = outputs[index].Backing.Issuers().Subtract(counterfeit)
+			c.genuineIssuers[outputs[index].Digest()] = outputs[index].Backing.Issuers().Subtract(forgedIssuers)
 		}
 		states = states[len(item.Inputs):]
 	}
@@ -89,7 +89,7 @@ func (c *Checker) CheckSafety(honest Ledgers) error {
 }
 
 // CheckDetection needs a network that has been quiescent for longer than the
-// dispute delay. It checks that every second copy and every counterfeit of an
+// dispute delay. It checks that every second copy and every forgery of an
 // honest issuer's receipt is tainted or disputed, and that every receipt with
 // an honest label is confirmed.
 func (c *Checker) CheckDetection(honest Ledgers) error {
@@ -116,14 +116,14 @@ func isUnflagged(view *message.ReceiptView) bool {
 
 // checkBacking checks the honest issuers' shares of the live receipts that isSelected accepts.
 func (c *Checker) checkBacking(honest Ledgers, selection string, isSelected func(*message.ReceiptView) bool) error {
-	type stock struct {
+	type issuerKind struct {
 		issuer label.LedgerID
 		kind   string
 	}
-	remaining := map[stock]*big.Int{}
+	remaining := map[issuerKind]*big.Int{}
 	for issuer, issuerLedger := range honest {
 		for _, total := range issuerLedger.ListIssuerTotals() {
-			remaining[stock{issuer, total.Kind}] = total.Issued.Sub(total.Issued, total.Redeemed)
+			remaining[issuerKind{issuer, total.Kind}] = total.Issued.Sub(total.Issued, total.Redeemed)
 		}
 	}
 	return c.scanLiveReceipts(honest, func(view *message.ReceiptView) error {
@@ -138,7 +138,7 @@ func (c *Checker) checkBacking(honest Ledgers, selection string, isSelected func
 			if honest[share.Issuer] == nil {
 				continue
 			}
-			quantity := remaining[stock{share.Issuer, view.State.Kind}]
+			quantity := remaining[issuerKind{share.Issuer, view.State.Kind}]
 			if quantity == nil || quantity.Sub(quantity, new(big.Int).SetUint64(share.Quantity)).Sign() < 0 {
 				return fmt.Errorf("makes the live receipts %s exceed what issuer %d has outstanding", selection, share.Issuer)
 			}

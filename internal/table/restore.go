@@ -166,22 +166,14 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 		for class := range target.slabs {
 			restored := &target.slabs[class]
 			*restored = newSlab(layout.getSlotSize(class))
-			restored.slotCount = readBounded(reader, "slotCount", layout.getMaxSlotCount())
-			restored.freeLink = readBounded(reader, "freeLink", restored.slotCount)
-			restored.spillCursor = readBounded(reader, "spillCursor", restored.slotCount)
+			restored.slotCount = uint32(reader.ReadBounded("slotCount", uint64(layout.getMaxSlotCount())))
+			restored.freeLink = uint32(reader.ReadBounded("freeLink", uint64(restored.slotCount)))
+			restored.spillCursor = uint32(reader.ReadBounded("spillCursor", uint64(restored.slotCount)))
 			if restored.slotCount > 0 {
 				r.incompleteSlabs = append(r.incompleteSlabs, restored)
 			}
 		}
 	}
-}
-
-func readBounded(reader *codec.Reader, name string, limit uint32) uint32 {
-	value := reader.ReadUvarint()
-	if value > uint64(limit) {
-		reader.Failf("%s is %d, limit is %d", name, value, limit)
-	}
-	return uint32(value)
 }
 
 func (r *Restorer) decodePage(reader *codec.Reader) {

@@ -29,7 +29,7 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request,
 	for _, item := range draft.Transfers {
 		transfer.Receipts = append(transfer.Receipts, item.Receipt)
 	}
-	resolved, err := transfer.resolve(ctx, w)
+	resolved, err := transfer.resolveFields(ctx, w)
 	if err != nil {
 		return nil, err
 	}

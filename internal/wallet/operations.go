@@ -66,15 +66,15 @@ type Transfer struct {
 	ToOwner  string     `json:"to_owner"`
 }
 
-// movement is a Transfer whose names and inputs are resolved.
-type movement struct {
+// resolvedTransfer is a Transfer whose names and inputs are resolved.
+type resolvedTransfer struct {
 	options     client.Options
 	destination label.LedgerID
 	states      []receipt.State
 	newOwners   []receipt.PublicKey // one per state
 }
 
-func (t *Transfer) resolve(ctx context.Context, w *Wallet) (resolved movement, err error) {
+func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resolvedTransfer, err error) {
 	if resolved.options, err = w.parseOrderOptions(&t.OrderTerms); err != nil {
 		return resolved, err
 	}
@@ -97,17 +97,17 @@ func (t *Transfer) resolve(ctx context.Context, w *Wallet) (resolved movement, e
 	return resolved, err
 }
 
-func (m *movement) buildTransfers(w *Wallet) (*client.Request, error) {
-	items := make([]receipt.Item, len(m.states))
-	for index := range m.states {
-		items[index] = receipt.NewTransfer(&m.states[index], m.newOwners[index])
+func (r *resolvedTransfer) buildTransfers(w *Wallet) (*client.Request, error) {
+	items := make([]receipt.Item, len(r.states))
+	for index := range r.states {
+		items[index] = receipt.NewTransfer(&r.states[index], r.newOwners[index])
 	}
-	return w.Client.BuildOrder(items, m.states, m.destination, m.options)
+	return w.Client.BuildOrder(items, r.states, r.destination, r.options)
 }
 
 // BuildRequest implements Operation.
 func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	resolved, err := t.resolve(ctx, w)
+	resolved, err := t.resolveFields(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ type Merge Transfer
 
 // BuildRequest implements Operation.
 func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	resolved, err := (*Transfer)(m).resolve(ctx, w)
+	resolved, err := (*Transfer)(m).resolveFields(ctx, w)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,8 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 	}
 	ids := make([]receipt.ID, len(idTexts))
 	for index, text := range idTexts {
-		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
+		var err error
+		if ids[index], err = receipt.ParseID(text); err != nil {
 			return nil, NewInputError("%w", err)
 		}
 	}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/display"
+)
+
+// printOutcome prints outcome and returns the error that selects its exit code.
+func (s *session) printOutcome(outcome client.Outcome) error {
+	result := display.NewOutcome(&outcome)
+	err := s.env.printResult(result, func(output io.Writer) {
+		if s.env.quiet {
+			for _, created := range result.Receipts {
+				fmt.Fprintln(output, created.ID)
+			}
+			if output = s.env.stderr; outcome.Status == client.Saved {
+				return
+			}
+		}
+		fmt.Fprintf(output, "%s  order %v\n", result.Outcome, result.OrderID)
+		if result.Reason != "" {
+			fmt.Fprintln(output, escapeText(result.Reason))
+		}
+		switch {
+		case outcome.Status == client.Pending:
+			fmt.Fprintf(output, "The order can still be saved. Check it with: tessera order status %v\n", result.OrderID)
+		case len(outcome.Receipts) == 1:
+			fmt.Fprintln(output)
+			s.newDescriber().writeReceipt(output, &outcome.Receipts[0], nil)
+		case len(outcome.Receipts) > 1:
+			fmt.Fprintln(output)
+			s.newDescriber().writeReceiptTable(output, display.ListPointers(outcome.Receipts))
+		}
+	})
+	switch {
+	case err != nil || outcome.Status == client.Saved:
+		return err
+	case outcome.Status == client.Refused:
+		return &exitError{code: exitRefused}
+	}
+	return &exitError{code: exitPending}
+}
+
+// submitRequest submits request and prints its outcome.
+func (s *session) submitRequest(ctx context.Context, request *client.Request) error {
+	outcome, err := s.client.Submit(ctx, request)
+	if err != nil {
+		return fmt.Errorf("order %v: %w", request.ID, err)
+	}
+	return s.printOutcome(outcome)
+}

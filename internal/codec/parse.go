@@ -1,0 +1,21 @@
+package codec
+
+// Parse decodes exactly one T from encoded.
+func Parse[T any, Pointer interface {
+	*T
+	Decode(*Reader)
+}](encoded []byte) (value T, err error) {
+	reader := NewReader(encoded)
+	Pointer(&value).Decode(&reader)
+	return value, reader.Finish()
+}
+
+// ReadBounded reads a varint from 0 to limit.
+func (r *Reader) ReadBounded(name string, limit uint64) uint64 {
+	value := r.ReadUvarint()
+	if value > limit {
+		r.Failf("%s is %d, limit is %d", name, value, limit)
+		return 0
+	}
+	return value
+}

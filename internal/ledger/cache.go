@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// cache holds decoded copies of the small tables, for one store generation.
+type cache struct {
+	isLoaded   bool
+	generation uint64
+
+	manifest        *proof.Manifest
+	encodedManifest []byte
+	knownLedgers    label.Set
+	faulty          label.Set
+
+	channelStates    [label.MaxLedgers]channelState
+	modifiedChannels label.Set
+}
+
+func (l *Ledger) refreshCache() {
+	if l.isLoaded && l.generation == l.store.Generation() {
+		return
+	}
+	l.isLoaded, l.generation = true, l.store.Generation()
+	l.faulty = decodeSet(l.getSetting(settingFaulty))
+	if encoded := l.getSetting(settingManifest); encoded == nil {
+		l.setManifest(l.genesis, nil)
+	} else if !bytes.Equal(encoded, l.encodedManifest) {
+		manifest, err := proof.ParseManifest(encoded)
+		checkStoredValue("manifest", err)
+		l.setManifest(manifest, encoded)
+	}
+	l.loadChannels()
+	l.deadlines.loadKeys()
+	l.retention.loadKeys()
+}
+
+func (l *Ledger) setManifest(manifest *proof.Manifest, encoded []byte) {
+	l.manifest, l.encodedManifest = manifest, bytes.Clone(encoded)
+	l.knownLedgers = label.NewRangeSet(len(manifest.Ledgers))
+}

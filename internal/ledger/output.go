@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Output receives the effects of a block. It must copy its arguments.
+type Output interface {
+	// SendMessage appends a message to the channel to another ledger, which
+	// may be missing from the manifest. A client is waiting for an urgent one.
+	SendMessage(to label.LedgerID, encoded []byte, urgent bool)
+	// EmitEvent appends an encoded message.Event to the block.
+	EmitEvent(encoded []byte)
+	// AddIndexKey makes the archive find the block under key. Keys may repeat.
+	AddIndexKey(key uint64)
+}
+
+func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgent bool) {
+	if to == l.id {
+		l.localMessages = extendSlice(l.localMessages)
+		last := &l.localMessages[len(l.localMessages)-1]
+		*last = outgoing.AppendTo((*last)[:0])
+		return
+	}
+	l.encodeBuffer = outgoing.AppendTo(l.encodeBuffer[:0])
+	l.output.SendMessage(to, l.encodeBuffer, urgent)
+}
+
+func (l *Ledger) emitEvent(event *message.Event) {
+	l.encodeBuffer = event.AppendTo(l.encodeBuffer[:0])
+	l.output.EmitEvent(l.encodeBuffer)
+	if event.ID != (receipt.OrderID{}) {
+		l.output.AddIndexKey(message.IndexKeyOfOrder(event.ID))
+	}
+	if event.Kind == message.EventReadResult {
+		return
+	}
+	for index := range event.Receipts {
+		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Receipts[index].State.ID))
+	}
+	for index := range event.Versions {
+		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Versions[index].ID))
+	}
+	for index := range event.Inputs {
+		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
+			l.output.AddIndexKey(message.IndexKeyOfReceipt(input.ID))
+		}
+	}
+}
