@@ -32,6 +32,7 @@ One shared 8-core machine, 32 clients unless stated. The runs span several commi
 | the same, after the first fix | 102,279 | finding 2 |
 | the same, after both | 105,723 | passed |
 | 8 clients; one ledger partitioned, with its clocks a day ahead for 6 s | | finding 3; passed after the fix |
+| `-ledgers 5 -double-spend -schedule every_fault.jsonl`, after all fixes | 43,196 | passed |
 
 No run showed a lost saved order, two controllers, a stale read or an incomplete label.
 
