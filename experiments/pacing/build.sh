@@ -7,10 +7,10 @@ cd "$(dirname "$0")/../.."
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 
-# build_variant NAME BLOCK_INTERVAL_MS INTERVAL_PER_OVERHEAD BUSY_HOLD_MS
+# build_variant NAME BLOCK_INTERVAL_MS INTERVAL_PER_OVERHEAD BUSY_HOLD_MS [NORMAL_OVERHEAD_MS]
 build_variant() {
   sed -E "s/(\sBlockInterval: +)[0-9]+/\1$2/" internal/replica/options.go >"$scratch/options.go"
-  sed -E "s/(intervalPerOverhead = )[0-9]+/\1$3/" internal/replica/pacing.go >"$scratch/pacing.go"
+  sed -E "s/(intervalPerOverhead = )[0-9]+/\1$3/; s/(normalOverhead = )[0-9]+/\1${5:-0}/" internal/replica/pacing.go >"$scratch/pacing.go"
   sed -E "s/(BusyHoldTime: +)[0-9]+/\1$4/; s/(\sHoldTime: +)[0-9]+/\1$(($4 / 4))/" internal/channel/options.go >"$scratch/channel.go"
   cat >"$scratch/overlay.json" <<JSON
 {"Replace": {
@@ -30,3 +30,4 @@ build_variant adaptive-6 50 6 400
 build_variant adaptive-6-hold-100ms 50 6 100
 build_variant adaptive-16 50 16 400
 build_variant adaptive-16-hold-100ms 50 16 100
+build_variant adaptive-24-above-7ms 50 24 400 7

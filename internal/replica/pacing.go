@@ -11,7 +11,9 @@ const (
 	burstBlocks = 8
 	// intervalPerOverhead stretches the block interval when commits are slow,
 	// so that a machine short of CPU spends it on requests and not on blocks.
-	intervalPerOverhead = 6
+	intervalPerOverhead = 24
+	// normalOverhead is the part of the overhead that does not stretch the interval.
+	normalOverhead = 7 * time.Millisecond
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
 	overheadPayloadBytes = 64 << 10
 )
@@ -33,7 +35,7 @@ func (p *pacer) recordProposal(now receipt.Timestamp, isFull bool, options *Opti
 	if isFull {
 		return
 	}
-	interval := min(max(options.BlockInterval, intervalPerOverhead*p.overhead), options.MaxBlockInterval)
+	interval := min(max(options.BlockInterval, intervalPerOverhead*(p.overhead-normalOverhead)), options.MaxBlockInterval)
 	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(interval)
 }
 
