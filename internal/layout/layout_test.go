@@ -42,7 +42,7 @@ var (
 		"message api",
 		"receipt",
 		"label internal/merkle internal/signature internal/table internal/archive",
-		"internal/codec",
+		"internal/codec internal/hashing",
 	}
 	// baseLayers may make system calls, but only to allocate memory.
 	baseLayers = []string{"internal/offheap"}
