@@ -89,7 +89,23 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 		return s.wallet.IssueWarrants(ctx, ledger, batch)
 	}, addProgress)
 	endProgress()
-	return c.printImportResult(result, len(file.Warrants), err)
+	if err := c.printImportResult(result, len(file.Warrants), err); err != nil {
+		return err
+	}
+	return c.compareSkipped(ctx, result.Skipped, func(ctx context.Context, number string) (message.Event, error) {
+		event, err := s.client.FindWarrant(ctx, ledger, number)
+		return event.Details, err
+	})
+}
+
+func (c *importCommand) compareSkipped(ctx context.Context, skipped []*message.Warrant, find importer.FindFunc) error {
+	ctx, cancel := context.WithTimeout(ctx, defaultReadTimeout)
+	defer cancel()
+	uncomparedCount, err := importer.CompareWarrants(ctx, skipped, find)
+	if uncomparedCount > 0 {
+		c.printProgress("Warning: %d already issued rows were matched by warrant number only. Changes to their other cells have no effect.", uncomparedCount)
+	}
+	return err
 }
 
 func (c *importCommand) parseFile(path string) (*importer.File, error) {

@@ -23,10 +23,14 @@ func TestImportIsValidatedFirstAndRepeatable(t *testing.T) {
 	user.runCommand("issue", "--ledger", "0", "--owner", "bob", "--kind", "tin/99.85", "--quantity", "5t", "--warrant", "SN-9")
 	for _, expected := range []importer.Result{{Issued: 3, AlreadyIssued: 1}, {AlreadyIssued: 4}} {
 		var result importer.Result
-		if user.runJSONCommand(&result, "import", path, "--ledger", "0"); result != expected {
+		if user.runJSONCommand(&result, "import", path, "--ledger", "0"); result.Issued != expected.Issued || result.AlreadyIssued != expected.AlreadyIssued {
 			t.Fatalf("result is %+v, expected %+v", result, expected)
 		}
 	}
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(user.joinPath("changed.csv"), bytes.Replace(content, []byte("24.95"), []byte("24.96"), 1), 0o600))
+	requireContains(t, user.requireExitCode(1, "import", "changed.csv", "--ledger", "0").stderr, `"000123": "quantity" is "24.96 t", but was issued as "24.95 t"`)
 	var holdings struct{ Receipts []struct{ ID string } }
 	user.runJSONCommand(&holdings, "holdings", "--owner", "alice")
 	var shown string

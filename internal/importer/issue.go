@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ const (
 type Result struct {
 	Issued        int `json:"issued"`
 	AlreadyIssued int `json:"already_issued"`
+	// Skipped has the warrants that AlreadyIssued counts.
+	Skipped []*message.Warrant `json:"-"`
 }
 
 // SubmitFunc signs and submits one Issue request. It is called concurrently.
@@ -51,6 +54,12 @@ func IssueWarrants(ctx context.Context, warrants []message.Warrant, submit Submi
 			defer mutex.Unlock()
 			result.Issued += len(outcome.Receipts)
 			result.AlreadyIssued += len(batch) - len(outcome.Receipts)
+			skippedIndexes := outcome.Event().AlreadyIssued
+			for index := range batch {
+				if _, isSkipped := slices.BinarySearch(skippedIndexes, index); isSkipped || outcome.Status == client.Refused {
+					result.Skipped = append(result.Skipped, &batch[index])
+				}
+			}
 			reportProgress(len(batch))
 			return nil
 		})
