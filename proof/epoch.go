@@ -10,8 +10,9 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// MaxEpochs bounds the key changes of one ledger.
-const MaxEpochs = 1024
+// MaxEpochs bounds the key epochs of one ledger, epoch 0 included. A replica's
+// TLS certificate carries every change, and crypto/tls limits it to 256 KiB.
+const MaxEpochs = 150
 
 // ErrUnknownEpoch reports a certificate of a key epoch that the Keyring has not learned.
 var ErrUnknownEpoch = errors.New("unknown key epoch")
@@ -69,8 +70,8 @@ func parseNewKeys(change *EpochChange) (ReplicaKeys, error) {
 		return ReplicaKeys{}, err
 	case event.Kind != message.EventKeysChanged:
 		return ReplicaKeys{}, fmt.Errorf("event is %s, expected %s", event.Kind, message.EventKeysChanged)
-	case event.Epoch != expected || event.Epoch > MaxEpochs:
-		return ReplicaKeys{}, fmt.Errorf("new epoch is %d, expected %d and at most %d", event.Epoch, expected, MaxEpochs)
+	case event.Epoch != expected || event.Epoch >= MaxEpochs:
+		return ReplicaKeys{}, fmt.Errorf("new epoch is %d, expected %d and below %d", event.Epoch, expected, MaxEpochs)
 	}
 	return event.Keys, checkDistinctKeys(event.Keys)
 }

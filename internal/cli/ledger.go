@@ -141,6 +141,9 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 		}
 	}
 	epoch := s.client.Keyring().CurrentEpoch(id.Ledger)
+	if epoch+1 >= proof.MaxEpochs {
+		return fmt.Errorf("ledger %d has made %d key changes, limit is %d", id.Ledger, epoch, proof.MaxEpochs-1)
+	}
 	keys, _ := s.client.Keyring().CurrentKeys(id.Ledger)
 	if keys[id.Index] == newKey {
 		return fmt.Errorf("replica %s already has key %s in epoch %d", id, newKey, epoch)

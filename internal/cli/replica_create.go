@@ -48,7 +48,7 @@ func newReplicaCreateCommand(env *environment) *cobra.Command {
 		Use:   "create --config FILE --ledger L --replica INDEX",
 		Short: "Write the configuration and the data directory of a replica of a new ledger",
 		Long: "Write the configuration and the data directory of a replica of a new ledger. The replica's key\n" +
-			"must be replica.key beside FILE. For a ledger that has already run, --rejoin is required.",
+			"must be replica.key beside FILE. To replace a lost machine, pass --rejoin and --genesis.",
 		Args: cobra.NoArgs, RunE: c.createReplica,
 	}
 	c.replica = addReplicaFlags(command)

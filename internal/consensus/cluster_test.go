@@ -109,6 +109,9 @@ func (n *node) start() {
 	if n.core, n.err = New(config, n.readClock()); n.err != nil {
 		c.t.Fatal(n.err)
 	}
+	if n.isLiar {
+		n.core.start.prepareLimit = 0
+	}
 	n.tick()
 }
 

@@ -105,10 +105,7 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 		c.counters.StartsRecovering++
 		c.start.nonce = c.drawNonce()
 	}
-	if c.state.Unused {
-		c.state.Unused = false
-		c.syncState()
-	} else {
+	if !c.state.Unused {
 		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
 	}
 	return c, c.err

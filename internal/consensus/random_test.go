@@ -87,10 +87,6 @@ func (s *schedule) injectFault() {
 		s.faulty.core, s.faulty.log = nil, &memoryLog{}
 		if s.faulty.isLiar {
 			s.faulty.log = n.log.clone()
-			if state, _ := ParseState(n.log.State()); !state.Recovering {
-				state.Unused = true
-				s.faulty.log.AppendState(state.Encode())
-			}
 		}
 	case 4:
 		clear(s.blockedKinds)

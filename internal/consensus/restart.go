@@ -49,7 +49,10 @@ func (c *Core) isPrepareLimited() bool {
 
 func (c *Core) maybeFinishStart() {
 	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() {
-		c.start.isFinished = true
+		if c.start.isFinished = true; c.state.Unused {
+			c.state.Unused = false
+			c.syncState()
+		}
 	}
 }
 
@@ -73,7 +76,7 @@ func (c *Core) hasForgottenVote(certified *proof.CertifiedHeader) bool {
 
 func (c *Core) beginRecovery() {
 	c.counters.RollbacksDetected++
-	c.state.Recovering = true
+	c.state.Recovering, c.state.Unused = true, false
 	c.syncState()
 	c.start.nonce = c.drawNonce()
 	c.round = round{}

@@ -156,6 +156,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		n.cutPower(0)
 	case "wipe":
 		n.core, n.log = nil, &memoryLog{}
+	case "recreate-disk":
+		n.core, n.log = nil, &memoryLog{records: []logRecord{{state: GenesisState()}}}
 	case "back-up":
 		s.backups[n] = n.log.clone()
 	case "roll-back":

@@ -26,7 +26,8 @@ type State struct {
 	// Recovering is set while the replica may have forgotten its signatures.
 	// The restore command sets it.
 	Recovering bool
-	// Unused is set until the first start, which cannot have lost a prepare.
+	// Unused is set until the first start has finished. A certificate before
+	// then starts recovery, because the disk may replace one that has signed.
 	Unused bool
 }
 

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/chaos"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/health"
 	"github.com/tevora-clearing/tessera/label"
@@ -92,13 +93,15 @@ func testHealthWithoutQuorum(t *testing.T) {
 
 func testKeyRotationDuringOutage(t *testing.T) {
 	const rotated, absent = label.LedgerID(0), label.LedgerID(2)
-	user, network := startDevnet(t, "--ledgers", "3")
-	holder := user.newOwner()
+	user := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), user.directory, devnet.Options{LedgerCount: 3})
+	requireNoError(t, err)
+	stopDevnetAfterTest(user, devnet.LoopbackHost)
+	network, holder := cluster.Network, user.newOwner()
 	early := holder.requireSaved(holder.signTransfer(holder.issueReceipt(absent), rotated))
 	finishLoad := user.startLoad(generateTrace(t, 2))
-	for index := range uint8(proof.ReplicaCount) {
-		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: absent, Index: index}))
-	}
+	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(fmt.Sprint(absent))})
+	requireNoError(t, err)
 	exported := holder.issueReceipt(rotated)
 	holder.exportReceipt(exported, absent)
 
@@ -113,8 +116,13 @@ func testKeyRotationDuringOutage(t *testing.T) {
 		user.waitForLedger(rotated)
 	}
 
-	// The absent ledger and a new client know only the manifest's keys.
-	requireNoError(t, network.Start(newContext(t)))
+	// The partitioned ledger still commits, but has received nothing.
+	holder.issueReceipt(absent)
+	if status := holder.readReceipt(absent, exported.ID).Status; status != message.StatusUnknown {
+		t.Fatalf("the exported receipt is %v at the partitioned ledger, expected UNKNOWN", status)
+	}
+	requireNoError(t, endPartition())
+	// A new client knows only the manifest's keys.
 	holder.sdk = user.openClient()
 	holder.waitForStatus(rotated, exported.ID, message.StatusMoved)
 	state := holder.transferReceipt(holder.readReceipt(absent, exported.ID).State, rotated).State

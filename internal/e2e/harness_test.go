@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/chaos"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 )
 
@@ -24,6 +25,10 @@ const waitTimeout = 90 * time.Second
 var executablePath string
 
 func TestMain(m *testing.M) {
+	// A chaos.Cluster runs its replicas in this executable.
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(chaos.Main(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
+	}
 	if flag.Parse(); !testing.Short() {
 		os.Exit(buildAndRun(m))
 	}

@@ -39,18 +39,26 @@ func (o owner) requireSaved(request *client.Request) client.Outcome {
 	return outcome
 }
 
-func (o owner) buildIssue(ledger label.LedgerID) *client.Request {
-	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25e9, Owner: o.signer.PublicKey()}
-	return o.sdk.BuildIssue(ledger, []message.Warrant{warrant}, client.Options{Lifetime: waitTimeout})
+func (o owner) buildIssue(ledger label.LedgerID, count int) *client.Request {
+	warrants := make([]message.Warrant, count)
+	for index := range warrants {
+		warrants[index] = message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25e9, Owner: o.signer.PublicKey()}
+	}
+	return o.sdk.BuildIssue(ledger, warrants, client.Options{Lifetime: waitTimeout})
 }
 
 func (o owner) issueReceipt(ledger label.LedgerID) receipt.State {
 	o.t.Helper()
+	return o.issueReceipts(ledger, 1)[0].State
+}
+
+func (o owner) issueReceipts(ledger label.LedgerID, count int) []message.ReceiptView {
+	o.t.Helper()
 	operator, err := identity.Profile{Directory: o.directory}.FindKey(o.sdk.Manifest().Ledgers[ledger].OperatorKey)
 	requireNoError(o.t, err)
-	request := o.buildIssue(ledger)
+	request := o.buildIssue(ledger, count)
 	request.SignAsOperator(client.NewSigner(operator.Key))
-	return o.requireSaved(request).Receipts[0].State
+	return o.requireSaved(request).Receipts
 }
 
 func (o owner) buildTransfer(state receipt.State, destination label.LedgerID) *client.Request {

@@ -73,7 +73,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	t.Run("invalid entries", func(t *testing.T) {
 		missigned := holder.signTransfer(state, 1)
 		missigned.Signatures[0].Signature[0] ^= 1
-		selfIssued := holder.buildIssue(0)
+		selfIssued := holder.buildIssue(0, 1)
 		selfIssued.SignAsOperator(holder.signer)
 		for name, test := range map[string]struct {
 			batch        *api.RequestBatch

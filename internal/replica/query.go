@@ -11,7 +11,7 @@ import (
 const (
 	// maxBackgroundQueries bounds the queries that read the archive at one time.
 	maxBackgroundQueries = 32
-	// maxClientBackgroundQueries is one client's share of them.
+	// maxClientBackgroundQueries is one certificate's share of them.
 	maxClientBackgroundQueries = 8
 )
 
@@ -81,14 +81,14 @@ func (r *Replica) requireLedgerAccess(q query) bool {
 // another thread and may use only the read methods of the Store. The code
 // applies if there is an error.
 func (r *Replica) answerInBackground(q query, work func() (body []byte, code api.ErrorCode, err error)) {
-	if r.sessions.backgroundQueryCount >= maxBackgroundQueries || q.session.backgroundQueryCount >= maxClientBackgroundQueries {
+	if r.sessions.backgroundQueryCount >= maxBackgroundQueries || q.session.account.backgroundQueryCount >= maxClientBackgroundQueries {
 		r.counters.EntriesOverloaded++
 		r.respondWithError(q.replyAddress, api.ErrorCode_OVERLOADED, fmt.Errorf(
-			"archive queries are at their limit of %d, or %d for one client", maxBackgroundQueries, maxClientBackgroundQueries))
+			"archive queries are at their limit of %d, or %d for one certificate", maxBackgroundQueries, maxClientBackgroundQueries))
 		return
 	}
 	r.sessions.backgroundQueryCount++
-	q.session.backgroundQueryCount++
+	q.session.account.backgroundQueryCount++
 	var (
 		body []byte
 		code api.ErrorCode
@@ -96,7 +96,8 @@ func (r *Replica) answerInBackground(q query, work func() (body []byte, code api
 	)
 	r.host.RunInBackground(func() { body, code, err = work() }, func(receipt.Timestamp) {
 		r.sessions.backgroundQueryCount--
-		q.session.backgroundQueryCount--
+		q.session.account.backgroundQueryCount--
+		r.sessions.maybeDeleteAccount(q.session)
 		if err != nil {
 			r.respondWithError(q.replyAddress, code, err)
 		} else {

@@ -37,7 +37,7 @@ type Client struct {
 	Role Role
 	// Ledger is the ledger of an operator.
 	Ledger label.LedgerID
-	// Key is that of the certificate. All its streams have one share of memory.
+	// Key is that of the certificate. All its streams have one share of memory and of archive queries.
 	Key receipt.PublicKey
 }
 
@@ -52,17 +52,17 @@ type session struct {
 	// account is nil for a replica.
 	account *account
 	// isOpen is false for a replica and after the stream's end: responses are dropped.
-	isOpen               bool
-	pendingBytes         int
-	response             *api.ResponseBatch
-	responseBytes        int
-	backgroundQueryCount int
+	isOpen        bool
+	pendingBytes  int
+	response      *api.ResponseBatch
+	responseBytes int
 }
 
 // account sums the sessions of one certificate, closed ones included.
 type account struct {
-	openSessionCount int
-	pendingBytes     int
+	openSessionCount     int
+	pendingBytes         int
+	backgroundQueryCount int
 }
 
 type sessions struct {

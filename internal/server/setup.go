@@ -10,7 +10,7 @@ import (
 )
 
 // CreateDataDirectory initializes the data directory of a replica of a new
-// ledger. It must never replace a lost disk: the replica would forget its votes.
+// ledger. If a peer has a block at its first start, the replica recovers.
 func CreateDataDirectory(config Config) error {
 	genesis, err := config.LoadGenesis()
 	if err != nil {

@@ -139,7 +139,10 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	case *consensus.Proposal:
 		share = consensus.Share{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
-		if status, isStatus := sent.(*consensus.Status); isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
+		if !node.hasJoined {
+			status := node.Status()
+			node.hasJoined = status.Height > 0 && !status.Recovering
+		} else if status, isStatus := sent.(*consensus.Status); isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
 			s.Failf("replica %s is recovering, although its disk lost no synced data", node)
 		}
 		return
