@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -48,7 +49,7 @@ func ApplyDecodedItem(outputs []State, orderID OrderID, header *OrderHeader, ite
 
 func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
 	start := len(outputs)
-	outputs = resizeSlice(outputs, start+item.OutputCount())
+	outputs = codec.Resize(outputs, start+item.OutputCount())
 	produced := outputs[start:]
 	for index := range produced {
 		produced[index] = State{

@@ -114,17 +114,8 @@ func (b Backing) AppendTo(buffer []byte) []byte {
 
 // Decode reads the canonical encoding into b, reusing its memory.
 func (b *Backing) Decode(reader *codec.Reader) {
-	*b = resizeSlice(*b, reader.ReadCount("issuer", label.MaxLedgers))
+	*b = codec.Resize(*b, reader.ReadCount("issuer", label.MaxLedgers))
 	for index := range *b {
 		(*b)[index] = Share{Issuer: label.LedgerID(reader.ReadUint8()), Quantity: reader.ReadUvarint()}
 	}
-}
-
-// resizeSlice sets the length of elements. Elements within the old capacity
-// keep their contents, so that a decoder can reuse their slices.
-func resizeSlice[Slice ~[]Element, Element any](elements Slice, length int) Slice {
-	if length <= cap(elements) {
-		return elements[:length]
-	}
-	return slices.Grow(elements[:cap(elements)], length-cap(elements))[:length]
 }

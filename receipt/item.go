@@ -162,13 +162,13 @@ func (i *Item) appendPrefix(buffer []byte) []byte {
 
 func (i *Item) decodePrefix(reader *codec.Reader) {
 	i.Type = ItemType(reader.ReadUint8())
-	i.Inputs = resizeSlice(i.Inputs, reader.ReadCount("input", MaxInputs))
+	i.Inputs = codec.Resize(i.Inputs, reader.ReadCount("input", MaxInputs))
 	i.Owner, i.Outputs = PublicKey{}, i.Outputs[:0]
 	if i.Type != Split {
 		reader.ReadInto(i.Owner[:])
 		return
 	}
-	i.Outputs = resizeSlice(i.Outputs, reader.ReadCount("output", MaxOutputs))
+	i.Outputs = codec.Resize(i.Outputs, reader.ReadCount("output", MaxOutputs))
 	for index := range i.Outputs {
 		reader.ReadInto(i.Outputs[index].Owner[:])
 		i.Outputs[index].Backing.Decode(reader)

@@ -226,7 +226,7 @@ func (o *Order) AppendTo(buffer []byte) []byte {
 // Decode reads the canonical encoding into o, reusing its slices. It does not call Validate.
 func (o *Order) Decode(reader *codec.Reader) {
 	o.Header.Decode(reader)
-	o.Items = resizeSlice(o.Items, reader.ReadCount("item", MaxInputs))
+	o.Items = codec.Resize(o.Items, reader.ReadCount("item", MaxInputs))
 	for index := range o.Items {
 		o.Items[index].Decode(reader)
 	}

@@ -128,7 +128,7 @@ func (p *PartialOrder) DecodeWithUnhashedStates(reader *codec.Reader, states []S
 func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, computeDigest func(*State) Digest) []State {
 	states = states[:0]
 	p.Header.Decode(reader)
-	p.Items = resizeSlice(p.Items, reader.ReadCount("item", MaxInputs))
+	p.Items = codec.Resize(p.Items, reader.ReadCount("item", MaxInputs))
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
 		item.decodePrefix(reader)
@@ -137,7 +137,7 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, co
 				item.Inputs[index].decode(reader)
 				continue
 			}
-			states = resizeSlice(states, len(states)+1)
+			states = codec.Resize(states, len(states)+1)
 			state := &states[len(states)-1]
 			state.Decode(reader)
 			item.Inputs[index] = Input{Source: state.Controller, ID: state.ID, Digest: computeDigest(state), Owner: state.Owner}
@@ -154,32 +154,16 @@ func (p *PartialOrder) appendProof(buffer []byte) []byte {
 	for _, index := range p.Indexes {
 		buffer = codec.AppendCount(buffer, index)
 	}
-	buffer = codec.AppendCount(buffer, len(p.Proof))
-	for index := range p.Proof {
-		buffer = append(buffer, p.Proof[index][:]...)
-	}
-	return buffer
+	return codec.AppendHashes(buffer, p.Proof)
 }
 
 func (p *PartialOrder) decodeProof(reader *codec.Reader) {
-	p.OmittedCount = readItemIndex(reader)
+	p.OmittedCount = int(reader.ReadBounded("item index", MaxInputs-1))
 	if p.Indexes, p.Proof = p.Indexes[:0], p.Proof[:0]; p.IsComplete() {
 		return
 	}
 	for range p.Items {
-		p.Indexes = append(p.Indexes, readItemIndex(reader))
+		p.Indexes = append(p.Indexes, int(reader.ReadBounded("item index", MaxInputs-1)))
 	}
-	p.Proof = resizeSlice(p.Proof, reader.ReadCount("proof hash", p.OmittedCount))
-	for index := range p.Proof {
-		reader.ReadInto(p.Proof[index][:])
-	}
-}
-
-func readItemIndex(reader *codec.Reader) int {
-	index := reader.ReadUvarint()
-	if index >= MaxInputs {
-		reader.Failf("item index is %d, expected less than %d", index, MaxInputs)
-		return 0
-	}
-	return int(index)
+	p.Proof = reader.ReadHashes(p.Proof, "proof hash", p.OmittedCount)
 }

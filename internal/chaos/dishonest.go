@@ -31,11 +31,11 @@ type lieScript struct {
 	client  *client.Client
 	profile identity.Profile
 	owner   client.Signer
-	// accomplice equals liar unless the fault has two target ledgers.
-	liar, accomplice label.LedgerID
-	faultEnd         time.Time
-	floodCount       uint32
-	err              error
+	// colluder equals liar unless the fault has two target ledgers.
+	liar, colluder label.LedgerID
+	faultEnd       time.Time
+	floodCount     uint32
+	err            error
 }
 
 // runLie tells the lie of fault and returns an error unless the honest ledgers react as the protocol requires.
@@ -49,7 +49,7 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 	defer cancel()
 	script := &lieScript{
 		ctx: ctx, client: e.client, profile: identity.Profile{Directory: e.cluster.Directory}, owner: client.NewSigner(key),
-		liar: liars[0], accomplice: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
+		liar: liars[0], colluder: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
 	}
 	e.printProgress("begin %v", fault)
 	if lieScripts[fault.Lie](script); script.err == nil {

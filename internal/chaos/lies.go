@@ -137,11 +137,11 @@ func (s *lieScript) runFlood() {
 	s.waitForConfirmation(s.transferReceipt(bought, firstBuyer).State)
 }
 
-// runCollusion double-spends to the accomplice, which erases the liar from the label and sells the copy.
+// runCollusion double-spends to the colluder, which erases the liar from the label and sells the copy.
 func (s *lieScript) runCollusion() {
 	spent, firstCopy := s.spendReceipt()
-	s.commitLie(s.accomplice, byzantine.Lie{Policy: &byzantine.Policy{EraseLabels: true, WithholdFrom: label.NewSet(honestIssuer)}})
-	secondCopy := s.forgeTransfer(s.signTransfer(spent, s.accomplice))
+	s.commitLie(s.colluder, byzantine.Lie{Policy: &byzantine.Policy{EraseLabels: true, WithholdFrom: label.NewSet(honestIssuer)}})
+	secondCopy := s.forgeTransfer(s.signTransfer(spent, s.colluder))
 	s.waitForDispute(s.transferReceipt(secondCopy, secondBuyer).State)
 	s.waitForConfirmation(firstCopy)
 }

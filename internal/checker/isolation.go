@@ -10,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 )
 
-// Limits below which a fault gives too small a sample to judge progress.
+// Limits below which a fault gives too small a sample to evaluate progress.
 const (
 	minIsolationDuration   = 5 * time.Second
 	minIsolationOrderCount = 10

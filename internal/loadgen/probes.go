@@ -9,7 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Probes are calls whose answers only the history checker judges.
+// Probes are calls whose answers only the history checker evaluates.
 const (
 	// maxProbeCount limits the outstanding probes. Past it, probes are skipped.
 	maxProbeCount = 4096

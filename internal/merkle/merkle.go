@@ -138,12 +138,6 @@ func ComputeRootFromPath(leaf Hash, index, leafCount int, path []Hash) (Hash, bo
 	return leaf, len(path) == 0
 }
 
-// VerifyPath reports whether path proves leaf at index in the tree of leafCount leaves under root.
-func VerifyPath(root, leaf Hash, index, leafCount int, path []Hash) bool {
-	computed, ok := ComputeRootFromPath(leaf, index, leafCount, path)
-	return ok && computed == root
-}
-
 func hashWithSibling(node, sibling *Hash, nodeIndex int) Hash {
 	if nodeIndex%2 == 0 {
 		return hashChildren(node, sibling)

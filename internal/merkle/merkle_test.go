@@ -39,11 +39,11 @@ func TestPathsAgreeWithRFC6962(t *testing.T) {
 				t.Fatalf("leaf %d of %d: %v", index, count, err)
 			}
 			for claimed := -1; claimed <= count; claimed++ {
-				if merkle.VerifyPath(root, leaf, claimed, count, path) != (claimed == index) {
+				if verifyPath(root, leaf, claimed, count, path) != (claimed == index) {
 					t.Fatalf("leaf %d of %d: wrong verdict for index %d", index, count, claimed)
 				}
 			}
-			if merkle.VerifyPath(root, leaf, index, count, append(path, leaf)) {
+			if verifyPath(root, leaf, index, count, append(path, leaf)) {
 				t.Fatalf("leaf %d of %d: a path with an extra hash verifies", index, count)
 			}
 		}
@@ -75,4 +75,10 @@ func TestSubsetProofBindsLeaves(t *testing.T) {
 			t.Fatal("a modified leaf verifies")
 		}
 	})
+}
+
+// verifyPath reports whether path proves leaf at index in the tree of leafCount leaves under root.
+func verifyPath(root, leaf merkle.Hash, index, leafCount int, path []merkle.Hash) bool {
+	computed, ok := merkle.ComputeRootFromPath(leaf, index, leafCount, path)
+	return ok && computed == root
 }
