@@ -60,7 +60,7 @@ func (r *Replica) enqueueArrival(entry arrival) {
 func (r *Replica) getAdmissionTime() receipt.Timestamp {
 	switch arrivals := r.pool.arrivals; {
 	case len(arrivals) == 0:
-		return never
+		return receipt.Never
 	case len(arrivals) >= admissionBatchSize || !r.core.IsLeader():
 		return r.now
 	default:
@@ -89,7 +89,7 @@ func (r *Replica) admitArrivals() {
 	for index := range arrivals {
 		entry := &arrivals[index]
 		if !r.admitRequest(entry, &requests[index]) {
-			r.sessions.charge(entry.session, -measureRequest(entry.encoded))
+			r.sessions.chargeMemory(entry.session, -measureRequest(entry.encoded))
 			continue
 		}
 		pooled[index] = pooledRequest{PreparedRequest: requests[index], arrivedAt: entry.arrivedAt, session: entry.session}
@@ -125,7 +125,7 @@ func (r *Replica) admitRequest(entry *arrival, request *ledger.PreparedRequest) 
 		return false
 	}
 	if entry.session.isOpen {
-		r.sessions.charge(entry.session, entryOverheadBytes)
+		r.sessions.chargeMemory(entry.session, entryOverheadBytes)
 		r.addWatch(entry.replyAddress, request.ID)
 	}
 	return needsBlock && r.pool.byID[request.ID] == nil

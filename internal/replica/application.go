@@ -77,14 +77,14 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 // OldestPendingTime implements consensus.Application.
 func (a application) OldestPendingTime() (since receipt.Timestamp, found bool) {
 	since = a.getOldestPendingTime()
-	return since, since != never
+	return since, since != receipt.Never
 }
 
 // getOldestPendingTime returns since when a block has been necessary, or never.
 func (r *Replica) getOldestPendingTime() receipt.Timestamp {
 	since, found := r.endpoint.OldestPending()
 	if !found {
-		since = never
+		since = receipt.Never
 	}
 	if len(r.pool.queue) > 0 {
 		since = min(since, r.pool.queue[0].arrivedAt)

@@ -45,13 +45,17 @@ func readEvents(store Store, height uint64) (*blockEvents, error) {
 
 // readDeliveries returns the deliveries that the block at height received.
 func readDeliveries(store Store, height uint64) ([]*proof.Delivery, error) {
-	block, err := readBlock(store, height)
-	if err != nil {
-		return nil, err
-	}
-	payload, err := ParsePayload(block.Payload)
+	payload, err := readPayload(store, height)
 	if err != nil {
 		return nil, err
 	}
 	return payload.parseDeliveries()
+}
+
+func readPayload(store Store, height uint64) (Payload, error) {
+	block, err := readBlock(store, height)
+	if err != nil {
+		return Payload{}, err
+	}
+	return ParsePayload(block.Payload)
 }

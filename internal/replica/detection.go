@@ -119,10 +119,10 @@ func (r *Replica) inspectCommittedState() receipt.Timestamp {
 	}
 	r.ledger.ScanForwardedFaults(r.handleForwardedFault)
 	ledgerTime := r.getLedgerTime()
-	if next := d.resolver.Advance(ledgerTime, r.ledger); next != never {
+	if next := d.resolver.Advance(ledgerTime, r.ledger); next != receipt.Never {
 		return r.now + (next - ledgerTime)
 	}
-	return never
+	return receipt.Never
 }
 
 func (r *Replica) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {

@@ -78,11 +78,7 @@ func findSegment(store Store, ledger label.LedgerID, height uint64) *gossip.Segm
 
 // readStatements returns the deliveries and relayed statements of a block. It is safe on any thread.
 func (h detectionHost) readStatements(height uint64) (deliveries []*proof.Delivery, relayed []proof.StatementProof, err error) {
-	block, err := readBlock(h.store, height)
-	if err != nil {
-		return nil, nil, err
-	}
-	payload, err := ParsePayload(block.Payload)
+	payload, err := readPayload(h.store, height)
 	if err != nil {
 		return nil, nil, err
 	}

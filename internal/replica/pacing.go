@@ -50,18 +50,18 @@ func (p *pacer) recordCommit(now receipt.Timestamp, payloadBytes int) {
 
 // maybePropose proposes a block if one is due, and returns when to check again.
 func (r *Replica) maybePropose() receipt.Timestamp {
-	next := never
+	next := receipt.Never
 	if r.ledgerTimer > r.now {
 		next = r.ledgerTimer
 	}
-	if !r.core.CanPropose() || (len(r.pool.arrivals) == 0 && r.getOldestPendingTime() == never) {
+	if !r.core.CanPropose() || (len(r.pool.arrivals) == 0 && r.getOldestPendingTime() == receipt.Never) {
 		return next
 	}
 	// A longer wait means that the clock was set back.
 	if wait := r.pacer.nextProposalAt.Sub(r.now); wait > 0 && wait <= r.config.Options.MaxBlockInterval {
 		return r.pacer.nextProposalAt
 	}
-	if r.admitArrivals(); r.getOldestPendingTime() != never {
+	if r.admitArrivals(); r.getOldestPendingTime() != receipt.Never {
 		r.core.Propose(r.now)
 	}
 	return next

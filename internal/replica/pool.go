@@ -68,7 +68,7 @@ func (r *Replica) removeRequests(isObsolete func(*pooledRequest) bool) {
 			return false
 		}
 		delete(r.pool.byID, request.ID)
-		r.sessions.charge(request.session, -measureRequest(request.Encoded))
+		r.sessions.chargeMemory(request.session, -measureRequest(request.Encoded))
 		return true
 	})
 }

@@ -98,7 +98,7 @@ func (r *Replica) handleSettlementsQuery(q query) {
 func findSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
 	results := make([]uint64, len(orders))
 	for index, order := range orders {
-		heights, err := store.FindHeightsSince(message.IndexKeyOfOrder(order), int64(order.Deadline().Add(-2*message.MaxLifetime)))
+		heights, err := store.FindHeightsSince(message.IndexKeyOfOrder(order), int64(order.Deadline().Add(-decisionHorizon)))
 		if err != nil {
 			return nil, err
 		}

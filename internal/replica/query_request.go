@@ -31,14 +31,6 @@ func (r *Replica) handleRequestQuery(q query) {
 	})
 }
 
-func readPayload(store Store, height uint64) (Payload, error) {
-	block, err := readBlock(store, height)
-	if err != nil {
-		return Payload{}, err
-	}
-	return ParsePayload(block.Payload)
-}
-
 // findRequest returns the encoded request id if the block at height has it, from
 // a client or in a source's message, and otherwise nil.
 func findRequest(store Store, height uint64, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {

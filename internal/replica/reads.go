@@ -59,7 +59,7 @@ func (r *Replica) serveDeferredReads() {
 		if !r.canServe(&read) {
 			return false
 		}
-		r.sessions.charge(read.session, -read.size)
+		r.sessions.chargeMemory(read.session, -read.size)
 		read.serve()
 		return true
 	})
@@ -70,7 +70,7 @@ func (r *Replica) sweepReads() {
 		if r.now.Sub(read.arrivedAt).Abs() < readTimeout {
 			return false
 		}
-		r.sessions.charge(read.session, -read.size)
+		r.sessions.chargeMemory(read.session, -read.size)
 		r.respondWithError(read.replyAddress, api.ErrorCode_UNAVAILABLE,
 			fmt.Errorf("height %d did not commit within %s", r.committed.Header.Height+1, readTimeout))
 		return true

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/channel"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// never is the time of a timer that is not set.
-	never = receipt.Timestamp(math.MaxInt64)
 	// sweepInterval is the period at which pending client entries are checked for expiry.
 	sweepInterval = 250 * time.Millisecond
 	// idleSyncDelay is how long the last commit may stay unsynced. Its vote is already durable.
@@ -101,7 +98,7 @@ type Replica struct {
 // it and returns the replica.
 func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica, error) {
 	r := &Replica{
-		config: config, host: host, store: store, now: now, idleSyncAt: never,
+		config: config, host: host, store: store, now: now, idleSyncAt: receipt.Never,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		tables: table.NewStore(config.Tables),
 	}
@@ -154,7 +151,7 @@ func (r *Replica) Close() {
 	r.tables.Close()
 }
 
-// halt stops the replica for good: Advance returns the first cause.
+// halt stops the replica permanently: Advance returns the first cause.
 func (r *Replica) halt(cause error) {
 	if r.err == nil {
 		r.err = cause
@@ -195,12 +192,12 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 // returns when to call it again if no input arrives. An error is final.
 func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err error) {
 	if r.now = now; r.err != nil {
-		return never, r.err
+		return receipt.Never, r.err
 	}
 	r.maybeAdmitArrivals()
 	r.core.SuspendPrepares(r.checkDetectionReady())
 	if r.halt(r.core.Tick(now)); r.err != nil {
-		return never, r.err
+		return receipt.Never, r.err
 	}
 	r.followView()
 	// Results of a commit leave before the work on the next block starts.
@@ -232,7 +229,7 @@ func (r *Replica) followView() {
 // maybeSweep expires client entries and repeats forwards that may have been lost.
 func (r *Replica) maybeSweep() receipt.Timestamp {
 	if len(r.pool.arrivals)+len(r.pool.queue)+len(r.watches.queue)+len(r.reads) == 0 {
-		return never
+		return receipt.Never
 	}
 	// The second condition holds after the clock was set back.
 	if r.now >= r.sweepAt || r.sweepAt.Sub(r.now) > sweepInterval {
@@ -249,7 +246,7 @@ func (r *Replica) advanceStorage() receipt.Timestamp {
 		r.host.RunInBackground(work, func(receipt.Timestamp) {})
 	}
 	if r.now >= r.idleSyncAt {
-		r.idleSyncAt = never
+		r.idleSyncAt = receipt.Never
 		r.halt(r.store.SyncIdle())
 	}
 	return r.idleSyncAt

@@ -75,8 +75,8 @@ type sessions struct {
 	backgroundQueryCount int
 }
 
-// charge adds size, which is negative for a refund, to the memory that s holds.
-func (all *sessions) charge(s *session, size int) {
+// chargeMemory adds size, which is negative for a refund, to the memory that s holds.
+func (all *sessions) chargeMemory(s *session, size int) {
 	s.pendingBytes += size
 	all.pendingBytes += size
 	if s.account != nil {
@@ -153,7 +153,7 @@ func (r *Replica) reserveMemory(to replyAddress, size int) bool {
 		r.respondWithError(to, api.ErrorCode_OVERLOADED, errOverloaded)
 		return false
 	}
-	r.sessions.charge(to.session, size)
+	r.sessions.chargeMemory(to.session, size)
 	return true
 }
 

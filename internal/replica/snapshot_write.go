@@ -70,7 +70,7 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 	}
 	w := s.write
 	if w == nil || w.isRunning {
-		return never
+		return receipt.Never
 	}
 	// Pacing ends if the next snapshot is waiting, or if the clock was set back.
 	if s.captured == nil && r.now < w.nextChunkAt && r.now >= w.startedAt {
@@ -88,7 +88,7 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 			r.finishSnapshotWrite(now, err)
 		}
 	})
-	return never
+	return receipt.Never
 }
 
 func (r *Replica) finishSnapshotWrite(now receipt.Timestamp, err error) {

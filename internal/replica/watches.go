@@ -74,7 +74,7 @@ func (r *Replica) endWatch(w *watch, respond func(to replyAddress)) {
 		return
 	}
 	for _, to := range w.waiters {
-		r.sessions.charge(to.session, -entryOverheadBytes)
+		r.sessions.chargeMemory(to.session, -entryOverheadBytes)
 		respond(to)
 	}
 	w.waiters = nil
@@ -164,7 +164,7 @@ func (r *Replica) sweepWatches() {
 		needsBlock = needsBlock || (r.committed.Header.Time <= w.id.Deadline() && w.id.Deadline() < r.now)
 		return len(w.waiters) == 0
 	})
-	if needsBlock && r.getOldestPendingTime() == never {
+	if needsBlock && r.getOldestPendingTime() == receipt.Never {
 		r.requestBlock()
 	}
 }
