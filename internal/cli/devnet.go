@@ -85,8 +85,8 @@ func (c *devnetCommand) newPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan --hosts HOST,... [--hosts HOST,...]",
 		Short: "Lay a new network out over several hosts",
-		Long: "Lay a new network out over several hosts. Each --hosts flag lists one site. Ledgers are dealt\n" +
-			"to the sites in turn. Copy the profile directory to every host, and run there, on all hosts at once:\n\n" +
+		Long: "Lay a new network out over several hosts. Each --hosts flag lists one site. Ledgers are assigned\n" +
+			"to the sites round-robin. Copy the profile directory to every host, and run there, on all hosts at once:\n\n" +
 			"  tessera devnet up --host HOST --create --detach",
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {

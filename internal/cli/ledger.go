@@ -133,7 +133,7 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 	if err != nil {
 		return fmt.Errorf("this command needs the operator's key: %w", err)
 	}
-	// Connecting also teaches the keyring the ledger's current epoch.
+	// Connecting also adds the ledger's current epoch to the keyring.
 	for _, replica := range health.CollectReplicas(ctx, s.client, id.Ledger) {
 		if replica.Index != id.Index && !replica.Ready {
 			return fmt.Errorf("replacing the key of replica %s would leave no quorum, because replica %d is not ready: %s",

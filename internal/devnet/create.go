@@ -45,7 +45,7 @@ type Options struct {
 	RetentionSize server.ByteSize
 	// DataRoot is the absolute path of the data directories' parent on every host.
 	DataRoot string
-	// Sites lists the hosts of each site. Ledgers are dealt to the sites in turn,
+	// Sites lists the hosts of each site. Ledgers are assigned to the sites round-robin,
 	// and a site's replicas to its hosts. Nil means this machine only.
 	Sites [][]string
 	// BasePort starts two ports per replica and one per auditor. Zero selects free ones.

@@ -3,7 +3,6 @@ package devnet
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -12,14 +11,8 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-const (
-	// portsPerReplica counts the TLS port and the monitoring port.
-	portsPerReplica = 2
-	// Free ports are chosen below every platform's ephemeral range, so that an
-	// outgoing connection cannot take the port of a stopped replica.
-	minFreePort, maxFreePort = 2000, 16000
-	maxPortSearches          = 100
-)
+// portsPerReplica counts the TLS port and the monitoring port.
+const portsPerReplica = 2
 
 // placement assigns a host and a port to each replica.
 type placement struct {
@@ -57,31 +50,6 @@ func (p placement) locateReplica(id proof.ReplicaID) (host string, port int) {
 	rotation := firstHostIndex / max(len(hosts), proof.ReplicaCount)
 	host = hosts[(firstHostIndex+(int(id.Index)+rotation)%proof.ReplicaCount)%len(hosts)]
 	return host, p.basePort + (int(id.Ledger)*proof.ReplicaCount+int(id.Index))*portsPerReplica
-}
-
-// FindFreePorts returns the first of count consecutive loopback ports that it could bind.
-func FindFreePorts(count int) (int, error) {
-	var err error
-	for range maxPortSearches {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-count)
-		if err = checkFreePorts(basePort, count); err == nil {
-			return basePort, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d: %w", count, minFreePort, maxFreePort, err)
-}
-
-func checkFreePorts(basePort, count int) error {
-	for port := basePort; port < basePort+count; port++ {
-		listener, err := net.Listen("tcp", formatAddress(LoopbackHost, port))
-		if err != nil {
-			return err
-		}
-		if err := listener.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -23,7 +23,7 @@ func (s *server) Respond(client replica.ClientID, batch *api.ResponseBatch) {
 }
 
 // RunParallel implements replica.Host. The caller works too, and waits only for
-// indexes that a helper has claimed, never for a helper that has no CPU yet.
+// indexes that a worker has claimed, never for a worker that has no CPU yet.
 func (s *server) RunParallel(count int, work func(index int)) {
 	var nextIndex atomic.Int64
 	var unfinished sync.WaitGroup

@@ -19,7 +19,7 @@ const keyringFileName = "keyring.json"
 type keyringFile struct {
 	path    string
 	keyring *proof.Keyring
-	// revision is the last result of computeRevision.
+	// revision is the last result of keyring.Revision.
 	revision uint64
 }
 
@@ -51,17 +51,8 @@ func (f *keyringFile) load() error {
 // checkForChange reports whether the keyring has learned anything since the last call.
 func (f *keyringFile) checkForChange() bool {
 	previous := f.revision
-	f.revision = f.computeRevision()
+	f.revision = f.keyring.Revision()
 	return f.revision != previous
-}
-
-// computeRevision sums numbers that never decrease.
-func (f *keyringFile) computeRevision() uint64 {
-	revision := f.keyring.Manifest().Version
-	for ledger := range f.keyring.LedgerCount() {
-		revision += uint64(f.keyring.CurrentEpoch(label.LedgerID(ledger)))
-	}
-	return revision
 }
 
 func (f *keyringFile) save() error {
