@@ -38,5 +38,7 @@ snapshots took 135 ms of CPU each, and 1,500 with them 149 ms, on a busy 8-core 
 ## Errors in the simulator itself
 
 - The final read ran once no event left a receipt `OUTGOING`. A source's tombstone has no event, so the read could come too early.
+- The simulated operator installed a new replica key only after the outcome of the key change. With a silent liar, the ledger
+  had no quorum until then, and one seed needed another block for that outcome. It now acts on the verified epoch chain.
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.

@@ -57,7 +57,6 @@ type Node struct {
 	linkLatency time.Duration
 	clockOffset time.Duration
 	keyring     *proof.Keyring
-	keyEpoch    uint32 // in which Signer became the node's key
 	process
 	// startCount tells the events of this process from those of earlier ones.
 	startCount int

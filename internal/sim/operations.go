@@ -66,7 +66,7 @@ func (s *Simulation) ReadReceipt(ledger label.LedgerID, id receipt.ID) (view mes
 }
 
 // RotateKeys submits new keys for nodes, which are of one ledger. Once the
-// client has the outcome, the running ones restart with their new keys.
+// client has verified their epoch, the running ones restart with their new keys.
 func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 	ledger := nodes[0].ID.Ledger
 	request := message.Request{
@@ -87,14 +87,16 @@ func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 	call := s.Client.Submit(request, nil)
 	call.OnDone = func() {
 		for _, node := range nodes {
-			if !call.IsSaved() || node.keyEpoch > request.Epoch {
+			if key, _ := s.Client.keyring.CurrentKey(node.ID); key != newSigner(node).PublicKey() || key == node.Signer.PublicKey() {
 				continue
 			}
-			if node.Signer, node.keyEpoch = newSigner(node), request.Epoch; node.IsRunning() {
+			if node.Signer = newSigner(node); node.IsRunning() {
 				node.Kill()
 				node.Start()
 			}
 		}
 	}
+	// The outcome can need a quorum, and the quorum can need the new keys.
+	s.Client.retryUntil(call.IsDone, func(int) { call.OnDone() })
 	return call
 }
