@@ -135,6 +135,3 @@ func (d Domain) appendPosition(buffer []byte, tag string, view, height uint64) [
 	buffer = append(append(append(buffer, tag...), d.Network[:]...), byte(d.Ledger))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, view), height)
 }
-
-// LeaderOf returns the index of the replica that leads view.
-func LeaderOf(view uint64) uint8 { return uint8(view % proof.ReplicaCount) }

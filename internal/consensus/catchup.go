@@ -34,7 +34,7 @@ type fetchState struct {
 func (c *Core) isBehind() bool { return c.CertifiedHeight() > c.CommittedHeight() }
 
 // NeedsSnapshot reports whether the peers have pruned the next block. One
-// peer's word counts only once the others have failed to supply it.
+// peer's claim counts only once the others have failed to supply it.
 func (c *Core) NeedsSnapshot() bool {
 	prunedCount := c.fetch.pruned.Len()
 	return c.isBehind() && (prunedCount >= weakQuorumSize || prunedCount > 0 && c.fetch.failureCount >= proof.ReplicaCount-1)
@@ -69,7 +69,7 @@ func (c *Core) maybeFetchBlocks() {
 	if c.timers.elapsed < f.retryAt {
 		return
 	}
-	if f.isPending || f.height == c.nextHeight() {
+	if f.isPending || f.height == c.getNextHeight() {
 		c.counters.FetchesFailed++
 		f.failed |= 1 << f.peer
 		f.failureCount++
@@ -81,18 +81,18 @@ func (c *Core) maybeFetchBlocks() {
 	for isExcluded := true; isExcluded; isExcluded = excluded.Contains(f.peer) {
 		f.peer = (f.peer + 1) % proof.ReplicaCount
 	}
-	f.isPending, f.height, f.retryAt = true, c.nextHeight(), c.timers.elapsed+c.getResendInterval()
+	f.isPending, f.height, f.retryAt = true, c.getNextHeight(), c.timers.elapsed+c.getResendInterval()
 	c.counters.FetchesSent++
 	c.sendMessage(f.peer, &FetchRequest{Height: f.height})
 }
 
 func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 	for _, fetched := range response.Blocks {
-		if fetched.Block.Height >= c.nextHeight() {
+		if fetched.Block.Height >= c.getNextHeight() {
 			c.observeCertificate(fetched.Certified)
 			// Without the copy, a small buffered block could retain a large frame.
 			block, _ := ParseBlock(bytes.Clone(fetched.Block.Encoded()))
-			c.buffer.addBlock(block.Height-c.nextHeight(), from, block)
+			c.buffer.addBlock(block.Height-c.getNextHeight(), from, block)
 		}
 	}
 	f := &c.fetch

@@ -12,7 +12,7 @@ const maxUnsyncedBytes = 8 << 20
 // observeCertificate verifies and records certified, which may be nil, unless
 // it says nothing new.
 func (c *Core) observeCertificate(certified *proof.CertifiedHeader) {
-	height := heightOf(certified)
+	height := getHeight(certified)
 	if height == 0 || height < c.CommittedHeight() {
 		return
 	}
@@ -27,7 +27,7 @@ func (c *Core) observeCertificate(certified *proof.CertifiedHeader) {
 	if !c.verifyCertificate(certified) {
 		return
 	}
-	if known != nil && known.Header != certified.Header && known.Header.Epoch == certified.Header.Epoch && height <= c.nextHeight() {
+	if known != nil && known.Header != certified.Header && known.Header.Epoch == certified.Header.Epoch && height <= c.getNextHeight() {
 		c.halt(fmt.Errorf("%w: ledger %d has certified both %x and %x at height %d",
 			ErrDiverged, c.domain.Ledger, known.Header.Hash(), certified.Header.Hash(), height))
 		return
@@ -44,7 +44,7 @@ func (c *Core) recordCertificate(certified *proof.CertifiedHeader) {
 		c.counters.CertificatesUpgraded++
 		c.committed = certified
 	} else {
-		c.buffer.addCertificate(height-c.nextHeight(), certified)
+		c.buffer.addCertificate(height-c.getNextHeight(), certified)
 	}
 	if height >= c.CertifiedHeight() {
 		c.highest = certified
@@ -56,7 +56,7 @@ func (c *Core) findCertificate(height uint64) *proof.CertifiedHeader {
 	if height == c.CertifiedHeight() {
 		return c.highest
 	}
-	return c.buffer.getCertificate(height - c.nextHeight())
+	return c.buffer.getCertificate(height - c.getNextHeight())
 }
 
 // findBlock returns the block of the next height with the given hash, or nil.
@@ -88,7 +88,7 @@ func (c *Core) RevertExecution() {
 
 func (c *Core) commitCertifiedBlocks() {
 	for c.isBehind() && c.err == nil {
-		certified := c.findCertificate(c.nextHeight())
+		certified := c.findCertificate(c.getNextHeight())
 		if certified == nil {
 			break
 		}
@@ -146,10 +146,10 @@ func (c *Core) startRound() {
 	c.round = round{}
 	for index := range c.peers {
 		sender := &c.peers[index]
-		if held := sender.proposal; held != nil && (held.View < c.state.View || held.Block.Height < c.nextHeight()) {
+		if held := sender.proposal; held != nil && (held.View < c.state.View || held.Block.Height < c.getNextHeight()) {
 			sender.proposal = nil
 		}
-		if held := sender.lock; held != nil && (held.View() < c.state.View || held.Height < c.nextHeight()) {
+		if held := sender.lock; held != nil && (held.View() < c.state.View || held.Height < c.getNextHeight()) {
 			sender.lock = nil
 		}
 	}
@@ -158,7 +158,7 @@ func (c *Core) startRound() {
 // updateKeys follows a key epoch that the committed block has started, and
 // drops the later certificates that were verified with the retired keys.
 func (c *Core) updateKeys() {
-	keys, epoch, _ := c.keyring.KeysAt(c.domain.Ledger, c.nextHeight())
+	keys, epoch, _ := c.keyring.KeysAt(c.domain.Ledger, c.getNextHeight())
 	if keys == c.keys {
 		return
 	}

@@ -51,7 +51,7 @@ type Core struct {
 	counters Counters
 	// suspension and rejection say why the replica does not prepare.
 	suspension, rejection error
-	// err halts the Core for good.
+	// err halts the Core permanently.
 	err error
 }
 
@@ -95,7 +95,7 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 		c.committed, c.committedHash = &config.Committed, config.Committed.Header.Hash()
 		c.highest = c.committed
 	}
-	c.keys, _, _ = c.keyring.KeysAt(c.domain.Ledger, c.nextHeight())
+	c.keys, _, _ = c.keyring.KeysAt(c.domain.Ledger, c.getNextHeight())
 	challenge := c.drawNonce()
 	c.start.challenge = binary.BigEndian.Uint64(challenge[:]) | 1
 	if c.lock != nil {
@@ -181,16 +181,16 @@ func (c *Core) Tick(now receipt.Timestamp) error {
 func (c *Core) View() uint64 { return c.state.View }
 
 // Leader returns the index of the current view's leader.
-func (c *Core) Leader() uint8 { return LeaderOf(c.state.View) }
+func (c *Core) Leader() uint8 { return proof.LeaderIndex(c.state.View) }
 
 // IsLeader reports whether this replica leads the current view.
 func (c *Core) IsLeader() bool { return c.Leader() == c.index }
 
 // CommittedHeight returns the height of the last committed block.
-func (c *Core) CommittedHeight() uint64 { return heightOf(c.committed) }
+func (c *Core) CommittedHeight() uint64 { return getHeight(c.committed) }
 
 // CertifiedHeight returns the height of the highest certificate seen.
-func (c *Core) CertifiedHeight() uint64 { return heightOf(c.highest) }
+func (c *Core) CertifiedHeight() uint64 { return getHeight(c.highest) }
 
 // LastVotedHeight returns the height that must be committed before the replica
 // answers a read that arrives now.
@@ -208,9 +208,9 @@ func (c *Core) Counters() Counters { return c.counters }
 // cause. The replica still votes and commits.
 func (c *Core) SuspendPrepares(cause error) { c.suspension = cause }
 
-func (c *Core) nextHeight() uint64 { return c.CommittedHeight() + 1 }
+func (c *Core) getNextHeight() uint64 { return c.CommittedHeight() + 1 }
 
-func heightOf(certified *proof.CertifiedHeader) uint64 {
+func getHeight(certified *proof.CertifiedHeader) uint64 {
 	if certified == nil {
 		return 0
 	}
@@ -226,7 +226,7 @@ func (c *Core) halt(err error) {
 func (c *Core) syncLog() {
 	c.unsyncedBytes = 0
 	if err := c.log.Sync(); err != nil {
-		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.nextHeight(), err))
+		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.getNextHeight(), err))
 	}
 }
 

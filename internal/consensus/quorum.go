@@ -32,11 +32,11 @@ func (c *Core) signShare(shares *collector, digest proof.Hash) {
 }
 
 func (c *Core) getOwnShare(shares *collector) Share {
-	return Share{View: c.state.View, Height: c.nextHeight(), Signature: shares.signatures[c.index]}
+	return Share{View: c.state.View, Height: c.getNextHeight(), Signature: shares.signatures[c.index]}
 }
 
 func (c *Core) handleShare(from uint8, share *Share, shares *collector) {
-	if c.IsLeader() && share.View == c.state.View && share.Height == c.nextHeight() {
+	if c.IsLeader() && share.View == c.state.View && share.Height == c.getNextHeight() {
 		shares.add(from, share.Signature)
 	}
 }
@@ -111,7 +111,7 @@ func (c *Core) verifySignatures(items []signature.Item) bool {
 // verifyLock checks that lock is a valid lock of the next height.
 func (c *Core) verifyLock(lock *Lock) bool {
 	digest := c.domain.PrepareDigest(lock.View(), lock.Height, lock.BlockHash)
-	return lock.Height == c.nextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, &c.round.prepares)
+	return lock.Height == c.getNextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, &c.round.prepares)
 }
 
 func (c *Core) verifyCertificate(certified *proof.CertifiedHeader) bool {

@@ -34,17 +34,17 @@ func (c *Core) maybeReport() {
 
 func (c *Core) handleReport(from uint8, report *Report) {
 	c.observeCertificate(report.Committed)
-	if LeaderOf(report.View) != c.index || report.View < c.state.View || report.Signed.Signer != from {
+	if proof.LeaderIndex(report.View) != c.index || report.View < c.state.View || report.Signed.Signer != from {
 		return
 	}
-	if heightOf(report.Committed) < c.CommittedHeight() {
+	if getHeight(report.Committed) < c.CommittedHeight() {
 		c.sendMessage(from, c.buildStatus())
 		return
 	}
 	c.peers[from].report, c.peers[from].isReportVerified = report, false
 	if lock := report.Signed.Lock; lock != nil && c.findBlock(lock.BlockHash) == nil {
 		c.counters.LockedBlocksFetched++
-		c.sendMessage(from, &FetchRequest{Height: c.nextHeight()})
+		c.sendMessage(from, &FetchRequest{Height: c.getNextHeight()})
 	}
 }
 
@@ -75,7 +75,7 @@ func (c *Core) findJustification() (reports []SignedReport, isJustified bool) {
 
 func (c *Core) isReportUsable(sender *peer) bool {
 	report := sender.report
-	if report == nil || report.View != c.state.View || heightOf(report.Committed) != c.CommittedHeight() {
+	if report == nil || report.View != c.state.View || getHeight(report.Committed) != c.CommittedHeight() {
 		return false
 	}
 	lock := report.Signed.Lock

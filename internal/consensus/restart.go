@@ -44,7 +44,7 @@ func (c *Core) canSign() bool { return c.CanServeReads() && c.hasCurrentKey() }
 func (c *Core) hasCurrentKey() bool { return c.keys[c.index] == c.signer.PublicKey() }
 
 func (c *Core) isPrepareLimited() bool {
-	return c.state.View == c.start.view && c.nextHeight() <= c.start.prepareLimit
+	return c.state.View == c.start.view && c.getNextHeight() <= c.start.prepareLimit
 }
 
 func (c *Core) maybeFinishStart() {

@@ -66,7 +66,7 @@ func (c *Core) maybePropose(hasInput bool) {
 			return
 		}
 		c.RevertExecution()
-		block = &Block{Height: c.nextHeight(), Parent: c.committedHash, Time: max(c.timers.now, c.parentTime()), Nonces: nonces}
+		block = &Block{Height: c.getNextHeight(), Parent: c.committedHash, Time: max(c.timers.now, c.getParentTime()), Nonces: nonces}
 		block.Payload = c.application.BuildPayload(block.Time)
 	}
 	c.counters.BlocksProposed++
@@ -83,18 +83,18 @@ func (c *Core) maybePropose(hasInput bool) {
 }
 
 func (c *Core) handleProposal(from uint8, proposal *Proposal) {
-	if from != LeaderOf(proposal.View) {
+	if from != proof.LeaderIndex(proposal.View) {
 		return
 	}
 	c.observeCertificate(proposal.Parent)
 	sender, height := &c.peers[from], proposal.Block.Height
 	switch {
-	case height < c.nextHeight():
+	case height < c.getNextHeight():
 		c.sendMessage(from, c.buildStatus())
-	case height == c.nextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
+	case height == c.getNextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
 		c.sendMessage(from, &Prepare{c.getOwnShare(&c.round.prepares)})
 	default:
-		c.buffer.addBlock(height-c.nextHeight(), from, proposal.Block)
+		c.buffer.addBlock(height-c.getNextHeight(), from, proposal.Block)
 		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
 			sender.proposal, sender.proposalTime = proposal, c.timers.now
 		}
@@ -104,7 +104,7 @@ func (c *Core) handleProposal(from uint8, proposal *Proposal) {
 func (c *Core) maybePrepare() {
 	leader := &c.peers[c.Leader()]
 	proposal := leader.proposal
-	if proposal == nil || proposal.View != c.state.View || proposal.Block.Height != c.nextHeight() || !c.canPrepare() {
+	if proposal == nil || proposal.View != c.state.View || proposal.Block.Height != c.getNextHeight() || !c.canPrepare() {
 		return
 	}
 	leader.proposal = nil
@@ -127,8 +127,8 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 	if isRequired {
 		return nil // An honest replica checked the block before it was locked.
 	}
-	earliest := max(c.parentTime(), arrivalTime.Add(-c.options.ClockTolerance))
-	latest := max(c.parentTime(), c.timers.now.Add(c.options.ClockTolerance))
+	earliest := max(c.getParentTime(), arrivalTime.Add(-c.options.ClockTolerance))
+	latest := max(c.getParentTime(), c.timers.now.Add(c.options.ClockTolerance))
 	if block.Time < earliest || block.Time > latest {
 		c.counters.ProposalsWithInvalidTime++
 		return fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)
@@ -141,7 +141,7 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 	return nil
 }
 
-func (c *Core) parentTime() receipt.Timestamp {
+func (c *Core) getParentTime() receipt.Timestamp {
 	if c.committed == nil {
 		return 0
 	}
@@ -173,20 +173,20 @@ func (c *Core) maybeBroadcastLock() {
 		return
 	}
 	if prepares, found := c.collectQuorum(&c.round.prepares); found {
-		lock := &Lock{Height: c.nextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares}
+		lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares}
 		c.round.lockFrame = c.broadcastMessage(lock)
 		c.syncLock(lock, c.round.block)
 	}
 }
 
 func (c *Core) isOfCurrentRound(lock *Lock) bool {
-	return lock != nil && lock.View() == c.state.View && lock.Height == c.nextHeight()
+	return lock != nil && lock.View() == c.state.View && lock.Height == c.getNextHeight()
 }
 
 func (c *Core) handleLock(from uint8, lock *Lock) {
 	sender := &c.peers[from]
 	switch {
-	case from != LeaderOf(lock.View()) || lock.Height < c.nextHeight():
+	case from != proof.LeaderIndex(lock.View()) || lock.Height < c.getNextHeight():
 	case c.isOfCurrentRound(lock) && c.hasSigned(&c.round.votes):
 		c.sendMessage(from, &Vote{c.getOwnShare(&c.round.votes)})
 	case sender.lock == nil || lock.Height > sender.lock.Height || lock.View() > sender.lock.View():

@@ -50,7 +50,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	if status.CommittedHeight > c.CommittedHeight() && !c.isBehind() {
 		// Its certificate did not verify, perhaps because the blocks in between change the keys.
-		c.sendMessage(from, &FetchRequest{Height: c.nextHeight()})
+		c.sendMessage(from, &FetchRequest{Height: c.getNextHeight()})
 	}
 }
 
@@ -75,7 +75,7 @@ func (c *Core) CheckReady() error {
 	case !c.start.isFinished:
 		return fmt.Errorf("%w: starting: %d peers have answered, expected %d", ErrNotReady, c.start.responders.Len(), proof.QuorumSize-1)
 	case !c.hasCurrentKey():
-		return fmt.Errorf("%w: its key is %x, but height %d needs key %s", ErrNotReady, c.signer.PublicKey(), c.nextHeight(), c.keys[c.index])
+		return fmt.Errorf("%w: its key is %x, but height %d needs key %s", ErrNotReady, c.signer.PublicKey(), c.getNextHeight(), c.keys[c.index])
 	case votingCount < proof.QuorumSize:
 		return fmt.Errorf("%w: no quorum: %d of %d replicas are reachable and able to vote", ErrNotReady, votingCount, proof.ReplicaCount)
 	case c.suspension != nil:

@@ -62,7 +62,7 @@ func (c *Core) findTimeoutCause() *uint64 {
 	case c.isPrepareLimited():
 		return &c.counters.RestartTimeouts
 	case leader.requestedView > c.state.View || leader.isRecovering:
-		// A leader can force a view change by silence, so its word is enough.
+		// A leader can force a view change by silence, so its claim is enough.
 		return &c.counters.LeaderResignations
 	case leader.isDisconnected:
 		leader.isDisconnected = false

@@ -15,7 +15,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"unlock_on_timer", randomSeeds, "../consensus/view.go", "*cause++", "*cause++; c.lock = nil"},
 		{"wiped_replica_votes", randomSeeds, "../consensus/restart.go",
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
-		{"no_prepare_limit", randomSeeds, "../consensus/restart.go", "c.nextHeight() <= c.start.prepareLimit", "false"},
+		{"no_prepare_limit", randomSeeds, "../consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
 		{"reported_lock_ignored", randomSeeds, "../consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
 		{"certificate_not_verified", randomSeeds, "../consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},
 		{"no_censorship_timer", randomSeeds, "../consensus/timers.go",

@@ -33,10 +33,10 @@ func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	targets := s.drawTargets()
 	openFaultCount := minFaultCount + s.Random.IntN(maxFaultCount-minFaultCount+1)
 	// Faults concentrate on one ledger, so that they overlap.
-	favorite := drawElement(s.Random, targets...)
+	primaryTarget := drawElement(s.Random, targets...)
 	for range openFaultCount {
 		s.Schedule(s.DrawDuration(0, faultPhase), func() {
-			drawElement(s.Random, favorite, drawElement(s.Random, targets...)).injectFault(func() { openFaultCount-- })
+			drawElement(s.Random, primaryTarget, drawElement(s.Random, targets...)).injectFault(func() { openFaultCount-- })
 		})
 	}
 	s.RunUntil(faultPhase+maxFaultDuration, func() bool { return openFaultCount == 0 })
