@@ -27,6 +27,12 @@ A seed makes about 160 blocks and 640 commits. The aim was tens of milliseconds,
 snapshots took 135 ms of CPU each, and 1,500 with them 149 ms, on a busy 8-core machine. About 60% is in the replicas' own
 `Advance`, so a faster event queue would gain little. On 32 cores, 20,000 seeds took 164 s.
 
+## The large run
+
+At commit 00246fe, 99,999 of 100,000 seeds passed on 32 cores, and all 70 counters were reached. Seed 21359 failed because
+porcupine's search timed out: that limit was on the wall clock, and the process had been suspended for minutes. The seed
+passes in 0.2 s when replayed at that commit. The simulator now runs the search without a time limit.
+
 ## What it found
 
 - A ledger stopped when its replicas restarted with new keys before the key change's certificate was synced
