@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each user command and gateway endpoint three times on a temporary devnet,
+# Times the commands and gateway endpoints three times on a temporary devnet,
 # with small inputs, a 500-hop history and RECEIPT_COUNT receipts of one owner.
 # Usage: scripts/time_commands.sh [RECEIPT_COUNT]. It needs tessera, curl and jq on PATH.
 set -euo pipefail
@@ -21,6 +21,11 @@ time_command() {
 }
 call_api() { curl --silent --show-error --fail --header "Authorization: Bearer $token" "$url/v1/$1" "${@:2}"; }
 time_endpoint() { time_command "$1" "call_api $2"; }
+# post_json PATH FILTER [VALUE...] posts the result of a jq filter, in which $unique is a new name.
+post_json() { call_api "$1" --data "$(jq --null-input --arg unique "n${EPOCHREALTIME/[.,]/}" "$2" --args "${@:3}")"; }
+post_issue() {
+  post_json issue "{ledger: 0, owner: \"alice\", kind: \"copper/A\", quantity: \"25t\", warrant: \$unique}" | jq -r '.receipts[0].id'
+}
 issue_copper() { tessera issue --ledger 0 --owner alice --kind copper/A --quantity 25t --warrant "$EPOCHREALTIME" --quiet; }
 
 tessera devnet up --ledgers 4 --detach >/dev/null
@@ -46,6 +51,12 @@ time_command "proof export" "tessera proof export $id --output proof.json"
 time_command "proof verify" "tessera proof verify proof.json"
 
 time_endpoint "POST transfer" "transfer --data '{\"receipts\": [\"$id\"], \"to_ledger\": 1}'"
+time_command "POST keys" "post_json keys '{name: \$unique}'"
+time_command "POST issue" post_issue
+time_command "POST issue, issue, merge" "post_json merge '{receipts: \$ARGS.positional, to_ledger: 1}' \$(post_issue) \$(post_issue)"
+time_command "POST issue, split" "post_json split '{receipt: \$ARGS.positional[0], quantities: [\"1t\"]}' \$(post_issue)"
+time_command "POST issue, redeem" "post_json redeem '{receipt: \$ARGS.positional[0]}' \$(post_issue)"
+time_command "POST orders/create" "post_json orders/create '{to_ledger: 2, transfers: [{receipt: \"$id\", to_owner: \"bob\"}]}'"
 time_endpoint "POST endorse" "endorse --data '{\"receipt\": \"$id\"}'"
 for name in show sign submit; do time_endpoint "POST orders/$name" "orders/$name --data @order.json"; done
 time_endpoint "POST proofs/verify" "proofs/verify --data @proof.json"
@@ -68,3 +79,16 @@ done
 basket=$(call_api "owners/bob/holdings?limit=1000" | jq -r '[.receipts[].id] | join(" ")')
 time_command "transfer, 1000 receipts" "tessera transfer $basket --to-ledger 2"
 for path in owners/{alice,bob}/{holdings,events} "warrants?number=W1" ledgers/3/exposure; do time_endpoint "GET $path, large" "$path"; done
+
+for name in status "devnet status" "manifest publish"; do time_command "$name, large" "tessera $name"; done
+time_command "replica backup, large" "rm -rf backup; tessera replica backup --config devnet/replicas/3-1/replica.toml --output backup"
+client_key=$(tessera --dir client certificate request)
+time_command "certificate issue" "rm -f client.pem; tessera certificate issue $client_key --name Acme --output client.pem"
+time_command "ledger replace-key" "rm -f next.key; tessera ledger replace-key \$(tessera replica generate-key next.key) --ledger 2 --replica 3"
+
+tessera evidence declare 3 --reason "Timing" --yes >/dev/null
+time_command "evidence list" "tessera evidence list"
+time_command "evidence export" "rm -f evidence.json; tessera evidence export 3 --output evidence.json"
+time_command "evidence verify" "tessera evidence verify evidence.json"
+time_endpoint "GET ledgers/3/evidence" ledgers/3/evidence
+time_endpoint "POST evidence/verify" "evidence/verify --data @evidence.json"

@@ -96,7 +96,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 		return scanExposure(ctx, c, controller, ledger)
 	})
 	advanceScans(ctx, scans, errs)
-	var receipts []ExposedReceipt
+	receipts := []ExposedReceipt{}
 	isConsumed := map[heldVersion]bool{}
 	for _, scan := range scans {
 		if scan != nil {
@@ -117,7 +117,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 	})
 	return Exposure{
 		Ledger: ledger, TotalsByKind: sumReceipts(receipts, false), TotalsByOwner: sumReceipts(receipts, true),
-		Receipts: append([]ExposedReceipt{}, receipts...), Failures: listFailures(errs),
+		Receipts: receipts, Failures: listFailures(errs),
 	}
 }
 

@@ -9,7 +9,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
@@ -48,17 +51,9 @@ func scanExposure(ctx context.Context, c *client.Client, controller, ledger labe
 	if s.height, err = s.certifyHeight(ctx); err != nil {
 		return nil, err
 	}
-	var scans []map[receipt.ID][]byte
-	for index := uint8(0); len(scans) < 2; index++ {
-		if index == proof.ReplicaCount {
-			return nil, err
-		}
-		// The first leader, replica 0, is asked last.
-		if scan, scanErr := s.scanReplica(ctx, proof.ReplicaCount-1-index); scanErr == nil {
-			scans = append(scans, scan)
-		} else {
-			err = scanErr
-		}
+	scans, err := s.scanTwoReplicas(ctx)
+	if err != nil {
+		return nil, err
 	}
 	var view message.ReceiptView
 	differing := scans[1]
@@ -89,6 +84,25 @@ func (s *exposureScan) certifyHeight(ctx context.Context) (uint64, error) {
 	}
 	proven, err := client.VerifyProof(s.client.Manifest(), file)
 	return proven.Height, err
+}
+
+// scanTwoReplicas runs two scans concurrently, and repeats a failed one on an unused replica.
+func (s *exposureScan) scanTwoReplicas(ctx context.Context) (scans [2]map[receipt.ID][]byte, err error) {
+	var group errgroup.Group
+	var failureCount atomic.Int32
+	for scanIndex := range scans {
+		group.Go(func() (err error) {
+			// The first leader, replica 0, is asked last.
+			for rank := scanIndex; rank < proof.ReplicaCount; rank = len(scans) - 1 + int(failureCount.Add(1)) {
+				if scans[scanIndex], err = s.scanReplica(ctx, uint8(proof.ReplicaCount-1-rank)); err == nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return scans, err
 }
 
 func (s *exposureScan) scanReplica(ctx context.Context, index uint8) (map[receipt.ID][]byte, error) {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -33,6 +35,8 @@ type eventLoop struct {
 	clock func() time.Time
 	// wakeup has an element whenever a round is due.
 	wakeup chan struct{}
+	// roundSeconds shows whether any input, such as a query, delays the others.
+	roundSeconds prometheus.Histogram
 
 	mutex          sync.Mutex
 	queueTaken     sync.Cond
@@ -46,6 +50,9 @@ type eventLoop struct {
 
 func newEventLoop(clock func() time.Time) *eventLoop {
 	l := &eventLoop{clock: clock, wakeup: make(chan struct{}, 1)}
+	l.roundSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "tessera_loop_round_seconds", Help: "Duration of the rounds of the event loop, disk syncs included.",
+	})
 	l.queueTaken.L = &l.mutex
 	return l
 }
@@ -99,7 +106,9 @@ func (l *eventLoop) startRound(spare []input) (inputs []input, isStopped bool) {
 func (l *eventLoop) finishRound() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isRunning, l.busyTime = false, l.busyTime+time.Since(l.roundStartTime)
+	duration := time.Since(l.roundStartTime)
+	l.roundSeconds.Observe(duration.Seconds())
+	l.isRunning, l.busyTime = false, l.busyTime+duration
 }
 
 // stop discards queued and later inputs, and makes run return after its round.

@@ -26,7 +26,7 @@ type collector struct {
 func (s *server) newMetricsHandler(config Config) http.Handler {
 	registry := prometheus.NewRegistry()
 	labels := prometheus.Labels{"ledger": strconv.Itoa(config.Ledger), "replica": strconv.Itoa(config.Replica)}
-	prometheus.WrapRegistererWith(labels, registry).MustRegister(collector{server: s, dataDirectory: config.DataDirectory})
+	prometheus.WrapRegistererWith(labels, registry).MustRegister(collector{server: s, dataDirectory: config.DataDirectory}, s.loop.roundSeconds)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
