@@ -53,3 +53,9 @@ The rows had different competing load, so they do not show what compression cost
 With 20 million receipts at 30,000 transfers/s on 32 cores, the per-second p99 rose from about 220 ms to 400-500 ms during
 snapshots, which reached the disk at 700 MB/s. A snapshot is now written one chunk per background task over up to 10 s, and the
 replicas of a ledger start 0.5 s apart. Pages stay copy-on-write for longer.
+
+## Pipelined start
+
+Reading, decompressing, decoding and verifying now run eight chunks or blocks ahead of the thread that applies them. On one
+directory with a 64 MB snapshot and 495 blocks after it, timed alternately at a load average of 25 on 8 cores, load and replay
+took 2.14, 2.39 and 2.75 s before, and 1.49, 1.68 and 2.06 s after. The table above predates this change.

@@ -58,21 +58,3 @@ func (e *Entry) Digest() [32]byte {
 	}
 	return [32]byte(hash.Sum(nil))
 }
-
-// AppendDigests appends a counted list of digests.
-func AppendDigests(buffer []byte, digests [][32]byte) []byte {
-	buffer = codec.AppendCount(buffer, len(digests))
-	for index := range digests {
-		buffer = append(buffer, digests[index][:]...)
-	}
-	return buffer
-}
-
-// ReadDigests reads a result of AppendDigests with at most limit elements.
-func ReadDigests(r *codec.Reader, limit int) [][32]byte {
-	digests := make([][32]byte, r.ReadCount("digest", min(limit, r.Len()/32)))
-	for index := range digests {
-		r.ReadInto(digests[index][:])
-	}
-	return digests
-}

@@ -28,7 +28,7 @@ type Snapshot struct {
 }
 
 func (s *Snapshot) appendChunkList(buffer []byte) []byte {
-	return AppendDigests(binary.AppendUvarint(binary.AppendUvarint(buffer, s.SizeBytes), s.ChunkBytes), s.ChunkHashes)
+	return codec.AppendHashes(binary.AppendUvarint(binary.AppendUvarint(buffer, s.SizeBytes), s.ChunkBytes), s.ChunkHashes)
 }
 
 // AppendTo appends the canonical encoding.
@@ -40,7 +40,7 @@ func (s *Snapshot) AppendTo(buffer []byte) []byte {
 func (s *Snapshot) Decode(r *codec.Reader) {
 	s.Entry.Decode(r)
 	s.EpochChain = r.ReadBytes()
-	s.SizeBytes, s.ChunkBytes, s.ChunkHashes = r.ReadUvarint(), r.ReadUvarint(), ReadDigests(r, MaxChunkCount)
+	s.SizeBytes, s.ChunkBytes, s.ChunkHashes = r.ReadUvarint(), r.ReadUvarint(), r.ReadHashes(nil, "digest", MaxChunkCount)
 	capacity := s.ChunkBytes * uint64(len(s.ChunkHashes))
 	if s.ChunkBytes > MaxChunkBytes || s.SizeBytes > capacity || s.SizeBytes+s.ChunkBytes <= capacity {
 		r.Failf("%d chunks of %d bytes cannot hold exactly %d bytes", len(s.ChunkHashes), s.ChunkBytes, s.SizeBytes)

@@ -5,24 +5,79 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/proof"
 )
+
+// pipelineDepth is how many blocks or chunks are prepared ahead of the serial stage.
+const pipelineDepth = 8
+
+// runPipeline passes prepare(0) to prepare(count-1) to consume, in order and one at
+// a time, until it returns false. Later items are prepared concurrently with it.
+func runPipeline[T any](host Host, count int, prepare func(index int) T, consume func(T) bool) {
+	var ready []T
+	for start, isRunning := 0, true; isRunning && (start < count || len(ready) > 0); start += len(ready) {
+		next := make([]T, min(pipelineDepth, count-start))
+		host.RunParallel(1+len(next), func(task int) {
+			if task > 0 {
+				next[task-1] = prepare(start + task - 1)
+				return
+			}
+			for _, item := range ready {
+				isRunning = isRunning && consume(item)
+			}
+		})
+		ready = next
+	}
+}
+
+// replayedBlock is a logged block after the stateless work on it.
+type replayedBlock struct {
+	block     *consensus.Block
+	certified proof.CertifiedHeader
+	inputs    *blockInputs
+	readErr   error
+}
 
 // replayLog executes the committed blocks that follow the loaded snapshot. It
 // discards the log from an unreadable block on, so that peers repair it.
 func (r *Replica) replayLog() error {
-	for height := r.committed.Header.Height + 1; height <= r.store.CommittedHeight() && r.err == nil; height++ {
-		block, certified, err := readCertifiedBlock(r.store, height)
-		if err != nil {
-			r.logger.Error("the log is unreadable; recovering from peers", "height", height, "error", err)
-			return r.store.DiscardFrom(height)
-		}
-		if header := r.executeBlock(block); header != certified.Header {
-			return cmp.Or(r.err, fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, height))
-		}
-		executed := r.executed
-		executed.events.setCertifiedHeader(&certified)
-		r.commitBlock(block)
-		executed.inputs.release()
+	firstHeight := r.committed.Header.Height + 1
+	var readErr error
+	runPipeline(r.host, int(r.store.CommittedHeight()+1-firstHeight),
+		func(index int) *replayedBlock { return r.prepareReplay(firstHeight + uint64(index)) },
+		func(replayed *replayedBlock) bool {
+			if readErr = replayed.readErr; readErr == nil {
+				r.replayBlock(replayed)
+			}
+			return cmp.Or(readErr, r.err) == nil
+		})
+	if readErr != nil {
+		height := r.committed.Header.Height + 1
+		r.logger.Error("the log is unreadable; recovering from peers", "height", height, "error", readErr)
+		return r.store.DiscardFrom(height)
 	}
 	return r.err
+}
+
+// prepareReplay is safe on any thread.
+func (r *Replica) prepareReplay(height uint64) *replayedBlock {
+	block, certified, err := readCertifiedBlock(r.store, height)
+	if err != nil {
+		return &replayedBlock{readErr: err}
+	}
+	block.Hash() // The block caches it.
+	inputs, _ := r.decodeInputs(block.Payload, false)
+	r.prepareBatches(inputs)
+	return &replayedBlock{block: block, certified: certified, inputs: inputs}
+}
+
+func (r *Replica) replayBlock(replayed *replayedBlock) {
+	r.inputs = replayed.inputs
+	if header := r.executeBlock(replayed.block); header != replayed.certified.Header {
+		r.halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, replayed.block.Height))
+		return
+	}
+	r.executed.events.setCertifiedHeader(&replayed.certified)
+	r.commitBlock(replayed.block)
+	replayed.inputs.release()
 }

@@ -24,7 +24,7 @@ func (r *Replica) loadSnapshot() error {
 	}
 	restorer := r.tables.NewRestorer()
 	defer restorer.Abort()
-	snapshot, err := restoreSnapshot(r.store, height, restorer)
+	snapshot, err := r.restoreSnapshot(height, restorer)
 	if errors.Is(err, archive.ErrCorrupt) {
 		r.logger.Error("discarding a corrupt snapshot", "height", height, "error", err)
 		return r.store.DiscardSnapshot()
@@ -36,20 +36,27 @@ func (r *Replica) loadSnapshot() error {
 }
 
 // restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
-func restoreSnapshot(store Store, height uint64, restorer *table.Restorer) (_ *archive.Snapshot, err error) {
-	reader, err := store.OpenSnapshot(height)
+func (r *Replica) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *archive.Snapshot, err error) {
+	reader, err := r.store.OpenSnapshot(height)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	for index := range reader.Snapshot().ChunkHashes {
-		chunk, err := reader.ReadChunk(index)
-		if err == nil {
-			err = restorer.AddChunk(chunk)
+	type readResult struct {
+		chunk []byte
+		err   error
+	}
+	runPipeline(r.host, len(reader.Snapshot().ChunkHashes), func(index int) (result readResult) {
+		result.chunk, result.err = reader.ReadChunk(index)
+		return result
+	}, func(result readResult) bool {
+		if err = result.err; err == nil {
+			err = restorer.AddChunk(result.chunk)
 		}
-		if err != nil {
-			return nil, err
-		}
+		return err == nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return reader.Snapshot(), restorer.Finish()
 }
@@ -83,7 +90,7 @@ func (r *Replica) maybeRestoreFetched() {
 	restorer := r.tables.NewRestorer()
 	var snapshot *archive.Snapshot
 	var err error
-	r.host.RunInBackground(func() { snapshot, err = restoreSnapshot(r.store, height, restorer) }, func(now receipt.Timestamp) {
+	r.host.RunInBackground(func() { snapshot, err = r.restoreSnapshot(height, restorer) }, func(now receipt.Timestamp) {
 		defer restorer.Abort()
 		switch r.now, s.isRestoring = now, false; {
 		case r.err != nil || height <= r.committed.Header.Height || height < r.store.SnapshotHeight():

@@ -49,16 +49,16 @@ func (b *backfill) handleResponse(from uint8, response *Message) {
 	}
 }
 
-// selectVouchedEntries returns the prefix of the entries on which enough peers agree.
-func (r *backfillRound) selectVouchedEntries(source uint8) []archive.Entry {
+// selectAttestedEntries returns the prefix of the entries on which enough peers agree.
+func (r *backfillRound) selectAttestedEntries(source uint8) []archive.Entry {
 	for index := range r.entries {
-		voucherCount := 0
+		attestationCount := 0
 		for _, digests := range r.digests {
 			if index < len(digests) && digests[index] == r.digests[source][index] {
-				voucherCount++
+				attestationCount++
 			}
 		}
-		if voucherCount < voucherQuorum {
+		if attestationCount < attestationQuorum {
 			return r.entries[:index]
 		}
 	}
@@ -67,12 +67,12 @@ func (r *backfillRound) selectVouchedEntries(source uint8) []archive.Entry {
 
 func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
 	if b.isBusy {
-		return noTimer
+		return receipt.Never
 	}
 	if round := b.round; round != nil {
-		if entries := round.selectVouchedEntries(b.source); len(entries) > 0 {
+		if entries := round.selectAttestedEntries(b.source); len(entries) > 0 {
 			b.verifyEntries(entries, now-round.startTime)
-			return noTimer
+			return receipt.Never
 		}
 		if now >= round.startTime && now < round.startTime+b.timeout {
 			return round.startTime + b.timeout
@@ -87,13 +87,13 @@ func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
 		b.verified, b.verifiedBytes = nil, 0
 	}
 	if !found {
-		return noTimer
+		return receipt.Never
 	}
 	height := lastHeight - uint64(len(b.verified))
 	if height < firstHeight || b.verifiedBytes >= backfillSegmentBytes || len(b.verified) >= backfillSegmentEntries ||
 		(len(b.verified) > 0 && b.hasTriedAllPeers()) {
 		b.storeEntries()
-		return noTimer
+		return receipt.Never
 	}
 	b.round = &backfillRound{height: height, count: int(min(height-firstHeight+1, maxEntriesPerFetch)), startTime: now}
 	for peer := range b.iteratePeers {
@@ -111,7 +111,7 @@ func (b *backfill) hasTriedAllPeers() bool { return b.failureCount >= proof.Repl
 // finishRound keeps the source only if it sent as many entries as any other peer
 // could have, so that a liar cannot slow the backfill to one entry per round.
 func (b *backfill) finishRound() {
-	entryCount := len(b.round.selectVouchedEntries(b.source))
+	entryCount := len(b.round.selectAttestedEntries(b.source))
 	if entryCount == 0 || slices.ContainsFunc(b.round.digests[:], func(digests [][32]byte) bool { return len(digests) > entryCount }) {
 		b.source = b.selectNextPeer(b.source)
 	}

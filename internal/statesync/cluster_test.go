@@ -129,7 +129,7 @@ func (n *node) advanceSyncer() {
 		minHeight = 1
 	}
 	next, err := n.syncer.Advance(n.now, minHeight)
-	if n.err = err; next != noTimer && next != n.timer {
+	if n.err = err; next != receipt.Never && next != n.timer {
 		n.timer = next
 		n.scheduleEvent(next-n.now, n.advanceSyncer)
 	}

@@ -26,7 +26,7 @@ type fetcher struct {
 
 func (f *fetcher) handleOffers(from uint8, offers []Offer) { f.offers[from] = offers }
 
-func (f *fetcher) countVouchers(offer Offer) (count int) {
+func (f *fetcher) countAttestations(offer Offer) (count int) {
 	for _, offers := range f.offers {
 		if slices.Contains(offers, offer) {
 			count++
@@ -39,7 +39,7 @@ func (f *fetcher) countVouchers(offer Offer) (count int) {
 func (f *fetcher) selectTarget() (target Offer) {
 	for _, offers := range f.offers {
 		for _, offer := range offers {
-			if offer.Height > target.Height && f.countVouchers(offer) >= voucherQuorum {
+			if offer.Height > target.Height && f.countAttestations(offer) >= attestationQuorum {
 				target = offer
 			}
 		}
@@ -52,8 +52,8 @@ func (f *fetcher) isObsolete(target Offer) bool {
 }
 
 func (f *fetcher) isUnavailable(now receipt.Timestamp, d *download) bool {
-	count := f.countVouchers(d.target)
-	return d.chunks[d.storedCount] == nil && (count == 0 || (count < voucherQuorum && now >= d.progressTime+stallTimeout))
+	count := f.countAttestations(d.target)
+	return d.chunks[d.storedCount] == nil && (count == 0 || (count < attestationQuorum && now >= d.progressTime+stallTimeout))
 }
 
 func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight uint64) receipt.Timestamp {
@@ -63,7 +63,7 @@ func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight uint64) receipt.
 	if f.download == nil {
 		if minHeight == 0 {
 			clear(f.offers[:])
-			return noTimer
+			return receipt.Never
 		}
 		if target := f.selectTarget(); target.Height >= minHeight && !f.isObsolete(target) {
 			f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now

@@ -73,7 +73,7 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 	for index := range m.Entries {
 		buffer = m.Entries[index].AppendTo(buffer)
 	}
-	return codec.AppendBytes(archive.AppendDigests(buffer, m.Digests), m.Data)
+	return codec.AppendBytes(codec.AppendHashes(buffer, m.Digests), m.Data)
 }
 
 // ParseMessage decodes exactly one Message, which aliases encoded.
@@ -96,6 +96,6 @@ func ParseMessage(encoded []byte) (*Message, error) {
 	for index := range m.Entries {
 		m.Entries[index].Decode(&r)
 	}
-	m.Digests, m.Data = archive.ReadDigests(&r, maxEntriesPerFetch), r.ReadBytes()
+	m.Digests, m.Data = r.ReadHashes(nil, "digest", maxEntriesPerFetch), r.ReadBytes()
 	return m, r.Finish()
 }

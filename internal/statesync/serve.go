@@ -49,7 +49,7 @@ func (s *session) retainLeases(heights ...uint64) {
 }
 
 func (s *Syncer) expireLeases(now receipt.Timestamp) receipt.Timestamp {
-	next, leasedHeight := noTimer, uint64(math.MaxUint64)
+	next, leasedHeight := receipt.Never, uint64(math.MaxUint64)
 	for index := range s.sessions {
 		if peer := &s.sessions[index]; now >= peer.expiryTime {
 			peer.retainLeases()

@@ -4,7 +4,6 @@
 package statesync
 
 import (
-	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/archive"
@@ -14,15 +13,13 @@ import (
 
 const (
 	second = receipt.Timestamp(time.Second / time.Microsecond)
-	// noTimer is later than every time.
-	noTimer = receipt.Timestamp(math.MaxInt64)
 
 	// A request is repeated after a timeout that doubles between these bounds.
 	minRequestTimeout = second
 	maxRequestTimeout = 16 * second
 
-	// voucherQuorum is the number of peers that must agree on a digest.
-	voucherQuorum = proof.MaxFaultyReplicas + 1
+	// attestationQuorum is the number of peers that must agree on a digest.
+	attestationQuorum = proof.MaxFaultyReplicas + 1
 )
 
 // Store is the replica's disk. Its methods are safe for concurrent use.
@@ -101,7 +98,7 @@ func (s *Syncer) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte
 // result in Store.SnapshotHeight. An error is a failed write, and is final.
 func (s *Syncer) Advance(now receipt.Timestamp, minSnapshotHeight uint64) (receipt.Timestamp, error) {
 	if s.err != nil {
-		return noTimer, s.err
+		return receipt.Never, s.err
 	}
 	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight), s.backfill.advanceBackfill(now)), nil
 }
@@ -116,7 +113,7 @@ func (s *Syncer) Progress() (height uint64, storedChunks, totalChunks int) {
 
 // Close releases the snapshots that peers lease. It leaves a partial download
 // for the next start.
-func (s *Syncer) Close() { s.expireLeases(noTimer) }
+func (s *Syncer) Close() { s.expireLeases(receipt.Never) }
 
 func (s *Syncer) selectNextPeer(index uint8) uint8 {
 	if index = (index + 1) % proof.ReplicaCount; index == s.ownIndex {
