@@ -39,3 +39,6 @@ disk copy loses a saved transfer, and the run fails with violations.
 - The first version reported every receipt without a final `ACTIVE` read as lost. A run that was aborted during its
   final read then produced false violations. It now judges only the final reads that exist.
 - Versions alone do not order `ACTIVE`, `OUTGOING` and `MOVED` of one version at one ledger, so that needs its own check.
+- The fault tool counted every exit as a failure, including that of a forking ledger's replica that sees both certified
+  headers and halts, as it must. Only that error, and only in a dishonest ledger, is now exempt.
+- Two random runs aborted because a fault named the leader of a ledger that was wholly down. Replica 0 now stands in.

@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/internal/byzantine"
+	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/label"
@@ -137,10 +140,19 @@ func (c *Cluster) RestartExited() ([]string, error) {
 
 func (c *Cluster) detectExits() {
 	for _, current := range c.processes {
-		if !current.state.isStopped && !current.state.IsDiskFull && c.FindPID(current.id) == 0 {
+		if !current.state.isStopped && !current.state.IsDiskFull && c.FindPID(current.id) == 0 && !c.hasHaltedOnOwnFork(current.id) {
 			c.unexpectedExits = append(c.unexpectedExits, fmt.Sprintf("replica %v exited; see %s", current.id, c.LogPath(current.id)))
 		}
 	}
+}
+
+// hasHaltedOnOwnFork reports whether id belongs to a dishonest ledger and has
+// halted on a certified header that diverges from its chain, as every replica must.
+func (c *Cluster) hasHaltedOnOwnFork(id proof.ReplicaID) bool {
+	content, _ := os.ReadFile(c.LogPath(id)) // Without a log, the exit is unexplained.
+	content = bytes.TrimSpace(content)
+	lastLine := content[bytes.LastIndexByte(content, '\n')+1:]
+	return c.dishonest.Contains(id.Ledger) && bytes.Contains(lastLine, []byte(consensus.ErrDiverged.Error()))
 }
 
 // reconcileProcesses works in parallel, so that the targets of one fault fail together.
