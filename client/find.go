@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,15 +41,6 @@ func isLater(view, other *message.ReceiptView) bool {
 	return view.State.Version > other.State.Version || view.State.Version == other.State.Version && view.Status > other.Status
 }
 
-// outranksRecord prefers a live record to a tombstone, which has no label and
-// which any dishonest ledger can invent. followReceipt still reaches a real one.
-func outranksRecord(record, other *Receipt) bool {
-	if isLive := record.Status.IsLive(); isLive != other.Status.IsLive() {
-		return isLive
-	}
-	return isLater(&record.ReceiptView, &other.ReceiptView)
-}
-
 // FindReceipts searches all ledgers and returns each of ids as its controller
 // shows it, or else its last record. An ID has message.StatusUnknown only if
 // every ledger says so.
@@ -60,26 +52,44 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 	c.addIssuersTaint(ctx, records, answered)
 	results := make([]Receipt, len(ids))
 	for index, id := range ids {
-		latest := Receipt{ReceiptView: message.ReceiptView{State: receipt.State{ID: id}}}
-		var active []Receipt
-		for _, record := range records[index] {
-			if isActive(record) {
-				active = append(active, record)
-			} else if outranksRecord(&record, &latest) {
-				latest = record
-			}
-		}
-		if active, err = c.removeStaleCopies(ctx, active); err != nil {
-			return nil, err
-		}
-		if len(active) == 1 {
-			latest = active[0]
-		}
-		if results[index], err = c.followReceipt(ctx, latest, answered); err != nil {
+		if results[index], err = c.selectRecord(ctx, id, records[index], answered); err != nil {
 			return nil, err
 		}
 	}
 	return results, nil
+}
+
+// selectRecord prefers a live record to a tombstone, which has no label and which
+// any dishonest ledger can invent, also as the successor of an invented export.
+func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Receipt, reachable label.Set) (Receipt, error) {
+	selected := Receipt{ReceiptView: message.ReceiptView{State: receipt.State{ID: id}}}
+	var active, outgoing []Receipt
+	for _, record := range records {
+		switch {
+		case isActive(record):
+			active = append(active, record)
+		case record.Status == message.StatusOutgoing:
+			outgoing = append(outgoing, record)
+		case isLater(&record.ReceiptView, &selected.ReceiptView):
+			selected = record
+		}
+	}
+	active, err := c.removeStaleCopies(ctx, active)
+	switch {
+	case err != nil:
+		return Receipt{}, err
+	case len(active) == 1:
+		return active[0], nil
+	case len(outgoing) == 0:
+		return c.followReceipt(ctx, selected, reachable)
+	}
+	slices.SortFunc(outgoing, func(a, b Receipt) int { return cmp.Compare(b.State.Version, a.State.Version) })
+	for _, record := range outgoing {
+		if selected, err = c.followReceipt(ctx, record, reachable); err != nil || selected.Status.IsLive() {
+			break
+		}
+	}
+	return selected, err
 }
 
 // readAllLedgers returns the records of each ID and the ledgers that answered.

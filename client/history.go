@@ -72,6 +72,33 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 	return history, nil
 }
 
+// GetLastState returns the state that the tombstone replaced, from the archive
+// of the ledger that controlled it. It returns ErrNotFound if that is pruned.
+func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.State, error) {
+	consumed := message.ReceiptVersion{ID: tombstone.State.ID, Version: tombstone.State.Version}
+	var visited label.Set
+	for ledger := tombstone.Ledger; !visited.Contains(ledger); {
+		visited.Add(ledger)
+		history, err := c.readHistory(ctx, ledger, []receipt.ID{consumed.ID})
+		if err != nil {
+			return receipt.State{}, err
+		}
+		for _, event := range history.Events {
+			for _, view := range event.Details.Receipts {
+				if view.Status.IsLive() && view.State.ID == consumed.ID && view.State.Version == consumed.Version {
+					return view.State, nil
+				}
+			}
+			for _, input := range event.Details.Inputs {
+				if input.ReceiptVersion == consumed {
+					ledger = input.Source
+				}
+			}
+		}
+	}
+	return receipt.State{}, fmt.Errorf("%w: ledgers %v have no version %d of receipt %v", ErrNotFound, visited, consumed.Version, consumed.ID)
+}
+
 // readHistory returns the events of ids at one ledger.
 func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history History, err error) {
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {

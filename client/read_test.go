@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -126,6 +127,32 @@ func TestFindReceipts(t *testing.T) {
 				t.Fatalf("result is %+v with error %v, expected %v at ledger %d with error %v", found, err, test.expectedStatus, test.expectedLedger, test.err)
 			}
 		})
+	}
+}
+
+func TestInventedExportCannotLeadToInventedTombstone(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	var hasAnswered [proof.ReplicaCount]atomic.Bool
+	network.setScript(fakeScript{read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+		view := network.newView(id, 0, replica.Ledger)
+		switch {
+		case replica.Ledger == sourceLedger:
+			view.Status, view.MovedTo = message.StatusOutgoing, destinationLedger
+		case replica.Ledger == destinationLedger:
+			view.Status = message.StatusUnknown
+		case replica.Index >= proof.QuorumSize:
+			return nil // Both reads then use the same replicas.
+		case hasAnswered[replica.Index].Swap(true):
+			view.Status, view.State.Version = message.StatusRedeemed, 8
+		default:
+			view.Status, view.State.Version, view.MovedTo = message.StatusOutgoing, 7, replica.Ledger
+		}
+		return view
+	}})
+	found, err := network.client.FindReceipts(newContext(t, hangTimeout), receipt.ID{1})
+	if err != nil || found[0].Ledger != sourceLedger || found[0].Status != message.StatusOutgoing {
+		t.Fatalf("result is %+v with error %v, expected OUTGOING at ledger %d", found, err, sourceLedger)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/internal/wallet"
 )
 
 // Process exit codes.
@@ -97,13 +99,16 @@ func newRootCommand(env *environment) *cobra.Command {
 }
 
 // assignExitCodes makes errors of command and its descendants exit with
-// exitFailure by default, and an unknown subcommand with exitUsage.
+// exitFailure by default, and a malformed value or an unknown subcommand with exitUsage.
 func assignExitCodes(command *cobra.Command) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			err := run(command, arguments)
 			if _, hasCode := errors.AsType[*exitError](err); err == nil || hasCode {
 				return err
+			}
+			if errors.Is(err, wallet.ErrMalformedValue) {
+				return &exitError{code: exitUsage, err: err}
 			}
 			return &exitError{code: exitFailure, err: err}
 		}

@@ -80,11 +80,14 @@ func testReceiptLifecycle(t *testing.T, user profile) {
 	requireDeepEqual(t, "proof", runForResult[display.ProvenReceipt](verifier, "proof", "verify", "proof.json", "--manifest", user.joinPath("manifest.json")), exported)
 
 	merged := runForResult[display.Outcome](user, "merge", id, user.issueCopper("0", buyer), "--to-ledger", "0").Receipts[0].ID.String()
-	requireContains(t, user.requireExitCode(1, "transfer", id, "--to-ledger", "1").stderr, "CONSUMED")
+	for _, tombstoneLedger := range []string{"", "0", "1", "2"} {
+		requireContains(t, user.requireExitCode(3, "transfer", id, "--from-ledger", tombstoneLedger, "--to-ledger", "1").stdout, "input_not_active")
+	}
 	parts := runForResult[display.Outcome](user, "split", merged, "--quantity", "10t", "--quantity", "0.5kg").Receipts
 	requireDeepEqual(t, "remainder", parts[2].Quantity, 40*receipt.Tonne-500*receipt.Gram)
 	last := parts[2].ID.String()
 	user.runCommand("redeem", last)
+	requireContains(t, user.requireExitCode(3, "redeem", last).stdout, "input_not_active")
 	requireDeepEqual(t, "status", runForResult[display.Receipt](user, "show", last).Status, "REDEEMED")
 	requireDeepEqual(t, "history", user.listEventTypes(last),
 		"issued exported settled exported settled endorsed issued exported exported settled exported settled redeemed")
@@ -109,18 +112,18 @@ func testBadCommandInput(t *testing.T, user profile) {
 		{"transfer $ID --to-ledger 1 --timeout 0s", 2, "--timeout is 0s"},
 		{"split $ID --quantity 1t --by-issuer", 2, "by-issuer"},
 		{"gateway --listen 0.0.0.0:0", 2, "not a loopback address"},
-		{"transfer 12 --to-ledger 1", 1, "hexadecimal"},
+		{"transfer 12 --to-ledger 1", 2, "hexadecimal"},
 		{"transfer $ID --to-ledger 3", 1, "unknown ledger"},
 		{"transfer $ID --to-ledger 1 --trust=", 1, "unknown ledger"},
 		{"transfer $ID --to-ledger 1 --to-owner nobody", 1, `no key named "nobody"`},
-		{"transfer $ID --to-ledger 1 --deadline 2h", 1, "deadline"},
+		{"transfer $ID --to-ledger 1 --deadline 2h", 2, "deadline"},
 		{"transfer $ID $ID --to-ledger 1", 1, "malformed order"},
 		{"transfer $UNKNOWN --to-ledger 1", 1, "UNKNOWN"},
 		{"transfer $FOREIGN --to-ledger 1", 1, "no private key"},
 		{"merge $ID $GOLD --to-ledger 1", 1, "differ in kind"},
 		{"split $ID --quantity 26t", 1, "invalid request"},
 		{"key create holder", 1, "exists"},
-		{"$ISSUE --quantity 25", 1, "unit"},
+		{"$ISSUE --quantity 25", 2, "unit"},
 		{"$ISSUE --quantity 25t", 3, "warrant_issued"},
 	} {
 		result := user.requireExitCode(test.exitCode, strings.Fields(replacer.Replace(test.commandLine))...)

@@ -50,7 +50,7 @@ func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, err
 		return nil, err
 	}
 	if warrant.Quantity, err = receipt.ParseQuantity(i.Quantity); err != nil {
-		return nil, NewInputError("%w", err)
+		return nil, newValueError(err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
 		warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: name, Value: i.Attributes[name]})
@@ -150,7 +150,7 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	quantities := make([]uint64, len(s.Quantities))
 	for index, text := range s.Quantities {
 		if quantities[index], err = receipt.ParseQuantity(text); err != nil {
-			return nil, NewInputError("%w", err)
+			return nil, newValueError(err)
 		}
 	}
 	states, err := w.findInputs(ctx, s.FromLedger, s.Receipt)
@@ -183,7 +183,7 @@ func (r *Redeem) findConfirmedInput(ctx context.Context, w *Wallet) (receipt.Sta
 		return receipt.State{}, options, err
 	}
 	for startedAt := time.Now(); time.Since(startedAt) < confirmationTimeout; time.Sleep(confirmationPollInterval) {
-		if views, err := w.Client.Read(ctx, states[0].Controller, states[0].ID); err != nil || views[0].Confirmed {
+		if views, err := w.Client.Read(ctx, states[0].Controller, states[0].ID); err != nil || views[0].Confirmed || !views[0].Status.IsLive() {
 			return states[0], options, err
 		}
 	}

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -43,7 +44,7 @@ func (t *Terms) parseOptions() (client.Options, error) {
 	}
 	var err error
 	if options.Lifetime, err = time.ParseDuration(t.Deadline); err != nil || options.Lifetime <= 0 || options.Lifetime > message.MaxLifetime {
-		return options, NewInputError("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime)
+		return options, newValueError(fmt.Errorf("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime))
 	}
 	return options, nil
 }

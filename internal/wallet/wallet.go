@@ -28,6 +28,12 @@ func NewInputError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", client.ErrInvalidRequest, fmt.Errorf(format, arguments...))
 }
 
+// ErrMalformedValue marks the input errors that do not depend on the profile or
+// the network: an invalid receipt ID, quantity or deadline.
+var ErrMalformedValue = fmt.Errorf("%w", client.ErrInvalidRequest)
+
+func newValueError(cause error) error { return fmt.Errorf("%w: %w", ErrMalformedValue, cause) }
+
 // ParseLedger resolves a ledger number or an operator name.
 func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
 	ledger, err := w.Client.Manifest().FindLedger(string(name))
@@ -58,7 +64,7 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 	for index, text := range idTexts {
 		var err error
 		if ids[index], err = receipt.ParseID(text); err != nil {
-			return nil, NewInputError("%w", err)
+			return nil, newValueError(err)
 		}
 	}
 	if ledger == "" {
@@ -86,17 +92,22 @@ func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTex
 	return found, err
 }
 
-// findInputs returns the current states of receipts that are live.
+// findInputs returns the current states of receipts. For a spent receipt it
+// returns the last state, so that a double spend gets a certified refusal.
 func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
 	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
+	if err != nil {
+		return nil, err
+	}
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
-		if !input.Status.IsLive() {
-			return nil, NewInputError("receipt %v is %v, expected ACTIVE", input.State.ID, input.Status)
+		if input.Status.IsLive() {
+			states[index] = input.State
+		} else if states[index], err = w.Client.GetLastState(ctx, &input); err != nil {
+			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
 		}
-		states[index] = input.State
 	}
-	return states, err
+	return states, nil
 }
 
 // FindSigner returns the signer of publicKey, if the profile has its private key.

@@ -173,9 +173,14 @@ func (c *checker) checkConservation(decided *decision) {
 	for _, input := range decided.Inputs {
 		addBacking(consumed, input.Backing)
 	}
-	for _, view := range decided.Views {
+	for index, view := range decided.Views {
 		addBacking(produced, view.State.Backing)
-		c.require(view.State.Owner == decided.Owner, ruleAtomicity, decided.call, "owner is %v, expected %v", view.State.Owner, decided.Owner)
+		owner := decided.Owner
+		if decided.IsSwap {
+			owner = decided.Inputs[(index+1)%2].Owner
+			c.require(view.Confirmed, ruleAtomicity, decided.call, "swap %v settled with unconfirmed receipt %v", decided.OrderID, view.State.ID)
+		}
+		c.require(view.State.Owner == owner, ruleAtomicity, decided.call, "owner is %v, expected %v", view.State.Owner, owner)
 	}
 	c.require(len(consumed) == 0 || maps.Equal(consumed, produced), ruleAtomicity, decided.call,
 		"order %v produced %v, expected %v", decided.OrderID, produced, consumed)

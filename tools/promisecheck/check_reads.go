@@ -93,6 +93,8 @@ func (c *checker) checkLabel(recorded *call, view *message.ReceiptView, origin *
 	c.computeAncestry(origin)
 	id, graph := view.State.ID, view.Label.Ledgers()
 	named, required := graph.Union(view.Label.Removed), origin.Backing.Issuers().Union(label.NewSet(origin.Controller))
+	c.require(recorded.Kind != callEndorse || view.Confirmed && graph == required, ruleCompleteLabel, recorded,
+		"endorsed receipt %v has label %v and confirmed %t, expected %v and true", id, view.Label, view.Confirmed, required)
 	if !view.Confirmed && view.State.Version == origin.Version {
 		for _, parent := range origin.parents {
 			required.Add(parent.Controller)

@@ -21,7 +21,8 @@ const (
 	callSubmit    callKind = "submit"
 	callStatus    callKind = "status" // by order ID alone, as 'order status' asks
 	callRead      callKind = "read"
-	callFind      callKind = "find" // on all ledgers, as 'show' asks
+	callFind      callKind = "find"    // on all ledgers, as 'show' asks
+	callEndorse   callKind = "endorse" // checked as a read, because it changes no state
 	callFinalRead callKind = "final_read"
 	callHoldings  callKind = "holdings"
 	callHistory   callKind = "history"
@@ -38,6 +39,8 @@ type call struct {
 	// Owner is that of a request's outputs, or of the holdings.
 	Owner        receipt.PublicKey `json:",omitzero"`
 	IsRedemption bool              `json:",omitzero"`
+	// IsSwap reports that the two inputs exchange their owners. Owner then does not apply.
+	IsSwap bool `json:",omitzero"`
 
 	Status client.Status         `json:",omitzero"`
 	Reason string                `json:",omitzero"`
@@ -64,7 +67,7 @@ func printCallCounts(calls []call) {
 	counts := map[string]int{}
 	for _, recorded := range calls {
 		name := string(recorded.Kind)
-		if recorded.Kind == callSubmit || recorded.Kind == callStatus {
+		if recorded.Kind == callSubmit || recorded.Kind == callStatus || recorded.Kind == callEndorse {
 			name += fmt.Sprintf(" %v %s", recorded.Status, recorded.Reason)
 		}
 		switch {

@@ -148,6 +148,16 @@ func (r *recorder) findReceipt(id receipt.ID) {
 	})
 }
 
+func (r *recorder) endorseReceipt(ledger label.LedgerID, id receipt.ID) {
+	r.recordCall(call{Kind: callEndorse, Ledger: ledger}, callTimeout, func(ctx context.Context, recorded *call) error {
+		request := r.writer.BuildEndorse(ledger, []receipt.ID{id}, client.Options{Lifetime: maxLifetime})
+		request.SignAsOperator(r.operators[ledger])
+		outcome, err := r.writer.Submit(ctx, request)
+		recorded.Status, recorded.Reason, recorded.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
+		return err
+	})
+}
+
 // recordFinalState runs after the workers. It asks for every outcome again, and
 // reads every receipt at every ledger, the holdings and the histories.
 func (r *recorder) recordFinalState() {

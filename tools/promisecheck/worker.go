@@ -100,6 +100,10 @@ func (w *worker) drawOrder() (_ order, err error) {
 	case choice == 3:
 		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
 		request, err = w.writer.BuildMerge(terms.Inputs, terms.Ledger, terms.Owner, options)
+	case choice == 6 && first.Owner != w.states[1].Owner:
+		terms.Inputs, terms.IsSwap = slices.Clone(w.states[:2]), true
+		items := []receipt.Item{receipt.NewTransfer(&first, w.states[1].Owner), receipt.NewTransfer(&w.states[1], first.Owner)}
+		request, err = w.writer.BuildOrder(items, terms.Inputs, terms.Ledger, options)
 	case choice <= 5:
 		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
 		fallthrough
@@ -138,13 +142,15 @@ func (w *worker) tradeReceipts() error {
 			}
 			w.readReceipts(callRead, callTimeout, signed.terms.Ledger, ids...)
 		})
-		choice := w.random.IntN(8)
+		choice := w.random.IntN(9)
 		group.Go(func() {
 			switch time.Sleep(readDelay); choice {
 			case 0:
 				w.findReceipt(first.ID)
 			case 1:
 				w.requestOutcome(callStatus, signed, callTimeout)
+			case 2:
+				w.endorseReceipt(signed.terms.Ledger, first.ID)
 			default:
 				w.readReceipts(callRead, callTimeout, signed.terms.Ledger, first.ID)
 				w.readReceipts(callRead, callTimeout, first.Controller, first.ID)
