@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
 )
 
@@ -21,7 +20,8 @@ const (
 // restarts, so all processes of one user allocate from a shared cursor, which
 // repeats a port only after the whole range.
 func FindFreePorts(count int) (int, error) {
-	cursorPath := filepath.Join(os.TempDir(), fmt.Sprintf("tessera-next-port-%d", os.Getuid()))
+	// Processes with different values of TMPDIR still share the ports.
+	cursorPath := fmt.Sprintf("/tmp/tessera-next-port-%d", os.Getuid())
 	cursor, err := os.OpenFile(cursorPath, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return 0, err

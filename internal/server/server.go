@@ -18,6 +18,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/storage"
@@ -33,6 +34,9 @@ import (
 // The tables are outside the Go heap, which would otherwise be so small that
 // the collector ran every few blocks. The ballast itself is never resident.
 const heapBallastBytes = 8 << 20
+
+// hugeHeapBytes is the part of the Go heap that may use huge pages.
+const hugeHeapBytes = 512 << 20
 
 // Machine is what the server calls on a *replica.Replica, one call at a time.
 type Machine interface {
@@ -101,6 +105,7 @@ type server struct {
 func Run(ctx context.Context, config Config, dependencies Dependencies) (err error) {
 	ballast := make([]byte, heapBallastBytes)
 	defer runtime.KeepAlive(ballast)
+	offheap.AdviseHugeHeap(hugeHeapBytes)
 
 	dependencies = dependencies.applyDefaults(config)
 	self, genesis, err := config.loadIdentity()
