@@ -77,13 +77,16 @@ func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (cl
 }
 
 func (s *lieScript) issueReceipt(issuer label.LedgerID) receipt.State {
-	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[issuer].OperatorKey)
+	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: s.owner.PublicKey()}
+	return s.submitAsOperator(s.client.BuildIssue(issuer, []message.Warrant{warrant}, lieOptions))
+}
+
+func (s *lieScript) submitAsOperator(request *client.Request) receipt.State {
+	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[request.Ledger].OperatorKey)
 	if err != nil {
 		s.err = err
 		return receipt.State{}
 	}
-	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: s.owner.PublicKey()}
-	request := s.client.BuildIssue(issuer, []message.Warrant{warrant}, lieOptions)
 	request.SignAsOperator(client.NewSigner(operator.Key))
 	return s.requireSaved(s.client.Submit, request).State
 }

@@ -36,6 +36,9 @@ func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {
 	spent = s.acquireReceipt()
 	firstCopy = s.transferReceipt(spent, firstBuyer).State
 	s.waitForConfirmation(firstCopy)
+	if s.client.Manifest().Ledgers[firstBuyer].Policies.ManualEndorsement { // The liar would stay in the label and taint the copy.
+		s.submitAsOperator(s.client.BuildEndorse(firstBuyer, []receipt.ID{firstCopy.ID}, lieOptions))
+	}
 	return spent, firstCopy
 }
 

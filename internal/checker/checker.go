@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -16,6 +17,8 @@ import (
 
 // MaxListedViolations limits Result.Violations.
 const MaxListedViolations = 100
+
+const defaultSearchTimeout = time.Minute
 
 // Promise is the number of one of the five promises.
 type Promise int
@@ -80,6 +83,9 @@ type call struct {
 
 // Checker accumulates histories. The zero value is not usable; call New.
 type Checker struct {
+	// SearchTimeout limits the linearization search for one receipt; zero means no limit. A timeout counts as a violation.
+	SearchTimeout time.Duration
+
 	fileNames         []string
 	directRecordCount int32
 	orders            []*order
@@ -93,10 +99,11 @@ type Checker struct {
 // New returns a Checker without records.
 func New() *Checker {
 	return &Checker{
-		fileNames: []string{"record"},
-		orderByID: map[receipt.OrderID]*order{},
-		chainByID: map[receipt.ID]*chain{},
-		result:    Result{Violations: []Violation{}},
+		SearchTimeout: defaultSearchTimeout,
+		fileNames:     []string{"record"},
+		orderByID:     map[receipt.OrderID]*order{},
+		chainByID:     map[receipt.ID]*chain{},
+		result:        Result{Violations: []Violation{}},
 	}
 }
 

@@ -4,16 +4,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/label"
 )
-
-// linearizationTimeout limits porcupine's search for one receipt. A timeout counts as a violation.
-const linearizationTimeout = time.Minute
 
 // The sequential model of a receipt is its stage: stageAbsent before it is
 // created, then its version number, and the version count once it is retired.
@@ -57,9 +53,11 @@ func (c *Checker) checkReads(chain *chain) {
 			operations = append(operations, porcupine.Operation{Input: allowed, Call: int64(read.start), Return: int64(read.end)})
 		}
 	}
-	if verdict := porcupine.CheckOperationsTimeout(receiptModel, operations, linearizationTimeout); verdict != porcupine.Ok {
+	if verdict := porcupine.CheckOperationsTimeout(receiptModel, operations, c.SearchTimeout); verdict == porcupine.Unknown {
 		c.reportViolation(LinearizableReads, chain.creation.order.call,
-			"the reads and orders of receipt %v are not linearizable (search result: %s)", chain.id, verdict)
+			"undecided: the search for a linearization of receipt %v timed out after %s", chain.id, c.SearchTimeout)
+	} else if verdict != porcupine.Ok {
+		c.reportViolation(LinearizableReads, chain.creation.order.call, "the reads and orders of receipt %v are not linearizable", chain.id)
 	}
 	c.checkCausalOrder(chain)
 	c.checkFinalState(chain)

@@ -114,6 +114,7 @@ func (s *Simulation) checkHistory() {
 	for ledger := range s.Ledgers().All() {
 		s.Client.checker.AddRecord(s.listEndorsements(ledger))
 	}
+	s.Client.checker.SearchTimeout = 0 // A seed's result must not depend on the wall clock.
 	result, err := s.Client.checker.CheckPromises()
 	if err != nil {
 		s.Failf("check the history: %v", err)
