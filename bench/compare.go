@@ -78,6 +78,7 @@ type comparison struct {
 	startRates    map[string]int
 	trialTimeout  time.Duration
 	peerArguments []string
+	binaryPath    string
 	directory     string
 }
 
@@ -92,8 +93,8 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 		return err
 	}
 	defer os.RemoveAll(c.directory)
-	if _, err := runCommand(ctx, "go", "build", "-C", "..", "-o", c.getPath(tesseraSystem), "./cmd/tessera"); err != nil {
-		return fmt.Errorf("build Tessera (the working directory must be bench): %w", err)
+	if err := c.prepareBinary(ctx); err != nil {
+		return err
 	}
 	highestRates := map[string]int{}
 	for _, system := range slices.Sorted(maps.Keys(c.startRates)) {
@@ -109,6 +110,21 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 	}
 	if len(highestRates) == 2 && highestRates[peerSystem] > 0 {
 		fmt.Fprintf(output, "ratio: %.2f\n", float64(highestRates[tesseraSystem])/float64(highestRates[peerSystem]))
+	}
+	return nil
+}
+
+// prepareBinary checks c.binaryPath or, if it is empty, builds Tessera and sets it.
+func (c *comparison) prepareBinary(ctx context.Context) error {
+	if c.binaryPath != "" {
+		if _, err := exec.LookPath(c.binaryPath); err != nil {
+			return fmt.Errorf("--binary: %w", err)
+		}
+		return nil
+	}
+	c.binaryPath = c.getPath(tesseraSystem)
+	if _, err := runCommand(ctx, "go", "build", "-C", "..", "-o", c.binaryPath, "./cmd/tessera"); err != nil {
+		return fmt.Errorf("build Tessera (the working directory must be bench): %w", err)
 	}
 	return nil
 }
@@ -178,7 +194,7 @@ func (c *comparison) replayTrace(ctx context.Context, system, tracePath, directo
 		return runCommand(ctx, executable, append([]string{peerSystem, tracePath, directory}, c.peerArguments...)...)
 	}
 	runTessera := func(ctx context.Context, arguments ...string) ([]byte, error) {
-		return runCommand(ctx, c.getPath(tesseraSystem), append(arguments, "--json", "--dir", directory)...)
+		return runCommand(ctx, c.binaryPath, append(arguments, "--json", "--dir", directory)...)
 	}
 	defer func() {
 		_, stopErr := runTessera(context.WithoutCancel(ctx), "devnet", "down")

@@ -123,7 +123,7 @@ func (l *peerLedger) startNodes(ctx context.Context, directory string, addresses
 		started, err := node.NewNode(settings,
 			privval.NewFilePV(key, settings.PrivValidatorKeyFile(), settings.PrivValidatorStateFile()), &p2p.NodeKey{PrivKey: key},
 			proxy.NewConnSyncLocalClientCreator(app), func() (*types.GenesisDoc, error) { return genesis, nil },
-			config.DefaultDBProvider, node.DefaultMetricsProvider(settings.Instrumentation), log.NewNopLogger())
+			openDatabase, node.DefaultMetricsProvider(settings.Instrumentation), log.NewNopLogger())
 		if err == nil {
 			err = started.Start()
 		}

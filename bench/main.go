@@ -47,6 +47,7 @@ func newCompareCommand() *cobra.Command {
 		"first rate of each system's search; a system that is not listed is skipped")
 	flags.DurationVar(&c.trialTimeout, "timeout", 3*time.Minute, "time for a trial's set-up, backlog and final read, beyond --seconds")
 	flags.StringSliceVar(&c.peerArguments, "peer-arguments", nil, "further arguments of 'bench cometbft'")
+	flags.StringVar(&c.binaryPath, "binary", "", "tessera executable to measure (default: build the parent directory)")
 	command.AddCommand(newPeerCommand())
 	return command
 }

@@ -30,3 +30,6 @@ ledgers, and 150 ms with 30 ms above that.
 The estimate before the code, 11,100-15,900 transactions per second for one ledger on 8 cores, suggested
 a much weaker peer. Half of the CPU time at 4 ledgers is the mempool and its gossip, which an
 application can bypass. The comparison uses that stronger peer, although it lowers Tessera's ratio.
+
+A later review found that the peer could panic at shutdown, when a CometBFT goroutine read a closed database. That lost the report and
+counted as a failed trial, which could understate the peer's rate. Its databases now stay open until the process exits.

@@ -2,7 +2,7 @@
 //
 // Verification follows ZIP-215, under which a signature's validity does not
 // depend on the batch it is checked in or on the implementation that checks it.
-// Replicas need that to agree on signatures crafted by a hostile signer.
+// Replicas need that to agree on signatures crafted by a malicious signer.
 package signature
 
 import "crypto/ed25519"

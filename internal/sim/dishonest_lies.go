@@ -48,7 +48,7 @@ var lieKinds = []lieKind{
 		state.Controller, state.Version = c.liar, state.Version+1+c.Random.Uint64N(8)
 		return c.forgeSignedExport(c.victim, state)
 	}},
-	// The accomplice passes the second copy on in later random orders, possibly with erased labels.
+	// The colluder passes the second copy on in later random orders, possibly with erased labels.
 	{"Collusion", getSource, func(c lieContext) byzantine.Lie {
 		return c.forgeSignedExport(c.Dishonest.Members()[c.Dishonest.Len()-1]-c.liar, c.order.states[0])
 	}},

@@ -57,7 +57,7 @@ func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...recei
 	return order
 }
 
-// drawActiveStates returns up to count ACTIVE states, counterfeits included, with distinct IDs.
+// drawActiveStates returns up to count ACTIVE states, forgeries included, with distinct IDs.
 func (d *dishonestNetwork) drawActiveStates(count int) (states []receipt.State) {
 	for range count {
 		holder := d.findCurrentLedger(d.drawLedger())
