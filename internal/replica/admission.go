@@ -85,20 +85,19 @@ func (r *Replica) admitArrivals() {
 		encoded[index] = arrivals[index].encoded
 	}
 	requests, pooled := r.prepareRequests(encoded, true), make([]pooledRequest, len(arrivals))
-	firstNewIndex := len(r.pool.queue)
 	for index := range arrivals {
 		entry := &arrivals[index]
 		if !r.admitRequest(entry, &requests[index]) {
 			r.sessions.chargeMemory(entry.session, -measureRequest(entry.encoded))
 			continue
 		}
-		pooled[index] = pooledRequest{PreparedRequest: requests[index], arrivedAt: entry.arrivedAt, session: entry.session}
+		pooled[index] = pooledRequest{PreparedRequest: requests[index], pendingSince: entry.arrivedAt, session: entry.session}
 		r.pool.queue = append(r.pool.queue, &pooled[index])
 		r.pool.byID[requests[index].ID] = &pooled[index]
 	}
 	clear(arrivals)
 	r.pool.arrivals = arrivals[:0]
-	r.forwardRequests(r.pool.queue[firstNewIndex:])
+	r.forwardRequests()
 }
 
 // admitRequest arranges the response to entry, and reports whether request needs a block.

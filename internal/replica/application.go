@@ -87,7 +87,7 @@ func (r *Replica) getOldestPendingTime() receipt.Timestamp {
 		since = receipt.Never
 	}
 	if len(r.pool.queue) > 0 {
-		since = min(since, r.pool.queue[0].arrivedAt)
+		since = min(since, r.pool.queue[0].pendingSince)
 	}
 	switch {
 	case r.ledgerTimer <= r.committed.Header.Time:

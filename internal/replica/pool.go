@@ -19,7 +19,10 @@ type arrival struct {
 // pooledRequest is a verified request that waits for a block.
 type pooledRequest struct {
 	ledger.PreparedRequest
-	arrivedAt receipt.Timestamp
+	// pendingSince is when the request arrived or, on a follower, was first forwarded.
+	pendingSince receipt.Timestamp
+	// forwardedAt is when the request last went to the current leader, or 0.
+	forwardedAt receipt.Timestamp
 	// session is charged for the request.
 	session     *session
 	isCommitted bool
@@ -60,6 +63,7 @@ func (r *Replica) removeCommittedRequests(committed []ledger.PreparedRequest) {
 		}
 	}
 	r.removeRequests(func(request *pooledRequest) bool { return request.isCommitted })
+	r.forwardRequests()
 }
 
 func (r *Replica) removeRequests(isObsolete func(*pooledRequest) bool) {
@@ -73,30 +77,9 @@ func (r *Replica) removeRequests(isObsolete func(*pooledRequest) bool) {
 	})
 }
 
-// sweepPool drops expired requests, whose watches report the outcome, and
-// forwards the oldest ones again.
+// sweepPool drops expired requests, whose watches report the outcome.
 func (r *Replica) sweepPool() {
-	const maxRepeatedForwards = 256
 	now := r.getLedgerTime()
 	r.removeRequests(func(request *pooledRequest) bool { return request.ID.Deadline() < now })
-	if queue := r.pool.queue; len(queue) > 0 && r.now.Sub(queue[0].arrivedAt) > r.config.Options.MaxBlockInterval+sweepInterval {
-		r.forwardRequests(queue[:min(len(queue), maxRepeatedForwards)])
-	}
-}
-
-// forwardRequests sends requests to the leader, unless this replica leads.
-func (r *Replica) forwardRequests(requests []*pooledRequest) {
-	const frameBytes = 1 << 20
-	if r.core.IsLeader() {
-		return
-	}
-	var encoded [][]byte
-	size := 0
-	for index, request := range requests {
-		encoded, size = append(encoded, request.Encoded), size+measureRequest(request.Encoded)
-		if size >= frameBytes || index == len(requests)-1 {
-			r.sendToReplica(r.core.Leader(), appendList([]byte{FrameRequests}, encoded))
-			encoded, size = encoded[:0], 0
-		}
-	}
+	r.maybeRepeatForwards()
 }

@@ -222,7 +222,7 @@ func (r *Replica) followView() {
 	if view != r.view {
 		r.view = view
 		r.logger.Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.committed.Header.Height)
-		r.forwardRequests(r.pool.queue)
+		r.restartForwards()
 	}
 }
 
