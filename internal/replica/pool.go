@@ -42,7 +42,7 @@ func measureRequest(encoded []byte) int { return len(encoded) + entryOverheadByt
 // selectRequests returns the oldest requests that fit in one block. They stay
 // in the pool until a block with them commits.
 func (p *requestPool) selectRequests() []ledger.PreparedRequest {
-	candidates := p.queue[:min(len(p.queue), maxBlockRequests)]
+	candidates := p.listCandidates()
 	requests, weight := make([]ledger.PreparedRequest, 0, len(candidates)), 0
 	for _, request := range candidates {
 		if weight += weighRequest(&request.PreparedRequest); weight > maxBlockRequestWeight && len(requests) > 0 {
