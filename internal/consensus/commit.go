@@ -120,6 +120,9 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	}
 	block, c.executed = c.executed, nil
 	c.counters.BlocksCommitted++
+	if len(block.Payload) >= largePayloadBytes {
+		c.timers.lastLargeCommit = c.timers.elapsed
+	}
 	c.buffer.dropNextHeight()
 	c.setCommitted(certified)
 	c.application.CommitBlock(block, certified)

@@ -13,6 +13,10 @@ const (
 	latencyMemory = 20 * time.Second
 	// resendsPerTimeout divides the view timeout into the resend interval.
 	resendsPerTimeout = 3
+	// A payload of largePayloadBytes shows that the leader is draining a backlog.
+	largePayloadBytes = 512 << 10
+	// maxBacklogDelay is how long such payloads can postpone a censorship timeout.
+	maxBacklogDelay = 30 * time.Second
 )
 
 // timers runs on a monotonic clock, elapsed, that it derives from the caller's.
@@ -33,6 +37,7 @@ type timers struct {
 	inputTime               receipt.Timestamp
 	inputStart, oldestStart time.Duration
 
+	lastLargeCommit         time.Duration
 	backoffCount            int
 	peakLatency, lastCommit time.Duration
 }
@@ -76,9 +81,11 @@ func (c *Core) ViewTimeout() time.Duration {
 
 func (c *Core) getProgressDeadline() time.Duration { return c.timers.waitStart + c.ViewTimeout() }
 
-// getCensorshipDeadline depends on the oldest input and the view, never on commits.
+// getCensorshipDeadline depends on the oldest input and the view. Only large
+// blocks postpone it, up to a limit: no other leader would drain a backlog faster.
 func (c *Core) getCensorshipDeadline() time.Duration {
-	return max(c.timers.oldestStart, c.timers.viewStart) + c.options.CensorshipTimeout + c.ViewTimeout()
+	start := max(c.timers.oldestStart, c.timers.viewStart)
+	return min(max(start, c.timers.lastLargeCommit), start+maxBacklogDelay) + c.options.CensorshipTimeout + c.ViewTimeout()
 }
 
 // updateWaiting starts or stops the view timers.

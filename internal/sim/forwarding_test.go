@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// TestForwardedBytesAreBounded gives one follower 3 MiB of requests that the leader does not commit.
+func TestForwardedBytesAreBounded(t *testing.T) {
+	const requestCount, maxForwardedBytes = 200, 2 << 20
+	runScenario(t, DefaultOptions(1), func(s scenario) {
+		s.issueReceipt(source)
+		follower, forwardedBytes := s.listFollowers(source)[0], 0
+		remove := s.AddRule(func(p *Packet) {
+			if p.From == follower && p.Frame != nil && p.Frame[0] == replica.FrameRequests {
+				forwardedBytes, p.CopyCount = forwardedBytes+len(p.Frame), 0
+			}
+		})
+		for number := range requestCount {
+			request := message.Request{
+				Kind: message.RequestRead, Ledger: source, Deadline: s.Now().Add(requestLifetime),
+				Reference: fmt.Sprint(number), ReceiptIDs: make([]receipt.ID, message.MaxReceiptIDs),
+			}
+			batch, tag := s.Client.addEntry(follower, func(response) {})
+			batch.Submits = append(batch.Submits, &api.Submit{Tag: tag, Request: request.AppendTo(nil)})
+		}
+		s.RunFor(10 * time.Second)
+		s.expect(follower.Status().PendingRequests == requestCount, "expected %d pending requests", requestCount)
+		s.expect(forwardedBytes <= maxForwardedBytes, "the follower forwarded %d bytes in 10 s, limit is %d", forwardedBytes, maxForwardedBytes)
+		remove()
+		s.RunFor(10 * time.Second)
+		s.expect(follower.Status().PendingRequests == 0, "expected every request to commit")
+	})
+}
