@@ -10,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/importer"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -25,6 +27,7 @@ type importCommand struct {
 	*environment
 	ledger, decimal string
 	dryRun          bool
+	skipComparison  bool
 	timeout         time.Duration
 	options         importer.Options
 }
@@ -48,6 +51,7 @@ func newImportCommand(env *environment) *cobra.Command {
 	flags.StringVar(&c.decimal, "decimal", "", "the decimal mark, point or comma, if the quantities do not determine it")
 	flags.StringVar(&c.options.Encoding, "encoding", "utf-8", "the encoding of a file without a byte-order mark")
 	flags.BoolVar(&c.options.RoundDown, "round-down", false, "round quantities down to whole milligrams")
+	flags.BoolVar(&c.skipComparison, "skip-comparison", false, "do not compare already issued rows with the issued warrants")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
 	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")
 	_ = command.MarkFlagRequired("ledger") // The flag exists.
@@ -89,23 +93,36 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 		return s.wallet.IssueWarrants(ctx, ledger, batch)
 	}, addProgress)
 	endProgress()
-	if err := c.printImportResult(result, len(file.Warrants), err); err != nil {
-		return err
+	if err == nil && !c.skipComparison {
+		err := importer.CompareWarrants(ctx, result.Skipped, issuerArchive{s.client, ledger, c.timeout})
+		if errors.Is(err, importer.ErrUncompared) {
+			err = fmt.Errorf("%w\n--skip-comparison matches rows by warrant number only", err)
+		}
+		if err != nil {
+			return fmt.Errorf("%d new warrants were issued, but %w", result.Issued, err)
+		}
 	}
-	return c.compareSkipped(ctx, result.Skipped, func(ctx context.Context, number string) (message.Event, error) {
-		event, err := s.client.FindWarrant(ctx, ledger, number)
-		return event.Details, err
-	})
+	return c.printImportResult(result, len(file.Warrants), err)
 }
 
-func (c *importCommand) compareSkipped(ctx context.Context, skipped []*message.Warrant, find importer.FindFunc) error {
-	ctx, cancel := context.WithTimeout(ctx, defaultReadTimeout)
+// issuerArchive implements importer.Archive.
+type issuerArchive struct {
+	client  *client.Client
+	ledger  label.LedgerID
+	timeout time.Duration
+}
+
+func (a issuerArchive) FindDigests(ctx context.Context, number string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
-	uncomparedCount, err := importer.CompareWarrants(ctx, skipped, find)
-	if uncomparedCount > 0 {
-		c.printProgress("Warning: %d already issued rows were matched by warrant number only. Changes to their other cells have no effect.", uncomparedCount)
-	}
-	return err
+	return a.client.QueryMatching(ctx, a.ledger, api.QueryIssuance, []byte(number))
+}
+
+func (a issuerArchive) FindEvent(ctx context.Context, number string) (message.Event, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	event, err := a.client.FindWarrant(ctx, a.ledger, number)
+	return event.Details, err
 }
 
 func (c *importCommand) parseFile(path string) (*importer.File, error) {

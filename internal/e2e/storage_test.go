@@ -20,15 +20,17 @@ func TestImportIsValidatedFirstAndRepeatable(t *testing.T) {
 	requireContains(t, user.requireExitCode(1, "import", path, "--ledger", "0").stderr, `row 4, column 6 "owner"`)
 	user.runCommand("key", "create", "bob")
 	requireContains(t, user.runCommand("import", path, "--ledger", "0", "--dry-run"), "25.0125 t")
-	user.runCommand("issue", "--ledger", "0", "--owner", "bob", "--kind", "tin/99.85", "--quantity", "5t", "--warrant", "SN-9")
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	firstRows, _, _ := bytes.Cut(content, []byte("CU-124"))
+	requireNoError(t, os.WriteFile(user.joinPath("first.csv"), firstRows, 0o600))
+	user.runCommand("import", "first.csv", "--ledger", "0")
 	for _, expected := range []importer.Result{{Issued: 3, AlreadyIssued: 1}, {AlreadyIssued: 4}} {
 		var result importer.Result
 		if user.runJSONCommand(&result, "import", path, "--ledger", "0"); result.Issued != expected.Issued || result.AlreadyIssued != expected.AlreadyIssued {
 			t.Fatalf("result is %+v, expected %+v", result, expected)
 		}
 	}
-	content, err := os.ReadFile(path)
-	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(user.joinPath("changed.csv"), bytes.Replace(content, []byte("24.95"), []byte("24.96"), 1), 0o600))
 	requireContains(t, user.requireExitCode(1, "import", "changed.csv", "--ledger", "0").stderr, `"000123": "quantity" is "24.96 t", but was issued as "24.95 t"`)
 	var holdings struct{ Receipts []struct{ ID string } }

@@ -5,48 +5,60 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	// maxComparedWarrants bounds CompareWarrants, because each lookup makes the
-	// ledger read a block of its archive.
-	maxComparedWarrants = 2000
-	maxLookupsInFlight  = 4
+// Errors of CompareWarrants.
+var (
+	ErrConflict   = errors.New("warrant numbers were already issued with other details")
+	ErrUncompared = errors.New("an already issued warrant could not be compared with its row")
 )
 
-// ErrConflict reports rows that differ from the issued warrants of their numbers.
-var ErrConflict = errors.New("warrant numbers were already issued with other details")
+// Archive looks up a warrant number in the history of the issuing ledger.
+type Archive interface {
+	// FindDigests returns the result of api.QueryIssuance.
+	FindDigests(ctx context.Context, number string) ([]byte, error)
+	// FindEvent returns the part of the certified event that issued number.
+	FindEvent(ctx context.Context, number string) (message.Event, error)
+}
 
-// FindFunc returns the certified event that issued one warrant number.
-type FindFunc func(ctx context.Context, number string) (message.Event, error)
-
-// CompareWarrants checks skipped warrants against their issuance. It returns how
-// many it could not compare, because of the limit, ctx or a pruned archive.
-func CompareWarrants(ctx context.Context, skipped []*message.Warrant, find FindFunc) (uncomparedCount int, err error) {
-	conflicts := make([]error, min(len(skipped), maxComparedWarrants))
-	var comparedCount atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(maxLookupsInFlight)
-	for index := range conflicts {
-		group.Go(func() error {
-			if event, err := find(ctx, skipped[index].Number); err == nil && len(event.Receipts) == 1 && len(event.Warrants) == 1 {
-				comparedCount.Add(1)
-				conflicts[index] = compareWarrant(skipped[index], &event.Receipts[0].State, event.Warrants[0].Attributes)
+// CompareWarrants returns nil only if every skipped warrant equals the issued one.
+// One lookup covers all warrants of a block. The error lists the first conflicts.
+func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Archive) error {
+	var conflicts []error
+	isIssued := map[receipt.Digest]bool{}
+	for _, warrant := range skipped {
+		digest := warrant.Digest()
+		if isIssued[digest] {
+			continue
+		}
+		digests, err := archive.FindDigests(ctx, warrant.Number)
+		for ; len(digests) >= len(digest); digests = digests[len(digest):] {
+			isIssued[receipt.Digest(digests)] = true
+		}
+		if isIssued[digest] {
+			continue
+		}
+		var event message.Event
+		if err == nil {
+			event, err = archive.FindEvent(ctx, warrant.Number)
+		}
+		if err != nil || len(event.Receipts) != 1 || len(event.Warrants) != 1 {
+			return errors.Join(fmt.Errorf("%w: %q", ErrUncompared, warrant.Number), err, errors.Join(conflicts...))
+		}
+		if conflict := compareWarrant(warrant, &event.Receipts[0].State, event.Warrants[0].Attributes); conflict != nil {
+			if conflicts = append(conflicts, conflict); len(conflicts) == maxReportedErrors {
+				break
 			}
-			return nil
-		})
+		}
 	}
-	err = group.Wait()
-	if conflicts = slices.DeleteFunc(conflicts, func(conflict error) bool { return conflict == nil }); len(conflicts) > 0 {
-		err = fmt.Errorf("%d %w:\n%w", len(conflicts), ErrConflict, errors.Join(conflicts[:min(len(conflicts), maxReportedErrors)]...))
+	if len(conflicts) > 0 {
+		return fmt.Errorf("%w:\n%w", ErrConflict, errors.Join(conflicts...))
 	}
-	return len(skipped) - int(comparedCount.Load()), err
+	return nil
 }
 
 func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttributes []message.Attribute) error {
@@ -54,11 +66,7 @@ func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttri
 		{"kind", warrant.Kind, issued.Kind},
 		{"quantity", receipt.FormatQuantity(warrant.Quantity), receipt.FormatQuantity(issued.Backing.Total())},
 		{"owner", warrant.Owner.String(), issued.Owner.String()},
-	}
-	for _, attribute := range warrant.Attributes {
-		if index := slices.IndexFunc(issuedAttributes, func(other message.Attribute) bool { return other.Name == attribute.Name }); index >= 0 {
-			fields = append(fields, [3]string{attribute.Name, attribute.Value, issuedAttributes[index].Value})
-		}
+		{"attributes", formatAttributes(warrant.Attributes), formatAttributes(issuedAttributes)},
 	}
 	for _, field := range fields {
 		if name, fileValue, issuedValue := field[0], field[1], field[2]; fileValue != issuedValue {
@@ -66,4 +74,13 @@ func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttri
 		}
 	}
 	return nil
+}
+
+func formatAttributes(attributes []message.Attribute) string {
+	var pairs []string
+	for _, attribute := range attributes {
+		pairs = append(pairs, attribute.Name+"="+attribute.Value)
+	}
+	slices.Sort(pairs)
+	return strings.Join(pairs, "; ")
 }
