@@ -51,6 +51,8 @@ type HistoryQuery struct {
 	ReceiptIDs []receipt.ID `json:"receipt_ids,omitempty"`
 	Warrant    string       `json:"warrant,omitempty"`
 	FromHeight uint64       `json:"from_height"`
+	// MinHeight makes a replica with a lower committed height refuse the query.
+	MinHeight uint64 `json:"min_height,omitempty"`
 	// FirstOnly ends the search at the first block with a match.
 	FirstOnly bool `json:"first_only,omitempty"`
 }

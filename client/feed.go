@@ -89,20 +89,29 @@ func (c *Client) GetFeedEnd(ctx context.Context, ledgers label.Set) (FeedCursor,
 	return cursor, nil
 }
 
-// getHeight returns the median of a quorum's committed heights, which lies
-// between those of two honest replicas.
-func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (median uint64, err error) {
-	heights := map[uint8]uint64{}
+// getHeight returns a height that an honest replica has committed, and that no
+// block certified before the call exceeds: f+1 replicas have reached it, and it is
+// at least the first answers of a quorum, which includes an honest voter of each block.
+func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
 	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
-		var height uint64
-		if err := json.Unmarshal(answer, &height); err != nil {
+		var claimedHeight uint64
+		if err := json.Unmarshal(answer, &claimedHeight); err != nil {
 			return err
 		}
-		if heights[replicaIndex] = height; len(heights) < proof.QuorumSize {
+		if _, hasAnswered := firstHeights[replicaIndex]; !hasAnswered {
+			firstHeights[replicaIndex] = claimedHeight
+		}
+		if lastHeights[replicaIndex] = claimedHeight; len(lastHeights) < proof.QuorumSize {
 			return errTooFewAnswers
 		}
-		median = slices.Sorted(maps.Values(heights))[proof.MaxFaultyReplicas]
+		height = slices.Sorted(maps.Values(lastHeights))[len(lastHeights)-1-proof.MaxFaultyReplicas]
+		if height < slices.Sorted(maps.Values(firstHeights))[proof.QuorumSize-1] {
+			return errTooFewAnswers
+		}
 		return nil
 	})
-	return median, err
+	return height, err
 }

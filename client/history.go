@@ -99,10 +99,19 @@ func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.
 	return receipt.State{}, fmt.Errorf("%w: ledgers %v have no version %d of receipt %v", ErrNotFound, visited, consumed.Version, consumed.ID)
 }
 
-// readHistory returns the events of ids at one ledger.
+// readHistory returns the events of ids at one ledger, including all that it
+// certified before the call.
 func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history History, err error) {
+	if len(ids) == 0 {
+		return History{}, nil
+	}
+	height, err := c.getHeight(ctx, ledger)
+	if err != nil {
+		return History{}, err
+	}
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
-		for query := (api.HistoryQuery{ReceiptIDs: chunk, FromHeight: 1}); query.FromHeight != 0 && len(history.Events) < MaxHistoryEvents; {
+		query := api.HistoryQuery{ReceiptIDs: chunk, FromHeight: 1, MinHeight: height}
+		for query.FromHeight != 0 && len(history.Events) < MaxHistoryEvents {
 			events, result, err := c.queryEvents(ctx, ledger, api.QueryHistory, query)
 			if err != nil {
 				return History{}, err
@@ -217,7 +226,11 @@ func (c *Client) FindWarrant(ctx context.Context, issuer label.LedgerID, number 
 }
 
 func (c *Client) findIssuance(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) (Event, error) {
-	query.FirstOnly = true
+	height, err := c.getHeight(ctx, issuer)
+	if err != nil {
+		return Event{}, err
+	}
+	query.FirstOnly, query.MinHeight = true, height
 	switch events, result, err := c.queryEvents(ctx, issuer, api.QueryHistory, query); {
 	case err != nil:
 		return Event{}, err

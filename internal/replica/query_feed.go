@@ -23,20 +23,25 @@ func init() {
 
 func (r *Replica) handleFeedQuery(q query) {
 	var parameters api.FeedQuery
-	if !r.parseQuery(q, &parameters) || !r.requireOwnerAccess(q, &parameters.OwnerAccess) {
+	if !r.parseQuery(q, &parameters) || !r.requireOwnerAccess(q, &parameters.OwnerAccess) || !r.requireHeight(q, parameters.ToHeight) {
 		return
 	}
-	switch firstHeight, _ := r.store.FirstHeight(); {
-	case parameters.ToHeight > r.committed.Header.Height:
-		r.respondWithError(q.replyAddress, api.ErrorCode_UNAVAILABLE,
-			fmt.Errorf("to_height is %d, but the committed height is %d", parameters.ToHeight, r.committed.Header.Height))
-	case parameters.FromHeight < firstHeight:
+	if firstHeight, _ := r.store.FirstHeight(); parameters.FromHeight < firstHeight {
 		r.respondWithError(q.replyAddress, api.ErrorCode_PRUNED,
 			fmt.Errorf("from_height is %d, but the archive starts at %d", parameters.FromHeight, firstHeight))
-	default:
-		network := r.config.Keyring.Network()
-		r.answerWithEvents(q, func(result *api.EventsResult) error { return scanFeed(r.store, network, &parameters, result) })
+		return
 	}
+	network := r.config.Keyring.Network()
+	r.answerWithEvents(q, func(result *api.EventsResult) error { return scanFeed(r.store, network, &parameters, result) })
+}
+
+// requireHeight responds with an error unless the replica has committed height.
+func (r *Replica) requireHeight(q query, height uint64) bool {
+	committedHeight := r.committed.Header.Height
+	if committedHeight < height {
+		r.respondWithError(q.replyAddress, api.ErrorCode_UNAVAILABLE, fmt.Errorf("committed height is %d, expected at least %d", committedHeight, height))
+	}
+	return committedHeight >= height
 }
 
 func scanFeed(store Store, network receipt.NetworkID, parameters *api.FeedQuery, result *api.EventsResult) error {

@@ -18,7 +18,7 @@ func init() { registerStateQuery(api.QueryHistory, (*Replica).handleHistoryQuery
 
 func (r *Replica) handleHistoryQuery(q query) {
 	var parameters api.HistoryQuery
-	if !r.parseQuery(q, &parameters) || parameters.Warrant != "" && !r.requireLedgerAccess(q) {
+	if !r.parseQuery(q, &parameters) || parameters.Warrant != "" && !r.requireLedgerAccess(q) || !r.requireHeight(q, parameters.MinHeight) {
 		return
 	}
 	if count := len(parameters.ReceiptIDs); count > api.MaxHistoryReceipts {
