@@ -7,10 +7,10 @@ cd "$(dirname "$0")/../.."
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 
-# build_variant NAME BLOCK_INTERVAL_MS INTERVAL_PER_OVERHEAD BUSY_HOLD_MS [NORMAL_OVERHEAD_MS]
+# build_variant NAME BLOCK_INTERVAL_MS INTERVAL_PER_OVERHEAD BUSY_HOLD_MS [IGNORED_OVERHEAD_MS]
 build_variant() {
   sed -E "s/(\sBlockInterval: +)[0-9]+/\1$2/" internal/replica/options.go >"$scratch/options.go"
-  sed -E "s/(intervalPerOverhead = )[0-9]+/\1$3/; s/(normalOverhead = )[0-9]+/\1${5:-0}/" internal/replica/pacing.go >"$scratch/pacing.go"
+  sed -E "s/(intervalPerOverhead = )[0-9]+/\1$3/; s/\*p\.overhead/*(p.overhead-${5:-0}*time.Millisecond)/" internal/replica/pacing.go >"$scratch/pacing.go"
   sed -E "s/(BusyHoldTime: +)[0-9]+/\1$4/; s/(\sHoldTime: +)[0-9]+/\1$(($4 / 4))/" internal/channel/options.go >"$scratch/channel.go"
   cat >"$scratch/overlay.json" <<JSON
 {"Replace": {

@@ -11,9 +11,7 @@ const (
 	burstBlocks = 8
 	// intervalPerOverhead stretches the block interval when commits are slow,
 	// so that a machine short of CPU spends it on requests and not on blocks.
-	intervalPerOverhead = 24
-	// normalOverhead is the part of the overhead that does not stretch the interval.
-	normalOverhead = 7 * time.Millisecond
+	intervalPerOverhead = 16
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
 	overheadPayloadBytes = 64 << 10
 )
@@ -35,7 +33,7 @@ func (p *pacer) recordProposal(now receipt.Timestamp, isFull bool, options *Opti
 	if isFull {
 		return
 	}
-	interval := min(max(options.BlockInterval, intervalPerOverhead*(p.overhead-normalOverhead)), options.MaxBlockInterval)
+	interval := min(max(options.BlockInterval, intervalPerOverhead*p.overhead), options.MaxBlockInterval)
 	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(interval)
 }
 

@@ -31,7 +31,7 @@ func TestPacing(t *testing.T) {
 	}{
 		{"an idle ledger commits a burst at once", 10 * time.Millisecond, time.Millisecond, 100, false, 8, 10},
 		{"sustained load follows BlockInterval", 10 * time.Second, time.Millisecond, 100, false, 200, 210},
-		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 110 * time.Millisecond, 100, false, 40, 50},
+		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 40 * time.Millisecond, 100, false, 40, 50},
 		{"a slow payload does not stretch the interval", 10 * time.Second, 40 * time.Millisecond, 3 << 20, false, 200, 210},
 		{"full blocks do not wait", time.Second, 10 * time.Millisecond, 100, true, 100, 100},
 	} {
