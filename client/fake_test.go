@@ -39,11 +39,12 @@ const (
 // fakeNetwork has replicas with real keys and sockets, whose answers a test
 // scripts. A nil script never answers.
 type fakeNetwork struct {
-	client *Client
-	owner  Signer
-	keys   map[proof.ReplicaID]ed25519.PrivateKey
-	height atomic.Uint64
-	script atomic.Pointer[fakeScript]
+	client    *Client
+	owner     Signer
+	authority Signer
+	keys      map[proof.ReplicaID]ed25519.PrivateKey
+	height    atomic.Uint64
+	script    atomic.Pointer[fakeScript]
 }
 
 type fakeScript struct {
@@ -91,7 +92,8 @@ func startFakeNetwork(t testing.TB) *fakeNetwork {
 		manifest.Ledgers = append(manifest.Ledgers, info)
 	}
 	authorityKey, clientKey := identity.GenerateKey(), identity.GenerateKey()
-	manifest.Sign(NewSigner(authorityKey))
+	network.authority = NewSigner(authorityKey)
+	manifest.Sign(network.authority)
 	for id, listener := range listeners {
 		replica := &identity.Replica{Keyring: proof.NewKeyring(manifest, nil), ID: id, Key: network.keys[id]}
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(replica.NewListenConfig())),

@@ -3,13 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -43,20 +41,35 @@ func isLater(view, other *message.ReceiptView) bool {
 
 // FindReceipts searches all ledgers and returns each of ids as its controller
 // shows it, or else its last record. An ID has message.StatusUnknown only if
-// every ledger says so.
+// every ledger says so. It completes the taint as AddTaint does, and returns the
+// receipts also with ErrTaintUnverified.
 func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
-	records, answered, err := c.readAllLedgers(ctx, ids)
+	results, answered, err := c.searchLedgers(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	c.addIssuersTaint(ctx, records, answered)
-	results := make([]Receipt, len(ids))
+	return results, c.addTaint(ctx, results, answered)
+}
+
+// LocateReceipts is FindReceipts for callers that do not use TaintedBy, such as
+// those that build an order. It needs only the controllers.
+func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
+	results, _, err := c.searchLedgers(ctx, ids)
+	return results, err
+}
+
+func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results []Receipt, answered label.Set, err error) {
+	records, answered, err := c.readAllLedgers(ctx, ids)
+	if err != nil {
+		return nil, answered, err
+	}
+	results = make([]Receipt, len(ids))
 	for index, id := range ids {
 		if results[index], err = c.selectRecord(ctx, id, records[index], answered); err != nil {
-			return nil, err
+			return nil, answered, err
 		}
 	}
-	return results, nil
+	return results, answered, nil
 }
 
 // selectRecord prefers a live record to a tombstone, which has no label and which
@@ -74,7 +87,7 @@ func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Rece
 			selected = record
 		}
 	}
-	active, err := c.removeStaleCopies(ctx, active)
+	active, err := c.removeStaleCopies(ctx, active, reachable)
 	switch {
 	case err != nil:
 		return Receipt{}, err
@@ -130,40 +143,13 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID) (records 
 	return records, answered, err
 }
 
-// addIssuersTaint adds the faulty ledgers that the issuers of each record report
-// promptly, because a faulty controller need not admit its own taint.
-func (c *Client) addIssuersTaint(ctx context.Context, records [][]Receipt, reachable label.Set) {
-	var issuers label.Set
-	for _, record := range slices.Concat(records...) {
-		issuers = issuers.Union(record.State.Backing.Issuers().Subtract(label.NewSet(record.Ledger)))
-	}
-	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
-	defer cancel()
-	responses := callLedgers(issuers.Intersect(reachable), func(issuer label.LedgerID) (faulty label.Set, err error) {
-		answer, err := c.QueryMatching(ctx, issuer, auditfeed.QueryFaults, nil)
-		if err == nil {
-			err = json.Unmarshal(answer, &faulty)
-		}
-		return faulty, err
-	})
-	for range cap(responses) {
-		response := <-responses
-		for _, found := range records {
-			for index := range found {
-				if record := &found[index]; record.State.Backing.Contains(response.ledger) {
-					record.TaintedBy = record.TaintedBy.Union(record.Label.Ledgers().Intersect(response.value))
-				}
-			}
-		}
-	}
-}
-
 // removeStaleCopies reduces the ACTIVE views of one ID to at most one. A receipt
 // that moves during a search can be seen at both ends, so it reads them again.
-func (c *Client) removeStaleCopies(ctx context.Context, copies []Receipt) ([]Receipt, error) {
+func (c *Client) removeStaleCopies(ctx context.Context, copies []Receipt, reachable label.Set) ([]Receipt, error) {
 	if len(copies) < 2 {
 		return copies, nil
 	}
+	_ = c.addTaint(ctx, copies, reachable) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
 	var current, clean []Receipt
 	var ledgers label.Set
 	for _, found := range copies {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -122,7 +121,7 @@ func TestFindReceipts(t *testing.T) {
 			if errors.Is(test.err, ErrUnavailable) {
 				timeout = pendingTimeout
 			}
-			found, err := network.client.FindReceipts(newContext(t, timeout), receipt.ID{1})
+			found, err := network.client.LocateReceipts(newContext(t, timeout), receipt.ID{1})
 			if !errors.Is(err, test.err) || err == nil && (found[0].Ledger != test.expectedLedger || found[0].Status != test.expectedStatus) {
 				t.Fatalf("result is %+v with error %v, expected %v at ledger %d with error %v", found, err, test.expectedStatus, test.expectedLedger, test.err)
 			}
@@ -150,33 +149,9 @@ func TestInventedExportCannotLeadToInventedTombstone(t *testing.T) {
 		}
 		return view
 	}})
-	found, err := network.client.FindReceipts(newContext(t, hangTimeout), receipt.ID{1})
+	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1})
 	if err != nil || found[0].Ledger != sourceLedger || found[0].Status != message.StatusOutgoing {
 		t.Fatalf("result is %+v with error %v, expected OUTGOING at ledger %d", found, err, sourceLedger)
-	}
-}
-
-func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
-	t.Parallel()
-	network, faulty := startFakeNetwork(t), label.NewSet(destinationLedger)
-	network.setScript(fakeScript{
-		query: func(replica proof.ReplicaID, _ *api.Query) []byte {
-			return encodeQuery(faulty.Subtract(label.NewSet(replica.Ledger)))
-		},
-		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
-			if replica.Ledger != destinationLedger {
-				return &message.ReceiptView{State: receipt.State{ID: id}}
-			}
-			return network.newView(id, 1, replica.Ledger)
-		},
-	})
-	// The issuers' answers are optional, so a slow machine may need several calls.
-	for ctx, taintedBy := newContext(t, hangTimeout), (label.Set{}); taintedBy != faulty; {
-		found, err := network.client.FindReceipts(ctx, receipt.ID{1})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			t.Fatalf("receipt is tainted by %v, expected %v: %v", taintedBy, faulty, err)
-		}
-		taintedBy = found[0].TaintedBy
 	}
 }
 

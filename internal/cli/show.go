@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/display"
 	"github.com/tevora-clearing/tessera/internal/wallet"
 )
@@ -18,12 +20,12 @@ func newShowCommand(env *environment) *cobra.Command {
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to read (default: the controller)")
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		found, err := s.wallet.FindReceipts(ctx, ledger, arguments[0])
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrTaintUnverified) {
 			return err
 		}
 		view := &found[0].ReceiptView
 		result := display.NewReceipt(view)
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
-		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) })
+		return errors.Join(env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) }), err)
 	})
 }

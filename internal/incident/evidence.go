@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -78,22 +77,12 @@ func ListIncidents(ctx context.Context, c *client.Client) Incidents {
 func fetchIncident(ctx context.Context, c *client.Client, ledger, accused label.LedgerID) (incident Incident, err error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	err = c.Query(ctx, ledger, auditfeed.QueryFault, strconv.AppendInt(nil, int64(accused), 10), func(answer []byte) error {
-		var fault auditfeed.Fault
-		if err := json.Unmarshal(answer, &fault); err != nil {
-			return err
-		}
-		accusation, err := proof.ParseAccusation(fault.Kind, fault.Payload)
-		if err != nil {
-			return err
-		}
-		if accusation.Accused() != accused {
-			return fmt.Errorf("%w: it accuses ledger %d, expected %d", proof.ErrInvalidEvidence, accusation.Accused(), accused)
-		}
-		incident, err = VerifyAccusation(c.Keyring(), accusation)
-		incident.CommittedAt = fault.Time.Time()
-		return err
-	})
+	accusation, committedAt, err := c.FetchAccusation(ctx, ledger, accused)
+	if err != nil {
+		return incident, err
+	}
+	incident, err = VerifyAccusation(c.Keyring(), accusation)
+	incident.CommittedAt = committedAt.Time()
 	return incident, err
 }
 

@@ -56,7 +56,19 @@ func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
 }
 
 // FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
+// It verifies their taint, and returns them also with client.ErrTaintUnverified.
 func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.FindReceipts)
+	if err == nil && ledger != "" {
+		err = w.Client.AddTaint(ctx, found)
+	}
+	return found, err
+}
+
+// readReceipts reads receipts at ledger or, if it is empty, calls search.
+func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string,
+	search func(context.Context, ...receipt.ID) ([]client.Receipt, error),
+) ([]client.Receipt, error) {
 	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
 		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
 	}
@@ -68,7 +80,7 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 		}
 	}
 	if ledger == "" {
-		return w.Client.FindReceipts(ctx, ids...)
+		return search(ctx, ids...)
 	}
 	ledgerID, err := w.ParseLedger(ledger)
 	if err != nil {
@@ -83,7 +95,7 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 }
 
 func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
-	found, err := w.FindReceipts(ctx, ledger, idTexts...)
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.LocateReceipts)
 	for _, record := range found {
 		if record.Status == message.StatusUnknown {
 			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
