@@ -81,6 +81,8 @@ recovering replica, and 1 beside an archive gap. The last is more than these run
   invented receipt would have disabled retention. Protection now ends at twice the retention size plus 4 GiB. Past that, the ledger can no
   longer prove that receipt's `Export` to its issuer.
 - **Tables.** We first wrote that growth ends once the liar is declared faulty. That holds only for receipts: its statements are still
-  parked, and its exports still leave refusals (`TestFaultyLedgerAddsParkedStepsButNoReceipts`). Parked steps spill to disk. Refusals and
-  the timers of early `Confirm`s stay in memory until times that the liar chooses. There is no quota, because pausing a channel lets a
-  liar stop an honest ledger's confirmations (planted bug `channel_pauses_at_parked_step_quota`). Spilling those two tables is not built.
+  parked, and its exports still leave refusals (`TestFaultyLedgerAddsParkedStepsButNoReceipts`). These records and their timers
+  stay until times that the liar chooses, so all of them spill to disk. There is no quota, because pausing a channel lets a
+  liar stop an honest ledger's confirmations (planted bug `channel_pauses_at_parked_step_quota`). Spilling the timer records alone
+  would have left their heap of keys in Go memory, one key per due time, so the heap is now a table too. A flood of 3,000 orders
+  held 666,580 bytes in memory before, and stays under 32 KiB with the limits of `TestMessageFloodUsesBoundedMemory`.

@@ -35,8 +35,6 @@ func (l *Ledger) refreshCache() {
 		l.setManifest(manifest, encoded)
 	}
 	l.loadChannels()
-	l.deadlines.loadKeys()
-	l.retention.loadKeys()
 }
 
 func (l *Ledger) setManifest(manifest *proof.Manifest, encoded []byte) {

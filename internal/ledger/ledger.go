@@ -27,6 +27,8 @@ type Config struct {
 	Keyring *proof.Keyring
 	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
 	// tables; older records move to the store's overflow. 0 selects the default.
+	// The limits of waiting orders, decisions, early confirmations and timers
+	// are multiples of ParkedStepMemoryBytes.
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
 }

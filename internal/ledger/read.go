@@ -94,7 +94,7 @@ type WaitingOrder struct {
 	MissingIssuers label.Set `json:"missing_issuers"`
 }
 
-// ScanWaitingOrders visits this destination's undecided orders, in the manner of ScanReceipts.
+// ScanWaitingOrders visits this destination's undecided orders that are in memory, in the manner of ScanReceipts.
 func (l *Ledger) ScanWaitingOrders(cursor uint64, visit func(WaitingOrder) bool) (next uint64, done bool) {
 	return l.waitingOrders.Scan(cursor, func(key, value []byte) bool {
 		waiting := decodeWaitingOrder(value)

@@ -14,6 +14,9 @@ import (
 const (
 	defaultTombstoneMemoryBytes  = 256 << 20
 	defaultParkedStepMemoryBytes = 64 << 20
+	// decisionMemoryFactor scales ParkedStepMemoryBytes for the tables that every order
+	// uses. The default holds 12 million decisions: 30 s of 400,000 orders per second.
+	decisionMemoryFactor = 8
 
 	idSize      = len(receipt.ID{})
 	digestSize  = len(receipt.Digest{})
@@ -68,6 +71,7 @@ type tables struct {
 
 func declareTables(config *Config, store *table.Store) tables {
 	parkedBytes := cmp.Or(config.ParkedStepMemoryBytes, defaultParkedStepMemoryBytes)
+	decisionBytes := decisionMemoryFactor * parkedBytes
 	return tables{
 		store:    store,
 		settings: store.NewBlobTable("settings", 1),
@@ -81,8 +85,8 @@ func declareTables(config *Config, store *table.Store) tables {
 		requestDecisions: store.NewTable("request_decisions", orderIDSize, decisionSize),
 		openExports:      store.NewBlobTable("open_exports", orderIDSize),
 
-		orderDecisions: store.NewTable("order_decisions", orderIDSize, decisionSize),
-		waitingOrders:  store.NewBlobTable("waiting_orders", orderIDSize),
+		orderDecisions: store.NewTable("order_decisions", orderIDSize, decisionSize).SpillAbove(decisionBytes),
+		waitingOrders:  store.NewBlobTable("waiting_orders", orderIDSize).SpillAbove(decisionBytes),
 		heldExports:    store.NewBlobTable("held_exports", orderIDSize+1).SpillAbove(parkedBytes),
 		earlyConfirms:  store.NewBlobTable("early_confirms", timeSize+digestSize).SpillAbove(parkedBytes),
 		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
@@ -100,8 +104,8 @@ func declareTables(config *Config, store *table.Store) tables {
 
 		archivePins: store.NewTable("archive_pins", 8, 8),
 
-		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution),
-		retention: declareTimerQueue(store, "retention", retentionResolution),
+		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution, decisionBytes, parkedBytes),
+		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
 	}
 }
 

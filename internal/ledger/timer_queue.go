@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"container/heap"
 	"encoding/binary"
 	"math"
 	"time"
@@ -13,24 +11,6 @@ import (
 
 // maxTimerBatchSize limits one record of a timerQueue, in bytes.
 const maxTimerBatchSize = 16 << 10
-
-// timerKey sorts by due time, then by the height and index of the batch's creation.
-type timerKey [timeSize + 8 + 4]byte
-
-func (k *timerKey) getDueTime() receipt.Timestamp {
-	return receipt.Timestamp(binary.BigEndian.Uint64(k[:]))
-}
-
-type timerKeyHeap []timerKey
-
-func (h timerKeyHeap) Len() int           { return len(h) }
-func (h timerKeyHeap) Less(i, j int) bool { return bytes.Compare(h[i][:], h[j][:]) < 0 }
-func (h timerKeyHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerKeyHeap) Push(key any)      { *h = append(*h, key.(timerKey)) }
-func (h *timerKeyHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
-}
 
 type timerBatch struct {
 	due    receipt.Timestamp
@@ -53,7 +33,7 @@ func (b timerBatch) iterateTimers(yield func(kind timerKind, argument []byte) bo
 type timerQueue struct {
 	batches    *table.Table
 	resolution receipt.Timestamp
-	// keys caches the table's keys.
+	// keys orders the keys of batches.
 	keys timerKeyHeap
 	// added holds the current block's batches, and addedIndexes the open one per due time.
 	added        []timerBatch
@@ -61,9 +41,11 @@ type timerQueue struct {
 	popped       []byte
 }
 
-func declareTimerQueue(store *table.Store, name string, resolution time.Duration) timerQueue {
+func declareTimerQueue(store *table.Store, name string, resolution time.Duration, batchMemoryBytes, keyMemoryBytes int) timerQueue {
 	return timerQueue{
-		batches: store.NewBlobTable(name, len(timerKey{})), resolution: receipt.Timestamp(resolution.Microseconds()),
+		batches:      store.NewBlobTable(name, len(timerKey{})).SpillAbove(batchMemoryBytes),
+		keys:         declareTimerKeyHeap(store, name+"_heap", keyMemoryBytes),
+		resolution:   receipt.Timestamp(resolution.Microseconds()),
 		addedIndexes: map[receipt.Timestamp]int{},
 	}
 }
@@ -92,7 +74,7 @@ func (q *timerQueue) flushTimers(height uint64) {
 		var key timerKey
 		binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(appendTime(key[:0], batch.due), height), uint32(index))
 		q.batches.Put(key[:], batch.timers)
-		heap.Push(&q.keys, key)
+		q.keys.pushKey(key)
 	}
 	q.added = q.added[:0]
 	clear(q.addedIndexes)
@@ -100,8 +82,7 @@ func (q *timerQueue) flushTimers(height uint64) {
 
 // popBatch removes the earliest batch. It is valid until the next call.
 func (q *timerQueue) popBatch() timerBatch {
-	key := q.keys[0]
-	heap.Pop(&q.keys)
+	key := q.keys.popKey()
 	timers, _ := q.batches.Get(key[:])
 	q.popped = append(q.popped[:0], timers...)
 	q.batches.Delete(key[:])
@@ -109,17 +90,9 @@ func (q *timerQueue) popBatch() timerBatch {
 }
 
 func (q *timerQueue) getNextDueTime() receipt.Timestamp {
-	if len(q.keys) == 0 {
+	key, found := q.keys.getKey(0)
+	if !found {
 		return receipt.Never
 	}
-	return q.keys[0].getDueTime()
-}
-
-func (q *timerQueue) loadKeys() {
-	q.keys = q.keys[:0]
-	q.batches.Scan(0, func(key, _ []byte) bool {
-		q.keys = append(q.keys, timerKey(key))
-		return true
-	})
-	heap.Init(&q.keys)
+	return key.getDueTime()
 }
