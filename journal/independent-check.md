@@ -56,6 +56,40 @@ No run showed a lost saved order, two controllers, a stale read or an incomplete
   yet be scanned as `ACTIVE` at its source. The source's `Exported` events now mark it.
 - My checker first excused every "pruned" answer, so only `tessera check` reported finding 1. It now requires one final outcome per order.
 
+## The second pass
+
+A second checker reviewed fixes 3 to 7, ran the documented commands as a script would, and covered what the runs above did not.
+`tools/promisecheck` gained swaps, `Endorse` requests and `-manual-endorsement`.
+
+A throwaway Python client used the HTTP API from 16 threads, on 4 ledgers with the `manual` policy. The gateway was killed every 1 to 4 s
+while replicas were killed, paused and wiped. The client then repeated every operation under its idempotency key, compared each owner's resumed
+feed with a fresh one and with the saved orders, checked labels and holdings, and verified the proofs exported along the way.
+
+| Duration | Operations | Saved swaps | Gateway kills | Key changes (with a peer ledger killed) | Feed events | Proofs | Violations |
+|---|---|---|---|---|---|---|---|
+| 70 s | 2,624 | 279 | 29 | 8 (5) | 5,824 | 237 | 0 |
+| 120 s | 4,821 | 513 | 48 | 8 (4) | 11,053 | 472 | 0 |
+
+It caught two planted bugs: an ignored idempotency key, and a feed cursor that skips a block. A participant was denied another owner's
+holdings and feed, and a revoked certificate was refused. With fix 3, a network whose replicas were all paused for 64 s settled again at once.
+
+| | Defect | Fix |
+|---|---|---|
+| 8 | Fix 6 was incomplete. A ledger could invent an `OUTGOING` record with a high version, and then a tombstone as its successor. | `FindReceipts` follows every `OUTGOING` record until one ends live. |
+| 9 | Spending a spent receipt was an input error, with no outcome and exit code 1. | The order is built from the archived last state, and the ledger refuses it. A local `REFUSED` would have had no certificate. |
+| 10 | A malformed receipt ID, quantity or deadline exited with 1, and a malformed order ID with 2. | All exit with 2. |
+| 11 | The first run with `-manual-endorsement -double-spend` failed. The lie's script expected an untainted first copy, which needs an endorsement. | The script was wrong. It now endorses that copy, and keeps its assertions. |
+
+Fix 7 lets a dishonest issuer add an honest ledger to the `tainted_by` that `show` prints for its receipts, because no evidence is verified.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The demo's partitioned ledger is also split in half, and its height must not change. | As strict: a ledger that commits nothing commits no evidence. |
+| A dishonest ledger's replica may exit on its own fork. | As strict for honest ledgers, and only that error is excused. |
+| The simulator loses no disk until all four replicas have joined. | **Narrower.** With the earlier rule put back, 14 of 1,000 seeds halt, and none gives a wrong answer. A replica that first starts late now counts as a lost disk, so one real loss in that window needs a rebuild. That buys safety for a recreated disk, and `docs/guarantees.md` states the limit. |
+
 ## Left as limits
 
 A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
