@@ -37,6 +37,9 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
   Suspecting every version below the window was wrong: a fast receipt can outrun one ledger's feed. Missing versions are now counted.
 - Following one replica lets it hide a claim; the union of two lets one invent claims and flood the investigations. A block counts
   when two replicas agree on it.
+- A start 256 blocks in the past missed a double spend across a restart (`TestRestartedAuditorFindsIssuerDoubleSpend`). A checkpoint
+  would need a state directory and would not help a new auditor, so it rereads the archives instead, backwards, at a 5% duty cycle,
+  beside the live feed. Old claims never evict recent ones. The cost is that detection after a restart takes longer on a large archive.
 
 ## Reconciliation
 

@@ -7,6 +7,7 @@ package auditor
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,14 +31,14 @@ const (
 type Options struct {
 	// FirstReplica is the first of the two replicas of each ledger to follow.
 	FirstReplica uint8
-	// HistoryBlocks is how many blocks before its start the auditor reads of each ledger.
+	// HistoryBlocks bounds the blocks before its start that the auditor reads of each ledger.
 	HistoryBlocks uint64
 	// MaxReceipts bounds the receipts whose exported versions are remembered. Those that moved last stay.
 	MaxReceipts int
 }
 
 // DefaultOptions returns the production settings.
-func DefaultOptions() Options { return Options{HistoryBlocks: 256, MaxReceipts: 7_000_000} }
+func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 7_000_000} }
 
 type auditor struct {
 	client  *client.Client
@@ -50,6 +51,8 @@ type auditor struct {
 	refusingCount atomic.Int64
 
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount prometheus.Counter
+
+	backfillBlockCount prometheus.Gauge
 }
 
 func newAuditor(connection *client.Client, options Options, logger *slog.Logger, factory promauto.Factory) *auditor {
@@ -63,6 +66,9 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		droppedCount:  newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
 		evidenceCount: newCounter("evidence_total", "Ledgers proven dishonest."),
 		alarmCount:    newCounter("alarms_total", "Receipts found live twice without evidence."),
+		backfillBlockCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "backfill_blocks", Help: "Blocks from before the start of the auditor that it has not checked yet.",
+		}),
 	}
 	for author := range a.suspects {
 		a.suspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
@@ -98,8 +104,10 @@ func sleepFor(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte) {
-	claimCount, suspects, err := a.tracker.addBlock(receiver, block)
+func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte,
+	addBlock func(label.LedgerID, []byte) (int, []auditfeed.Claim, error),
+) {
+	claimCount, suspects, err := addBlock(receiver, block)
 	if err != nil {
 		a.logger.Error("two replicas sent the same malformed claims", "ledger", receiver, "height", height, "error", err)
 	}

@@ -62,14 +62,19 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 func TestLaggingFeedIsNotSuspect(t *testing.T) {
 	var versions exportedVersions
 	for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(500) {
-		if versions.addVersion(uint64(1000 + offset)) {
+		if version := uint64(1000 + offset); versions.addVersion(version) || versions.isBelowLargeGap(version) {
 			t.Fatalf("the first export of version %d is suspect", 1000+offset)
 		}
 	}
 	if !versions.addVersion(1001) {
 		t.Fatal("the second export of an old version is not suspect")
 	}
-	if versions.addVersion(1 << 60); !versions.addVersion(1002) {
+}
+
+func TestInventedVersionDoesNotHideSecondExport(t *testing.T) {
+	tracker := newTracker(10)
+	_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, 1<<60)...))
+	if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, 7)); len(suspects) != 1 {
 		t.Fatal("an invented version hides a second export")
 	}
 }

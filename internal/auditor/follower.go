@@ -36,8 +36,7 @@ type follower struct {
 	ledger       label.LedgerID
 	firstReplica uint8
 	// height is that of the last audited block, or math.MaxUint64 before the first answer.
-	height          uint64
-	isHistoryPruned bool
+	height uint64
 	// caughtUpAt is the start of the last poll that left no known block unread, in Unix nanoseconds.
 	caughtUpAt atomic.Int64
 }
@@ -53,9 +52,14 @@ func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *f
 }
 
 func (f *follower) followLedger(ctx context.Context) error {
+	var backfills sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer backfills.Wait()
+	defer cancel()
+	isBackfillStarted := false
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		pages, errs := f.queryPair(ctx)
+		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditfeed.HeightRange{After: f.height, Through: math.MaxUint64})
 		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
 		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
 			if f.refusingCount.Add(1) == int64(len(f.client.Manifest().Ledgers)) {
@@ -72,26 +76,31 @@ func (f *follower) followLedger(ctx context.Context) error {
 			}
 			if failureCount >= proof.ReplicaCount && isBoth(client.ErrPruned) {
 				f.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", f.ledger, "after_height", f.height)
-				f.height, f.isHistoryPruned = math.MaxUint64, true
+				f.height = math.MaxUint64
 			}
 			sleepFor(ctx, min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval))
 			continue
 		}
 		failureCount = 0
-		sleepFor(ctx, f.auditPages(&pages[0], &pages[1], startTime))
+		delay := f.auditPages(&pages[0], &pages[1], startTime)
+		if !isBackfillStarted && f.height != math.MaxUint64 {
+			isBackfillStarted = true
+			b := newBackfill(f.auditor, f.ledger, f.height)
+			backfills.Go(func() { b.readArchive(ctx) })
+		}
+		sleepFor(ctx, delay)
 	}
 	return nil
 }
 
-func (f *follower) queryPair(ctx context.Context) (pages [2]auditfeed.Page, errs [2]error) {
+func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights auditfeed.HeightRange) (pages [2]auditfeed.Page, errs [2]error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for offset := range uint8(len(pages)) {
-		replica := proof.ReplicaID{Ledger: f.ledger, Index: (f.firstReplica + offset) % proof.ReplicaCount}
+		replica := proof.ReplicaID{Ledger: ledger, Index: (firstReplica + offset) % proof.ReplicaCount}
 		group.Go(func() {
-			pages[offset], errs[offset] = incident.QueryPage(ctx, f.client, replica, auditfeed.QueryClaims,
-				auditfeed.HeightRange{After: f.height, Through: math.MaxUint64})
+			pages[offset], errs[offset] = incident.QueryPage(ctx, a.client, replica, auditfeed.QueryClaims, heights)
 		})
 	}
 	group.Wait()
@@ -102,15 +111,18 @@ func (f *follower) queryPair(ctx context.Context) (pages [2]auditfeed.Page, errs
 func (f *follower) auditPages(first, second *auditfeed.Page, startTime time.Time) time.Duration {
 	lowest, highest := min(first.Height, second.Height), max(first.Height, second.Height)
 	if f.height == math.MaxUint64 {
-		if f.height = lowest; !f.isHistoryPruned {
-			f.height -= min(lowest, f.options.HistoryBlocks)
+		// A false low height would move the archive from the backfill to this feed, which has no rate limit.
+		if highest-lowest > maxHeightDifference {
+			f.firstReplica++
+			return pollInterval / proof.ReplicaCount
 		}
+		f.height = lowest
 		return 0
 	}
 	blockCount := 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
 		f.height++
-		f.auditBlock(f.ledger, f.height, first.Items[blockCount])
+		f.auditBlock(f.ledger, f.height, first.Items[blockCount], f.tracker.addBlock)
 	}
 	switch {
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):

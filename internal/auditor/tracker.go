@@ -44,6 +44,18 @@ func (m *recentMap[V]) setValue(key uint64, value V) {
 	m.current[key] = value
 }
 
+// setOldValue is like setValue, but drops a new key rather than evict an entry.
+func (m *recentMap[V]) setOldValue(key uint64, value V) {
+	if m.previous == nil {
+		m.previous = map[uint64]V{}
+	}
+	if _, found := m.current[key]; found {
+		m.current[key] = value
+	} else if _, found = m.previous[key]; found || len(m.previous) < m.capacity/2 {
+		m.previous[key] = value
+	}
+}
+
 // exportedVersions summarizes the exported versions of one receipt.
 type exportedVersions struct {
 	// bits has bit i set if version highest-i has been exported.
@@ -70,8 +82,12 @@ func (e *exportedVersions) addVersion(version uint64) (isRepeated bool) {
 	}
 	e.bits |= 1 << age
 	e.count++
-	// An invented high version must not disable the check.
-	return age >= versionWindow && e.span+1-e.count > maxMissingVersions
+	return false
+}
+
+// isBelowLargeGap reports whether an invented high version may hide that version is repeated.
+func (e *exportedVersions) isBelowLargeGap(version uint64) bool {
+	return e.highest-version >= versionWindow && e.span+1-e.count > maxMissingVersions
 }
 
 // tracker finds the claims that may conflict with an earlier one. Its memory is
@@ -92,7 +108,16 @@ func newTracker(maxReceipts int) *tracker {
 }
 
 // addBlock adds the claims of one block of receiver. It returns their count and those that may conflict.
-func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (claimCount int, suspects []auditfeed.Claim, err error) {
+func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (int, []auditfeed.Claim, error) {
+	return t.addClaims(receiver, block, false)
+}
+
+// addOldBlock is like addBlock, for a block of the backfill.
+func (t *tracker) addOldBlock(receiver label.LedgerID, block []byte) (int, []auditfeed.Claim, error) {
+	return t.addClaims(receiver, block, true)
+}
+
+func (t *tracker) addClaims(receiver label.LedgerID, block []byte, isOld bool) (claimCount int, suspects []auditfeed.Claim, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNewBatch := func(encoded []byte) bool {
@@ -102,23 +127,28 @@ func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (claimCount in
 		return !found
 	}
 	err = auditfeed.VisitClaims(block, isNewBatch, func(claim auditfeed.Claim) {
-		if claimCount++; t.addClaim(&claim) {
+		if claimCount++; t.addClaim(&claim, isOld) {
 			suspects = append(suspects, claim)
 		}
 	})
 	return claimCount, suspects, err
 }
 
-func (t *tracker) addClaim(claim *auditfeed.Claim) (isSuspect bool) {
+func (t *tracker) addClaim(claim *auditfeed.Claim, isOld bool) (isSuspect bool) {
+	setVersions, setOutcome := t.receipts.setValue, t.outcomes.setValue
+	if isOld {
+		setVersions, setOutcome = t.receipts.setOldValue, t.outcomes.setOldValue
+	}
 	if claim.Kind == message.KindExport {
 		key := maphash.Bytes(t.seed, claim.Subject.Receipt[:])
 		versions, _ := t.receipts.getValue(key)
-		isSuspect = versions.addVersion(claim.Subject.Version)
-		t.receipts.setValue(key, versions)
+		// The backfills of two ledgers can be any distance apart, so their gaps are normal.
+		isSuspect = versions.addVersion(claim.Subject.Version) || !isOld && versions.isBelowLargeGap(claim.Subject.Version)
+		setVersions(key, versions)
 		return isSuspect
 	}
 	key := maphash.Bytes(t.seed, claim.Subject.Order[:]) + uint64(claim.Author)
 	previous, found := t.outcomes.getValue(key)
-	t.outcomes.setValue(key, claim.Kind)
+	setOutcome(key, claim.Kind)
 	return found && previous != claim.Kind
 }

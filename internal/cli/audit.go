@@ -27,7 +27,8 @@ func newAuditCommand(env *environment) *cobra.Command {
 	}
 	options, flags := auditor.DefaultOptions(), command.Flags()
 	flags.Uint8Var(&options.FirstReplica, "first-replica", 0, "first of the two replicas of each ledger to follow")
-	flags.Uint64Var(&options.HistoryBlocks, "history-blocks", options.HistoryBlocks, "earlier blocks of each ledger to check")
+	flags.Uint64Var(&options.HistoryBlocks, "history-blocks", options.HistoryBlocks, "most earlier blocks of each ledger to check")
+	flags.Lookup("history-blocks").DefValue = "all"
 	flags.IntVar(&options.MaxReceipts, "max-receipts", options.MaxReceipts, "receipts whose exports are remembered")
 	metricsAddress := flags.String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`/metrics")
 	command.RunE = func(command *cobra.Command, _ []string) error {
