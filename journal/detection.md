@@ -15,7 +15,8 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
 - Memory holds 64 to 128 headers per ledger. A second version disclosed later is compared with the archive, which has an index key per
   sender and eight heights.
 - The clock rule cannot use periodic samples: one block after a step of a day would fix the ledger's time there. A replica notices the
-  step itself, and prepares nothing until another ledger answers or 2 s pass.
+  step itself, and prepares nothing until another ledger confirms its time. That alone stalled a replica whose one peer in each other
+  ledger was faulty (simulator seeds 401638 and 401927), so two replicas of its own ledger that trust their clocks may confirm it too.
 
 ## Resolver
 

@@ -160,6 +160,7 @@ func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
 	outgoing := summary{
 		isProbe: isProbe, time: n.now, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
+		isClockTrusted: n.isClockTrusted(),
 	}
 	for index := range n.chains {
 		ledger, chain := label.LedgerID(index), &n.chains[index]
@@ -207,6 +208,8 @@ func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encode
 	if from.Ledger != n.id.Ledger {
 		n.recordReply(from.Ledger, received.time)
 		n.recordHeads(peer, received.heads)
+	} else {
+		n.recordReplicaTime(from.Index, received)
 	}
 	if received.isProbe {
 		n.sendSummary(peer, false, nil)

@@ -22,7 +22,9 @@ type summary struct {
 	isProbe bool
 	// needsAcknowledgement is false if the summary only acknowledges, so that exchanges end.
 	needsAcknowledgement bool
-	time                 receipt.Timestamp
+	// isClockTrusted is true if the sender has no reason to doubt time.
+	isClockTrusted bool
+	time           receipt.Timestamp
 	// version identifies the sender's knowledge; acknowledged is the receiver's last version that it got.
 	version, acknowledged uint64
 	manifestVersion       uint64
@@ -39,7 +41,7 @@ type summary struct {
 }
 
 func (s *summary) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendBool(buffer, s.isProbe), s.needsAcknowledgement)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, s.isProbe), s.needsAcknowledgement), s.isClockTrusted)
 	for _, value := range []uint64{uint64(s.time), s.version, s.acknowledged, s.manifestVersion, uint64(len(s.epochs))} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -60,7 +62,8 @@ func (s *summary) appendTo(buffer []byte) []byte {
 func parseSummary(encoded []byte) (*summary, error) {
 	reader := codec.NewReader(encoded)
 	s := &summary{
-		isProbe: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), time: receipt.Timestamp(reader.ReadUvarint()),
+		isProbe: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), isClockTrusted: reader.ReadBool(),
+		time:    receipt.Timestamp(reader.ReadUvarint()),
 		version: reader.ReadUvarint(), acknowledged: reader.ReadUvarint(), manifestVersion: reader.ReadUvarint(),
 	}
 	s.epochs = make([]uint64, reader.ReadCount("epoch", label.MaxLedgers))

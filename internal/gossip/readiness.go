@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -33,9 +34,11 @@ type readiness struct {
 	agreedUntil, aheadUntil receipt.Timestamp
 	clockLead               time.Duration
 	// isClockSuspect is set from a forward step or a measured lead until another
-	// ledger agrees or the clock is set back. It has no timeout, because a
-	// partition must not let a wrong time into a block.
+	// ledger or f+1 replicas of this one agree, or the clock is set back. It has no
+	// timeout, because a partition must not let a wrong time into a block.
 	isClockSuspect bool
+	// replicaAgreedUntil is like agreedUntil, for each replica of this ledger that trusts its clock.
+	replicaAgreedUntil [proof.ReplicaCount]receipt.Timestamp
 }
 
 // setTime detects clock steps, which make earlier comparisons meaningless.
@@ -66,11 +69,38 @@ func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) 
 	n.isClockSuspect = n.now >= n.agreedUntil
 }
 
+func (n *Node) isClockAhead() bool { return n.now >= n.agreedUntil && n.now < n.aheadUntil }
+
+func (n *Node) isClockTrusted() bool {
+	return !n.isClockSuspect && !n.isClockAhead() && n.now >= n.probeEnd
+}
+
+// recordReplicaTime lets f+1 replicas of this ledger confirm the clock, because
+// this replica's only peer in each other ledger may be the faulty one.
+func (n *Node) recordReplicaTime(index uint8, received *summary) {
+	if !received.isClockTrusted || received.time < n.now.Add(-maxClockLead) {
+		return
+	}
+	n.replicaAgreedUntil[index] = n.now.Add(clockSampleRounds * n.options.Interval)
+	agreedCount := 0
+	for _, validUntil := range n.replicaAgreedUntil {
+		if n.now < validUntil {
+			agreedCount++
+		}
+	}
+	if agreedCount > proof.MaxFaultyReplicas && !n.isClockAhead() {
+		n.isClockSuspect = false
+	}
+}
+
 // needsProbe renews an agreement two rounds before it ends, so that a ledger
 // whose clock is behind does not interrupt this one.
 func (n *Node) needsProbe(peer *peer) bool {
+	if peer.id.Ledger == n.id.Ledger {
+		return n.isClockSuspect
+	}
 	needsClockSample := n.isClockSuspect || n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
-	return peer.id.Ledger != n.id.Ledger && (needsClockSample || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger)))
+	return needsClockSample || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger))
 }
 
 // CheckReady returns why the replica must not prepare a new block now. Block

@@ -1,0 +1,37 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// All clocks step forward, and the first isolatedCount replicas of ledger 0 reach no other ledger.
+func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		isolatedCount uint8
+		clockLead     time.Duration
+		expectedReady bool
+	}{
+		"three_confirmations": {1, 0, true},
+		"two_confirmations":   {2, 0, true},
+		"one_confirmation":    {3, 0, false},
+		"no_confirmation":     {4, 0, false},
+		"clock_ahead":         {1, time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			for index := range test.isolatedCount {
+				network.silent = append(network.silent, proof.ReplicaID{Ledger: 1, Index: index}, proof.ReplicaID{Ledger: 2, Index: index})
+			}
+			network.now = network.now.Add(3 * time.Hour)
+			replica := network.replicas[0]
+			replica.clockOffset = test.clockLead
+			network.runFor(10 * time.Second)
+			if err := replica.CheckReady(replica.getTime()); (err == nil) != test.expectedReady {
+				t.Fatalf("CheckReady returned %v, expected ready to be %t", err, test.expectedReady)
+			}
+		})
+	}
+}
