@@ -102,6 +102,8 @@ type ArchivedEvent struct {
 type HoldingsQuery struct {
 	OwnerAccess
 	RangeIndex uint32 `json:"range_index"`
+	// MinHeight makes a replica with a lower committed height refuse the query.
+	MinHeight uint64 `json:"min_height,omitempty"`
 }
 
 // HoldingsResult answers a HoldingsQuery.

@@ -67,6 +67,11 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 		return FeedPage{}, err
 	}
 	// An empty range is queried too, so that a denied reader always gets an error.
+	return c.readFeedRange(ctx, owner, ledger, seenHeight, height)
+}
+
+// readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
+func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
 	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height}
 	events, result, err := c.queryEvents(ctx, ledger, api.QueryFeed, query)
 	if result.NextHeight != 0 {

@@ -192,6 +192,7 @@ func sortCausally(events []Event) []Event {
 	return sorted
 }
 
+// listConsumedVersions returns the versions that event consumes, starting with its Inputs.
 func listConsumedVersions(event *message.Event) (versions []message.ReceiptVersion) {
 	for _, input := range event.Inputs {
 		versions = append(versions, input.ReceiptVersion)

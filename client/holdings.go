@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -45,33 +44,6 @@ type HoldingsCursor struct {
 	FromID     receipt.ID `json:"from_id"`
 }
 
-// ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and
-// the ledgers that did not answer. It is not a snapshot: a receipt that moves
-// during the call can be missing.
-func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	responses := callLedgers(ledgers, func(ledger label.LedgerID) (pages [][]message.ReceiptView, err error) {
-		for cursor := new(HoldingsCursor); cursor != nil && err == nil; {
-			var page []message.ReceiptView
-			page, cursor, err = c.ListHoldingsPage(ctx, owner, ledger, *cursor, api.HoldingsRangeSize)
-			pages = append(pages, page)
-		}
-		return pages, err
-	})
-	var pages [][]message.ReceiptView
-	for range cap(responses) {
-		response := <-responses
-		if errors.Is(response.err, ErrUnavailable) {
-			unavailable.Add(response.ledger)
-		} else if response.err != nil {
-			return nil, unavailable, response.err
-		}
-		pages = append(pages, response.value...)
-	}
-	return MergeHoldings(pages...), unavailable, nil
-}
-
 // MergeHoldings returns the views of pages, ordered by ID. It keeps only the highest
 // version of each, because a receipt that moves during a listing can be seen twice.
 func MergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
@@ -103,15 +75,27 @@ func MergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
 func compareIDs(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
 
 // ListHoldingsPage returns up to limit live receipts of owner on ledger, and the
-// cursor of the next page, or nil. A page before the last can be empty.
+// cursor of the next page, or nil. A page before the last can be empty. Unlike
+// ListHoldings, a sequence of pages can omit a receipt that arrives meanwhile.
 func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label.LedgerID, cursor HoldingsCursor, limit int,
 ) (views []message.ReceiptView, next *HoldingsCursor, err error) {
 	if limit < 1 {
 		return nil, nil, fmt.Errorf("%w: limit is %d, expected at least 1", ErrInvalidRequest, limit)
 	}
+	height, err := c.getHeight(ctx, ledger)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.readHoldingsPage(ctx, owner, ledger, height, cursor, limit)
+}
+
+// readHoldingsPage implements ListHoldingsPage with the replicas that have committed minHeight.
+func (c *Client) readHoldingsPage(ctx context.Context, owner Owner, ledger label.LedgerID, minHeight uint64, cursor HoldingsCursor, limit int,
+) (views []message.ReceiptView, next *HoldingsCursor, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	ids, isLastRange, err := c.listCandidates(ctx, owner, ledger, cursor.RangeIndex)
+	query := api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: cursor.RangeIndex, MinHeight: minHeight}
+	ids, isLastRange, err := c.listCandidates(ctx, ledger, query)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -133,11 +117,10 @@ func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label
 // listCandidates returns the sorted union of the IDs that a quorum lists in one
 // range. A quorum includes an honest replica that is not behind. A lying one can
 // add IDs, which the read removes.
-func (c *Client) listCandidates(ctx context.Context, owner Owner, ledger label.LedgerID, rangeIndex uint32) (ids []receipt.ID, isLastRange bool, err error) {
+func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery) (ids []receipt.ID, isLastRange bool, err error) {
 	const idSize = len(receipt.ID{})
-	body := encodeQuery(api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: rangeIndex})
 	claims := map[bool]replicaSet{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, body, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
 		var result api.HoldingsResult
 		if err := json.Unmarshal(answer, &result); err != nil {
 			return err

@@ -160,7 +160,10 @@ func TestLyingAndLaggingReplicaCannotHideHoldings(t *testing.T) {
 	network, owned := startFakeNetwork(t), receipt.ID{1}
 	for liar := range uint8(proof.ReplicaCount) {
 		network.setScript(fakeScript{
-			query: func(replica proof.ReplicaID, _ *api.Query) []byte {
+			query: func(replica proof.ReplicaID, query *api.Query) []byte {
+				if query.Kind == api.QueryHeight {
+					return encodeQuery(1)
+				}
 				if replica.Index == liar || replica.Index == (liar+1)%proof.ReplicaCount {
 					return encodeQuery(api.HoldingsResult{IsLastRange: true})
 				}
@@ -197,7 +200,10 @@ func TestOneReplicaCannotHideOrInventHoldings(t *testing.T) {
 	for liar := range uint8(proof.ReplicaCount) {
 		for _, claimsLastRange := range []bool{false, true} {
 			network.setScript(fakeScript{
-				query: func(replica proof.ReplicaID, _ *api.Query) []byte {
+				query: func(replica proof.ReplicaID, query *api.Query) []byte {
+					if query.Kind == api.QueryHeight {
+						return encodeQuery(1)
+					}
 					if replica.Index == liar {
 						return encodeQuery(api.HoldingsResult{ReceiptIDs: foreign[:], IsLastRange: claimsLastRange})
 					}

@@ -53,6 +53,7 @@ func TestUserCommands(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, profile){
 		"receipt lifecycle": testReceiptLifecycle, "bad input": testBadCommandInput, "swap": testSwapAcrossProfiles,
 		"privacy": testParticipantPrivacy, "large lists": testLargeLists, "SDK example": testSDKExample,
+		"moving holdings": testHoldingsOfMovingReceipts,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, profile{t: t, directory: shared.directory}) })
 	}

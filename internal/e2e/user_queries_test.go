@@ -4,10 +4,14 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
@@ -100,4 +104,52 @@ func testLargeLists(t *testing.T, user profile) {
 	if !maps.Equal(listed, expected) || !maps.Equal(followed, expected) {
 		t.Fatalf("holdings have %d and the feed has %d receipts, expected each of %d once", len(listed), len(followed), len(expected))
 	}
+}
+
+// testHoldingsOfMovingReceipts lists an owner whose receipts are split, and merged
+// at another ledger, concurrently. Every listing must have the issued total.
+func testHoldingsOfMovingReceipts(t *testing.T, user profile) {
+	const ledgerCount, receiptCount, hopCount = 3, 16, 30
+	sdk, ctx, signer := user.openClient(), newContext(t), client.NewSigner(identity.GenerateKey())
+	submitOrder := func(request *client.Request, buildError error) (outputs []receipt.State, err error) {
+		if buildError != nil {
+			return nil, buildError
+		}
+		request.Sign(signer)
+		outcome, err := sdk.Submit(ctx, request)
+		if err == nil && outcome.Status != client.Saved {
+			err = fmt.Errorf("outcome is %v, expected %v", outcome.Status, client.Saved)
+		}
+		for _, view := range outcome.Receipts {
+			outputs = append(outputs, view.State)
+		}
+		return outputs, err
+	}
+	var group errgroup.Group
+	var finishedCount atomic.Int32
+	var expectedTotal uint64
+	for _, view := range issueBatch(user, sdk, slices.Repeat([]receipt.PublicKey{signer.PublicKey()}, receiptCount)...).Receipts {
+		states, quantity := []receipt.State{view.State}, view.State.Backing.Total()
+		expectedTotal += quantity
+		group.Go(func() (err error) {
+			defer finishedCount.Add(1)
+			for hop := 1; hop <= hopCount && err == nil; hop++ {
+				if states, err = submitOrder(sdk.BuildSplit(states[0], []uint64{1, quantity - 1}, client.Options{})); err == nil {
+					states, err = submitOrder(sdk.BuildMerge(states, label.LedgerID(hop%ledgerCount), signer.PublicKey(), client.Options{}))
+				}
+			}
+			return err
+		})
+	}
+	for finishedCount.Load() < receiptCount && !t.Failed() {
+		views, unavailable, err := sdk.ListHoldings(ctx, client.Owner{PublicKey: signer.PublicKey()}, label.NewRangeSet(ledgerCount))
+		var total uint64
+		for _, view := range views {
+			total += view.State.Backing.Total()
+		}
+		if err != nil || total != expectedTotal {
+			t.Errorf("total is %d mg with unavailable ledgers %v and error %v, expected %d mg", total, unavailable, err, expectedTotal)
+		}
+	}
+	requireNoError(t, group.Wait())
 }

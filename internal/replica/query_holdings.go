@@ -12,7 +12,7 @@ func init() { registerStateQuery(api.QueryHoldings, (*Replica).handleHoldingsQue
 
 func (r *Replica) handleHoldingsQuery(q query) {
 	var parameters api.HoldingsQuery
-	if !r.parseQuery(q, &parameters) || !r.requireOwnerAccess(q, &parameters.OwnerAccess) {
+	if !r.parseQuery(q, &parameters) || !r.requireOwnerAccess(q, &parameters.OwnerAccess) || !r.requireHeight(q, parameters.MinHeight) {
 		return
 	}
 	var result api.HoldingsResult
