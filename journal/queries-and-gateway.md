@@ -15,11 +15,27 @@ History follows the sources that events name, starting at the controller. Asking
 ## Holdings by scanning
 
 An owner index would add table writes to every transfer and memory to every receipt; it was not built. A query scans 32,768 slots,
-which are the same on all replicas. The client reads the union of two replicas' IDs, since a busy owner's lists are rarely equal.
+which are the same on all replicas. The client reads the union of three replicas' IDs, since a busy owner's lists are rarely equal.
 
 The first version failed if any ledger was down, which made it useless whenever one of 40 operators was. Lists now name the missing ledgers.
 
+A scan alone omitted a receipt that moved to a ledger that was already scanned. `ListHoldings` now applies the events of that interval, as
+`exposure` does, but from the owner's feed, because a participant may not read whole blocks. The first draft read one start height per
+ledger. Those heights are not a consistent cut: a version could be created after its source's height and consumed before its destination's.
+With random delays of up to 200 ms in queries, that draft listed 64 t of 32 t. Outputs now count only after a second round of heights.
+
+## Current heights and taint
+
+Two equal answers can come from a lying and a lagging replica, and so can the median of three heights. A certified read would give a safe
+height, but costs a block per query. The client instead takes a height that two replicas have reached and that three first answers do not
+exceed, and replicas below it refuse the query.
+
+Asking only the issuers for the taint missed a faulty sole issuer that held its own receipt, and let an issuer accuse anybody. A lookup now
+asks all ledgers and verifies the evidence. Commands that build orders skip this, so that they need no unrelated ledger.
+
 ## Timings
+
+These predate the height queries, the feed in `holdings` and the taint check.
 
 `scripts/time_commands.sh`, 4 ledgers, three runs each, on an 8-core machine that was shared with other work (load average 47 at the end).
 Times include starting the process or curl, so they are upper bounds.
