@@ -10,3 +10,41 @@ The 32-core runs hold Tevora's peak at full size. Three questions remain that on
 
 The smallest cluster for the first is 12 replica machines, because a ledger's replicas must be on four machines of one site,
 plus one client machine per site. The same cluster answers the other two, with 4 and with 12 replica machines.
+
+All machines were 4-core virtual machines with IFMA on shared hosts. Their traffic ran through tunnels that use the same cores,
+and steal time reached 16%. Each result below is one run, at commit `24d7a7d`, whose block interval was shorter than today's.
+
+## The first run collapsed
+
+Issuing 3 million receipts takes 6 s on one machine. Here it had not finished after 90 s, and the busiest ledger had changed
+its view eight times. Overloaded clients had sent their requests to all four replicas. Each follower then forwarded its whole
+pool, up to 32 MiB, after every view change, and its oldest 256 requests four times a second. Those frames went ahead of its
+votes on one connection, so blocks timed out, which caused the next view change. Loopback is fast enough to hide this, and the
+simulator has no bandwidth limit.
+
+A follower now has at most 512 KiB forwarded and uncommitted. With that change alone, the same set-up took 11 s.
+
+## Power loss
+
+With 3 million receipts at 30,000/s, all 12 replica machines lost power at second 12 and were restarted at once. All 1,217,550
+transfers were saved once, no operation failed, and `tessera check` found no violation in the three histories.
+
+This is weaker than it looks. The platform keeps `O_DIRECT` writes through a power loss, and the log uses them, so the run could
+not have exposed a missing sync. Only the simulator and the storage tests check that.
+
+Recovery was slow. Replicas were ready after 6 to 27 s, and the backlog was gone 58 s after the cut. Twelve orders were refused
+as disputed and succeeded on a retry; we did not establish whether the source or the issuer was the one behind. The busiest
+ledger changed its view eight times while it committed full blocks, partly on censorship timeouts. Large blocks now postpone
+that timer. The run was not repeated with that change.
+
+## Three sites
+
+With 20 million receipts, 30,000/s for 10 minutes saved 18,269,547 transfers without a failure or a retry, and no backlog
+remained. **The target was missed:** p50 was 348, 381 and 426 ms at the three sites, and p99 1,917, 1,982 and 2,081 ms. The p99
+of a single second exceeded 1 s in 113 to 138 of the 600 seconds. The spikes came at the same times at all sites and reads were
+unaffected (p99 315 to 479 ms), which points to a backlog at a busy ledger and not to distance. We took no profile.
+
+## Adding machines
+
+Unanswered. With 45,000/s offered for 12 s, 12 machines saved 39,235/s at p99 1.8 s. The same trace on 4 machines produced no
+report within its 60 s limit, and its logs were not kept.

@@ -44,6 +44,9 @@ every wake-up, and 160 processes wake up constantly. Timer slack stretches those
 | Undo buffer kept between blocks, alone | 5 M | 70,000 | 68,780 | 737 ms | 376 |
 | Blocks capped at 2 MiB of deliveries and 3,072 requests, alone (two runs) | 5 M | 70,000 | 68,763; 68,590 | 451; 397 ms | 386; 375 |
 | Resolver throttled | 8 M | 90,000 | 61,292 | 8.2 s | 399 |
+| Cheaper SDK scans, shorter block interval (two runs) | 4 M | 70,000 | 69,566; 69,144 | 471; 250 ms | 368; 367 |
+| Huge pages for the replicas' Go heap, alone (two runs, alternating with those) | 4 M | 70,000 | 69,707; 69,442 | 213; 227 ms | 361; 359 |
+| The same | 6 M | 90,000 | 79,850 | 1.5 s | 328 |
 
 The rows that bundle several changes were not separated at this scale. [ledger-speed.md](ledger-speed.md), [transport.md](transport.md),
 [sdk.md](sdk.md), [signatures.md](signatures.md) and [channels.md](channels.md) have smaller measurements of the parts.
