@@ -21,6 +21,7 @@ All on one shared 8-core machine, as `tessera-chaos run` with these flags.
 | `--ledgers 3 --seconds 400 --rate 200 --receipts 30000 --seed 3 --confirmed` | 93 | 82,544 / 17,532 | passed |
 | `--ledgers 2 --seconds 400 --rate 150 --receipts 20000 --seed 4 --require-confirmed` | 98 | 61,855 / 17,038 | passed |
 | `--ledgers 4 --seconds 1800 --rate 300 --receipts 60000 --seed 7 --retention-size 128MiB` (64771dc) | 440 | 554,213 / 119,460 | passed |
+| `--ledgers 4 --seconds 780 --rate 400 --receipts 60000 --seed 8 --retention-size 32MiB` (dd3a901) | 185 | 320,737 / 54,064 | passed |
 
 The 30-minute run checked 1,254,079 reads. The peaks of its 16 replicas in successive 5-minute periods were 1,443, 1,455,
 1,489, 1,576, 1,571 and 1,561 MiB resident, and 546, 531, 522, 509, 504 and 508 open files.
