@@ -40,6 +40,9 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
 - In 1 of 20,000 seeds, a client waited for good. Its order's refusal was pruned, while a later export of the same order by
   the same ledger was still in the archive, so the replica waited for a refusal that had already happened.
 - A replica answered with a retryable error, without end, for a decision whose block was pruned.
+- After the large run, a new rule made a replica wait for another ledger to confirm a forward step of its clock. In 2 of
+  3,000 seeds it waited for good, because it asks only replicas of its own index and all of those were silent. Two replicas
+  of its own ledger can now confirm the step. Then 6,000 seeds and 3,000 with dishonest ledgers passed, at commit 7e4e806.
 
 ## Errors in the simulator itself
 
