@@ -37,16 +37,9 @@ func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess
 	return access
 }
 
-// HoldingsCursor is a position in one ledger's list of an owner's receipts. The
-// zero value is the start.
-type HoldingsCursor struct {
-	RangeIndex uint32     `json:"range_index"`
-	FromID     receipt.ID `json:"from_id"`
-}
-
-// MergeHoldings returns the views of pages, ordered by ID. It keeps only the highest
+// mergeHoldings returns the views of pages, ordered by ID. It keeps only the highest
 // version of each, because a receipt that moves during a listing can be seen twice.
-func MergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
+func mergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
 	// The ID's prefix is copied, so that comparisons rarely touch the large views.
 	type entry struct {
 		prefix uint64
@@ -74,44 +67,24 @@ func MergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
 
 func compareIDs(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
 
-// ListHoldingsPage returns up to limit live receipts of owner on ledger, and the
-// cursor of the next page, or nil. A page before the last can be empty. Unlike
-// ListHoldings, a sequence of pages can omit a receipt that arrives meanwhile.
-func (c *Client) ListHoldingsPage(ctx context.Context, owner Owner, ledger label.LedgerID, cursor HoldingsCursor, limit int,
-) (views []message.ReceiptView, next *HoldingsCursor, err error) {
-	if limit < 1 {
-		return nil, nil, fmt.Errorf("%w: limit is %d, expected at least 1", ErrInvalidRequest, limit)
-	}
-	height, err := c.getHeight(ctx, ledger)
-	if err != nil {
-		return nil, nil, err
-	}
-	return c.readHoldingsPage(ctx, owner, ledger, height, cursor, limit)
-}
-
-// readHoldingsPage implements ListHoldingsPage with the replicas that have committed minHeight.
-func (c *Client) readHoldingsPage(ctx context.Context, owner Owner, ledger label.LedgerID, minHeight uint64, cursor HoldingsCursor, limit int,
-) (views []message.ReceiptView, next *HoldingsCursor, err error) {
+// readHoldingsRange returns the live receipts of owner in one range of ledger, from
+// the replicas that have committed minHeight.
+func (c *Client) readHoldingsRange(ctx context.Context, owner Owner, ledger label.LedgerID, minHeight uint64, rangeIndex uint32,
+) (views []message.ReceiptView, isLastRange bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	query := api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: cursor.RangeIndex, MinHeight: minHeight}
+	query := api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight}
 	ids, isLastRange, err := c.listCandidates(ctx, ledger, query)
 	if err != nil {
-		return nil, nil, err
-	}
-	start, _ := slices.BinarySearchFunc(ids, cursor.FromID, compareIDs)
-	if ids = ids[start:]; len(ids) > limit {
-		ids, next = ids[:limit], &HoldingsCursor{RangeIndex: cursor.RangeIndex, FromID: ids[limit]}
-	} else if !isLastRange {
-		next = &HoldingsCursor{RangeIndex: cursor.RangeIndex + 1}
+		return nil, false, err
 	}
 	if views, err = c.Read(ctx, ledger, ids...); err != nil {
-		return nil, nil, err
+		return nil, false, err
 	}
 	c.replaceSettledViews(ctx, views)
 	return slices.DeleteFunc(views, func(view message.ReceiptView) bool {
 		return !view.Status.IsLive() || view.State.Owner != owner.PublicKey
-	}), next, nil
+	}), isLastRange, nil
 }
 
 // listCandidates returns the sorted union of the IDs that a quorum lists in one

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -93,7 +92,7 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 	for ledger := range ledgers.All() {
 		pages = append(pages, l.scans[ledger].pages...)
 	}
-	return MergeHoldings(pages...), ledgers.Subtract(l.available), nil
+	return mergeHoldings(pages...), ledgers.Subtract(l.available), nil
 }
 
 // runPhase calls phase for the available ledgers concurrently, and waits for all.
@@ -117,9 +116,9 @@ func (l *holdingsListing) runPhase(ctx context.Context, phase func(context.Conte
 
 func (l *holdingsListing) scanLedger(ctx context.Context, scan *holdingsScan) (err error) {
 	scan.scanHeight, err = l.client.getHeight(ctx, scan.ledger)
-	for cursor := new(HoldingsCursor); cursor != nil && err == nil; {
+	for rangeIndex, isLastRange := uint32(0), false; !isLastRange && err == nil; rangeIndex++ {
 		var page []message.ReceiptView
-		page, cursor, err = l.client.readHoldingsPage(ctx, l.owner, scan.ledger, scan.scanHeight, *cursor, api.HoldingsRangeSize)
+		page, isLastRange, err = l.client.readHoldingsRange(ctx, l.owner, scan.ledger, scan.scanHeight, rangeIndex)
 		scan.pages = append(scan.pages, page)
 	}
 	return err

@@ -79,8 +79,8 @@ holdings and feed, and a revoked certificate was refused. With fix 3, a network 
 | 9 | Spending a spent receipt was an input error, with no outcome and exit code 1. | The order is built from the archived last state, and the ledger refuses it. A local `REFUSED` would have had no certificate. |
 | 10 | A malformed receipt ID, quantity or deadline exited with 1, and a malformed order ID with 2. | All exit with 2. |
 | 11 | The first run with `-manual-endorsement -double-spend` failed. The lie's script expected an untainted first copy, which needs an endorsement. | The script was wrong. It now endorses that copy, and keeps its assertions. |
-
-Fix 7 lets a dishonest issuer add an honest ledger to the `tainted_by` that `show` prints for its receipts, because no evidence is verified.
+| 12 | Fix 7 let a dishonest issuer add an honest ledger to the `tainted_by` that `show` prints. | The SDK verifies the evidence. |
+| 13 | The gateway's holdings pages omitted a receipt that moved between them, as the SDK's author pointed out. | All pages come from one listing. The first page now takes as long as all of it, and a cursor does not survive a restart. |
 
 ### Review of changed fault tests
 

@@ -35,7 +35,7 @@ asks all ledgers and verifies the evidence. Commands that build orders skip this
 
 ## Timings
 
-These predate the height queries, the feed in `holdings` and the taint check.
+These predate the height queries, the feed in `holdings`, HTTP pages from one whole listing, and the taint check.
 
 `scripts/time_commands.sh`, 4 ledgers, three runs each, on an 8-core machine that was shared with other work (load average 47 at the end).
 Times include starting the process or curl, so they are upper bounds.

@@ -29,6 +29,7 @@ const (
 	maxTimeout     = 5 * time.Minute
 	// Limits of the lists that are kept while a client pages through them.
 	maxHistorySnapshots  = 64
+	maxHoldingsSnapshots = 16
 	maxExposureSnapshots = 4
 )
 
@@ -45,6 +46,7 @@ type gateway struct {
 	slots       chan struct{}
 	requests    requestStore
 	histories   snapshotCache[display.History]
+	holdings    snapshotCache[holdingsList]
 	exposures   snapshotCache[incident.Exposure]
 }
 
@@ -55,6 +57,7 @@ func NewHandler(w *wallet.Wallet, token string) http.Handler {
 		wallet: w, client: w.Client, tokenDigest: sha256.Sum256([]byte(token)), slots: make(chan struct{}, maxConcurrentRequests),
 		requests:  requestStore{directory: filepath.Join(w.Profile.Directory, "gateway", "requests"), network: w.Client.Network()},
 		histories: snapshotCache[display.History]{limit: maxHistorySnapshots},
+		holdings:  snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
 		exposures: snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
 	}
 	mux := http.NewServeMux()

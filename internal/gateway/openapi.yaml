@@ -213,7 +213,7 @@ paths:
   /v1/owners/{owner}/holdings:
     get:
       operationId: listHoldings
-      summary: List an owner's live receipts. One that moves during the listing can be missing or appear on two pages.
+      summary: List an owner's live receipts. All pages come from one listing, which has each receipt once even if it moves.
       parameters:
         - {$ref: "#/components/parameters/Owner"}
         - {$ref: "#/components/parameters/Ledger"}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"net/http"
 	"time"
 
@@ -12,14 +11,14 @@ import (
 )
 
 const (
-	// maxPageDuration ends a page of a sparse list before it is full.
+	// maxPageDuration ends a page of a sparse feed before it is full.
 	maxPageDuration  = 5 * time.Second
 	feedPollInterval = 500 * time.Millisecond
 )
 
-type holdingsCursor struct {
-	Ledger label.LedgerID `json:"ledger"`
-	client.HoldingsCursor
+type holdingsList struct {
+	views       []*message.ReceiptView
+	unavailable label.Set
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
@@ -27,32 +26,16 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var cursor holdingsCursor
-	limit, err := parsePage(request, &cursor)
+	holdings, selected, err := g.holdings.getPage(request, func() (holdingsList, int, error) {
+		views, unavailable, err := g.client.ListHoldings(request.Context(), owner, ledgers)
+		return holdingsList{views, unavailable}, len(views), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	var views []message.ReceiptView
-	var unavailable label.Set
-	remaining, position := ledgers.Subtract(label.NewRangeSet(int(cursor.Ledger))).Members(), &cursor.HoldingsCursor
-	for startedAt := time.Now(); len(remaining) > 0 && len(views) < limit && time.Since(startedAt) < maxPageDuration; {
-		var found []message.ReceiptView
-		found, position, err = g.client.ListHoldingsPage(request.Context(), owner, remaining[0], *position, limit-len(views))
-		if errors.Is(err, client.ErrUnavailable) && request.Context().Err() == nil {
-			unavailable.Add(remaining[0])
-		} else if err != nil {
-			return nil, err
-		}
-		if views = append(views, found...); position == nil {
-			remaining, position = remaining[1:], new(client.HoldingsCursor)
-		}
-	}
-	var nextCursor *string
-	if len(remaining) > 0 {
-		nextCursor = encodeCursor(holdingsCursor{remaining[0], *position})
-	}
 	return map[string]any{
-		"receipts": display.NewReceipts(client.MergeHoldings(views)), "next_cursor": nextCursor, "unavailable_ledgers": unavailable,
+		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
+		"unavailable_ledgers": holdings.unavailable,
 	}, nil
 }
 

@@ -117,6 +117,15 @@ test("holdings and keys are paged without gaps or repeats", async () => {
   assert.equal((await fetchAllPages("listKeys", "keys", {})).filter((key) => key.public_key === owner).length, 1);
 });
 
+test("holdings pages include a receipt that moves between them", async () => {
+  const owner = await createOwner();
+  const ids = await Promise.all([1, 2].map((ledger) => issueCopper(ledger, owner)));
+  const first = await callApi("listHoldings", { parameters: { owner, limit: "1" } });
+  await callApi("transfer", { body: { receipts: [ids[1]], to_ledger: 0 } });
+  const second = await callApi("listHoldings", { parameters: { owner, cursor: first.next_cursor } });
+  assert.deepEqual([...first.receipts, ...second.receipts].map((receipt) => receipt.id).sort(), ids.sort());
+});
+
 test("the event feed resumes across a gateway restart and has only its owner's events", async () => {
   const [owner, other] = [await createOwner(), await createOwner()];
   /** @type {string[]} */
