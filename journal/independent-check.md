@@ -69,6 +69,7 @@ feed with a fresh one and with the saved orders, checked labels and holdings, an
 |---|---|---|---|---|---|---|---|
 | 70 s | 2,624 | 279 | 29 | 8 (5) | 5,824 | 237 | 0 |
 | 120 s | 4,821 | 513 | 48 | 8 (4) | 11,053 | 472 | 0 |
+| 70 s, after fix 13 | 2,204 | 198 | 27 | 5 (1) | 4,727 | 219 | 0 |
 
 It caught two planted bugs: an ignored idempotency key, and a feed cursor that skips a block. A participant was denied another owner's
 holdings and feed, and a revoked certificate was refused. With fix 3, a network whose replicas were all paused for 64 s settled again at once.
@@ -81,6 +82,7 @@ holdings and feed, and a revoked certificate was refused. With fix 3, a network 
 | 11 | The first run with `-manual-endorsement -double-spend` failed. The lie's script expected an untainted first copy, which needs an endorsement. | The script was wrong. It now endorses that copy, and keeps its assertions. |
 | 12 | Fix 7 let a dishonest issuer add an honest ledger to the `tainted_by` that `show` prints. | The SDK verifies the evidence. |
 | 13 | The gateway's holdings pages omitted a receipt that moved between them, as the SDK's author pointed out. | All pages come from one listing. The first page now takes as long as all of it, and a cursor does not survive a restart. |
+| 14 | After fix 12, `show` exited with 1 if only the controller answered, although an `OUTGOING` receipt must stay readable. | It warns and sets `taint_unverified`. The gateway still returns 503. |
 
 ### Review of changed fault tests
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,10 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		view := &found[0].ReceiptView
 		result := display.NewReceipt(view)
+		if result.TaintUnverified = err != nil; result.TaintUnverified {
+			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
+		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
-		return errors.Join(env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) }), err)
+		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) })
 	})
 }

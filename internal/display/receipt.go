@@ -24,6 +24,8 @@ type Receipt struct {
 	Label      Label              `json:"label"`
 	TaintedBy  []int              `json:"tainted_by"`
 	DisputedBy []int              `json:"disputed_by"`
+	// TaintUnverified reports that TaintedBy is only the controller's claim, because no other ledger answered.
+	TaintUnverified bool `json:"taint_unverified,omitempty"`
 	// MovedTo is the destination of the order that exported or consumed the receipt.
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.

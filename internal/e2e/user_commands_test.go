@@ -173,6 +173,8 @@ func TestUserCommandsWhileLedgerIsDown(t *testing.T) {
 	holdings := user.requireExitCode(1, "holdings", "--owner", "holder")
 	requireContains(t, holdings.stdout, "OUTGOING to Baltimore")
 	requireContains(t, holdings.stderr, "no answer from Baltimore")
+	shown := runForResult[display.Receipt](user, "show", id)
+	requireDeepEqual(t, "status and taint_unverified", []any{shown.Status, shown.TaintUnverified}, []any{"OUTGOING", true})
 
 	user.runCommand("devnet", "up", "--detach")
 	requireContains(t, user.requireExitCode(3, "order", "status", orderID, "--timeout", "1m").stdout, "expired")
