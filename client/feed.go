@@ -94,11 +94,11 @@ func (c *Client) GetFeedEnd(ctx context.Context, ledgers label.Set) (FeedCursor,
 	return cursor, nil
 }
 
-// getHeight returns a height that an honest replica has committed, and that no
+// getQuorumHeight returns a height that an honest replica has committed, and that no
 // block certified before the call exceeds: f+1 replicas have reached it, and it is
 // at least the first answers of a quorum, which includes an honest voter of each block.
-func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumHeightTimeout)
 	defer cancel()
 	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
 	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {

@@ -41,6 +41,9 @@ func (r *runner) recordEndorsements(ledger label.LedgerID, id receipt.ID) error 
 	if err != nil || archived.Pruned.Contains(ledger) {
 		return err
 	}
+	if archived.Unavailable.Contains(ledger) {
+		return fmt.Errorf("ledger %d did not answer", ledger)
+	}
 	var removed label.Set
 	for _, event := range archived.Events {
 		details := &event.Details
