@@ -32,7 +32,10 @@ One shared 8-core machine, 32 clients unless stated. The runs span several commi
 | the same, after the first fix | 102,279 | finding 2 |
 | the same, after both | 105,723 | passed |
 | 8 clients; one ledger partitioned, with its clocks a day ahead for 6 s | | finding 3; passed after the fix |
-| `-ledgers 5 -double-spend -schedule every_fault.jsonl`, after all fixes | 43,196 | passed |
+| `-ledgers 5 -double-spend -schedule every_fault.jsonl`, after fixes 1 to 7 | 43,196 | passed |
+| the same with `-manual-endorsement -seed 21` | 125,951 | finding 11; passed after the fix, with 42,123 calls |
+| the same with `-seed 538`, at commit 232241b, after fixes 8 to 14 | 42,251 | passed |
+| `-ledgers 6 -seed 539 -seconds 70 -double-spend`, at that commit | 37,144 | passed |
 
 No run showed a lost saved order, two controllers, a stale read or an incomplete label.
 
