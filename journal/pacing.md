@@ -1,0 +1,42 @@
+# How soon blocks and channel batches are sent
+
+## Problem
+
+A block costs milliseconds of CPU across the network whatever it holds ([roofline](roofline.md)). Waiting shares that cost among
+more transfers, but each transfer waits for two blocks. `experiments/pacing/build.sh` builds the variants.
+
+The first rule, an interval of 3 times the whole commit time, slowed the busiest ledger most, because its blocks are largest.
+The small ledgers took the CPU, and 8 cores saved 2,420/s with 300,000 receipts. The adaptive rules below multiply only the
+overhead: the commit time less the payload's share. Their interval stays between 50 and 250 ms.
+
+## Options
+
+One run each on 32 cores with IFMA, 2 million receipts, 30,000/s. The hold time applies to batches that no client waits for.
+
+| Interval | p50, p99 ms | Read p99 | µs per transfer |
+|---|---|---|---|
+| None, no hold | 227, 721 | 295 | 879 |
+| 30 ms | 73, 166 | 75 | 728 |
+| 50 ms | 103, 160 | 46 | 620 |
+| 50 ms, no hold | 108, 147 | 48 | 578 |
+| 6 x overhead | 89, 145 | 39 | 640 |
+| 16 x overhead | 105, 182 | 48 | 619 |
+
+Three runs each without IFMA: p99 in ms, and the range of µs per transfer. The 8-core runs had 1 million receipts and ran
+concurrently on separate cores. The last row's 30,000/s runs were on a noisier host than the rest of that column.
+
+| Interval, hold time | 30,000/s | 50,000/s | 60,000/s | 8 cores, 5,000/s |
+|---|---|---|---|---|
+| 6 x, 400 ms | 266, 176, 172; 744-830 | | 8,258, 4,653, 4,850; 655-787 | 770, 532, 422; 1,412-1,433 |
+| 6 x, 100 ms | 207, 184, 176; 783-830 | | | 467, 451, 483; 1,433-1,442 |
+| **16 x, 400 ms** | 319, 315, 295; 590-646 | 786, 1,008, 434; 538-561 | 3,277, 942, 1,458; 511-556 | 664, 532, 598; 1,074-1,217 |
+| 16 x, 100 ms | 319, 315, 307; 633-657 | | | 729, 664, 655; 1,130-1,199 |
+| 24 x (overhead - 7 ms), 400 ms | 524, 225, 262; 718-779 | 1,393, 1,606, 1,540; 590-597 | | |
+
+## Decision
+
+We kept 16 and 400 ms. We first switched to 6 on the 30,000/s column alone, which was wrong: with 60,000/s offered it saved
+29,073 to 37,396/s, against 38,768 to 48,598/s. The offset rule was meant to have both benefits, and still lost at 50,000/s.
+
+The cost is latency on a machine with idle cores: at 30,000/s, about 130 ms of p99 without IFMA and 40 ms with it. The long hold
+saves 0 to 7% of CPU without IFMA and showed no gain with it. A signal that measures CPU shortage directly was not tried.
