@@ -102,6 +102,16 @@ func (o *channelObserver) reportEvidence(evidence *proof.Evidence) {
 	case o.isAuditor && !d.provedFaulty.Contains(evidence.Accused()):
 		d.provedFaulty.Add(evidence.Accused())
 		d.Coverage["auditor."+evidence.Kind.String()]++
-		d.Client.Submit(message.Request{Kind: message.RequestEvidence, Ledger: d.drawMember(d.honest), Payload: evidence.AppendTo(nil)}, nil)
+		d.submitEvidence(d.drawMember(d.honest), evidence.AppendTo(nil))
+	}
+}
+
+// submitEvidence submits payload again whenever its request expires.
+func (d *dishonestNetwork) submitEvidence(to label.LedgerID, payload []byte) {
+	call := d.Client.Submit(message.Request{Kind: message.RequestEvidence, Ledger: to, Payload: payload}, nil)
+	call.OnDone = func() {
+		if call.Event.Reason == message.ReasonExpired {
+			d.submitEvidence(to, payload)
+		}
 	}
 }

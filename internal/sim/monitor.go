@@ -147,6 +147,9 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 		}
 		return
 	}
+	if node.HasLostData && node.Status().Recovering {
+		s.Failf("replica %s signed a %T message while it is recovering", node, sent)
+	}
 	position := signaturePosition{node.ID, frame[1], share.View, share.Height}
 	if known, found := s.signatures[position]; found && known != share.Signature {
 		s.Failf("replica %s signed conflicting %T messages in view %d at height %d", node, sent, share.View, share.Height)
