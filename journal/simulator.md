@@ -49,5 +49,8 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
 - The final read ran once no event left a receipt `OUTGOING`. A source's tombstone has no event, so the read could come too early.
 - The simulated operator installed a new replica key only after the outcome of the key change. With a silent liar, the ledger
   had no quorum until then, and one seed needed another block for that outcome. It now acts on the verified epoch chain.
+- After the large run, a change to the fault budget counted every liar as recovering, so no honest replica lost its disk,
+  in the run at 7e4e806 too. All counters stayed above zero; only the planted bug "a wiped replica votes" showed it, by
+  surviving 2,000 seeds. Wipes of honest replicas now have their own counter.
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.

@@ -43,6 +43,10 @@ func (s *Simulation) hasEvent(ledger label.LedgerID, id receipt.OrderID) bool {
 
 // observeNode checks the blocks that node has committed since the last call.
 func (s *Simulation) observeNode(node *Node) {
+	if !node.hasJoined {
+		status := node.Status()
+		node.hasJoined = status.Height > 0 && !status.Recovering
+	}
 	if s.Dishonest.Contains(node.ID.Ledger) {
 		return
 	}
@@ -139,10 +143,8 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	case *consensus.Proposal:
 		share = consensus.Share{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
-		if !node.hasJoined {
-			status := node.Status()
-			node.hasJoined = status.Height > 0 && !status.Recovering
-		} else if status, isStatus := sent.(*consensus.Status); isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
+		status, isStatus := sent.(*consensus.Status)
+		if isStatus && status.Recovering && node.hasJoined && !node.HasLostData && node.Status().Recovering {
 			s.Failf("replica %s is recovering, although its disk lost no synced data", node)
 		}
 		return
