@@ -52,5 +52,6 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
 - After the large run, a change to the fault budget counted every liar as recovering, so no honest replica lost its disk,
   in the run at 7e4e806 too. All counters stayed above zero; only the planted bug "a wiped replica votes" showed it, by
   surviving 2,000 seeds. Wipes of honest replicas now have their own counter.
+  With that fixed, 1,600 seeds and 800 with dishonest ledgers passed at commit 9a66e61.
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.
