@@ -53,6 +53,9 @@ type auditor struct {
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount prometheus.Counter
 
 	backfillBlockCount prometheus.Gauge
+
+	// repeatedAccusations holds the ledgers whose evidence is resubmitted in the background.
+	repeatedAccusations sync.Map
 }
 
 func newAuditor(connection *client.Client, options Options, logger *slog.Logger, factory promauto.Factory) *auditor {

@@ -102,14 +102,31 @@ func (a *auditor) submitEvidence(ctx context.Context, evidence *proof.Evidence) 
 	description, _ := evidence.Explain(a.client.Keyring())
 	a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
 	a.evidenceCount.Inc()
-	for ; ctx.Err() == nil; sleepFor(ctx, investigationInterval) {
-		attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
-		_, err := incident.SubmitAccusation(attempt, a.client, evidence)
-		if cancel(); err == nil {
-			return
-		}
-		a.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
+	if a.submitUntil(ctx, evidence, investigationInterval, false) {
+		return
 	}
+	// The ledgers that have it so far may collude with the accused one and not forward it.
+	if _, isRepeating := a.repeatedAccusations.LoadOrStore(evidence.Accused(), true); !isRepeating {
+		go a.submitUntil(ctx, evidence, resubmissionInterval, true)
+	}
+}
+
+// resubmissionInterval is the period at which evidence goes to ledgers that have not committed it.
+const resubmissionInterval = 3 * time.Second
+
+// submitUntil submits evidence until one ledger or, with needsAll, every ledger
+// but the accused one has committed it. It reports whether all have.
+func (a *auditor) submitUntil(ctx context.Context, evidence *proof.Evidence, interval time.Duration, needsAll bool) bool {
+	for ; ctx.Err() == nil; sleepFor(ctx, interval) {
+		attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
+		result, err := incident.SubmitAccusation(attempt, a.client, evidence)
+		if cancel(); err != nil {
+			a.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
+		} else if isComplete := len(result.Failures) == 0; isComplete || !needsAll {
+			return isComplete
+		}
+	}
+	return false
 }
 
 // checkLiveCopies raises an alarm if id is ACTIVE and untainted at two ledgers.
