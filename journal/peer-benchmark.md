@@ -33,3 +33,5 @@ application can bypass. The comparison uses that stronger peer, although it lowe
 
 A later review found that the peer could panic at shutdown, when a CometBFT goroutine read a closed database. That lost the report and
 counted as a failed trial, which could understate the peer's rate. Its databases now stay open until the process exits.
+
+The comparison itself has not been run at 4 or 40 ledgers, so there is no ratio yet.

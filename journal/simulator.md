@@ -53,5 +53,10 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
   in the run at 7e4e806 too. All counters stayed above zero; only the planted bug "a wiped replica votes" showed it, by
   surviving 2,000 seeds. Wipes of honest replicas now have their own counter.
   With that fixed, 1,600 seeds and 800 with dishonest ledgers passed at commit 9a66e61.
+- The first 100,000 seeds with dishonest ledgers, at commit 4b8cb9a, had 7 failures: a 3-hour time skip expired the simulated
+  auditor's evidence request, and it did not resubmit as the real one does. An independent check confirmed that the fix alone
+  makes those seeds pass, and that a planted bug fails the same 24 of 60 seeds with and without it. That check also found that
+  the real auditor stopped once *any* ledger had the evidence, even a colluding one. It now continues until all have it; no test
+  covers that case yet.
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.
