@@ -34,4 +34,5 @@ application can bypass. The comparison uses that stronger peer, although it lowe
 A later review found that the peer could panic at shutdown, when a CometBFT goroutine read a closed database. That lost the report and
 counted as a failed trial, which could understate the peer's rate. Its databases now stay open until the process exits.
 
-The comparison itself has not been run at 4 or 40 ledgers, so there is no ratio yet.
+One comparison at 40 ledgers on 32 cores was stopped before Tessera's half. CometBFT passed at 21,600/s offered (21,051/s,
+p99 727 ms) and failed at 23,063, 24,627 and 28,080/s. There is no ratio from a single run yet.
