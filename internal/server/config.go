@@ -39,6 +39,11 @@ type Config struct {
 	// CPU (journal/transport.md). It is off by default because a sudden burst then
 	// waits for threads. Turn it on where replicas outnumber cores.
 	SharedMachine bool `toml:"shared_machine,omitempty" comment:"Uses only as many threads as the load needs."`
+	// BufferedIO sends the log and snapshots through the page cache. It is off by
+	// default because direct I/O costs less CPU and memory (journal/log-sync.md). Turn
+	// it on if the file system mishandles direct I/O, or for a power-loss test on a
+	// platform that keeps unsynced direct writes.
+	BufferedIO bool `toml:"buffered_io,omitempty" comment:"Uses the page cache instead of direct I/O."`
 }
 
 // NewConfig returns the default configuration of replica id.

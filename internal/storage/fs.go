@@ -47,6 +47,13 @@ type File interface {
 	Sync() error
 }
 
+// bufferedFS opens every file through the page cache.
+type bufferedFS struct{ FS }
+
+func (b bufferedFS) Open(name string, mode OpenMode) (File, error) {
+	return b.FS.Open(name, mode&^ModeDirect)
+}
+
 const temporarySuffix = ".tmp"
 
 // readRange reads size bytes at offset, or fewer if the file ends first.

@@ -33,6 +33,8 @@ type Options struct {
 	// Identity names the ledger. Open refuses a directory that was written under
 	// another identity. The empty string accepts any.
 	Identity string
+	// BufferedIO opens no file with ModeDirect. Formats and syncs are the same.
+	BufferedIO bool
 }
 
 func (o Options) applyDefaults() Options {
@@ -86,6 +88,9 @@ type Store struct {
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {
+	if options.BufferedIO {
+		directory = bufferedFS{directory}
+	}
 	lock, err := directory.Lock()
 	if err != nil {
 		return nil, nil, err
