@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/tevora-clearing/tessera/internal/durable"
 )
 
 // CreateFile atomically and durably creates path, and its directory if needed.
@@ -25,7 +27,7 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 
 func publishFile(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
 	directoryPath := filepath.Dir(path)
-	if err := createDirectory(directoryPath); err != nil {
+	if err := durable.CreateDirectory(directoryPath); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directoryPath, ".temporary-*")
@@ -40,28 +42,5 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(fro
 	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDirectory(directoryPath)
-}
-
-// createDirectory durably creates path and its missing parents.
-func createDirectory(path string) error {
-	parentPath := filepath.Dir(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parentPath == path {
-		return err
-	}
-	if err := createDirectory(parentPath); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(parentPath)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(directoryPath)
 }

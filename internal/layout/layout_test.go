@@ -33,6 +33,7 @@ var (
 		"client internal/server",
 		"internal/storage internal/transport",
 		"internal/identity api/service",
+		"internal/durable",
 	}
 	pureLayers = []string{
 		"internal/replica",

@@ -1,13 +1,14 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+
+	"github.com/tevora-clearing/tessera/internal/durable"
 )
 
 const lockFileName = "LOCK"
@@ -52,32 +53,10 @@ func (d directoryFS) Rename(oldName, newName string) error {
 
 func (d directoryFS) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 
-func (d directoryFS) SyncDirectory() error {
-	directory, err := os.Open(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDurably creates the directory and its missing ancestors, and syncs the
-// parent of each.
-func (d directoryFS) createDurably() error {
-	if _, err := os.Stat(d.path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := directoryFS{filepath.Dir(d.path)}
-	if err := parent.createDurably(); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return parent.SyncDirectory()
-}
+func (d directoryFS) SyncDirectory() error { return durable.SyncDirectory(d.path) }
 
 func (d directoryFS) Lock() (io.Closer, error) {
-	if err := d.createDurably(); err != nil {
+	if err := durable.CreateDirectory(d.path); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(d.path, lockFileName))
