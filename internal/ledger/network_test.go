@@ -85,13 +85,14 @@ type network struct {
 	checker   *soundness.Checker
 	onEvent   func(at label.LedgerID, event *message.Event)
 	onMessage func(from label.LedgerID, sent sentMessage)
+	onBlock   func(output *blockOutput)
 }
 
 func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, memoryBytes int) *network {
 	n := &network{
 		t: t, now: startTime, queues: map[route][]sentMessage{}, blocked: map[route]bool{},
 		honest: soundness.Ledgers{}, checker: soundness.NewChecker(),
-		onEvent: func(label.LedgerID, *message.Event) {}, onMessage: func(label.LedgerID, sentMessage) {},
+		onEvent: func(label.LedgerID, *message.Event) {}, onMessage: func(label.LedgerID, sentMessage) {}, onBlock: func(*blockOutput) {},
 	}
 	manifest := newManifest(policies)
 	for index := range policies {
@@ -113,8 +114,8 @@ func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes 
 }
 
 func (n *network) requireNoError(err error) {
-	n.t.Helper()
 	if err != nil {
+		n.t.Helper()
 		n.t.Fatal(err)
 	}
 }
@@ -143,6 +144,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	if !reflect.DeepEqual(reverted, output) {
 		n.t.Fatalf("ledger %d, height %d: the block has different effects after a rollback", id, target.height)
 	}
+	n.onBlock(output)
 	for _, sent := range output.messages {
 		sent.sendTime = block.Time
 		n.enqueueMessage(id, sent)
