@@ -401,11 +401,14 @@ type ResponseBatch struct {
 	Headers  []*Header  `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty"`
 	Outcomes []*Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Orders that this ledger exported. Their destination has the outcome.
-	AcceptedTags  []uint64       `protobuf:"varint,4,rep,packed,name=accepted_tags,json=acceptedTags,proto3" json:"accepted_tags,omitempty"`
-	NotFound      []*NotFound    `protobuf:"bytes,5,rep,name=not_found,json=notFound,proto3" json:"not_found,omitempty"`
-	Reads         []*ReadResult  `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
-	Queries       []*QueryResult `protobuf:"bytes,7,rep,name=queries,proto3" json:"queries,omitempty"`
-	Errors        []*Error       `protobuf:"bytes,8,rep,name=errors,proto3" json:"errors,omitempty"`
+	AcceptedTags []uint64       `protobuf:"varint,4,rep,packed,name=accepted_tags,json=acceptedTags,proto3" json:"accepted_tags,omitempty"`
+	NotFound     []*NotFound    `protobuf:"bytes,5,rep,name=not_found,json=notFound,proto3" json:"not_found,omitempty"`
+	Reads        []*ReadResult  `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
+	Queries      []*QueryResult `protobuf:"bytes,7,rep,name=queries,proto3" json:"queries,omitempty"`
+	Errors       []*Error       `protobuf:"bytes,8,rep,name=errors,proto3" json:"errors,omitempty"`
+	// One byte for each ledger against which this ledger has committed evidence.
+	// When the set grows, each open stream gets a batch, possibly without entries.
+	FaultyLedgers []byte `protobuf:"bytes,9,opt,name=faulty_ledgers,json=faultyLedgers,proto3" json:"faulty_ledgers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +495,13 @@ func (x *ResponseBatch) GetQueries() []*QueryResult {
 func (x *ResponseBatch) GetErrors() []*Error {
 	if x != nil {
 		return x.Errors
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetFaultyLedgers() []byte {
+	if x != nil {
+		return x.FaultyLedgers
 	}
 	return nil
 }
@@ -895,7 +905,7 @@ const file_api_api_proto_rawDesc = "" +
 	"\x05Query\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"\xe6\x02\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"\x8d\x03\n" +
 	"\rResponseBatch\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12,\n" +
 	"\aheaders\x18\x02 \x03(\v2\x12.tessera.v1.HeaderR\aheaders\x12/\n" +
@@ -904,7 +914,8 @@ const file_api_api_proto_rawDesc = "" +
 	"\tnot_found\x18\x05 \x03(\v2\x14.tessera.v1.NotFoundR\bnotFound\x12,\n" +
 	"\x05reads\x18\x06 \x03(\v2\x16.tessera.v1.ReadResultR\x05reads\x121\n" +
 	"\aqueries\x18\a \x03(\v2\x17.tessera.v1.QueryResultR\aqueries\x12)\n" +
-	"\x06errors\x18\b \x03(\v2\x11.tessera.v1.ErrorR\x06errors\"K\n" +
+	"\x06errors\x18\b \x03(\v2\x11.tessera.v1.ErrorR\x06errors\x12%\n" +
+	"\x0efaulty_ledgers\x18\t \x01(\fR\rfaultyLedgers\"K\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\"\x9f\x01\n" +

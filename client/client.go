@@ -55,13 +55,15 @@ func LoadConfig(profileDirectory string) (Config, error) {
 	return Config{Manifest: manifest, Certificate: credentials.Certificate, Key: credentials.Key}, err
 }
 
-// Client talks to all ledgers of one network. It connects to a ledger on first use.
+// Client talks to all ledgers of one network. It connects to a ledger on first use,
+// and to all ledgers on the first read.
 type Client struct {
 	keyring     *proof.Keyring
 	credentials identity.Credentials
 	linger      time.Duration
 	maxInFlight int64
 	inFlight    atomic.Int64
+	faults      *faultMonitor
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -92,7 +94,7 @@ func New(config Config) (*Client, error) {
 	return &Client{
 		keyring: keyring, credentials: identity.Credentials{Certificate: config.Certificate, Key: config.Key},
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
-		ctx: ctx, cancel: cancel,
+		faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
 	}, nil
 }
 

@@ -51,7 +51,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 	return results, c.addTaint(ctx, results, answered)
 }
 
-// LocateReceipts is FindReceipts for callers that do not use TaintedBy, such as
+// LocateReceipts is FindReceipts with the taint of Read, for callers such as
 // those that build an order. It needs only the controllers.
 func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
 	results, _, err := c.searchLedgers(ctx, ids)

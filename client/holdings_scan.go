@@ -92,7 +92,11 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 	for ledger := range ledgers.All() {
 		pages = append(pages, l.scans[ledger].pages...)
 	}
-	return mergeHoldings(pages...), ledgers.Subtract(l.available), nil
+	views = mergeHoldings(pages...)
+	for _, view := range views {
+		c.faults.addTaint(view)
+	}
+	return views, ledgers.Subtract(l.available), nil
 }
 
 // runPhase calls phase for the available ledgers concurrently, and waits for all.

@@ -32,6 +32,7 @@ type readCall struct {
 	ctx            context.Context
 	views          []message.ReceiptView
 	remainingCount int // 0 once the call has ended
+	addsTaint      bool
 	done           func([]message.ReceiptView, error)
 }
 
@@ -67,32 +68,51 @@ func (b *readBatch) hasCanceledEntry() bool {
 // Read returns what ledger holds for each of ids, in order. Each view is
 // linearizable: it shows every order that the ledger acknowledged before the
 // call. Different views may be of different blocks.
+//
+// TaintedBy also has each ledger of the label against which any reachable ledger
+// has valid evidence, so the first read of a Client waits for the other ledgers.
 func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
+	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true})
+}
+
+// ReadClaims is Read with TaintedBy as ledger claims it, which a faulty ledger
+// can understate. It is for auditing a ledger, and contacts no other.
+func (c *Client) ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
+	return c.readViews(ledger, ids, &readCall{ctx: ctx})
+}
+
+func (c *Client) readViews(ledger label.LedgerID, ids []receipt.ID, call *readCall) ([]message.ReceiptView, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	return waitForResult(func(done func([]message.ReceiptView, error)) { c.startRead(ctx, ledger, ids, done) })
+	return waitForResult(func(done func([]message.ReceiptView, error)) {
+		call.done = done
+		c.startRead(ledger, ids, call)
+	})
 }
 
 // ReadAsync is Read for one ID, under the callback rules of SubmitAsync.
 // Concurrent reads of one ledger share their messages.
 func (c *Client) ReadAsync(ctx context.Context, ledger label.LedgerID, id receipt.ID, done func(message.ReceiptView, error)) {
-	c.startRead(ctx, ledger, []receipt.ID{id}, func(views []message.ReceiptView, err error) {
+	c.startRead(ledger, []receipt.ID{id}, &readCall{ctx: ctx, addsTaint: true, done: func(views []message.ReceiptView, err error) {
 		if err != nil {
 			done(message.ReceiptView{}, err)
 			return
 		}
 		done(views[0], nil)
-	})
+	}})
 }
 
-func (c *Client) startRead(ctx context.Context, ledger label.LedgerID, ids []receipt.ID, done func([]message.ReceiptView, error)) {
+func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCall) {
 	s, err := c.beginCall(ledger)
 	if err != nil {
-		done(nil, err)
+		call.done(nil, err)
 		return
 	}
-	call := &readCall{ctx: ctx, views: make([]message.ReceiptView, len(ids)), remainingCount: len(ids), done: done}
+	if call.addsTaint {
+		c.startFaultMonitor()
+	}
+	call.views, call.remainingCount = make([]message.ReceiptView, len(ids)), len(ids)
 	s.lock()
 	defer s.unlock()
 	for index, id := range ids {
@@ -218,7 +238,11 @@ func (s *session) resolveRead(entry *readEntry, view *message.ReceiptView) {
 		return
 	}
 	call.views[entry.index], entry.call = *view, nil
-	if call.remainingCount--; call.remainingCount == 0 {
+	switch call.remainingCount--; {
+	case call.remainingCount > 0:
+	case call.addsTaint:
+		s.queueCallback(func() { s.client.completeTaint(call) })
+	default:
 		s.queueCallback(func() { call.done(call.views, nil) })
 	}
 }

@@ -62,6 +62,7 @@ type session struct {
 	fatalError   error   // fails every call
 	needsRefresh bool
 	refreshedAt  time.Time
+	faultReports faultReports
 
 	tickScheduled bool
 	pacer         pacer
@@ -214,6 +215,7 @@ func (s *session) handleConnectionState(replica *stream, err error) {
 	defer s.unlock()
 	wasUsable := replica.err == nil
 	replica.err = err
+	s.maybeSendFirstReport()
 	var refusing replicaSet
 	s.fatalError = nil
 	for _, other := range s.streams {
@@ -248,6 +250,7 @@ func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 	s.lock()
 	defer s.unlock()
 	s.learnView(replica, batch.View)
+	s.handleFaultReport(replica, batch.FaultyLedgers)
 	for index := range outcomes {
 		s.handleOutcome(replica, &outcomes[index])
 	}

@@ -64,7 +64,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 	return fmt.Errorf("%w: no ledger other than the controller %v answered", ErrTaintUnverified, unverified)
 }
 
-// listProvenFaults returns the suspects against which ledger has valid evidence.
+// listProvenFaults returns the suspects against which ledger or the client has valid evidence.
 // One replica's claim suffices, because the evidence is verified.
 func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, suspects label.Set) (proven label.Set, err error) {
 	var claimed label.Set
@@ -79,14 +79,21 @@ func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, su
 		}
 		return nil
 	})
-	for accused := range claimed.Intersect(suspects).All() {
-		if _, _, fetchError := c.FetchAccusation(ctx, ledger, accused); fetchError == nil {
-			proven.Add(accused)
-		} else if ctx.Err() != nil {
-			return proven, fetchError
+	if !c.verifyClaims(ctx, ledger, claimed.Intersect(suspects)) && ctx.Err() != nil {
+		err = newTimeoutError(ctx, ledger, nil)
+	}
+	return c.faults.getProvenFaults().Intersect(suspects), err
+}
+
+// verifyClaims fetches from ledger the evidence that the client lacks against
+// claimed, and reports whether all of claimed is proven.
+func (c *Client) verifyClaims(ctx context.Context, ledger label.LedgerID, claimed label.Set) bool {
+	for accused := range claimed.Subtract(c.faults.getProvenFaults()).All() {
+		if _, _, err := c.FetchAccusation(ctx, ledger, accused); err == nil {
+			c.faults.addProvenFault(accused)
 		}
 	}
-	return proven, err
+	return claimed.IsSubsetOf(c.faults.getProvenFaults())
 }
 
 // FetchAccusation returns the verified evidence or declaration that ledger holds

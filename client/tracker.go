@@ -178,6 +178,9 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 			if err = checkOutputs(t.request, outcome.Receipts); err != nil {
 				outcome.Status, outcome.Receipts = Pending, nil
 			}
+			for index := range outcome.Receipts {
+				s.client.faults.addTaint(&outcome.Receipts[index])
+			}
 		}
 		s.completeTracker(t, outcome, err)
 	}

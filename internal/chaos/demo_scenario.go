@@ -179,11 +179,11 @@ func (t *demoTrader) countTainted(ctx context.Context, states []receipt.State, t
 	for controller, ids := range idsByController {
 		group.Go(func() error {
 			for start := time.Now(); time.Since(start) < timeout; time.Sleep(taintPollPeriod) {
-				if views, err := t.client.Read(ctx, controller, ids[0]); err != nil || !views[0].TaintedBy.IsEmpty() {
+				if views, err := t.client.ReadClaims(ctx, controller, ids[0]); err != nil || !views[0].TaintedBy.IsEmpty() {
 					break
 				}
 			}
-			views, err := t.client.Read(ctx, controller, ids...)
+			views, err := t.client.ReadClaims(ctx, controller, ids...)
 			for index := range views {
 				if !views[index].TaintedBy.IsEmpty() {
 					taintedCount.Add(1)

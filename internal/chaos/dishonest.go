@@ -142,7 +142,7 @@ func (s *lieScript) waitForFaultEnd() {
 // waitForView polls the controller of state until its view is as expected.
 func (s *lieScript) waitForView(state receipt.State, expected string, isExpected func(*message.ReceiptView) bool) {
 	for s.err == nil {
-		views, err := s.client.Read(s.ctx, state.Controller, state.ID)
+		views, err := s.client.ReadClaims(s.ctx, state.Controller, state.ID)
 		if err == nil && isExpected(&views[0]) {
 			return
 		}

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -73,6 +75,8 @@ type sessions struct {
 	responding           []*session
 	pendingBytes         int
 	backgroundQueryCount int
+	// faultyLedgers is ResponseBatch.FaultyLedgers, which queued batches share.
+	faultyLedgers []byte
 }
 
 // chargeMemory adds size, which is negative for a refund, to the memory that s holds.
@@ -182,13 +186,30 @@ func (r *Replica) respondWithError(to replyAddress, code api.ErrorCode, cause er
 
 func (r *Replica) flushSession(s *session) {
 	if s.response != nil && s.isOpen && r.err == nil {
-		s.response.View = r.core.View()
+		s.response.View, s.response.FaultyLedgers = r.core.View(), r.sessions.faultyLedgers
 		r.host.Respond(s.client.ID, s.response)
 	}
 	s.response, s.responseBytes = nil, 0
 }
 
+// maybeAnnounceFaults gives every client a response if the faulty set has grown.
+// A client cannot learn that from a faulty controller.
+func (r *Replica) maybeAnnounceFaults() {
+	faulty := r.detection.faulty
+	if faulty.Len() == len(r.sessions.faultyLedgers) {
+		return
+	}
+	r.sessions.faultyLedgers = nil
+	for ledger := range faulty.All() {
+		r.sessions.faultyLedgers = append(r.sessions.faultyLedgers, byte(ledger))
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.sessions.clients)) {
+		r.getResponse(r.sessions.clients[id], 0)
+	}
+}
+
 func (r *Replica) flushResponses() {
+	r.maybeAnnounceFaults()
 	for _, s := range r.sessions.responding {
 		r.flushSession(s)
 	}

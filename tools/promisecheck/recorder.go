@@ -133,7 +133,7 @@ func (r *recorder) submitUntilFinal(signed order, firstTimeout time.Duration) ca
 
 func (r *recorder) readReceipts(kind callKind, timeout time.Duration, ledger label.LedgerID, ids ...receipt.ID) []message.ReceiptView {
 	return r.recordCall(call{Kind: kind, Ledger: ledger}, timeout, func(ctx context.Context, recorded *call) (err error) {
-		recorded.Views, err = r.reader.Read(ctx, ledger, ids...)
+		recorded.Views, err = r.reader.ReadClaims(ctx, ledger, ids...)
 		return err
 	}).Views
 }
