@@ -40,10 +40,17 @@ type History struct {
 }
 
 // GetHistory returns the history of id. It starts at ledger, which FindReceipts
-// gives, and asks only the ledgers that the events name as sources.
+// gives, and asks only the ledgers that the events name as sources, or as the
+// destination of an export whose result is not yet among them.
 func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
 	visited := map[receipt.ID]label.Set{id: label.NewSet(ledger)}
 	frontier := map[label.LedgerID][]receipt.ID{ledger: {id}}
+	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
+		if !visited[id].Union(history.Unavailable).Contains(ledger) {
+			visited[id] = visited[id].Union(label.NewSet(ledger))
+			frontier[ledger] = append(frontier[ledger], id)
+		}
+	}
 	for len(frontier) > 0 && !history.IsTruncated {
 		current := frontier
 		frontier = map[label.LedgerID][]receipt.ID{}
@@ -59,17 +66,39 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			history.Pruned = history.Pruned.Union(response.value.Pruned)
 			for _, event := range response.value.Events {
 				for _, input := range event.Details.Inputs {
-					if !visited[input.ID].Union(history.Unavailable).Contains(input.Source) {
-						visited[input.ID] = visited[input.ID].Union(label.NewSet(input.Source))
-						frontier[input.Source] = append(frontier[input.Source], input.ID)
-					}
+					addToFrontier(input.Source, input.ID)
 				}
+			}
+		}
+		if len(frontier) == 0 {
+			for destination := range findOpenDestinations(history.Events, id).All() {
+				addToFrontier(destination, id)
 			}
 		}
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
 	history.Events = sortCausally(history.Events)
 	return history, nil
+}
+
+// findOpenDestinations returns the destinations of the exports of id that events
+// neither settle nor restore.
+func findOpenDestinations(events []Event, id receipt.ID) (destinations label.Set) {
+	isConsumed := map[message.ReceiptVersion]bool{}
+	for index := range events {
+		for _, version := range listConsumedVersions(&events[index].Details) {
+			isConsumed[version] = true
+		}
+	}
+	for index := range events {
+		event := &events[index].Details
+		for _, version := range event.Versions {
+			if event.Kind == message.EventExported && version.ID == id && !isConsumed[version] {
+				destinations.Add(event.Ledger)
+			}
+		}
+	}
+	return destinations
 }
 
 // GetLastState returns the state that the tombstone replaced, from the archive

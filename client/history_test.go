@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"math"
 	"testing"
@@ -49,6 +50,34 @@ func TestLyingAndLaggingReplicaCannotHideNewestEvents(t *testing.T) {
 			if requireNoError(t, err); len(history.Events) != committedHeight {
 				t.Errorf("replica %d claims height %d: event count is %d, expected %d", liar, claimedHeight, len(history.Events), committedHeight)
 			}
+		}
+	}
+}
+
+func TestHistoryOfOutgoingReceiptNeedsDestination(t *testing.T) {
+	t.Parallel()
+	version := message.ReceiptVersion{ID: receipt.ID{1}}
+	for _, isDestinationDown := range []bool{false, true} {
+		network := startFakeNetwork(t)
+		ctx, cancel := context.WithCancel(newContext(t, hangTimeout))
+		network.setScript(fakeScript{query: func(replica proof.ReplicaID, query *api.Query) []byte {
+			event := message.Event{Kind: message.EventExported, Ledger: destinationLedger, Versions: []message.ReceiptVersion{version}}
+			switch {
+			case replica.Ledger == destinationLedger && isDestinationDown:
+				cancel()
+				<-t.Context().Done()
+			case query.Kind == api.QueryHeight:
+				return encodeQuery(1)
+			case replica.Ledger == destinationLedger:
+				event = message.Event{Kind: message.EventSettled, Inputs: []message.SettledInput{{ReceiptVersion: version}}}
+			}
+			return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: event.AppendTo(nil)}}})
+		}})
+		history, err := network.client.GetHistory(ctx, sourceLedger, version.ID)
+		cancel()
+		requireNoError(t, err)
+		if history.Unavailable.Contains(destinationLedger) != isDestinationDown || (len(history.Events) == 2) == isDestinationDown {
+			t.Errorf("isDestinationDown is %t: history has %d events and unavailable ledgers %v", isDestinationDown, len(history.Events), history.Unavailable)
 		}
 	}
 }
