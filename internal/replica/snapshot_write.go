@@ -12,16 +12,19 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// A snapshot is written one chunk at a time, so that it delays neither the log's
+// A snapshot is written in small steps, so that it delays neither the log's
 // syncs nor the event loop. These are fractions of SnapshotOptions.Period.
 const (
 	// writeDurationDivisor gives the duration of a large snapshot's write.
 	writeDurationDivisor = 3
-	// chunkIntervalDivisor gives the longest time between two chunks.
-	chunkIntervalDivisor = 200
+	// stepIntervalDivisor gives the time between two steps.
+	stepIntervalDivisor = 300
 	// replicaDelayDivisor gives the time between the starts of two replicas.
 	replicaDelayDivisor = 60
 )
+
+// maxChunksPerTask bounds a background task, which a shutdown waits for.
+const maxChunksPerTask = 256
 
 var errWriteAbandoned = errors.New("the snapshot write was abandoned")
 
@@ -30,8 +33,9 @@ var errWriteAbandoned = errors.New("the snapshot write was abandoned")
 type snapshotWrite struct {
 	height        uint64
 	startedAt     receipt.Timestamp
-	nextChunkAt   receipt.Timestamp
-	chunkInterval time.Duration
+	nextStepAt    receipt.Timestamp
+	stepInterval  time.Duration
+	chunksPerStep int
 	isRunning     bool
 
 	captured   *table.Snapshot
@@ -42,11 +46,11 @@ type snapshotWrite struct {
 
 func (r *Replica) startSnapshotWrite() *snapshotWrite {
 	period, captured := r.config.Options.Snapshot.Period, r.snapshots.captured
-	chunkCount := time.Duration(r.tables.SizeBytes()/table.ChunkSize + 1)
 	w := &snapshotWrite{
 		height: r.snapshots.capturedHeight, startedAt: r.now, captured: captured,
-		nextChunkAt:   r.now.Add(period / replicaDelayDivisor * time.Duration(r.config.ID.Index)),
-		chunkInterval: min(period/writeDurationDivisor/chunkCount, period/chunkIntervalDivisor),
+		nextStepAt:    r.now.Add(period / replicaDelayDivisor * time.Duration(r.config.ID.Index)),
+		stepInterval:  max(period/stepIntervalDivisor, time.Microsecond),
+		chunksPerStep: int(r.tables.SizeBytes()/table.ChunkSize)*writeDurationDivisor/stepIntervalDivisor + 1,
 	}
 	w.pullChunk, w.stopChunks = iter.Pull2(func(yield func([]byte, error) bool) {
 		err := captured.WriteChunks(func(data []byte) error {
@@ -62,7 +66,9 @@ func (r *Replica) startSnapshotWrite() *snapshotWrite {
 	return w
 }
 
-// advanceSnapshotWrite starts the next chunk if it is due, and returns when it will be.
+// advanceSnapshotWrite starts all steps that are due, and returns when the next one
+// will be. One step per call would let the long rounds of an overloaded replica
+// delay the snapshot, and with it pruning, without bound.
 func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 	s := &r.snapshots
 	if s.write == nil && s.captured != nil {
@@ -73,15 +79,22 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 		return receipt.Never
 	}
 	// Pacing ends if the next snapshot is waiting, or if the clock was set back.
-	if s.captured == nil && r.now < w.nextChunkAt && r.now >= w.startedAt {
-		return w.nextChunkAt
+	chunkCount := maxChunksPerTask
+	if s.captured == nil && r.now >= w.startedAt {
+		if r.now < w.nextStepAt {
+			return w.nextStepAt
+		}
+		chunkCount = w.takeDueChunkCount(r.now)
 	}
-	w.isRunning, w.nextChunkAt = true, w.nextChunkAt.Add(w.chunkInterval)
+	w.isRunning = true
 	var isFinished bool
 	var err error
 	r.host.RunInBackground(func() {
-		if isFinished, err = r.writeNextChunk(w); isFinished || err != nil {
-			isFinished, err = true, errors.Join(err, w.closeFile())
+		for range chunkCount {
+			if isFinished, err = r.writeNextChunk(w); isFinished || err != nil {
+				isFinished, err = true, errors.Join(err, w.closeFile())
+				return
+			}
 		}
 	}, func(now receipt.Timestamp) {
 		if w.isRunning = false; isFinished {
@@ -89,6 +102,13 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 		}
 	})
 	return receipt.Never
+}
+
+func (w *snapshotWrite) takeDueChunkCount(now receipt.Timestamp) (chunkCount int) {
+	for now >= w.nextStepAt && chunkCount < maxChunksPerTask {
+		chunkCount, w.nextStepAt = chunkCount+w.chunksPerStep, w.nextStepAt.Add(w.stepInterval)
+	}
+	return chunkCount
 }
 
 func (r *Replica) finishSnapshotWrite(now receipt.Timestamp, err error) {
