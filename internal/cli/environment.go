@@ -61,7 +61,11 @@ func writeTable(output io.Writer, header []string, rows [][]string) {
 
 // escapeText quotes text if a terminal would interpret any of its characters.
 func escapeText(text string) string {
-	if utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsGraphic(character) }) {
+	rest := text
+	for len(rest) > 0 && rest[0] >= ' ' && rest[0] <= '~' { // Printable ASCII needs no table lookup.
+		rest = rest[1:]
+	}
+	if utf8.ValidString(rest) && !strings.ContainsFunc(rest, func(character rune) bool { return !strconv.IsGraphic(character) }) {
 		return text
 	}
 	return strconv.QuoteToGraphic(text)

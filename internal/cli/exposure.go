@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -58,57 +61,76 @@ func newExposureCommand(env *environment) *cobra.Command {
 		if *isTotalsOnly {
 			exposure.Receipts = exposure.Receipts[:0]
 		}
-		return errors.Join(env.printResult(exposure, func(output io.Writer) {
-			if *isCSV {
-				writeExposureCSV(output, manifest, exposure.Receipts)
-				return
-			}
+		var err error
+		output := bufio.NewWriter(env.stdout)
+		switch {
+		case env.jsonOutput:
+			err = writeExposureJSON(output, &exposure)
+		case *isCSV:
+			err = writeExposureCSV(output, manifest, exposure.Receipts)
+		default:
 			fmt.Fprintf(output, "Live receipts whose labels name %s: %d\n", manifest.DescribeLedger(exposure.Ledger), receiptCount)
-			writeExposureTables(output, manifest, &exposure)
-		}), s.reportFailures(exposure.Failures))
+			err = writeExposureTables(output, manifest, &exposure)
+		}
+		return errors.Join(cmp.Or(err, output.Flush()), s.reportFailures(exposure.Failures))
 	})
 }
 
-func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *incident.Exposure) {
-	for _, heading := range exposureHeadings {
-		var totals, receipts [][]string
-		for _, total := range slices.Concat(exposure.TotalsByKind, exposure.TotalsByOwner) {
-			if owner := total.Owner.String(); total.Class == heading.class {
-				if total.Owner == (receipt.PublicKey{}) {
-					owner = "all"
-				}
-				totals = append(totals, []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), formatSum(total.Quantity)})
-			}
-		}
-		for index := range exposure.Receipts {
-			if exposed := &exposure.Receipts[index]; exposed.Class == heading.class {
-				receipts = append(receipts, []string{
-					exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller), exposed.Status,
-				})
-			}
-		}
-		if len(totals) > 0 {
-			fmt.Fprintf(output, "\n%s\n", heading.text)
-			writeTable(output, []string{"KIND", "OWNER", "RECEIPTS", "QUANTITY"}, totals)
-		}
-		if len(receipts) > 0 {
-			fmt.Fprintln(output)
-			writeTable(output, []string{"RECEIPT", "KIND", "QUANTITY", "CONTROLLER", "STATUS"}, receipts)
-		}
+func writeExposureJSON(output io.Writer, exposure *incident.Exposure) error {
+	fields := map[string]any{
+		"ledger": exposure.Ledger, "totals_by_kind": exposure.TotalsByKind, "totals_by_owner": exposure.TotalsByOwner, "failures": exposure.Failures,
 	}
+	return writeReceiptsJSON(output, fields, exposure.Receipts, func(chunk []incident.ExposedReceipt) []incident.ExposedReceipt { return chunk })
 }
 
-func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) {
-	writer := csv.NewWriter(output) // A write error is sticky in printResult's buffer.
-	defer writer.Flush()
-	_ = writer.Write([]string{"id", "class", "kind", "quantity_mg", "owner", "controller", "operator", "status"})
-	for index := range receipts {
-		exposed := &receipts[index]
-		_ = writer.Write([]string{
-			escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), strconv.FormatUint(exposed.Quantity, 10),
-			escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
-		})
+func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *incident.Exposure) error {
+	totals, receipts := map[incident.Class][][]string{}, map[incident.Class][]*incident.ExposedReceipt{}
+	for _, total := range slices.Concat(exposure.TotalsByKind, exposure.TotalsByOwner) {
+		owner := total.Owner.String()
+		if total.Owner == (receipt.PublicKey{}) {
+			owner = "all"
+		}
+		totals[total.Class] = append(totals[total.Class], []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), formatSum(total.Quantity)})
 	}
+	for index := range exposure.Receipts {
+		exposed := &exposure.Receipts[index]
+		receipts[exposed.Class] = append(receipts[exposed.Class], exposed)
+	}
+	formatTable := func(text *bytes.Buffer, chunk []*incident.ExposedReceipt) error {
+		rows := make([][]string, len(chunk))
+		for index, exposed := range chunk {
+			rows[index] = []string{
+				exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller), exposed.Status,
+			}
+		}
+		fmt.Fprintln(text)
+		writeTable(text, []string{"RECEIPT", "KIND", "QUANTITY", "CONTROLLER", "STATUS"}, rows)
+		return nil
+	}
+	for _, heading := range exposureHeadings {
+		if rows := totals[heading.class]; len(rows) > 0 {
+			fmt.Fprintf(output, "\n%s\n", heading.text)
+			writeTable(output, []string{"KIND", "OWNER", "RECEIPTS", "QUANTITY"}, rows)
+		}
+		if err := writeChunks(output, receipts[heading.class], "", formatTable); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) error {
+	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status")
+	return writeChunks(output, receipts, "", func(text *bytes.Buffer, chunk []incident.ExposedReceipt) error {
+		rows := make([][]string, len(chunk))
+		for index, exposed := range chunk {
+			rows[index] = []string{
+				escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), strconv.FormatUint(exposed.Quantity, 10),
+				escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
+			}
+		}
+		return csv.NewWriter(text).WriteAll(rows)
+	})
 }
 
 func formatSum(sum *incident.Quantity) string {
