@@ -2,16 +2,15 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -37,103 +36,106 @@ func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess
 	return access
 }
 
-// mergeHoldings returns the views of pages, ordered by ID. It keeps only the highest
-// version of each, because a receipt that moves during a listing can be seen twice.
-func mergeHoldings(pages ...[]message.ReceiptView) []*message.ReceiptView {
-	// The ID's prefix is copied, so that comparisons rarely touch the large views.
-	type entry struct {
-		prefix uint64
-		view   *message.ReceiptView
-	}
-	var entries []entry
-	for _, page := range pages {
-		for index := range page {
-			entries = append(entries, entry{binary.BigEndian.Uint64(page[index].State.ID[:]), &page[index]})
+// ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and
+// the ledgers that did not answer. A receipt that moves among them during the call
+// is listed once. An ID is listed twice only if a dishonest ledger has copied it.
+func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
+	views, errs := listing.ListReceipts(ctx, holdingsSource{c, owner}, ledgers)
+	for ledger := range ledgers.All() {
+		if err := errs[ledger]; errors.Is(err, ErrUnavailable) || errors.Is(err, listing.ErrLimitExceeded) {
+			unavailable.Add(ledger)
+		} else if err != nil {
+			return nil, label.Set{}, err
 		}
 	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return cmp.Or(compareIDs(a.view.State.ID, b.view.State.ID), cmp.Compare(b.view.State.Version, a.view.State.Version))
-	})
-	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.prefix == b.prefix && a.view.State.ID == b.view.State.ID })
-	views := make([]*message.ReceiptView, len(entries))
-	for index := range entries {
-		views[index] = entries[index].view
+	for _, view := range views {
+		c.faults.addTaint(view) // A view from an event has only its ledger's claim.
 	}
-	return views
+	return views, unavailable, nil
 }
 
-func compareIDs(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
+// holdingsSource implements listing.Source with the queries that an owner may make.
+type holdingsSource struct {
+	*Client
+	owner Owner
+}
 
-// readHoldingsRange returns the live receipts of owner in one range of ledger, from
-// the replicas that have committed minHeight.
-func (c *Client) readHoldingsRange(ctx context.Context, owner Owner, ledger label.LedgerID, minHeight uint64, rangeIndex uint32,
-) (views []message.ReceiptView, isLastRange bool, err error) {
+func (s holdingsSource) GetHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
+	return s.getHeight(ctx, ledger)
+}
+
+func (s holdingsSource) SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (*message.ReceiptView, bool) {
+	return view, view.State.Owner == s.owner.PublicKey && checkView(ledger, view) == nil
+}
+
+func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
+	page, err := s.readFeedRange(ctx, s.owner, ledger, afterHeight, maxHeight)
+	for index := range page.Events {
+		visit(page.Events[index].Height, &page.Events[index].Details)
+	}
+	return page.Next[ledger], err
+}
+
+func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	query := api.HoldingsQuery{OwnerAccess: c.proveAccess(owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight}
-	ids, isLastRange, err := c.listCandidates(ctx, ledger, query)
+	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight}
+	ids, isLastRange, err := s.listCandidates(ctx, ledger, query)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	if views, err = c.Read(ctx, ledger, ids...); err != nil {
-		return nil, false, err
+	views, err := s.Read(ctx, ledger, ids...)
+	for index := range views {
+		visit(&views[index])
 	}
-	c.replaceSettledViews(ctx, views)
-	return slices.DeleteFunc(views, func(view message.ReceiptView) bool {
-		return !view.Status.IsLive() || view.State.Owner != owner.PublicKey
-	}), isLastRange, nil
+	return isLastRange, err
 }
 
-// listCandidates returns the sorted union of the IDs that a quorum lists in one
-// range. A quorum includes an honest replica that is not behind. A lying one can
-// add IDs, which the read removes.
+// listCandidates returns the union of the IDs that a quorum lists in one range.
+// A quorum includes an honest replica that is not behind. A lying one can add
+// IDs, which the read removes.
 func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery) (ids []receipt.ID, isLastRange bool, err error) {
-	const idSize = len(receipt.ID{})
 	claims := map[bool]replicaSet{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
-		var result api.HoldingsResult
-		if err := json.Unmarshal(answer, &result); err != nil {
-			return err
+	// The answers are usually equal, so each distinct one is decoded once.
+	claimOfAnswer := map[string]bool{}
+	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) (err error) {
+		claim, isDecoded := claimOfAnswer[string(answer)]
+		if !isDecoded {
+			if ids, claim, err = appendListedIDs(ids, answer); err != nil {
+				return err
+			}
+			claimOfAnswer[string(answer)] = claim
 		}
-		if size := len(result.ReceiptIDs); size%idSize != 0 || size > api.HoldingsRangeSize*idSize {
-			return fmt.Errorf("receipt_ids has %d bytes, expected at most %d IDs of %d bytes", size, api.HoldingsRangeSize, idSize)
-		}
-		for id := range slices.Chunk(result.ReceiptIDs, idSize) {
-			ids = append(ids, receipt.ID(id))
-		}
-		isLastRange = result.IsLastRange
-		claims[isLastRange] |= 1 << replicaIndex
-		if !claims[isLastRange].hasHonestReplica() {
-			isLastRange = !isLastRange
+		claims[claim] |= 1 << replicaIndex
+		if isLastRange = claim; !claims[claim].hasHonestReplica() {
+			isLastRange = !claim
 		}
 		if (claims[false] | claims[true]).count() < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		return nil
 	})
-	slices.SortFunc(ids, compareIDs)
-	return slices.Compact(ids), isLastRange, err
+	if len(claimOfAnswer) > 1 {
+		slices.SortFunc(ids, func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) })
+		ids = slices.Compact(ids)
+	}
+	return ids, isLastRange, err
 }
 
-// replaceSettledViews replaces each OUTGOING view whose destination has already
-// settled the order. A view stays if its destination does not answer promptly.
-func (c *Client) replaceSettledViews(ctx context.Context, views []message.ReceiptView) {
-	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
-	defer cancel()
-	var reads sync.WaitGroup
-	for index := range views {
-		if view := &views[index]; view.Status == message.StatusOutgoing {
-			reads.Add(1)
-			c.ReadAsync(ctx, view.MovedTo, view.State.ID, func(atDestination message.ReceiptView, err error) {
-				defer reads.Done()
-				if err == nil && isLater(&atDestination, view) {
-					*view = atDestination
-				}
-			})
-		}
+// appendListedIDs decodes an api.HoldingsResult. After an error, ids is unchanged.
+func appendListedIDs(ids []receipt.ID, answer []byte) (_ []receipt.ID, isLastRange bool, err error) {
+	const idSize = len(receipt.ID{})
+	var result api.HoldingsResult
+	if err := json.Unmarshal(answer, &result); err != nil {
+		return ids, false, err
 	}
-	reads.Wait()
+	size := len(result.ReceiptIDs)
+	if size%idSize != 0 || size > api.HoldingsRangeSize*idSize {
+		return ids, false, fmt.Errorf("receipt_ids has %d bytes, expected at most %d IDs of %d bytes", size, api.HoldingsRangeSize, idSize)
+	}
+	ids = slices.Grow(ids, size/idSize)
+	for id := range slices.Chunk(result.ReceiptIDs, idSize) {
+		ids = append(ids, receipt.ID(id))
+	}
+	return ids, result.IsLastRange, nil
 }

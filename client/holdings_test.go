@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -116,7 +117,7 @@ func TestHoldingsOmitVersionConsumedBeforeStartHeight(t *testing.T) {
 	network := startFakeNetwork(t)
 	input, output := network.newView(receipt.ID{1}, 1, sourceLedger), network.newView(receipt.ID{2}, 0, destinationLedger)
 	restored := message.Event{Kind: message.EventRestored, Reason: message.ReasonExpired, Receipts: []message.ReceiptView{*input}}
-	exported := message.Event{Kind: message.EventExported, Ledger: destinationLedger, Versions: []message.ReceiptVersion{getVersion(input)}}
+	exported := message.Event{Kind: message.EventExported, Ledger: destinationLedger, Versions: []message.ReceiptVersion{listing.GetVersion(input)}}
 	input.Status = message.StatusConsumed
 	var hasAnswered [proof.ReplicaCount]atomic.Bool
 	network.setScript(fakeScript{
@@ -146,5 +147,26 @@ func TestHoldingsOmitVersionConsumedBeforeStartHeight(t *testing.T) {
 	views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), owner, label.NewSet(sourceLedger, destinationLedger))
 	if requireNoError(t, err); len(views) != 1 || views[0].State.ID != output.State.ID {
 		t.Fatalf("holdings have %d receipts, expected only %v", len(views), output.State.ID)
+	}
+}
+
+func TestPlantedCopyDoesNotHideHolding(t *testing.T) {
+	t.Parallel()
+	network, id := startFakeNetwork(t), receipt.ID{1}
+	network.setScript(fakeScript{
+		query: func(_ proof.ReplicaID, query *api.Query) []byte {
+			if query.Kind == api.QueryHeight {
+				return encodeQuery(1)
+			}
+			return encodeQuery(api.HoldingsResult{ReceiptIDs: id[:], IsLastRange: true})
+		},
+		read: func(replica proof.ReplicaID, _ receipt.ID) *message.ReceiptView {
+			return network.newView(id, uint64(replica.Ledger), replica.Ledger)
+		},
+	})
+	owner := Owner{PublicKey: network.owner.PublicKey()}
+	views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), owner, label.NewSet(sourceLedger, thirdLedger))
+	if requireNoError(t, err); len(views) != 2 || views[1].State.Controller != sourceLedger {
+		t.Fatalf("holdings have %d receipts, expected the copy and then the receipt at ledger %d", len(views), sourceLedger)
 	}
 }

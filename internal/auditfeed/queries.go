@@ -36,6 +36,8 @@ const (
 const (
 	// PageBytes is the size at which a Page takes no further item.
 	PageBytes = 1 << 20
+	// ScanRangeSize divides the slots of the receipt table into ranges. A Page covers at most one.
+	ScanRangeSize = 8192
 	// MaxPageBlocks bounds the items of a Page of blocks.
 	MaxPageBlocks       = 256
 	MaxSettlementOrders = 256
@@ -49,7 +51,7 @@ type HeightRange struct {
 
 // ReceiptScan selects live receipts.
 type ReceiptScan struct {
-	// Cursor is 0 at first, and then that of the last Page.
+	// Cursor is a table slot: the start of a range at first, and then the Cursor of the last Page.
 	Cursor uint64 `json:"cursor"`
 	// Ledger, if set, selects only the receipts whose label names it.
 	Ledger *label.LedgerID `json:"ledger,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -42,11 +43,13 @@ type ledgerCut struct {
 	height  uint64
 	// holdings has every version that was scanned or created; some are in consumed of some ledger.
 	holdings []holding
-	consumed []heldVersion
+	consumed []listing.HeldVersion
 	// scannedCount is the number of holdings that the scan found.
 	scannedCount int
 	// outgoing holds the versions that have been OUTGOING, by destination and order.
-	outgoing map[label.LedgerID]map[receipt.OrderID][]heldVersion
+	outgoing map[label.LedgerID]map[receipt.OrderID][]listing.HeldVersion
+	// destinations holds the destination of each version in outgoing.
+	destinations map[message.ReceiptVersion]label.LedgerID
 	// decided holds the orders that were settled or refused since the start of the scan.
 	decided map[receipt.OrderID]bool
 	// sourceHeights holds, by ledger, the highest block that the cut depends on.
@@ -57,21 +60,18 @@ type ledgerCut struct {
 	redeemed map[message.ReceiptVersion]bool
 }
 
-// heldVersion is a receipt version at a controller.
-type heldVersion struct {
-	message.ReceiptVersion
-	controller label.LedgerID
+func newLedgerCut(c *client.Client, replica proof.ReplicaID) *ledgerCut {
+	return &ledgerCut{
+		client: c, replica: replica, outgoing: map[label.LedgerID]map[receipt.OrderID][]listing.HeldVersion{},
+		destinations: map[message.ReceiptVersion]label.LedgerID{}, redeemed: map[message.ReceiptVersion]bool{}, decided: map[receipt.OrderID]bool{},
+	}
 }
 
 // scanLedger starts a cut from the first replica, counting from firstIndex, that completes a scan.
 func scanLedger(ctx context.Context, c *client.Client, ledger label.LedgerID, firstIndex uint8) (cut *ledgerCut, err error) {
 	for offset := range uint8(proof.ReplicaCount) {
-		cut = &ledgerCut{
-			client: c, replica: proof.ReplicaID{Ledger: ledger, Index: (firstIndex + offset) % proof.ReplicaCount},
-			outgoing: map[label.LedgerID]map[receipt.OrderID][]heldVersion{}, redeemed: map[message.ReceiptVersion]bool{},
-			decided: map[receipt.OrderID]bool{},
-		}
-		if cut.height, err = scanReceipts(ctx, c, cut.replica, auditfeed.ReceiptScan{}, cut.addScannedView); err == nil {
+		cut = newLedgerCut(c, proof.ReplicaID{Ledger: ledger, Index: (firstIndex + offset) % proof.ReplicaCount})
+		if cut.height, err = scanReceipts(ctx, c, cut.replica, cut.addScannedView); err == nil {
 			cut.scannedCount = len(cut.holdings)
 			return cut, nil
 		}
@@ -79,27 +79,31 @@ func scanLedger(ctx context.Context, c *client.Client, ledger label.LedgerID, fi
 	return nil, fmt.Errorf("scan ledger %d: %w", ledger, err)
 }
 
-func (l *ledgerCut) addScannedView(view *message.ReceiptView, _ []byte) {
+func (l *ledgerCut) addScannedView(view *message.ReceiptView) {
 	if l.addView(view); view.Status == message.StatusOutgoing {
-		l.addOutgoing(view.MovedTo, view.OrderID, getVersion(view))
+		l.addOutgoing(view.MovedTo, view.OrderID, listing.GetVersion(view))
 	}
 }
 
 func (l *ledgerCut) addOutgoing(destination label.LedgerID, order receipt.OrderID, version message.ReceiptVersion) {
+	l.destinations[version] = destination
 	if l.outgoing[destination] == nil {
-		l.outgoing[destination] = map[receipt.OrderID][]heldVersion{}
+		l.outgoing[destination] = map[receipt.OrderID][]listing.HeldVersion{}
 	}
-	l.outgoing[destination][order] = append(l.outgoing[destination][order], heldVersion{version, l.replica.Ledger})
+	l.outgoing[destination][order] = append(l.outgoing[destination][order], listing.HeldVersion{ReceiptVersion: version, Controller: l.replica.Ledger})
 }
 
-func getVersion(view *message.ReceiptView) message.ReceiptVersion {
-	return message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version}
+// mayBeConsumedBy reports whether ledger controls version or is its destination.
+// A settlement by any other ledger is invented.
+func (l *ledgerCut) mayBeConsumedBy(ledger label.LedgerID, version message.ReceiptVersion) bool {
+	destination, isExported := l.destinations[version]
+	return ledger == l.replica.Ledger || isExported && ledger == destination
 }
 
 func (l *ledgerCut) addView(view *message.ReceiptView) {
 	kind := unique.Make(view.State.Kind)
 	for _, share := range view.State.Backing {
-		l.holdings = append(l.holdings, holding{getVersion(view), account{kind, share.Issuer}, share.Quantity, isSuspect(view)})
+		l.holdings = append(l.holdings, holding{listing.GetVersion(view), account{kind, share.Issuer}, share.Quantity, isSuspect(view)})
 	}
 }
 
@@ -141,24 +145,6 @@ func visitEvents(block []byte, visit func(*message.Event)) error {
 	return nil
 }
 
-// appendConsumedVersions appends the versions that an event of ledger consumes.
-func appendConsumedVersions(consumed []heldVersion, ledger label.LedgerID, event *message.Event) []heldVersion {
-	for _, input := range event.Inputs {
-		consumed = append(consumed, heldVersion{input.ReceiptVersion, input.Source})
-	}
-	for index := range event.Receipts {
-		switch held := (heldVersion{getVersion(&event.Receipts[index]), ledger}); event.Kind {
-		case message.EventRestored:
-			held.Version--
-			consumed = append(consumed, held)
-		case message.EventRedeemed:
-			consumed = append(consumed, held)
-		default:
-		}
-	}
-	return consumed
-}
-
 func (l *ledgerCut) applyEvent(event *message.Event) {
 	if event.Kind == message.EventSettled || event.Kind == message.EventRefused {
 		l.decided[event.ID] = true
@@ -168,7 +154,7 @@ func (l *ledgerCut) applyEvent(event *message.Event) {
 			l.addOutgoing(event.Ledger, event.ID, version)
 		}
 	}
-	l.consumed = appendConsumedVersions(l.consumed, l.replica.Ledger, event)
+	l.consumed = listing.AppendConsumedVersions(l.consumed, l.replica.Ledger, event)
 	for _, input := range event.Inputs {
 		l.sourceHeights[input.Source] = max(l.sourceHeights[input.Source], input.SourceHeight)
 	}
@@ -182,7 +168,7 @@ func (l *ledgerCut) applyEvent(event *message.Event) {
 				l.addOutstanding(view.State.Kind, new(big.Int).SetUint64(view.State.Backing.Total()))
 			}
 		case message.EventRedeemed:
-			l.redeemed[getVersion(view)] = l.height > l.totals.Height
+			l.redeemed[listing.GetVersion(view)] = l.height > l.totals.Height
 		default:
 		}
 	}
@@ -236,7 +222,7 @@ func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, fault
 func (l *ledgerCut) findEarlierSettlements(ctx context.Context, sources []*ledgerCut) error {
 	for _, source := range sources {
 		inputs := source.outgoing[l.replica.Ledger]
-		maps.DeleteFunc(inputs, func(order receipt.OrderID, _ []heldVersion) bool { return l.decided[order] })
+		maps.DeleteFunc(inputs, func(order receipt.OrderID, _ []listing.HeldVersion) bool { return l.decided[order] })
 		for orders := range slices.Chunk(slices.Collect(maps.Keys(inputs)), auditfeed.MaxSettlementOrders) {
 			heights, err := queryJSON[[]uint64](ctx, l.client, l.replica, auditfeed.QuerySettlements, orders)
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -54,10 +55,6 @@ type ExposedReceipt struct {
 	Status     string            `json:"status"`
 }
 
-func (r *ExposedReceipt) getHeldVersion() heldVersion {
-	return heldVersion{message.ReceiptVersion{ID: r.ID, Version: r.Version}, r.Controller}
-}
-
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.
 type Quantity struct{ big.Int }
 
@@ -85,59 +82,46 @@ type Exposure struct {
 	Failures []Failure `json:"failures"`
 }
 
-// MeasureExposure scans the given controllers, or else all, and then applies the
-// events of the blocks that they committed meanwhile. So a receipt that moves
-// among them during the call is listed once.
+// MeasureExposure lists the receipts of the given controllers, or else of all.
+// A receipt that moves among them during the call is listed once.
 func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers ...label.LedgerID) Exposure {
-	scans, errs := CallLedgers(c.Keyring().LedgerCount(), func(controller label.LedgerID) (*exposureScan, error) {
-		if len(controllers) > 0 && !slices.Contains(controllers, controller) {
-			return nil, nil
-		}
-		return scanExposure(ctx, c, controller, ledger)
-	})
-	advanceScans(ctx, scans, errs)
-	receipts := []ExposedReceipt{}
-	isConsumed := map[heldVersion]bool{}
-	for _, scan := range scans {
-		if scan != nil {
-			receipts = append(receipts, scan.receipts...)
-			maps.Copy(isConsumed, scan.isConsumed)
-		}
+	scanned := label.NewSet(controllers...)
+	if scanned.IsEmpty() {
+		scanned = label.NewRangeSet(c.Keyring().LedgerCount())
 	}
-	receipts = slices.DeleteFunc(receipts, func(exposed ExposedReceipt) bool { return isConsumed[exposed.getHeldVersion()] })
-	slices.SortFunc(receipts, func(a, b ExposedReceipt) int {
-		return cmp.Or(bytes.Compare(a.ID[:], b.ID[:]), cmp.Compare(b.Version, a.Version), cmp.Compare(a.Controller, b.Controller))
-	})
-	// A source shows a receipt as OUTGOING until it hears that the destination has it.
-	receipts = slices.CompactFunc(receipts, func(a, b ExposedReceipt) bool {
-		if a.Version > b.Version {
-			a, b = b, a
-		}
-		return a.ID == b.ID && a.Version < b.Version && a.Status == message.StatusOutgoing.String()
-	})
-	return Exposure{
-		Ledger: ledger, TotalsByKind: sumReceipts(receipts, false), TotalsByOwner: sumReceipts(receipts, true),
-		Receipts: receipts, Failures: listFailures(errs),
+	listed, errs := listing.ListReceipts(ctx, &exposureSource{ledgerClient: c, ledger: ledger}, scanned)
+	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(listed)), Failures: listFailures(errs)}
+	for index, exposed := range listed { // In a loop of their own, the cache misses overlap.
+		exposure.Receipts[index] = *exposed
 	}
+	byOwner, byKind := totalSet{}, totalSet{}
+	var quantity big.Int
+	for index := range exposure.Receipts {
+		exposed := &exposure.Receipts[index]
+		byOwner.addReceipts(Total{Class: exposed.Class, Kind: exposed.Kind, Owner: exposed.Owner}, 1, quantity.SetUint64(exposed.Quantity))
+	}
+	for _, total := range byOwner {
+		byKind.addReceipts(Total{Class: total.Class, Kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
+	}
+	exposure.TotalsByKind, exposure.TotalsByOwner = byKind.listSorted(), byOwner.listSorted()
+	return exposure
 }
 
-func sumReceipts(receipts []ExposedReceipt, byOwner bool) []*Total {
-	totals := map[Total]*Total{}
-	for index := range receipts {
-		exposed := &receipts[index]
-		key := Total{Class: exposed.Class, Kind: exposed.Kind}
-		if byOwner {
-			key.Owner = exposed.Owner
-		}
-		total := totals[key]
-		if total == nil {
-			total = &Total{Class: key.Class, Kind: key.Kind, Owner: key.Owner, Quantity: new(Quantity)}
-			totals[key] = total
-		}
-		total.ReceiptCount++
-		total.Quantity.addUint64(exposed.Quantity)
+// totalSet holds totals by their class, kind and owner.
+type totalSet map[Total]*Total
+
+func (s totalSet) addReceipts(key Total, receiptCount int, quantity *big.Int) {
+	total := s[key]
+	if total == nil {
+		total = &Total{Class: key.Class, Kind: key.Kind, Owner: key.Owner, Quantity: new(Quantity)}
+		s[key] = total
 	}
-	sorted := slices.AppendSeq([]*Total{}, maps.Values(totals))
+	total.ReceiptCount += receiptCount
+	total.Quantity.Add(&total.Quantity.Int, quantity)
+}
+
+func (s totalSet) listSorted() []*Total {
+	sorted := slices.AppendSeq([]*Total{}, maps.Values(s))
 	slices.SortFunc(sorted, func(a, b *Total) int {
 		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Owner[:], b.Owner[:]))
 	})

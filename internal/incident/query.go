@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -24,6 +26,14 @@ const (
 	// overloadDelay is the time before a query is repeated to an overloaded replica.
 	overloadDelay = 50 * time.Millisecond
 )
+
+// ledgerClient is the part of client.Client that the scans use.
+type ledgerClient interface {
+	GetFeedEnd(ctx context.Context, ledgers label.Set) (client.FeedCursor, error)
+	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
+	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
+}
 
 // CallLedgers runs call for all ledgers concurrently, and returns the results by ledger.
 func CallLedgers[T any](ledgerCount int, call func(label.LedgerID) (T, error)) ([]T, []error) {
@@ -52,7 +62,7 @@ func listFailures(errs []error) []Failure {
 	return failures
 }
 
-func queryReplica(ctx context.Context, c *client.Client, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
+func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
@@ -66,7 +76,7 @@ func queryReplica(ctx context.Context, c *client.Client, replica proof.ReplicaID
 	}
 }
 
-func queryJSON[T any](ctx context.Context, c *client.Client, replica proof.ReplicaID, kind string, parameters any) (result T, err error) {
+func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (result T, err error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err == nil {
 		err = json.Unmarshal(answer, &result)
@@ -75,7 +85,7 @@ func queryJSON[T any](ctx context.Context, c *client.Client, replica proof.Repli
 }
 
 // QueryPage returns one replica's answer to a query of package auditfeed.
-func QueryPage(ctx context.Context, c *client.Client, replica proof.ReplicaID, kind string, parameters any) (auditfeed.Page, error) {
+func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditfeed.Page, error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err != nil {
 		return auditfeed.Page{}, err
@@ -83,29 +93,41 @@ func QueryPage(ctx context.Context, c *client.Client, replica proof.ReplicaID, k
 	return auditfeed.ParsePage(answer)
 }
 
-// scanReceipts visits one replica's live receipts, and returns its height at the
-// start of the scan. A view is valid only during the call of visit.
-func scanReceipts(ctx context.Context, c *client.Client, replica proof.ReplicaID, scan auditfeed.ReceiptScan,
-	visit func(view *message.ReceiptView, encoded []byte),
-) (startHeight uint64, err error) {
-	var view message.ReceiptView
-	for isFirst := true; ; isFirst = false {
-		page, err := QueryPage(ctx, c, replica, auditfeed.QueryReceipts, scan)
+// queryReceipts returns a page of scan that makes progress, and has at most one receipt per table slot.
+func queryReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, scan auditfeed.ReceiptScan) (auditfeed.Page, error) {
+	page, err := QueryPage(ctx, c, replica, auditfeed.QueryReceipts, scan)
+	if minCursor := scan.Cursor + uint64(max(len(page.Items), 1)); err == nil && !page.IsLast && page.Cursor < minCursor {
+		err = fmt.Errorf("replica %s: cursor is %d, expected at least %d", replica, page.Cursor, minCursor)
+	}
+	return page, err
+}
+
+// scanReceipts visits one replica's live receipts, and returns its height at the start of the scan.
+func scanReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, visit func(*message.ReceiptView)) (startHeight uint64, err error) {
+	for scan := (auditfeed.ReceiptScan{}); ; {
+		page, err := queryReceipts(ctx, c, replica, scan)
 		if err != nil {
 			return 0, err
 		}
-		if isFirst {
+		if scan.Cursor == 0 {
 			startHeight = page.Height
 		}
-		for _, encoded := range page.Items {
-			reader := codec.NewReader(encoded)
-			if view.Decode(&reader); reader.Finish() != nil {
-				return 0, reader.Err()
-			}
-			visit(&view, encoded)
+		if err := visitViews(page.Items, visit); err != nil || page.IsLast {
+			return startHeight, err
 		}
-		if scan.Cursor = page.Cursor; page.IsLast {
-			return startHeight, nil
-		}
+		scan.Cursor = page.Cursor
 	}
+}
+
+// visitViews decodes encodedViews. A view is valid only during the call of visit.
+func visitViews(encodedViews [][]byte, visit func(*message.ReceiptView)) error {
+	var view message.ReceiptView
+	for _, encoded := range encodedViews {
+		reader := codec.NewReader(encoded)
+		if view.Decode(&reader); reader.Finish() != nil {
+			return reader.Err()
+		}
+		visit(&view)
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"unique"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -84,7 +85,7 @@ func Reconcile(ctx context.Context, c *client.Client) (Reconciliation, error) {
 
 // sumCuts reduces the holdings of each cut to the live ones, and sums them.
 func sumCuts(cuts []*ledgerCut) map[account]*Balance {
-	balances, consumed := map[account]*Balance{}, map[heldVersion]bool{}
+	balances, consumed := map[account]*Balance{}, map[listing.HeldVersion]bool{}
 	getBalance := func(key account) *Balance {
 		if balances[key] == nil {
 			balances[key] = &Balance{Issuer: key.issuer, Kind: key.kind.Value()}
@@ -93,7 +94,9 @@ func sumCuts(cuts []*ledgerCut) map[account]*Balance {
 	}
 	for _, cut := range cuts {
 		for _, held := range cut.consumed {
-			consumed[held] = true
+			if int(held.Controller) < len(cuts) && cuts[held.Controller].mayBeConsumedBy(cut.replica.Ledger, held.ReceiptVersion) {
+				consumed[held] = true
+			}
 		}
 	}
 	for _, cut := range cuts {
@@ -107,7 +110,7 @@ func sumCuts(cuts []*ledgerCut) map[account]*Balance {
 			case cut.redeemed[held.ReceiptVersion]:
 				quantity := new(big.Int).SetUint64(held.quantity)
 				cut.addOutstanding(held.kind.Value(), quantity.Neg(quantity))
-			case !consumed[heldVersion{held.ReceiptVersion, ledger}]:
+			case !consumed[listing.HeldVersion{ReceiptVersion: held.ReceiptVersion, Controller: ledger}]:
 				live = append(live, held)
 				getBalance(held.account).Held.addUint64(held.quantity)
 			}

@@ -31,7 +31,7 @@ var (
 		"internal/devnet internal/loadgen internal/gateway internal/auditor internal/checker internal/importer internal/rebuild",
 		"internal/display internal/wallet internal/health internal/incident internal/history internal/trace",
 		"client internal/server",
-		"internal/storage internal/transport",
+		"internal/storage internal/transport internal/listing",
 		"internal/identity api/service",
 		"internal/durable",
 	}

@@ -14,13 +14,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// auditScanReceiptCount bounds the receipts that one query visits on the replica's thread.
-const auditScanReceiptCount = 8192
-
 func init() {
 	registerQuery(auditfeed.QueryFaults, func(r *Replica, q query) { r.respondWithJSON(q, r.detection.faulty) })
 	registerStateQuery(auditfeed.QueryFault, (*Replica).handleFaultQuery)
-	registerStateQuery(auditfeed.QueryReceipts, (*Replica).handleReceiptScanQuery)
 	registerStateQuery(auditfeed.QueryTotals, (*Replica).handleTotalsQuery)
 	registerQuery(auditfeed.QueryDecisions, (*Replica).handleDecisionsQuery)
 	registerQuery(auditfeed.QuerySettlements, (*Replica).handleSettlementsQuery)
@@ -36,24 +32,6 @@ func (r *Replica) handleFaultQuery(q query) {
 	} else {
 		r.respondWithError(q.replyAddress, api.ErrorCode_INVALID, fmt.Errorf("ledger %d has no evidence against ledger %d", r.config.ID.Ledger, accused))
 	}
-}
-
-func (r *Replica) handleReceiptScanQuery(q query) {
-	var scan auditfeed.ReceiptScan
-	if !r.requireLedgerAccess(q) || !r.parseQuery(q, &scan) {
-		return
-	}
-	page, visitedCount := auditfeed.Page{Height: r.committed.Header.Height}, 0
-	var buffer []byte
-	page.Cursor, page.IsLast = r.ledger.ScanReceipts(scan.Cursor, func(view *message.ReceiptView) bool {
-		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
-			buffer = view.AppendTo(buffer)
-			page.Items = append(page.Items, buffer[start:])
-		}
-		visitedCount++
-		return visitedCount < auditScanReceiptCount && len(buffer) < auditfeed.PageBytes
-	})
-	r.respondToQuery(q, page.Encode())
 }
 
 func (r *Replica) handleTotalsQuery(q query) {

@@ -1,0 +1,163 @@
+package listing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// unlistedLedgerTimeout is how long a listing waits for a destination that it does not list.
+const unlistedLedgerTimeout = 1500 * time.Millisecond
+
+// change is what happened to one receipt version at its controller.
+type change[T any] struct {
+	// entry is from the scan or from the event that created the version, if it is selected.
+	entry *entry[T]
+	// consumers holds the ledgers that claim to have consumed the version.
+	consumers label.Set
+	// destinations holds the ledger that the controller exported it to, if any.
+	destinations label.Set
+	// isCurrent reports that the controller still had the version at the end.
+	isCurrent bool
+}
+
+// isConsumed ignores a settlement by any ledger but the controller or the destination, which is invented.
+func (c *change[T]) isConsumed() bool {
+	return c.consumers.Contains(c.entry.Controller) || c.consumers.Intersects(c.destinations)
+}
+
+func (c *change[T]) setEntry(selected entry[T]) {
+	if c.entry = &selected; selected.isExported {
+		c.destinations.Add(selected.destination)
+	}
+}
+
+func (s *ledgerScan[T]) getChange(version message.ReceiptVersion) *change[T] {
+	if s.changes[version] == nil {
+		s.changes[version] = new(change[T])
+	}
+	return s.changes[version]
+}
+
+// findSettledExports asks the destination of each OUTGOING receipt whether it has
+// settled the order, which may have been before the listing's first event.
+func (l *listing[T]) findSettledExports(ctx context.Context) {
+	exports := map[label.LedgerID][]HeldVersion{}
+	for _, scan := range l.scans {
+		for _, page := range scan.pages {
+			for _, scanned := range page {
+				if scanned.isExported {
+					exports[scanned.destination] = append(exports[scanned.destination], scanned.HeldVersion)
+				}
+			}
+		}
+	}
+	var mutex sync.Mutex
+	queryDestination := func(ctx context.Context, destination label.LedgerID) error {
+		return readVersions(ctx, l.source, destination, exports[destination], func(exported HeldVersion, view *message.ReceiptView) {
+			if view.State.Version > exported.Version || view.State.Version == exported.Version && view.Status > message.StatusOutgoing {
+				mutex.Lock()
+				defer mutex.Unlock()
+				l.scans[exported.Controller].getChange(exported.ReceiptVersion).consumers.Add(destination)
+			}
+		})
+	}
+	unlistedContext, cancel := context.WithTimeout(ctx, unlistedLedgerTimeout)
+	defer cancel()
+	var unlisted sync.WaitGroup
+	for destination := range exports {
+		if l.scans[destination] == nil {
+			unlisted.Go(func() { _ = queryDestination(unlistedContext, destination) }) // Without an answer, the receipts stay OUTGOING.
+		}
+	}
+	l.runPhase(func(scan *ledgerScan[T]) error { return queryDestination(ctx, scan.ledger) })
+	unlisted.Wait()
+}
+
+// readEvents records the events up to maxHeight, or up to the current height if that is lower.
+func (s *ledgerScan[T]) readEvents(ctx context.Context, maxHeight uint64) error {
+	currentHeight, err := s.source.GetHeight(ctx, s.ledger)
+	for maxHeight = min(maxHeight, currentHeight); err == nil && s.eventHeight < maxHeight; {
+		s.eventHeight, err = s.source.ReadEvents(ctx, s.ledger, s.eventHeight, maxHeight, s.recordEvent)
+	}
+	return err
+}
+
+func (s *ledgerScan[T]) recordEvent(height uint64, event *message.Event) {
+	s.consumed = AppendConsumedVersions(s.consumed, s.ledger, event)
+	for _, input := range event.Inputs {
+		s.sourceHeights[input.Source] = max(s.sourceHeights[input.Source], input.SourceHeight)
+	}
+	switch event.Kind {
+	case message.EventExported:
+		for _, version := range event.Versions {
+			s.getChange(version).destinations.Add(event.Ledger)
+		}
+	case message.EventIssued, message.EventSettled, message.EventRestored:
+		if height <= s.scanHeight {
+			return // The scan has the outputs that were still live.
+		}
+		for index := range event.Receipts {
+			if created, isSelected := s.selectEntry(&event.Receipts[index]); isSelected {
+				s.getChange(created.ReceiptVersion).setEntry(created)
+			}
+		}
+	default:
+	}
+}
+
+func (l *listing[T]) recordConsumers() {
+	for consumer, scan := range l.scans {
+		for _, consumed := range scan.consumed {
+			if controller := l.scans[consumed.Controller]; controller != nil {
+				controller.getChange(consumed.ReceiptVersion).consumers.Add(consumer)
+			}
+		}
+	}
+}
+
+// applyChanges moves the changed versions from s.pages to s.changes. It reads the
+// unconsumed ones again, because their status and label may have changed.
+func (s *ledgerScan[T]) applyChanges(ctx context.Context) error {
+	for index, page := range s.pages {
+		s.pages[index] = slices.DeleteFunc(page, func(scanned entry[T]) bool {
+			changed := s.changes[scanned.ReceiptVersion]
+			if changed != nil {
+				changed.setEntry(scanned)
+			}
+			return changed != nil
+		})
+	}
+	var unconsumed []HeldVersion
+	for _, changed := range s.changes {
+		if changed.entry != nil && !changed.isConsumed() {
+			unconsumed = append(unconsumed, changed.entry.HeldVersion)
+		}
+	}
+	return readVersions(ctx, s.source, s.ledger, unconsumed, func(held HeldVersion, view *message.ReceiptView) {
+		changed := s.changes[held.ReceiptVersion]
+		if changed.isCurrent = view.Status.IsLive() && GetVersion(view) == held.ReceiptVersion; !changed.isCurrent {
+			return
+		}
+		if current, isSelected := s.selectEntry(view); isSelected {
+			changed.setEntry(current)
+		} else {
+			changed.entry = nil
+		}
+	})
+}
+
+// listChangedEntries returns the changed versions that are still live. complete
+// holds the ledgers all of whose settlements are known.
+func (s *ledgerScan[T]) listChangedEntries(complete label.Set) (entries []entry[T]) {
+	for _, changed := range s.changes {
+		if changed.entry != nil && !changed.isConsumed() && (changed.isCurrent || changed.destinations.IsSubsetOf(complete)) {
+			entries = append(entries, *changed.entry)
+		}
+	}
+	return entries
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// scanStepSize is the number of table slots between two checks of a page's size.
+const scanStepSize = auditfeed.ScanRangeSize / 128
+
+func init() { registerStateQuery(auditfeed.QueryReceipts, (*Replica).handleReceiptScanQuery) }
+
+func (r *Replica) handleReceiptScanQuery(q query) {
+	var scan auditfeed.ReceiptScan
+	if !r.requireLedgerAccess(q) || !r.parseQuery(q, &scan) {
+		return
+	}
+	page := auditfeed.Page{Height: r.committed.Header.Height, Cursor: scan.Cursor}
+	var buffer []byte
+	addView := func(view *message.ReceiptView) {
+		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
+			buffer = view.AppendTo(buffer)
+			page.Items = append(page.Items, buffer[start:])
+		}
+	}
+	for isFull := false; !isFull && !page.IsLast; {
+		start := page.Cursor
+		page.Cursor += scanStepSize - start%scanStepSize
+		page.IsLast = r.ledger.ScanReceiptRange(start, page.Cursor, addView)
+		isFull = page.Cursor%auditfeed.ScanRangeSize == 0 || len(buffer) >= auditfeed.PageBytes
+	}
+	r.respondToQuery(q, page.Encode())
+}
