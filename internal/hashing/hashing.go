@@ -22,8 +22,11 @@ func Sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
 	sum256Batch(digests, prefix, messages)
 }
 
-// Sum512Batch sets digests[i] to the SHA-512 digest of messages[i].
-func Sum512Batch(digests [][64]byte, messages [][96]byte) { sum512Batch(digests, messages) }
+// Sum512Batch sets digests[i] to the SHA-512 digest of messages[i][:size]. size must
+// be a multiple of 8.
+func Sum512Batch(digests [][64]byte, messages [][96]byte, size int) {
+	sum512Batch(digests, messages, size)
+}
 
 func sum256PrefixedPortable(prefix byte, data []byte) (digest [32]byte) {
 	hasher := sha256.New()
@@ -39,8 +42,8 @@ func sum256Serially(digests [][32]byte, prefix byte, messages [][]byte) {
 	}
 }
 
-func sum512Serially(digests [][64]byte, messages [][96]byte) {
+func sum512Serially(digests [][64]byte, messages [][96]byte, size int) {
 	for index := range messages {
-		digests[index] = sha512.Sum512(messages[index][:])
+		digests[index] = sha512.Sum512(messages[index][:size])
 	}
 }

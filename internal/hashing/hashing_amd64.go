@@ -83,12 +83,12 @@ func sum256Group(digests [][32]byte, prefix byte, group [][]byte, blockCount int
 	copy(digests[:len(group)], results[:])
 }
 
-func sum512Batch(digests [][64]byte, messages [][96]byte) {
+func sum512Batch(digests [][64]byte, messages [][96]byte, size int) {
 	if !hasAssembly || len(messages) < minSum512Lanes {
-		sum512Serially(digests, messages)
+		sum512Serially(digests, messages, size)
 		return
 	}
-	const messageWords = len(messages[0]) / 8
+	messageWords := size / 8
 	var words [16][Sum512Lanes]uint64
 	for lane := range messages {
 		for index := range messageWords {

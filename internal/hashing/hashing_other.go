@@ -12,4 +12,6 @@ func sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
 	sum256Serially(digests, prefix, messages)
 }
 
-func sum512Batch(digests [][64]byte, messages [][96]byte) { sum512Serially(digests, messages) }
+func sum512Batch(digests [][64]byte, messages [][96]byte, size int) {
+	sum512Serially(digests, messages, size)
+}

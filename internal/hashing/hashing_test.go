@@ -62,9 +62,10 @@ func FuzzBatch(f *testing.F) {
 		for index := range fixed {
 			_, _ = source.Read(fixed[index][:])
 		}
-		Sum512Batch(digests, fixed)
+		size := 8 * random.IntN(13)
+		Sum512Batch(digests, fixed, size)
 		for index := range fixed {
-			if expected := sha512.Sum512(fixed[index][:]); digests[index] != expected {
+			if expected := sha512.Sum512(fixed[index][:size]); digests[index] != expected {
 				t.Fatalf("SHA-512 digest %d is %x, expected %x", index, digests[index], expected)
 			}
 		}
@@ -93,6 +94,6 @@ func BenchmarkSum(b *testing.B) {
 		run(fmt.Sprint("batch/", size), func() { Sum256Batch(digests, 0, messages) })
 	}
 	wide, fixed := make([][64]byte, 16), make([][96]byte, 16)
-	run("standard/sha512", func() { sum512Serially(wide, fixed) })
-	run("batch/sha512", func() { Sum512Batch(wide, fixed[:8]); Sum512Batch(wide, fixed[8:]) })
+	run("standard/sha512", func() { sum512Serially(wide, fixed, 96) })
+	run("batch/sha512", func() { Sum512Batch(wide, fixed[:8], 96); Sum512Batch(wide, fixed[8:], 96) })
 }

@@ -1,130 +1,96 @@
 package signature
 
-import (
-	"encoding/binary"
-
-	"filippo.io/edwards25519/field"
-)
-
-//go:generate go run ./generator -out arithmetic_amd64.s
+import "encoding/binary"
 
 const (
-	laneCount = 8
-	limbCount = 5
-	limbBits  = 51
-	limbMask  = 1<<limbBits - 1
+	maxLaneCount  = 8
+	avx2LaneCount = 4
+	limbCount     = 5
+	limbBits      = 51
+	limbMask      = 1<<limbBits - 1
+	lowHalfBits   = 26
 )
 
-// elementVector is eight values modulo 2^255 - 19 in radix 2^51, indexed by limb
-// and lane. Limbs are below 2^51 + 2^18.
-type elementVector [limbCount][laneCount]uint64
+// uint256 is a scalar, a field element or an encoded point, least significant word first.
+type uint256 [4]uint64
 
-// pointVector is eight curve points in extended coordinates.
-type pointVector struct{ x, y, z, t elementVector }
+// signBit is the sign of x in the last word of an encoded point.
+const signBit = 1 << 63
 
-// In the assembly functions, outputs may alias inputs and counts must be positive.
-
-//go:noescape
-func addElements(out, a, b *elementVector)
-
-//go:noescape
-func subtractElements(out, a, b *elementVector)
-
-//go:noescape
-func multiplyElements(out, a, b *elementVector)
-
-// reduceElement replaces a by its canonical representative.
-//
-//go:noescape
-func reduceElement(a *elementVector)
-
-// squareElements squares count adjacent vectors repetitions times each. One chain
-// of squarings is bound by latency; several interleave.
-//
-//go:noescape
-func squareElements(first *elementVector, count, repetitions int)
-
-//go:noescape
-func doublePoint(p *pointVector, repetitions int)
-
-//go:noescape
-func addPoints(out, p, q *pointVector, twoD *elementVector)
-
-// selectMultiple sets each lane of out to its digit, in [-8, 8], times that lane's
-// point, in constant time.
-//
-//go:noescape
-func selectMultiple(out *pointVector, multiples *windowTable, digits *[laneCount]int64)
-
-// selectEntries converts the digits at bits [shift, shift + width) of count rows
-// into selections.
-//
-//go:noescape
-func selectEntries(out *selection, rows *rowVector, count, shift, width int)
-
-// addEntries adds the entries of count selections to p. It reads prefetchDistance
-// selections past the last, whose addresses need not be valid.
-//
-//go:noescape
-func addEntries(p *pointVector, selections *selection, count int)
-
-// curveConstants holds each constant in all lanes.
-type curveConstants struct {
-	zero, one, d, twoD, sqrtMinusOne elementVector
-	identity                         pointVector
+func decodeUint256(encoded []byte) uint256 {
+	order := binary.LittleEndian
+	return uint256{order.Uint64(encoded), order.Uint64(encoded[8:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
 }
 
-var curve = computeCurveConstants()
-
-func computeCurveConstants() *curveConstants {
-	newElement := func(value uint32) *field.Element { return new(field.Element).Mult32(new(field.Element).One(), value) }
-	d := new(field.Element).Invert(newElement(121666))
-	d.Negate(d.Mult32(d, 121665))
-	sqrtMinusOne, _ := new(field.Element).SqrtRatio(new(field.Element).Negate(newElement(1)), newElement(1))
-	c := &curveConstants{}
-	for lane := range laneCount {
-		c.one[0][lane] = 1
-		c.d.decodeLane(lane, (*[32]byte)(d.Bytes()))
-		c.twoD.decodeLane(lane, (*[32]byte)(new(field.Element).Add(d, d).Bytes()))
-		c.sqrtMinusOne.decodeLane(lane, (*[32]byte)(sqrtMinusOne.Bytes()))
-	}
-	c.identity = pointVector{y: c.one, z: c.one}
-	return c
-}
-
-// extractBits returns at least 57 bits of a little-endian number, from bit offset.
-func extractBits(encoded *[32]byte, offset int) uint64 {
-	start := min(uint(offset)/8, 24)
-	return binary.LittleEndian.Uint64(encoded[start:]) >> ((uint(offset) - 8*start) & 63)
-}
-
-// decodeLane sets one lane to the low 255 bits of encoded, which may exceed the modulus.
-func (v *elementVector) decodeLane(lane int, encoded *[32]byte) {
-	for limb := range v {
-		v[limb][lane] = extractBits(encoded, limb*limbBits) & limbMask
+func (u *uint256) encodeInto(encoded []byte) {
+	for index, word := range u {
+		binary.LittleEndian.PutUint64(encoded[8*index:], word)
 	}
 }
 
-// encodeLane returns one lane of a vector that reduceElement has reduced.
-func (v *elementVector) encodeLane(lane int) (encoded [32]byte) {
-	for word := range 4 {
-		usedBits := word * (64 - limbBits)
-		binary.LittleEndian.PutUint64(encoded[8*word:], v[word][lane]>>usedBits|v[word+1][lane]<<(limbBits-usedBits))
+// elementVector is one value modulo p = 2^255 - 19 per lane, in radix 2^51, indexed by
+// limb and lane. AVX2 has four lanes: it keeps a limb's low 26 bits at the lane's
+// index and the rest four words later. A limb can slightly exceed its radix.
+type elementVector [limbCount][maxLaneCount]uint64
+
+// setLane sets one lane of v to the low 255 bits of value, which may exceed p.
+func (b *backend) setLane(v *elementVector, lane int, value uint256) {
+	limbs := [limbCount]uint64{value[0], value[0]>>51 | value[1]<<13, value[1]>>38 | value[2]<<26, value[2]>>25 | value[3]<<39, value[3] >> 12}
+	for index, limb := range limbs {
+		if limb &= limbMask; b.laneCount == avx2LaneCount {
+			v[index][lane], v[index][lane+avx2LaneCount] = limb&(1<<lowHalfBits-1), limb>>lowHalfBits
+		} else {
+			v[index][lane] = limb
+		}
 	}
-	return encoded
 }
 
-func (v *elementVector) copyLane(lane int, source *elementVector, sourceLane int) {
-	for limb := range v {
-		v[limb][lane] = source[limb][sourceLane]
+// getLane returns the canonical value of one lane of v, in constant time.
+func (b *backend) getLane(v *elementVector, lane int) uint256 {
+	l0, l1, l2, l3, l4 := v[0][lane], v[1][lane], v[2][lane], v[3][lane], v[4][lane]
+	if b.laneCount == avx2LaneCount {
+		high := lane + avx2LaneCount
+		l0, l1, l2 = l0+v[0][high]<<lowHalfBits, l1+v[1][high]<<lowHalfBits, l2+v[2][high]<<lowHalfBits
+		l3, l4 = l3+v[3][high]<<lowHalfBits, l4+v[4][high]<<lowHalfBits
+	}
+	// The value is below 2p. It is at least p exactly if adding 19 carries into bit 255.
+	l0 += 19 * ((l4 + (l3+(l2+(l1+(l0+19)>>limbBits)>>limbBits)>>limbBits)>>limbBits) >> limbBits)
+	l1 += l0 >> limbBits
+	l2 += l1 >> limbBits
+	l3 += l2 >> limbBits
+	l4 += l3 >> limbBits
+	return uint256{l0&limbMask | l1<<51, l1&limbMask>>13 | l2<<38, l2&limbMask>>26 | l3<<25, l3&limbMask>>39 | l4&limbMask<<12}
+}
+
+func (b *backend) isZeroLane(v *elementVector, lane int) bool { return b.getLane(v, lane) == uint256{} }
+
+func (b *backend) copyLane(v *elementVector, lane int, source *elementVector, sourceLane int) {
+	for offset := 0; offset < maxLaneCount; offset += b.laneCount {
+		for limb := range v {
+			v[limb][lane+offset] = source[limb][sourceLane+offset]
+		}
 	}
 }
 
-// findZeroLanes reduces v and returns a bit mask of its lanes that are zero.
-func (v *elementVector) findZeroLanes() (mask uint8) {
-	reduceElement(v)
-	for lane := range laneCount {
-		mask |= uint8(((v[0][lane]|v[1][lane]|v[2][lane]|v[3][lane]|v[4][lane])-1)>>63) << lane
+// powerChain is an addition chain for 2^252 - 3. Each step squares the previous
+// result and multiplies it by an earlier one; result 0 is the base. The exponents
+// before the last are 2^n - 1 for n = 2, 4, 5, 10, 20, 25, 50, 100, 200, 250.
+var powerChain = [...]struct{ squaringCount, factor int }{
+	{1, 0}, {2, 1}, {1, 0}, {5, 3}, {10, 4}, {5, 3}, {25, 6}, {50, 7}, {100, 8}, {50, 7}, {2, 0},
+}
+
+// raisePower raises v to (p - 5) / 8 = 2^252 - 3.
+func (w *workspace) raisePower(v *elementVector) {
+	for index, step := range powerChain {
+		w.chain[index] = *v
+		w.squareElement(v, step.squaringCount)
+		w.multiplyElements(v, v, &w.chain[step.factor])
 	}
-	return mask
+}
+
+// invertElement raises v to p - 2 = 8 * (2^252 - 3) + 3, in constant time.
+func (w *workspace) invertElement(v *elementVector) {
+	w.raisePower(v)
+	w.squareElement(v, 3)
+	w.multiplyElements(v, v, &w.chain[1])
 }

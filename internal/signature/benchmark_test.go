@@ -47,7 +47,8 @@ func BenchmarkVerify(b *testing.B) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	for name, signer := range map[string]Signer{"platform": NewSigner(deriveKey(1)), "library": newLibrarySigner(deriveKey(1))} {
+	for name, tested := range implementations {
+		signer := tested.newSigner(deriveKey(1))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				signer.Sign([32]byte{1})

@@ -2,172 +2,136 @@ package signature
 
 import (
 	"math/bits"
-	"sync"
 	"unsafe"
-
-	"filippo.io/edwards25519"
 )
 
-// A comb table of a point P has rowCount rows; entry j of row i is j * 2^(20i) * P.
-// Each 20-bit chunk of a scalar is cut into signed digits that select entries of
-// its row. A multiplication then needs 15 doublings instead of 252.
 const (
-	rowBits  = 20
-	rowCount = 13
+	// maxStepCount bounds the vector additions of one call of appendSums.
+	maxStepCount = 2 * maxSpacing
 
-	keyRowSize  = 17 // digits of 5, 5, 5 and 5 bits
-	baseRowSize = 65 // digits of 7, 7 and 6 bits
-
-	keyComb   = 0
-	baseComb  = 1
-	combCount = 2
-
-	prefetchDistance = 3
+	prefetchDistance = 4
+	entrySize        = unsafe.Sizeof(combEntry{})
+	// columnGroupSize is how many columns extractColumns computes at once.
+	columnGroupSize = 16
 )
 
-// combSchedule lists the digits of both combs by descending weight.
-var combSchedule = [...]struct{ comb, shift, width int }{
-	{keyComb, 15, 5}, {baseComb, 14, 6}, {keyComb, 10, 5}, {baseComb, 7, 7},
-	{keyComb, 5, 5}, {keyComb, 0, 5}, {baseComb, 0, 7},
+// selection is, per lane, the address of an entry to add, plus 1 to subtract it.
+// No entry is on a stack, so the addresses stay valid.
+type selection [maxLaneCount]uintptr
+
+// combTerm is a table's point times a scalar that is less than the group order.
+type combTerm struct {
+	combTable
+	scalar    uint256
+	isNegated bool
 }
 
-// combBiases has the top bit of each digit set. After adding it to a chunk, every
-// signed digit is its bit field minus half its radix, with no carry to propagate.
-var combBiases = func() (biases [combCount]uint64) {
-	for _, digit := range combSchedule {
-		biases[digit.comb] |= 1 << (digit.shift + digit.width - 1)
+// combSchedule assigns the blocks of up to width sums to lanes. Block j of sum i has
+// the position j * width + i, in rows of one vector, so few sums need few rows.
+type combSchedule struct {
+	width, positionCount, columnCount int
+	// Column c has one step per row, from steps[c+1] to steps[c].
+	steps [maxSpacing + 1]uint8
+}
+
+func countBlocks(terms []combTerm) (blockCount int) {
+	for index := range terms {
+		blockCount = max(blockCount, terms[index].shape.blockCount)
 	}
-	return biases
-}()
-
-// combEntry is an affine point, in two cache lines.
-type combEntry struct {
-	yPlusX, yMinusX, scaledT [limbCount]uint64
-	_                        uint64
+	return blockCount
 }
 
-type keyTable [rowCount * keyRowSize]combEntry
-
-// rowVector is, per lane, a row of a comb table and its biased chunk. The tables
-// are global or outside the Go heap, so their addresses stay valid.
-type rowVector struct {
-	addresses [laneCount]uintptr
-	chunks    [laneCount]uint64
+func (b *backend) splitPosition(position int) (row, lane int) {
+	return position >> bits.TrailingZeros(uint(b.laneCount)), position & (b.laneCount - 1)
 }
 
-// selection is, per lane, an entry to add, or to subtract if its digit is negative.
-type selection struct {
-	_ [laneCount]uintptr
-	_ [laneCount]int64
+func (b *backend) planSchedule(termLists [][]combTerm) combSchedule {
+	schedule := combSchedule{width: 1 << bits.Len(uint(len(termLists[0])-1))}
+	var rowCounts [maxSpacing]uint8 // by the last column that needs them
+	for _, terms := range termLists {
+		for index := range terms {
+			shape := terms[index].shape
+			lastRow, _ := b.splitPosition(schedule.positionCount + (shape.blockCount-1)*schedule.width)
+			rowCounts[shape.spacing-1] = max(rowCounts[shape.spacing-1], uint8(lastRow+1))
+			schedule.columnCount = max(schedule.columnCount, shape.spacing)
+		}
+		schedule.positionCount += countBlocks(terms) * schedule.width
+	}
+	var rowCount uint8
+	for column := schedule.columnCount - 1; column >= 0; column-- {
+		rowCount = max(rowCount, rowCounts[column])
+		schedule.steps[column] = schedule.steps[column+1] + rowCount
+	}
+	return schedule
 }
 
-// getBaseTable returns the comb table of the negated base point.
-var getBaseTable = sync.OnceValue(func() []combEntry {
-	table := make([]combEntry, rowCount*baseRowSize)
-	negatedBase := new(edwards25519.Point).Negate(edwards25519.NewGeneratorPoint())
-	new(workspace).buildCombTable(table, [32]byte(negatedBase.Bytes()))
-	return table
-})
+// appendSums appends to w.sums a vector whose lane i is the sum of term i of each list.
+// If a point has a small-order component, the sum can be off by a small-order point.
+// The other lanes get arbitrary points on the curve.
+func (w *workspace) appendSums(termLists ...[]combTerm) {
+	schedule := w.planSchedule(termLists)
+	// All selections come first, so that addEntries can prefetch across columns.
+	var identities selection
+	for lane := range identities {
+		identities[lane] = uintptr(unsafe.Pointer(&identityEntry))
+	}
+	for step := range schedule.steps[0] {
+		w.selections[step] = identities
+	}
+	position := 0
+	for _, terms := range termLists {
+		for index := range terms {
+			w.selectEntries(&schedule, &terms[index], position+index)
+		}
+		position += countBlocks(terms) * schedule.width
+	}
 
-// buildCombTable fills table for encoded, which must be on the curve.
-func (w *workspace) buildCombTable(table []combEntry, encoded [32]byte) {
-	rowSize := len(table) / rowCount
-	multiples := make([]pointVector, rowSize)
-	source := w.decodePoint(encoded)
-	for firstRow := 0; firstRow < rowCount; firstRow += laneCount {
-		count := min(laneCount, rowCount-firstRow)
-		w.sum.spreadPowers(source, count, rowBits)
-		computeMultiples(multiples, &w.sum)
-		w.normalizePoints(multiples)
-		for index := range multiples {
-			p := &multiples[index]
-			addElements(&w.first, &p.y, &p.x)
-			subtractElements(&w.second, &p.y, &p.x)
-			multiplyElements(&p.t, &p.x, &p.y)
-			multiplyElements(&p.t, &p.t, &curve.twoD)
-			for lane := range count {
-				entry := &table[(firstRow+lane)*rowSize+index]
-				for limb := range limbCount {
-					entry.yPlusX[limb], entry.yMinusX[limb] = w.first[limb][lane], w.second[limb][lane]
-					entry.scaledT[limb] = p.t[limb][lane]
-				}
-			}
+	w.sums = append(w.sums, w.identity)
+	sum := &w.sums[len(w.sums)-1]
+	for column := schedule.columnCount - 1; column >= 0; column-- {
+		start, end := schedule.steps[column+1], schedule.steps[column]
+		if w.addEntries(sum, &w.selections[start], int(end-start)); column > 0 {
+			w.doublePoint(sum, 1)
+		}
+	}
+	w.foldLanes(sum, schedule.width, schedule.positionCount)
+}
+
+// selectEntries sets the selections of term, whose first block is at position.
+func (w *workspace) selectEntries(schedule *combSchedule, term *combTerm, position int) {
+	shape, blockSize := term.shape, term.shape.getBlockSize()
+	var digits signedDigits
+	digits.recodeScalar(&term.scalar, shape.blockCount*shape.toothCount*shape.spacing, term.isNegated)
+	var columns [maxSpacing]uint16
+	for block := range shape.blockCount {
+		for first := 0; first < shape.spacing; first += columnGroupSize {
+			digits.extractColumns((*[columnGroupSize]uint16)(columns[first:]), shape, block*shape.toothCount*shape.spacing+first)
+		}
+		row, lane := w.splitPosition(position + block*schedule.width)
+		entries, steps := term.entries[block*blockSize:][:blockSize], schedule.steps[1:][:shape.spacing]
+		if w.secretEntries != nil {
+			w.selectSecretEntries(entries, &columns, steps, row, lane)
+		} else {
+			selectPublicEntries(w.selections[row:], &entries[0], &columns, steps, lane)
 		}
 	}
 }
 
-// normalizePoints makes x and y affine with one inversion. It overwrites z and t.
-func (w *workspace) normalizePoints(points []pointVector) {
-	product := &w.first
-	*product = curve.one
-	for index := range points {
-		points[index].t = *product
-		multiplyElements(product, product, &points[index].z)
-	}
-	w.invertElement(product)
-	for index := len(points) - 1; index >= 0; index-- {
-		p := &points[index]
-		multiplyElements(&p.t, &p.t, product)
-		multiplyElements(product, product, &p.z)
-		multiplyElements(&p.x, &p.x, &p.t)
-		multiplyElements(&p.y, &p.y, &p.t)
+// Inlining would spill the loop's variables.
+//
+//go:noinline
+func selectPublicEntries(selections []selection, block *combEntry, columns *[maxSpacing]uint16, steps []uint8, lane int) {
+	for index, column := range columns[:len(steps)] {
+		selections[steps[index]][lane&(maxLaneCount-1)] = uintptr(unsafe.Pointer(block)) + uintptr(column>>1)*entrySize + uintptr(column&1)
 	}
 }
 
-// combLayout spreads the rows of up to width multiplications over all lanes, so
-// that a group of few signatures needs fewer steps. Multiplication i uses the
-// lanes congruent to i modulo width.
-type combLayout struct{ width, stepCount int }
-
-// resetRows prepares w.rows for count multiplications, with every digit zero.
-func (w *workspace) resetRows(count int) combLayout {
-	width := 1 << bits.Len(uint(count-1))
-	layout := combLayout{width: width, stepCount: (rowCount*width + laneCount - 1) / laneCount}
-	identityAddress := uintptr(unsafe.Pointer(&getBaseTable()[0]))
-	for comb := range w.rows {
-		rows := w.rows[comb][:layout.stepCount]
-		for lane := range laneCount {
-			rows[0].addresses[lane], rows[0].chunks[lane] = identityAddress, combBiases[comb]
-		}
-		for step := range rows {
-			rows[step] = rows[0]
-		}
+// selectSecretEntries selects copies of the entries, whose addresses reveal nothing.
+func (w *workspace) selectSecretEntries(block []combEntry, columns *[maxSpacing]uint16, steps []uint8, row, lane int) {
+	for index, column := range columns[:len(steps)] {
+		step := int(steps[index]) + row
+		entry := &w.secretEntries[step*w.laneCount+lane]
+		copyEntry(entry, (*[secretBlockSize]combEntry)(block), uint64(column>>1))
+		w.selections[step][lane] = uintptr(unsafe.Pointer(entry)) + uintptr(column&1)
 	}
-	return layout
-}
-
-// setRows makes multiplication index add scalar, below 2^253, times table's point.
-func (w *workspace) setRows(layout combLayout, index, comb int, table []combEntry, scalar *[32]byte) {
-	rows, bias, rowSize := &w.rows[comb], combBiases[comb], len(table)/rowCount
-	var chunk uint64
-	for row := range rowCount {
-		chunk = chunk>>rowBits + extractBits(scalar, row*rowBits)&(1<<rowBits-1) + bias
-		position := uint(row*layout.width + index)
-		target, lane := &rows[position/laneCount], position%laneCount
-		target.addresses[lane], target.chunks[lane] = uintptr(unsafe.Pointer(&table[row*rowSize])), chunk
-	}
-}
-
-// sumRows sets lane i of w.sum to multiplication i, over the combs from firstComb.
-func (w *workspace) sumRows(layout combLayout, firstComb int) {
-	// All selections come first, so that addEntries can prefetch across digits.
-	next := 0
-	for _, digit := range combSchedule {
-		if digit.comb >= firstComb {
-			selectEntries(&w.selections[next], &w.rows[digit.comb][0], layout.stepCount, digit.shift, digit.width)
-			next += layout.stepCount
-		}
-	}
-	w.sum = curve.identity
-	next, shift := 0, 0
-	for _, digit := range combSchedule {
-		if digit.comb >= firstComb {
-			if shift > digit.shift {
-				doublePoint(&w.sum, shift-digit.shift)
-			}
-			addEntries(&w.sum, &w.selections[next], layout.stepCount)
-			next, shift = next+layout.stepCount, digit.shift
-		}
-	}
-	w.foldSum(layout.width)
 }

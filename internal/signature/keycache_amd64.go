@@ -1,7 +1,6 @@
 package signature
 
 import (
-	"hash/maphash"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -10,124 +9,148 @@ import (
 )
 
 const (
-	// maxCachedKeys bounds a verifier's comb tables to 14 MiB.
-	maxCachedKeys = 512
-	// A key gets a table after minUseCount valid signatures, which have then cost
+	// These bound a verifier's tables to 6 MiB and 12 MiB.
+	maxNarrowTables = 8192
+	maxWideTables   = 512
+	// A key gets a wide table after minWideUseCount valid signatures, which have then cost
 	// about as much extra as building it. So no sequence of keys can thrash the cache.
-	minUseCount = 16
-	// missCounterCount is the size of the hashed array of uncached keys' use counts.
-	missCounterCount = 1 << 13
+	minWideUseCount = 32
 	// agingInterval is the number of signatures after which all counts are halved.
-	agingInterval = 1 << 16
+	agingInterval = 1 << 17
 )
 
-// keyCache holds comb tables for the most frequently used public keys.
+// keyCache keeps the narrow table of each key that has made a valid signature, while
+// there is room, and wide tables for the most frequently used keys.
 type keyCache struct {
 	mutex         sync.Mutex
-	capacity      int
-	entries       []cachedKey // never reallocated
-	entriesByKey  map[[32]byte]*cachedKey
-	tables        []keyTable
-	seed          maphash.Seed
-	missCounts    [missCounterCount]uint32
-	evictionIndex int
+	narrow, wide  tableCache
 	usesSinceAged int
+}
+
+// tableCache holds the tables of one shape, outside the Go heap.
+type tableCache struct {
+	shape         *combShape
+	capacity      int
+	keys          []cachedKey // never reallocated
+	indexesByKey  map[[32]byte]int32
+	entries       []combEntry
+	evictionIndex int
 }
 
 type cachedKey struct {
 	publicKey [32]byte
-	table     *keyTable
 	useCount  uint32
 	pinCount  uint32 // a pinned table is being read or built, and is not evicted
 	isBuilt   bool
 }
 
-func newKeyCache(capacity int) *keyCache {
-	return &keyCache{capacity: capacity, entriesByKey: map[[32]byte]*cachedKey{}, seed: maphash.MakeSeed()}
+// itemKey is the table of a public key. cached is nil unless the table is pinned in a cache.
+type itemKey struct {
+	combTable
+	cached *cachedKey
 }
 
-// pinKeys sets keys[i] to the entry of items[i], if it has one.
-func (c *keyCache) pinKeys(items []Item, keys []*cachedKey) {
+func newKeyCache(narrowCapacity, wideCapacity int) *keyCache {
+	return &keyCache{
+		narrow: tableCache{shape: narrowShape, capacity: narrowCapacity},
+		wide:   tableCache{shape: wideShape, capacity: wideCapacity},
+	}
+}
+
+// pinKeys sets keys[i] to the widest table of items[i], or to the zero value.
+func (c *keyCache) pinKeys(items []Item, keys []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range items {
-		if entry := c.entriesByKey[items[index].PublicKey]; entry != nil && entry.isBuilt {
-			entry.pinCount++
-			keys[index] = entry
+		if keys[index] = c.wide.pinKey(&items[index].PublicKey); keys[index].cached == nil {
+			keys[index] = c.narrow.pinKey(&items[index].PublicKey)
 		}
 	}
 }
 
-// unpinKeys reverses pinKeys and counts the uses. It returns the newly admitted
-// entries; the caller must build each one's table and call publishKey.
-func (c *keyCache) unpinKeys(items []Item, keys []*cachedKey, valid []bool) (admitted []*cachedKey) {
+// unpinKeys reverses pinKeys, counts the valid uses and copies their new narrow tables.
+// The caller must build the returned wide tables and call publishKeys.
+func (c *keyCache) unpinKeys(items []Item, keys []itemKey, valid []bool) (promoted []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range items {
-		if entry := keys[index]; entry != nil {
-			entry.pinCount--
-			entry.useCount++
-		} else if valid[index] {
-			if entry := c.maybeAdmitKey(&items[index].PublicKey); entry != nil {
-				admitted = append(admitted, entry)
+		key, publicKey := &keys[index], &items[index].PublicKey
+		if key.cached != nil {
+			key.cached.pinCount--
+		}
+		if !valid[index] {
+			continue
+		}
+		if key.cached == nil {
+			if admitted := c.narrow.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: 1, isBuilt: true}); admitted.cached != nil {
+				copy(admitted.entries, key.entries)
+			}
+		} else if key.cached.useCount++; key.shape == narrowShape && key.cached.useCount >= minWideUseCount {
+			if admitted := c.wide.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: key.cached.useCount, pinCount: 1}); admitted.cached != nil {
+				promoted, key.cached.useCount = append(promoted, admitted), 0
 			}
 		}
 	}
 	if c.usesSinceAged += len(items); c.usesSinceAged >= agingInterval {
 		c.halveCounts()
 	}
-	return admitted
+	return promoted
 }
 
-func (c *keyCache) publishKey(entry *cachedKey) {
+func (c *keyCache) publishKeys(keys []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry.pinCount--
-	entry.isBuilt = true
-}
-
-func (c *keyCache) maybeAdmitKey(publicKey *[32]byte) *cachedKey {
-	useCount := &c.missCounts[maphash.Bytes(c.seed, publicKey[:])%missCounterCount]
-	if *useCount++; *useCount < minUseCount || c.entriesByKey[*publicKey] != nil {
-		return nil
+	for _, key := range keys {
+		key.cached.pinCount--
+		key.cached.isBuilt = true
 	}
-	entry := c.reclaimEntry(*useCount)
-	if entry != nil {
-		*entry = cachedKey{publicKey: *publicKey, table: entry.table, useCount: *useCount, pinCount: 1}
-		c.entriesByKey[*publicKey] = entry
-		*useCount = 0
-	}
-	return entry
-}
-
-// reclaimEntry returns an unused entry, or evicts the next one in circular order if
-// it has less than half of useCount. Otherwise it returns nil.
-func (c *keyCache) reclaimEntry(useCount uint32) *cachedKey {
-	if c.tables == nil {
-		memory := offheap.Allocate(c.capacity * int(unsafe.Sizeof(keyTable{})))
-		runtime.AddCleanup(c, offheap.Free, memory)
-		c.tables = unsafe.Slice((*keyTable)(unsafe.Pointer(&memory[0])), c.capacity)
-		c.entries = make([]cachedKey, 0, c.capacity)
-	}
-	if count := len(c.entries); count < c.capacity {
-		c.entries = append(c.entries, cachedKey{table: &c.tables[count]})
-		return &c.entries[count]
-	}
-	c.evictionIndex = (c.evictionIndex + 1) % c.capacity
-	entry := &c.entries[c.evictionIndex]
-	if entry.pinCount > 0 || 2*entry.useCount >= useCount {
-		return nil
-	}
-	delete(c.entriesByKey, entry.publicKey)
-	return entry
 }
 
 func (c *keyCache) halveCounts() {
 	c.usesSinceAged = 0
-	for index := range c.missCounts {
-		c.missCounts[index] /= 2
+	for _, keys := range [][]cachedKey{c.narrow.keys, c.wide.keys} {
+		for index := range keys {
+			keys[index].useCount /= 2
+		}
 	}
-	for index := range c.entries {
-		c.entries[index].useCount /= 2
+}
+
+func (c *tableCache) getKey(index int) itemKey {
+	size := c.shape.countEntries()
+	return itemKey{combTable{c.shape, c.entries[index*size:][:size]}, &c.keys[index]}
+}
+
+func (c *tableCache) pinKey(publicKey *[32]byte) itemKey {
+	index, found := c.indexesByKey[*publicKey]
+	if !found || !c.keys[index].isBuilt {
+		return itemKey{}
 	}
+	c.keys[index].pinCount++
+	return c.getKey(int(index))
+}
+
+// maybeAdmitKey gives a new key an unused table, or the next one in circular order if
+// that has less than half of the key's useCount. Otherwise it returns the zero value.
+func (c *tableCache) maybeAdmitKey(key cachedKey) itemKey {
+	if c.keys == nil {
+		memory := offheap.Allocate(c.capacity * c.shape.countEntries() * int(entrySize))
+		runtime.AddCleanup(c, offheap.Free, memory)
+		c.entries = unsafe.Slice((*combEntry)(unsafe.Pointer(&memory[0])), c.capacity*c.shape.countEntries())
+		c.keys, c.indexesByKey = make([]cachedKey, 0, c.capacity), map[[32]byte]int32{}
+	}
+	if _, found := c.indexesByKey[key.publicKey]; found {
+		return itemKey{}
+	}
+	index := len(c.keys)
+	if index < c.capacity {
+		c.keys = c.keys[:index+1]
+	} else {
+		index, c.evictionIndex = c.evictionIndex, (c.evictionIndex+1)%c.capacity
+		if victim := &c.keys[index]; victim.pinCount > 0 || 2*victim.useCount >= key.useCount {
+			return itemKey{}
+		}
+		delete(c.indexesByKey, c.keys[index].publicKey)
+	}
+	c.keys[index], c.indexesByKey[key.publicKey] = key, int32(index)
+	return c.getKey(index)
 }

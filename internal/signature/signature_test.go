@@ -16,7 +16,7 @@ import (
 )
 
 // cachingRepetitions is enough verifications of a key for any verifier to cache it.
-const cachingRepetitions = 20
+const cachingRepetitions = 40
 
 func hashNumber(number uint64) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(nil, number))
@@ -32,8 +32,23 @@ func signItem(keyNumber, digestNumber uint64) Item {
 	return Item{PublicKey: signer.PublicKey(), Digest: digest, Signature: signer.Sign(digest)}
 }
 
+type implementation struct {
+	newVerifier func() Verifier
+	newSigner   func(ed25519.PrivateKey) Signer
+}
+
+// implementations also gets each vector backend that the processor supports.
+var implementations = map[string]implementation{"library": {
+	newVerifier: func() Verifier { return newLibraryVerifier() },
+	newSigner:   func(privateKey ed25519.PrivateKey) Signer { return newLibrarySigner(privateKey) },
+}}
+
 func newVerifiers() map[string]Verifier {
-	return map[string]Verifier{"platform": NewVerifier(), "library": newLibraryVerifier()}
+	verifiers := map[string]Verifier{}
+	for name, tested := range implementations {
+		verifiers[name] = tested.newVerifier()
+	}
+	return verifiers
 }
 
 func verifyWithReference(item Item) bool {
@@ -134,8 +149,8 @@ func TestZIP215EdgeCases(t *testing.T) {
 		rejected = append(rejected, variants...)
 	}
 	for _, verifier := range newVerifiers() {
-		// Each key has at least 8 accepted cases, so the last round uses cached keys.
-		for range 4 {
+		// Each key has at least 8 accepted cases, so the last round uses wide tables.
+		for range 2 + cachingRepetitions/8 {
 			checkVerdicts(t, verifier, rejected, func(Item) bool { return false })
 			checkVerdicts(t, verifier, accepted, func(Item) bool { return true })
 		}
@@ -174,6 +189,19 @@ func TestBatchesOfEverySizeMatchReference(t *testing.T) {
 			for group := range slices.Chunk(fewKeys, 1+size%9) {
 				checkVerdicts(t, verifier, group, verifyWithReference)
 			}
+		}
+	}
+}
+
+// A zero in the inversion that a batch shares would make the expected R of other items zero.
+func TestZeroCommitmentIsRejectedAmongMalformedItems(t *testing.T) {
+	forged := signItem(1, 1)
+	clear(forged.Signature[:32])
+	for _, verifier := range newVerifiers() {
+		for count := range 40 {
+			items := slices.Repeat([]Item{forged}, count)
+			checkVerdicts(t, verifier, items, func(Item) bool { return false })
+			checkVerdicts(t, verifier, append(items, Item{PublicKey: [32]byte{2}}), func(Item) bool { return false })
 		}
 	}
 }
@@ -226,20 +254,27 @@ func FuzzSign(f *testing.F) {
 	f.Fuzz(func(t *testing.T, keyNumber, digestNumber uint64) {
 		privateKey, digest := deriveKey(keyNumber), hashNumber(digestNumber)
 		expected := [64]byte(ed25519.Sign(privateKey, digest[:]))
-		for _, signer := range []Signer{NewSigner(privateKey), newLibrarySigner(privateKey)} {
+		for name, tested := range implementations {
+			signer := tested.newSigner(privateKey)
 			if actual := signer.Sign(digest); actual != expected || signer.PublicKey() != [32]byte(privateKey[32:]) {
-				t.Errorf("%T: signature is %x, expected %x", signer, actual, expected)
+				t.Errorf("%s: signature is %x, expected %x", name, actual, expected)
 			}
 		}
 	})
 }
 
 func TestSignBatchMatchesLibrary(t *testing.T) {
+	for name, tested := range implementations {
+		t.Run(name, func(t *testing.T) { checkSignBatch(t, tested.newSigner) })
+	}
+}
+
+func checkSignBatch(t *testing.T, newSigner func(ed25519.PrivateKey) Signer) {
 	for size := range uint64(70) {
 		var signers []Signer
 		var items, expected []Item
 		for number := range size {
-			signers = append(signers, NewSigner(deriveKey(number)))
+			signers = append(signers, newSigner(deriveKey(number)))
 			items, expected = append(items, Item{Digest: hashNumber(size + number)}), append(expected, signItem(number, size+number))
 		}
 		if size == 50 {

@@ -3,53 +3,37 @@ package signature
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
-	"sync"
+	"slices"
 
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tevora-clearing/tessera/internal/hashing"
 )
 
-const digitsPerLane = windowDigitCount / laneCount
-
-// getSigningTable returns the multiples of 2^(32 * lane) times the base point.
-var getSigningTable = sync.OnceValue(func() []windowTable {
-	w, tables := new(workspace), make([]windowTable, 1)
-	base := w.decodePoint([32]byte(edwards25519.NewGeneratorPoint().Bytes()))
-	w.sum.spreadPowers(base, laneCount, digitsPerLane*windowBits)
-	computeMultiples(tables[0][:], &w.sum)
-	return tables
-})
-
-// getBatchSigningTables returns one table per lane of getSigningTable, with that
-// lane's points in all lanes.
-var getBatchSigningTables = sync.OnceValue(func() []windowTable {
-	source, tables := &getSigningTable()[0], make([]windowTable, laneCount)
-	for sourceLane := range tables {
-		for multiple := range source {
-			for lane := range laneCount {
-				tables[sourceLane][multiple].copyLane(lane, &source[multiple], sourceLane)
-			}
-		}
-	}
-	return tables
-})
+// maxSigningGroupSize is how many signatures share one inversion.
+const maxSigningGroupSize = 64
 
 // vectorSigner produces RFC 8032 signatures. No branch and no memory address
 // depends on a secret.
 type vectorSigner struct {
+	backend     *backend
 	publicKey   [32]byte
 	secret      scalar.Scalar
 	noncePrefix [32]byte
 }
 
 func newPlatformSigner(privateKey ed25519.PrivateKey) Signer {
-	if !hasIFMA {
+	if len(backends) == 0 {
 		return newLibrarySigner(privateKey)
 	}
+	return newVectorSigner(backends[0], privateKey)
+}
+
+func newVectorSigner(b *backend, privateKey ed25519.PrivateKey) *vectorSigner {
 	expanded := sha512.Sum512(privateKey.Seed())
 	expanded[0] &= 248
 	expanded[31] = expanded[31]&127 | 64
-	signer := &vectorSigner{publicKey: [32]byte(privateKey[ed25519.SeedSize:]), noncePrefix: [32]byte(expanded[32:])}
+	signer := &vectorSigner{backend: b, publicKey: [32]byte(privateKey[ed25519.SeedSize:]), noncePrefix: [32]byte(expanded[32:])}
 	_, _ = signer.secret.SetBytesModOrder(expanded[:32]) // fails only for a wrong length
 	return signer
 }
@@ -69,76 +53,72 @@ func signPlatformBatch(signers []Signer, items []Item) {
 			return
 		}
 	}
-	for start := 0; start < len(items); start += maxDecodedPoints {
-		signGroup(signers[start:], items[start:min(start+maxDecodedPoints, len(items))])
+	for group := range slices.Chunk(items, maxSigningGroupSize) {
+		signGroup(signers, group)
+		signers = signers[len(group):]
 	}
 }
 
-// signGroup signs up to maxDecodedPoints items with one field inversion.
+func newSigningWorkspace(b *backend) *workspace {
+	w := newWorkspace(b)
+	w.secretEntries = make([]combEntry, signingShape.blockCount*signingShape.spacing*b.laneCount)
+	return w
+}
+
 func signGroup(signers []Signer, items []Item) {
-	var nonces [maxDecodedPoints]scalar.Scalar
-	for index := range items {
-		var message [64]byte
-		copy(message[:], signers[index].(*vectorSigner).noncePrefix[:])
-		copy(message[32:], items[index].Digest[:])
-		nonces[index] = reduceDigest(sha512.Sum512(message[:]))
+	pool := &signers[0].(*vectorSigner).backend.signerPool
+	w := pool.Get().(*workspace)
+	defer pool.Put(w)
+	var nonces [maxSigningGroupSize]uint256
+	w.sums = w.sums[:0]
+	for start := 0; start < len(items); start += w.laneCount {
+		w.commitToNonces(nonces[start:], signers[start:], items[start:min(start+w.laneCount, len(items))])
 	}
-	w := workspacePool.Get().(*workspace)
-	defer workspacePool.Put(w)
-	w.encodeBaseMultiples(nonces[:len(items)])
-	for index := range items {
-		item, signer := &items[index], signers[index].(*vectorSigner)
-		item.PublicKey = signer.publicKey
-		copy(item.Signature[:], w.encodings[index][:])
-		challengeInput := item.encodeChallengeInput()
-		response := reduceDigest(sha512.Sum512(challengeInput[:]))
-		response.Add(response.Mul(&response, &signer.secret), &nonces[index])
-		*(*[32]byte)(item.Signature[32:]) = encodeScalar(response)
+	w.normalizePoints(w.sums)
+	for vector := range w.sums {
+		start := vector * w.laneCount
+		w.completeSignatures(&w.sums[vector], nonces[start:], signers[start:], items[start:min(start+w.laneCount, len(items))])
 	}
 }
 
-// encodeBaseMultiples sets w.encodings[i] to factors[i] times the base point.
-func (w *workspace) encodeBaseMultiples(factors []scalar.Scalar) {
-	points := w.points[:countVectors(len(factors))]
-	for vector := range points {
-		if lanes := getLanes(factors, vector); len(lanes) == 1 {
-			w.multiplyBaseAcrossLanes(lanes[0])
-		} else {
-			w.multiplyBasePerLane(lanes)
-		}
-		points[vector] = w.sum
+// commitToNonces sets the nonce r of one item per lane, and appends R = r*B to w.sums.
+func (w *workspace) commitToNonces(nonces []uint256, signers []Signer, items []Item) {
+	var messages [maxLaneCount][96]byte
+	var digests [maxLaneCount][64]byte
+	for lane := range items {
+		copy(messages[lane][:], signers[lane].(*vectorSigner).noncePrefix[:])
+		copy(messages[lane][32:], items[lane].Digest[:])
 	}
-	w.normalizePoints(points)
-	for vector := range points {
-		p := &points[vector]
-		reduceElement(&p.x)
-		reduceElement(&p.y)
-		for lane := range getLanes(factors, vector) {
-			encoded := &w.encodings[vector*laneCount+lane]
-			*encoded = p.y.encodeLane(lane)
-			encoded[31] |= byte(p.x[0][lane]) << 7
-		}
+	hashing.Sum512Batch(digests[:], messages[:len(items)], 64)
+	var terms [maxLaneCount]combTerm
+	for lane := range items {
+		nonces[lane] = reduceWide(&digests[lane])
+		terms[lane] = combTerm{combTable: w.getSigningTable(), scalar: nonces[lane]}
 	}
-	// The verifier, which is not constant-time, reuses the workspace.
-	clear(w.digits[:])
-	clear(points)
-	w.sum, w.addend = pointVector{}, pointVector{}
+	w.appendSums(terms[:len(items)])
 }
 
-// multiplyBaseAcrossLanes sets lane 0 of w.sum, with 32 bits of factor per lane.
-func (w *workspace) multiplyBaseAcrossLanes(factor scalar.Scalar) {
-	encoded := encodeScalar(factor)
-	for position, digit := range recodeWindows(&encoded) {
-		w.digits[position%digitsPerLane][position/digitsPerLane] = int64(digit)
+// completeSignatures sets the key and signature of one item per lane, given the normalized R.
+func (w *workspace) completeSignatures(commitments *pointVector, nonces []uint256, signers []Signer, items []Item) {
+	var messages [maxLaneCount][96]byte
+	var digests [maxLaneCount][64]byte
+	for lane := range items {
+		commitment := w.encodePoint(commitments, lane)
+		commitment.encodeInto(items[lane].Signature[:32])
+		items[lane].PublicKey = signers[lane].(*vectorSigner).publicKey
+		messages[lane] = items[lane].encodeChallengeInput()
 	}
-	w.multiplyWindows(getSigningTable(), digitsPerLane)
-	w.foldSum(1)
+	hashing.Sum512Batch(digests[:], messages[:len(items)], len(messages[0]))
+	for lane := range items {
+		challenge, nonce := convertScalar(reduceWide(&digests[lane])), convertScalar(nonces[lane])
+		response := challenge.Add(challenge.Mul(&challenge, &signers[lane].(*vectorSigner).secret), &nonce)
+		*(*[32]byte)(items[lane].Signature[32:]) = encodeScalar(*response)
+	}
 }
 
-// multiplyBasePerLane sets one lane of w.sum for each of factors.
-func (w *workspace) multiplyBasePerLane(factors []scalar.Scalar) {
-	for lane, factor := range factors {
-		w.setDigits(lane, encodeScalar(factor))
-	}
-	w.multiplyWindows(getBatchSigningTables(), digitsPerLane)
+func convertScalar(value uint256) (converted scalar.Scalar) {
+	var encoded [32]byte
+	value.encodeInto(encoded[:])
+	_, _ = converted.SetBits(encoded[:]) // fails only for a wrong length
+	return converted
 }

@@ -2,159 +2,159 @@ package signature
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	"golang.org/x/sys/cpu"
 
 	"github.com/tevora-clearing/tessera/internal/hashing"
 )
 
-// maxVectorBatchSize is how many items are sorted into cached and uncached at once.
+// maxVectorBatchSize is how many items share one inversion.
 const maxVectorBatchSize = 256
 
-// hasIFMA is false under GODEBUG=cpu.avx512ifma=off, which selects the library.
-var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
-
-var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
-
-// vectorVerifier checks 8 * (R + k*A - s*B) = 0 for eight signatures at a time, one
-// per AVX-512 lane. There is no combined batch equation, so an invalid signature
-// costs the same as a valid one and has no effect on the others.
+// vectorVerifier computes s*B - k*A for one signature per lane, and compares it with R.
+// There is no combined batch equation, so an invalid signature costs only one more
+// square root, and no other signature is verified again.
 type vectorVerifier struct {
+	*backend
 	keys *keyCache
 }
 
 func newPlatformVerifier() Verifier {
-	if !hasIFMA {
+	if len(backends) == 0 {
 		return newLibraryVerifier()
 	}
-	return &vectorVerifier{keys: newKeyCache(maxCachedKeys)}
+	return &vectorVerifier{backends[0], newKeyCache(maxNarrowTables, maxWideTables)}
 }
 
 // vectorBatch is the state of one call of VerifyBatch.
 type vectorBatch struct {
 	*workspace
-	items []Item
-	valid []bool
-	keys  [maxVectorBatchSize]*cachedKey
+	keys [maxVectorBatchSize]itemKey
+	// indexes lists the well-formed items in the order of their lanes.
+	indexes []int
+
+	// These describe the distinct keys that are not cached.
+	newKeys    []uint256
+	newTables  []combTable
+	newEntries []combEntry
 }
 
 func (v *vectorVerifier) VerifyBatch(items []Item, valid []bool) {
-	w := workspacePool.Get().(*workspace)
-	defer workspacePool.Put(w)
-	for start := 0; start < len(items); start += maxVectorBatchSize {
-		end := min(start+maxVectorBatchSize, len(items))
-		batch := vectorBatch{workspace: w, items: items[start:end], valid: valid[start:end]}
-		v.keys.pinKeys(batch.items, batch.keys[:])
-		batch.verifyItems()
-		for _, entry := range v.keys.unpinKeys(batch.items, batch.keys[:], batch.valid) {
-			w.buildCombTable(entry.table[:], entry.publicKey)
-			v.keys.publishKey(entry)
+	b := v.verifierPool.Get().(*vectorBatch)
+	defer v.verifierPool.Put(b)
+	for group := range slices.Chunk(items, maxVectorBatchSize) {
+		v.keys.pinKeys(group, b.keys[:])
+		b.buildMissingTables(group)
+		b.verifyItems(group, valid)
+		if promoted := v.keys.unpinKeys(group, b.keys[:], valid); len(promoted) > 0 {
+			b.buildPromotedTables(promoted)
+			v.keys.publishKeys(promoted)
+		}
+		// The pool must not keep addresses in the cache, whose memory is freed with v.
+		clear(b.keys[:len(group)])
+		valid = valid[len(group):]
+	}
+}
+
+func (b *vectorBatch) buildMissingTables(items []Item) {
+	var tableIndexes [maxVectorBatchSize]uint8
+	b.newKeys, b.newTables = b.newKeys[:0], b.newTables[:0]
+	for index := range items {
+		if b.keys[index].cached == nil {
+			key := decodeUint256(items[index].PublicKey[:])
+			tableIndex := slices.Index(b.newKeys, key)
+			if tableIndex < 0 {
+				tableIndex, b.newKeys = len(b.newKeys), append(b.newKeys, key)
+			}
+			tableIndexes[index] = uint8(tableIndex)
+		}
+	}
+	entryCount := len(b.newKeys) * narrowShape.countEntries()
+	b.newEntries = slices.Grow(b.newEntries[:0], entryCount)[:entryCount]
+	for entries := range slices.Chunk(b.newEntries, narrowShape.countEntries()) {
+		b.newTables = append(b.newTables, combTable{narrowShape, entries})
+	}
+	b.buildTables(b.newTables, b.newKeys)
+	for index := range items {
+		if b.keys[index].cached == nil {
+			b.keys[index].combTable = b.newTables[tableIndexes[index]]
 		}
 	}
 }
 
-func countVectors(valueCount int) int { return (valueCount + laneCount - 1) / laneCount }
+func (b *vectorBatch) buildPromotedTables(keys []itemKey) {
+	tables, encodings := make([]combTable, len(keys)), make([]uint256, len(keys))
+	for index, key := range keys {
+		tables[index], encodings[index] = key.combTable, decodeUint256(key.cached.publicKey[:])
+	}
+	b.buildTables(tables, encodings)
+}
 
-func (b *vectorBatch) verifyItems() {
-	indexes := b.itemIndexes[:len(b.items)]
-	uncachedCount, firstCached := 0, len(indexes)
-	for index := range b.items {
-		if b.keys[index] == nil {
-			indexes[uncachedCount] = uint8(index)
-			uncachedCount++
-		} else {
-			firstCached--
-			indexes[firstCached] = uint8(index)
+func (b *vectorBatch) verifyItems(items []Item, valid []bool) {
+	clear(valid[:len(items)])
+	// A vector takes as long as its narrowest table, so equal shapes go together.
+	b.indexes, b.sums = b.indexes[:0], b.sums[:0]
+	for _, shape := range []*combShape{narrowShape, wideShape} {
+		for index := range items {
+			if b.keys[index].shape == shape && scalar.ScMinimalVartime(items[index].Signature[32:]) {
+				b.indexes = append(b.indexes, index)
+			}
 		}
 	}
-	// The spare lanes of the last uncached vector take cached items at no cost.
-	boundary := min(countVectors(uncachedCount)*laneCount, len(indexes))
-	for group := range slices.Chunk(indexes[:boundary], maxDecodedPoints/2) {
-		b.verifyUncached(group)
+	for lanes := range slices.Chunk(b.indexes, b.laneCount) {
+		b.appendCommitments(items, lanes)
 	}
-	for group := range slices.Chunk(indexes[boundary:], maxDecodedPoints) {
-		b.verifyCached(group)
-	}
-}
-
-func getLanes[T any](values []T, vector int) []T {
-	return values[vector*laneCount : min((vector+1)*laneCount, len(values))]
-}
-
-func (b *vectorBatch) verifyCached(indexes []uint8) {
-	vectorCount := countVectors(len(indexes))
-	for position, index := range indexes {
-		b.encodings[position] = [32]byte(b.items[index].Signature[:32])
-	}
-	validLanes := b.decodePoints(vectorCount)
-	for vector := range vectorCount {
-		lanes := getLanes(indexes, vector)
-		layout := b.setBaseRows(lanes)
-		challenges := b.computeChallenges(lanes)
+	b.normalizePoints(b.sums)
+	sums := b.sums
+	for lanes := range slices.Chunk(b.indexes, b.laneCount) {
+		var commitments [maxLaneCount]uint256
 		for lane, index := range lanes {
-			b.setRows(layout, lane, keyComb, b.keys[index].table[:], &challenges[lane])
+			commitments[lane] = decodeUint256(items[index].Signature[:32])
 		}
-		b.sumRows(layout, keyComb)
-		b.checkEquation(lanes, &b.points[vector], validLanes[vector])
-	}
-}
-
-func (b *vectorBatch) verifyUncached(indexes []uint8) {
-	vectorCount := countVectors(len(indexes))
-	for position, index := range indexes {
-		b.encodings[position] = [32]byte(b.items[index].Signature[:32])
-		b.encodings[vectorCount*laneCount+position] = b.items[index].PublicKey
-	}
-	validLanes := b.decodePoints(2 * vectorCount)
-	for vector := range vectorCount {
-		lanes, otherTerms := getLanes(indexes, vector), &b.points[vector]
-		b.sumRows(b.setBaseRows(lanes), baseComb)
-		otherTerms.addPoint(&b.sum)
-		challenges := b.computeChallenges(lanes)
-		for lane := range lanes {
-			b.setDigits(lane, challenges[lane])
+		isEqual := b.compareCommitments(&sums[0], commitments[:len(lanes)])
+		for lane, index := range lanes {
+			valid[index] = isEqual[lane]
 		}
-		computeMultiples(b.multiples[0][:], &b.points[vectorCount+vector])
-		b.multiplyWindows(b.multiples[:], windowDigitCount)
-		b.checkEquation(lanes, otherTerms, validLanes[vector]&validLanes[vectorCount+vector])
+		sums = sums[1:]
 	}
 }
 
-// setBaseRows sets up the terms -s*B, and sets b.valid to whether s is canonical.
-func (b *vectorBatch) setBaseRows(lanes []uint8) combLayout {
-	layout, table := b.resetRows(len(lanes)), getBaseTable()
+// appendCommitments appends s*B - k*A, with k = SHA-512(R, A, digest), to b.sums.
+func (b *vectorBatch) appendCommitments(items []Item, lanes []int) {
+	var messages [maxLaneCount][96]byte
+	var digests [maxLaneCount][64]byte
 	for lane, index := range lanes {
-		s := (*[32]byte)(b.items[index].Signature[32:])
-		if b.valid[index] = scalar.ScMinimalVartime(s[:]); b.valid[index] {
-			b.setRows(layout, lane, baseComb, table, s)
-		}
+		messages[lane] = items[index].encodeChallengeInput()
 	}
-	return layout
+	hashing.Sum512Batch(digests[:], messages[:len(lanes)], len(messages[0]))
+	var keyTerms, baseTerms [maxLaneCount]combTerm
+	baseTable := b.getBaseTable()
+	for lane, index := range lanes {
+		keyTerms[lane] = combTerm{combTable: b.keys[index].combTable, scalar: reduceWide(&digests[lane]), isNegated: true}
+		baseTerms[lane] = combTerm{combTable: baseTable, scalar: decodeUint256(items[index].Signature[32:])}
+	}
+	b.appendSums(keyTerms[:len(lanes)], baseTerms[:len(lanes)])
 }
 
-// checkEquation clears b.valid unless 8 * (b.sum + otherTerms) is the identity. The
-// points with x = 0 are those of order 1 and 2, so two doublings are enough.
-func (b *vectorBatch) checkEquation(lanes []uint8, otherTerms *pointVector, validLanes uint8) {
-	b.sum.addPoint(otherTerms)
-	doublePoint(&b.sum, 2)
-	validLanes &= b.sum.x.findZeroLanes()
-	for lane, index := range lanes {
-		b.valid[index] = b.valid[index] && validLanes>>lane&1 == 1
+// compareCommitments returns the lanes in which the encoded R is on the curve and
+// 8 * (expected - R) is the identity. expected is normalized. It overwrites both arguments.
+func (w *workspace) compareCommitments(expected *pointVector, commitments []uint256) (isEqual [maxLaneCount]bool) {
+	// An honest signer's R is the canonical encoding of expected, and needs no decoding.
+	for lane := range commitments {
+		isEqual[lane] = w.encodePoint(expected, lane) == commitments[lane]
+		commitments[lane][3] ^= signBit
 	}
-}
-
-// computeChallenges returns each lane's k = SHA-512(R, A, digest) modulo the group order.
-func (b *vectorBatch) computeChallenges(lanes []uint8) (challenges [laneCount][32]byte) {
-	var messages [laneCount][96]byte
-	var digests [laneCount][64]byte
-	for lane, index := range lanes {
-		messages[lane] = b.items[index].encodeChallengeInput()
+	if !slices.Contains(isEqual[:len(commitments)], false) {
+		return isEqual
 	}
-	hashing.Sum512Batch(digests[:], messages[:len(lanes)])
-	for lane := range lanes {
-		challenges[lane] = encodeScalar(reduceDigest(digests[lane]))
+	isOnCurve := w.decodePoints(&w.point, commitments)
+	expected.z = w.one
+	w.multiplyElements(&expected.t, &expected.x, &expected.y)
+	w.addPoint(expected, &w.point)
+	// The points with x = 0 are those of order 1 and 2, so two doublings are enough.
+	w.doublePoint(expected, 2)
+	for lane := range commitments {
+		isEqual[lane] = isOnCurve[lane] && w.isZeroLane(&expected.x, lane)
 	}
-	return challenges
+	return isEqual
 }

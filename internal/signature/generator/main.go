@@ -1,32 +1,54 @@
-// Command generator writes the AVX-512 IFMA assembly of package signature. The
-// functions are declared and documented there, in arithmetic_amd64.go.
+// Command generator writes the AVX-512 IFMA or the AVX2 assembly of package signature.
+// The functions are declared and documented there, in backend_amd64.go.
 package main
 
 import (
+	"flag"
+
 	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
 func main() {
-	generateBinaryOperation("addElements", element.add)
-	generateBinaryOperation("subtractElements", element.subtract)
-	generateBinaryOperation("multiplyElements", element.multiply)
-	generateFunction("reduceElement", "a *byte", func() {
-		a := getElement(loadPointer("a"), 0)
-		storeElement(a, a.reduce())
-	})
-	generateFunction("squareElements", "first *byte, count, repetitions int", generateSquareElements)
-	generateFunction("doublePoint", "p *byte, repetitions int", generateDoublePoint)
-	generateFunction("addPoints", "out, p, q, twoD *byte", generateAddPoints)
-	generateFunction("selectMultiple", "out, multiples, digits *byte", generateSelectMultiple)
-	generateFunction("selectEntries", "out, rows *byte, count, shift, width int", generateSelectEntries)
-	generateFunction("addEntries", "p, selections *byte, count int", generateAddEntries)
+	isAVX2 := flag.Bool("avx2", false, "generate AVX2 instead of AVX-512 IFMA")
+	if flag.Parse(); *isAVX2 {
+		target = instructionSet{
+			name: "AVX2", laneCount: 4, newVector: asm.YMM,
+			move: func(operands ...operand.Op) { asm.VMOVDQU(operands[0], operands[1]) },
+			and:  func(operands ...operand.Op) { asm.VPAND(operands[0], operands[1], operands[2]) },
+			or:   func(operands ...operand.Op) { asm.VPOR(operands[0], operands[1], operands[2]) },
+		}
+		generateRoutine(multiplyRoutine)
+		generateRoutine(squareRoutine)
+		generateCopyEntry()
+		generator[avx2Element]{avx2Backend{}}.generateFunctions()
+	} else {
+		target = instructionSet{name: "IFMA", laneCount: 8, newVector: asm.ZMM, move: asm.VMOVDQU64, and: asm.VPANDQ, or: asm.VPORQ}
+		generator[ifmaElement]{ifmaBackend{}}.generateFunctions()
+	}
 	asm.Generate()
 }
 
+// generator has the formulas, which are the same for both backends.
+type generator[E element[E]] struct{ backend[E] }
+
+func (g generator[E]) generateFunctions() {
+	g.generateBinaryOperation("addElements", func(out, a, b E) { out.store(a.add(b).carry()) })
+	g.generateBinaryOperation("subtractElements", func(out, a, b E) { out.store(a.subtract(b).carry()) })
+	g.generateBinaryOperation("multiplyElements", E.storeProduct)
+	generateFunction("squareElement", "a *byte, repetitions int", func() {
+		a := g.getElement(loadPointer("a"))
+		generateLoop("repetitions", func() { a.storeSquare(a) })
+	})
+	generateFunction("doublePoint", "p *byte, repetitions int", g.generateDoublePoint)
+	generateFunction("addPoints", "out, p, q, twoD *byte", g.generateAddPoints)
+	generateFunction("addEntries", "p, selections *byte, count int", g.generateAddEntries)
+}
+
 func generateFunction(name, parameters string, generateBody func()) {
-	asm.TEXT(name, 0, "func("+parameters+")")
+	asm.TEXT(name+target.name, 0, "func("+parameters+")")
+	startFrame()
 	generateBody()
 	asm.VZEROUPPER()
 	asm.RET()
@@ -47,20 +69,8 @@ func generateLoop(parameter string, generateBody func()) {
 
 func advancePointer(pointer operand.Mem, size int) { asm.ADDQ(operand.U32(size), pointer.Base) }
 
-func generateBinaryOperation(name string, operation func(a, b element) element) {
+func (g generator[E]) generateBinaryOperation(name string, storeResult func(out, a, b E)) {
 	generateFunction(name, "out, a, b *byte", func() {
-		result := operation(getElement(loadPointer("a"), 0), getElement(loadPointer("b"), 0))
-		storeElement(getElement(loadPointer("out"), 0), result.carry())
-	})
-}
-
-func generateSquareElements() {
-	generateLoop("repetitions", func() {
-		cursor := loadPointer("first")
-		generateLoop("count", func() {
-			a := getElement(cursor, 0)
-			storeElement(a, a.square().carry())
-			advancePointer(cursor, elementSize)
-		})
+		storeResult(g.getElement(loadPointer("out")), g.getElement(loadPointer("a")), g.getElement(loadPointer("b")))
 	})
 }
