@@ -5,8 +5,7 @@ import (
 )
 
 const (
-	minSegmentEntries = 8
-	maxSegmentEntries = 8192
+	maxSegmentBuckets = 1 << bucketIndexBits
 	// A segment grows or splits when it is maxLoadPercent full.
 	maxLoadPercent = 80
 )
@@ -22,18 +21,18 @@ func (e indexEntry) getHash() uint32       { return uint32(e >> 32) }
 func (e indexEntry) getLocation() location { return location(e) - 1 }
 
 // hashIndex is an extendible hash table: a hash's high bits select a segment, and
-// its low bits start a linear probe there. It grows one segment at a time, so no
+// its low bits the first bucket to probe there. It grows one segment at a time, so no
 // insertion pauses for a time that depends on the table's size.
 type hashIndex struct {
 	directory []*segment
 	depth     uint8 // log2 of len(directory)
-	scratch   []indexEntry
+	scratch   []bucket
 	// prefetchSum keeps the compiler from removing the loads that prefetch.
 	prefetchSum indexEntry
 }
 
 type segment struct {
-	entries []indexEntry
+	buckets []bucket
 	count   int
 	depth   uint8 // how many high bits its entries share
 }
@@ -42,10 +41,10 @@ func (x *hashIndex) getSegment(entry indexEntry) *segment { return x.directory[e
 
 func (x *hashIndex) insertEntry(entry indexEntry, memory *arena) {
 	if x.directory == nil {
-		x.directory = []*segment{{entries: make([]indexEntry, minSegmentEntries)}}
+		x.directory = []*segment{{buckets: make([]bucket, 1)}}
 	}
 	target := x.getSegment(entry)
-	for target.count*100 >= len(target.entries)*maxLoadPercent {
+	for target.count*100 >= len(target.buckets)*bucketEntryCount*maxLoadPercent {
 		x.growSegment(target, entry, memory)
 		target = x.getSegment(entry)
 	}
@@ -54,7 +53,7 @@ func (x *hashIndex) insertEntry(entry indexEntry, memory *arena) {
 
 // reserveEntries sizes an empty index for count entries.
 func (x *hashIndex) reserveEntries(count int, memory *arena) {
-	for count>>x.depth*100 > maxSegmentEntries*maxLoadPercent {
+	for count>>x.depth*100 > maxSegmentBuckets*bucketEntryCount*maxLoadPercent {
 		x.depth++
 	}
 	if x.depth > 0 {
@@ -66,25 +65,27 @@ func (x *hashIndex) reserveEntries(count int, memory *arena) {
 }
 
 func newSegment(depth uint8, memory *arena) *segment {
-	data := memory.allocateBytes(maxSegmentEntries * int(unsafe.Sizeof(indexEntry(0))))
-	return &segment{entries: unsafe.Slice((*indexEntry)(unsafe.Pointer(&data[0])), maxSegmentEntries), depth: depth}
+	data := memory.allocateBytes(maxSegmentBuckets * int(unsafe.Sizeof(bucket{})))
+	return &segment{buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&data[0])), maxSegmentBuckets), depth: depth}
 }
 
 // growSegment doubles or splits full, the segment that member belongs to.
 func (x *hashIndex) growSegment(full *segment, member indexEntry, memory *arena) {
-	previous := full.entries
-	if len(previous) < maxSegmentEntries {
-		full.entries = make([]indexEntry, 2*len(previous))
+	previous := full.buckets
+	if len(previous) < maxSegmentBuckets {
+		full.buckets = make([]bucket, 2*len(previous))
 	} else {
 		x.scratch = append(x.scratch[:0], previous...)
 		previous = x.scratch
-		clear(full.entries)
+		clear(full.buckets)
 		x.addSibling(full, member, memory)
 	}
 	full.count = 0
-	for _, entry := range previous {
-		if entry != 0 {
-			x.getSegment(entry).insertEntry(entry)
+	for index := range previous {
+		for _, entry := range &previous[index].entries {
+			if entry != 0 {
+				x.getSegment(entry).insertEntry(entry)
+			}
 		}
 	}
 }
@@ -108,41 +109,5 @@ func (x *hashIndex) addSibling(full *segment, member indexEntry, memory *arena) 
 	}
 }
 
-// findEntry returns the first entry from position that has probe's hash, or 0,
-// and the position after it.
-func (s *segment) findEntry(probe indexEntry, position uint32) (entry indexEntry, next uint32) {
-	for ; ; position++ {
-		entry = s.entries[position&uint32(len(s.entries)-1)]
-		if entry == 0 || entry.getHash() == probe.getHash() {
-			return entry, position + 1
-		}
-	}
-}
-
-func (s *segment) insertEntry(entry indexEntry) {
-	mask := uint32(len(s.entries) - 1)
-	position := entry.getHash() & mask
-	for s.entries[position] != 0 {
-		position = (position + 1) & mask
-	}
-	s.entries[position] = entry
-	s.count++
-}
-
-// removeEntry removes entry, which must be present, by backward-shift deletion.
-func (x *hashIndex) removeEntry(entry indexEntry) {
-	target := x.getSegment(entry)
-	entries := target.entries
-	mask := uint32(len(entries) - 1)
-	gap := entry.getHash() & mask
-	for entries[gap] != entry {
-		gap = (gap + 1) & mask
-	}
-	for next := (gap + 1) & mask; entries[next] != 0; next = (next + 1) & mask {
-		if (next-entries[next].getHash())&mask >= (next-gap)&mask {
-			entries[gap], gap = entries[next], next
-		}
-	}
-	entries[gap] = 0
-	target.count--
-}
+// removeEntry removes entry, which must be present.
+func (x *hashIndex) removeEntry(entry indexEntry) { x.getSegment(entry).removeEntry(entry) }

@@ -22,8 +22,8 @@ func TestPlantedBugs(t *testing.T) {
 			ExpectedOutput: "visited twice|scan has",
 		},
 		{
-			Name: "index_removal_breaks_probe_sequence", File: "index.go", Old: "&mask >= (next-gap)&mask", New: "&mask > (next-gap)&mask",
-			ExpectedOutput: `Get\(|Delete\(|visited twice|differs from the model`,
+			Name: "index_removal_breaks_probe_sequence", File: "bucket.go", Old: "current.control -= overflowUnit", New: "current.control %= overflowUnit",
+			ExpectedOutput: `Get\(|Delete\(|visited twice|differs from the model|write digest is`,
 		},
 	}
 	for index := range bugs {

@@ -26,7 +26,7 @@ func (t *Table) Prefetch(keys []byte) {
 		}
 		t.index.prefetchEntries(probes)
 		for _, probe := range probes {
-			if entry, _ := t.index.getSegment(probe).findEntry(probe, probe.getHash()); entry != 0 {
+			if entry := t.index.getSegment(probe).getBucket(probe, 0).findEntry(probe); entry != 0 {
 				class, index := t.splitLocation(entry.getLocation())
 				slots = append(slots, t.slabs[class].getSlot(index))
 			}
@@ -45,11 +45,9 @@ func (x *hashIndex) prefetchEntries(probes []indexEntry) {
 	if x.directory == nil {
 		return
 	}
-	const entriesPerCacheLine = 8
 	var sum indexEntry
 	for _, probe := range probes {
-		entries, position := x.getSegment(probe).entries, int(probe.getHash())
-		sum += entries[position&(len(entries)-1)] + entries[(position+entriesPerCacheLine-1)&(len(entries)-1)]
+		sum += x.getSegment(probe).getBucket(probe, 0).entries[0] + x.getSegment(probe).getBucket(probe, 1).entries[0]
 	}
 	x.prefetchSum += sum
 }

@@ -155,10 +155,18 @@ func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (locatio
 	}
 	probe := makeIndexEntry(keyHash, 0)
 	target := c.index.getSegment(probe)
-	for entry, next := target.findEntry(probe, probe.getHash()); entry != 0; entry, next = target.findEntry(probe, next) {
-		class, index := layout.splitLocation(entry.getLocation())
-		if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
-			return entry.getLocation(), slot
+	for distance := range len(target.buckets) {
+		current := target.getBucket(probe, distance)
+		for matches := current.matchTag(probe); matches != 0; matches &= matches - 1 {
+			if entry := current.entries[matches.getFirstIndex()]; entry.getHash() == probe.getHash() {
+				class, index := layout.splitLocation(entry.getLocation())
+				if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
+					return entry.getLocation(), slot
+				}
+			}
+		}
+		if !current.hasOverflowed() {
+			break
 		}
 	}
 	return 0, nil
