@@ -7,8 +7,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -69,7 +67,7 @@ type Ledger struct {
 	readySteps   []byte
 	received     preparedMessage
 	order        message.Request
-	prefetchKeys prefetchKeys
+	lookahead    lookahead
 }
 
 // New declares the ledger's tables in store and returns the ledger.
@@ -85,31 +83,27 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.refreshCache()
 	l.block, l.output = block, output
 	l.advanceChannelClock(l.id, block.Time)
+	l.startLookahead(batches, requests)
 	messageCount := l.applyBatches(batches)
-	for window := range slices.Chunk(requests, prefetchWindow) {
-		l.prefetchRequests(window)
-		for index := range window {
-			if request := &window[index]; l.CheckRequest(request, block.Time) == nil {
-				l.handleRequest(request)
-				l.drainLocalWork()
-			}
+	for index := range requests {
+		l.advanceLookahead()
+		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
+			l.handleRequest(request)
+			l.drainLocalWork()
 		}
 	}
 	l.fireTimers(messageCount + len(requests))
 	l.flushChannels()
 	l.flushPinChanges()
-	l.output = nil
+	l.output, l.lookahead = nil, lookahead{}
 }
 
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
-	var next messagePosition
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
 		for index, encoded := range batch.Encoded {
-			if messageCount%prefetchWindow == 0 {
-				next = l.prefetchMessages(batches, next)
-			}
+			l.advanceLookahead()
 			messageCount++
 			if summary := batch.getSummary(index); !summary.isMalformed {
 				batch.reloadStatement(index, &l.received.Statement)
@@ -154,9 +148,6 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		if received.Steps[index].Err != nil {
 			l.recordInvalidStatement(received.Author)
 		}
-	}
-	if len(received.States) > 1 {
-		l.prefetchStatement(received)
 	}
 	// The registry goes first, so that the other roles see this ledger's own confirmations.
 	if received.issuers.Contains(l.id) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const multimapIndexSize = 4
@@ -14,6 +15,12 @@ type multimap struct{ records *table.Table }
 
 func declareMultimap(store *table.Store, name string, valueSize, memoryBytes int) multimap {
 	return multimap{store.NewTable(name, digestSize+multimapIndexSize, multimapIndexSize+valueSize).SpillAbove(memoryBytes)}
+}
+
+func (m multimap) prefetchKey(key *receipt.Digest) {
+	var recordKey [digestSize + multimapIndexSize]byte
+	copy(recordKey[:], key[:])
+	m.records.Prefetch(recordKey[:])
 }
 
 func (m multimap) appendValue(key [digestSize]byte, value []byte) {

@@ -1,138 +1,163 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// prefetchWindow is the number of inputs whose records are prefetched together.
-// Their cache misses overlap, and what they load still fits the L2 cache.
-const prefetchWindow = 128
+// prefetchDistance is how many inputs before its use a record is prefetched. Each
+// input has at least one key, so the prefetch completes in time.
+const prefetchDistance = table.PrefetchDepth + 2
 
-// prefetchKeys holds, for each large table, the concatenated keys that the next inputs will use.
-type prefetchKeys struct {
-	receipts, receiptTails, tombstones, registry, openExports, requestDecisions, orderDecisions []byte
+// lookahead runs ahead of execution through a block's messages and then its requests.
+type lookahead struct {
+	batches  []PreparedBatch
+	index    int // in batches[0]
+	requests []PreparedRequest
+	// settledOrders delays the order ID of each Settle by prefetchDistance
+	// inputs, until its open export, which names its receipts, has arrived.
+	settledOrders [prefetchDistance]*receipt.Digest
+	ringIndex     int
+	// overrunCount is the number of steps after the last input.
+	overrunCount int
 }
 
-// messagePosition locates a message in a block's batches.
-type messagePosition struct{ batchIndex, index int }
-
-// prefetchMessages prefetches for the window that starts at position, and returns its end.
-func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosition) messagePosition {
-	keys := &l.prefetchKeys
-	for count := 0; count < prefetchWindow && position.batchIndex < len(batches); {
-		batch := &batches[position.batchIndex]
-		if position.index == len(batch.Encoded) {
-			position = messagePosition{batchIndex: position.batchIndex + 1}
-			continue
-		}
-		summary := batch.getSummary(position.index)
-		digests := batch.arena.digests[summary.digestStart:summary.digestEnd]
-		switch {
-		case summary.kind == message.KindConfirm:
-			keys.receipts = append(keys.receipts, summary.receiptID[:]...)
-			keys.receiptTails = append(keys.receiptTails, summary.receiptID[:]...)
-		case summary.isForSource:
-			keys.openExports = append(keys.openExports, digests[0][:]...)
-		case summary.isForDestination:
-			keys.orderDecisions = append(keys.orderDecisions, digests[0][:]...)
-			keys.addReceiptID(summary.receiptID[:])
-		}
-		for index := 1; summary.isForIssuer && index < len(digests); index++ {
-			keys.registry = append(keys.registry, digests[index][:]...)
-		}
-		count, position.index = count+1, position.index+1
+func (l *Ledger) startLookahead(batches []PreparedBatch, requests []PreparedRequest) {
+	l.lookahead = lookahead{batches: batches, requests: requests}
+	for range 2 * prefetchDistance {
+		l.advanceLookahead()
 	}
-	l.prefetchOpenExports()
-	l.prefetchRecords()
-	return position
 }
 
-// prefetchOpenExports adds the keys of the inputs, which only those records name.
-func (l *Ledger) prefetchOpenExports() {
-	keys := &l.prefetchKeys
-	l.openExports.Prefetch(keys.openExports)
-	for orderID := range slices.Chunk(keys.openExports, orderIDSize) {
-		value, _ := l.openExports.Get(orderID)
-		for offset := openExportPrefixSize; offset < len(value); offset += openInputSize {
-			keys.addReceiptID(value[offset : offset+idSize])
-			keys.receiptTails = append(keys.receiptTails, value[offset:offset+idSize]...)
-		}
+// advanceLookahead prefetches for one more input.
+func (l *Ledger) advanceLookahead() {
+	a := &l.lookahead
+	a.ringIndex = (a.ringIndex + 1) % prefetchDistance
+	settledOrder := &a.settledOrders[a.ringIndex]
+	if *settledOrder != nil {
+		l.prefetchExportedReceipts(*settledOrder)
+		*settledOrder = nil
 	}
-	keys.openExports = keys.openExports[:0]
+	for len(a.batches) > 0 && a.index == len(a.batches[0].Encoded) {
+		a.batches, a.index = a.batches[1:], 0
+	}
+	switch {
+	case len(a.batches) > 0:
+		*settledOrder = l.prefetchMessage(&a.batches[0], a.index)
+		a.index++
+	case len(a.requests) > 0:
+		l.prefetchRequest(&a.requests[0])
+		a.requests = a.requests[1:]
+	default:
+		if a.overrunCount == 0 || a.overrunCount == prefetchDistance {
+			l.store.FinishPrefetches()
+		}
+		a.overrunCount++
+	}
 }
 
-// prefetchStatement covers the states after the first, which a summary lacks.
-func (l *Ledger) prefetchStatement(statement *preparedMessage) {
-	for index := 1; statement.isForDestination && index < len(statement.States); index++ {
-		l.prefetchKeys.addReceiptID(statement.States[index].ID[:])
+// prefetchMessage returns the order ID of a message that closes an open export, or nil.
+func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder *receipt.Digest) {
+	summary := batch.getSummary(index)
+	digests := batch.getDigests(summary)
+	table.PrefetchBytes(batch.Encoded[index])
+	for digestIndex := 1; summary.isForIssuer && digestIndex < len(digests); digestIndex++ {
+		l.registry.Prefetch(digests[digestIndex][:])
 	}
-	l.prefetchRecords()
+	if summary.isForIssuer {
+		l.stepWaiters.prefetchKey(&digests[len(digests)-1])
+	}
+	switch {
+	case summary.kind == message.KindConfirm:
+		l.prefetchRecord(summary.receiptID[:])
+	case summary.isForSource:
+		l.openExports.Prefetch(digests[0][:])
+		return &digests[0]
+	case summary.isForDestination:
+		l.waitingOrders.Prefetch(digests[0][:])
+		l.orderDecisions.Prefetch(digests[0][:])
+		l.prefetchReceiptID(summary.receiptID[:])
+		l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
+	}
+	return nil
+}
+
+func (l *Ledger) prefetchRequest(request *PreparedRequest) {
+	table.PrefetchBytes(request.Encoded)
+	l.requestDecisions.Prefetch(request.ID[:])
+	l.prefetchRecord(request.firstInputID[:])
+	// Only the record tells whether this ledger is an issuer.
+	l.registry.Prefetch(request.firstStepDigests[0][:])
+	l.registry.Prefetch(request.firstStepDigests[1][:])
+}
+
+func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {
+	value, _ := l.openExports.Get(orderID[:])
+	for offset := openExportPrefixSize; offset < len(value); offset += openInputSize {
+		l.prefetchReceiptID(value[offset : offset+idSize])
+	}
+}
+
+func (l *Ledger) prefetchRecord(id []byte) {
+	l.receipts.Prefetch(id)
+	l.receiptTails.Prefetch(id)
+}
+
+func (l *Ledger) prefetchReceiptID(id []byte) {
+	l.prefetchRecord(id)
+	l.tombstones.Prefetch(id)
+}
+
+func (l *Ledger) prefetchEarlyConfirms(orderID *receipt.OrderID, transit *receipt.Digest) {
+	key := makeEarlyConfirmKey(orderID, transit)
+	l.earlyConfirms.Prefetch(key[:])
+}
+
+// prefetchSettlement covers an order with several receipts, of which a summary names only the first.
+func (l *Ledger) prefetchSettlement(s *settlement) {
+	for index := range s.states {
+		l.prefetchReceiptID(s.states[index].ID[:])
+		l.prefetchEarlyConfirms(&s.orderID, &s.inputs[index].step.Produced[0])
+	}
+	for index := range s.outputs {
+		if output := &s.outputs[index]; output.Version == 0 {
+			l.prefetchReceiptID(output.ID[:])
+		}
+	}
+	l.store.FinishPrefetches()
 }
 
 func (l *Ledger) prefetchInputs(order *receipt.Order) {
 	for _, input := range order.Inputs {
 		if input.Source == l.id {
-			l.prefetchKeys.receipts = append(l.prefetchKeys.receipts, input.ID[:]...)
+			l.prefetchRecord(input.ID[:])
+			l.registry.Prefetch(input.Digest[:])
 		}
 	}
-	l.prefetchRecords()
-}
-
-func (k *prefetchKeys) addReceiptID(id []byte) {
-	k.receipts, k.tombstones = append(k.receipts, id...), append(k.tombstones, id...)
-}
-
-func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
-	keys := &l.prefetchKeys
-	for index := range requests {
-		keys.requestDecisions = append(keys.requestDecisions, requests[index].ID[:]...)
-		keys.receipts = append(keys.receipts, requests[index].firstInputID[:]...)
-	}
-	l.prefetchRecords()
+	l.store.FinishPrefetches()
 }
 
 func (l *Ledger) prefetchIssuedStates(states []issuedState) {
-	keys := &l.prefetchKeys
-	l.valueBuffer = l.valueBuffer[:0]
 	for index := range states {
-		keys.addReceiptID(states[index].state.ID[:])
-		keys.registry = append(keys.registry, states[index].digest[:]...)
-		l.valueBuffer = append(l.valueBuffer, states[index].warrantHash[:warrantKeySize]...)
+		l.prefetchReceiptID(states[index].state.ID[:])
+		l.registry.Prefetch(states[index].digest[:])
+		l.warrants.Prefetch(states[index].warrantHash[:warrantKeySize])
 	}
-	l.warrants.Prefetch(l.valueBuffer)
-	l.prefetchRecords()
+	l.store.FinishPrefetches()
 }
 
 func (l *Ledger) prefetchTimers(batch timerBatch) {
-	keys := &l.prefetchKeys
 	for kind, argument := range batch.iterateTimers {
 		switch kind {
 		case timerRequestDecision:
-			keys.requestDecisions = append(keys.requestDecisions, argument...)
+			l.requestDecisions.Prefetch(argument)
 		case timerOrderDecision:
-			keys.orderDecisions = append(keys.orderDecisions, argument[:orderIDSize]...)
+			l.orderDecisions.Prefetch(argument[:orderIDSize])
+		case timerEarlyConfirm:
+			l.earlyConfirms.Prefetch(argument)
 		default:
 		}
 	}
-	l.prefetchRecords()
-}
-
-func (l *Ledger) prefetchRecords() {
-	keys := &l.prefetchKeys
-	flushKeys := func(target *table.Table, collected *[]byte) {
-		if len(*collected) > 0 {
-			target.Prefetch(*collected)
-			*collected = (*collected)[:0]
-		}
-	}
-	flushKeys(l.receipts, &keys.receipts)
-	flushKeys(l.receiptTails, &keys.receiptTails)
-	flushKeys(l.tombstones, &keys.tombstones)
-	flushKeys(l.registry, &keys.registry)
-	flushKeys(l.requestDecisions, &keys.requestDecisions)
-	flushKeys(l.orderDecisions, &keys.orderDecisions)
+	l.store.FinishPrefetches()
 }

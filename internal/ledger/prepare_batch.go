@@ -114,10 +114,13 @@ func (b *PreparedBatch) getSummary(index int) *messageSummary {
 	return &b.arena.summaries[b.firstIndex+index]
 }
 
+func (b *PreparedBatch) getDigests(summary *messageSummary) []receipt.Digest {
+	return b.arena.digests[summary.digestStart:summary.digestEnd]
+}
+
 // reloadStatement decodes the well-formed message at index into statement.
 func (b *PreparedBatch) reloadStatement(index int, statement *message.Statement) {
-	summary := b.getSummary(index)
-	digests := b.arena.digests[summary.digestStart:summary.digestEnd]
+	digests := b.getDigests(b.getSummary(index))
 	statement.Reload(b.Sender, b.Encoded[index], receipt.OrderID(digests[0]), digests[1:])
 	for _, stepIndex := range b.arena.unsignedSteps[b.firstIndex+index] {
 		statement.Steps[stepIndex].Err = ErrInvalidSignature

@@ -33,6 +33,8 @@ type PreparedRequest struct {
 	body          *requestBody
 	firstInputID  receipt.ID
 	highestLedger label.LedgerID // that an order names
+	// firstStepDigests are the state digest and the transit digest of an order's first input.
+	firstStepDigests [2]receipt.Digest
 }
 
 // requestBody is a request with everything that can be computed without state.
@@ -93,7 +95,9 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 		if countInputs(order, p.id) == 0 {
 			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, order.Sources(), p.id)
 		}
-		request.firstInputID, request.highestLedger = order.Items[0].Inputs[0].ID, order.Header.Destination
+		first := &order.Items[0].Inputs[0]
+		request.firstInputID, request.highestLedger = first.ID, order.Header.Destination
+		request.firstStepDigests = [2]receipt.Digest{first.Digest, receipt.TransitDigest(first.Digest, request.ID, receipt.Position{})}
 		for _, input := range order.Inputs {
 			request.highestLedger = max(request.highestLedger, input.Source)
 		}

@@ -75,6 +75,9 @@ func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (
 	if s.applyItems() != nil {
 		return false, message.ReasonInvalidItem
 	}
+	if len(s.states) > 1 || len(s.outputs) > 1 {
+		l.prefetchSettlement(s)
+	}
 	hasConflict, isBlocked := l.findConflict(s)
 	if hasConflict {
 		return false, message.ReasonConflict

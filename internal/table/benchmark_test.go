@@ -33,13 +33,15 @@ func BenchmarkLargeTable(b *testing.B) {
 
 	b.Run("update", func(b *testing.B) { runInBlocks(b.N, updateRandomRecord) })
 	b.Run("update_prefetched", func(b *testing.B) {
+		const prefetchBatchSize = 64
 		keys := make([]byte, prefetchBatchSize*len(key))
 		runInBlocks(b.N, func(number int) {
 			if number%prefetchBatchSize == 0 {
 				for offset := 0; offset < len(keys); offset += len(key) {
 					binary.BigEndian.PutUint64(keys[offset:], random.Uint64N(recordCount))
+					table.Prefetch(keys[offset:][:len(key)])
 				}
-				table.Prefetch(keys)
+				store.FinishPrefetches()
 			}
 			table.Put(keys[number%prefetchBatchSize*len(key):][:len(key)], value[:])
 		})
@@ -89,9 +91,10 @@ func BenchmarkColdTables(b *testing.B) {
 		table := store.tables[random.IntN(tableCount)]
 		for index := range keyCount {
 			binary.BigEndian.PutUint64(keys[8*index:], random.Uint64N(recordCount))
+			table.Prefetch(keys[8*index:][:8])
 		}
 		store.Begin()
-		table.Prefetch(keys)
+		store.FinishPrefetches()
 		for index := range keyCount {
 			table.Put(keys[8*index:][:8], value[:])
 		}

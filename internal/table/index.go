@@ -27,8 +27,6 @@ type hashIndex struct {
 	directory []*segment
 	depth     uint8 // log2 of len(directory)
 	scratch   []bucket
-	// prefetchSum keeps the compiler from removing the loads that prefetch.
-	prefetchSum indexEntry
 }
 
 type segment struct {

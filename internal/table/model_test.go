@@ -70,7 +70,11 @@ func generateWrite(t testing.TB, random *rand.Rand, layout *fixture, expected *m
 	case choice < 10:
 		value := generateValue(random, layout.maps[index].valueSize)
 		expected.maps[index][string(key)] = string(value)
-		return func(f *fixture) { f.maps[index].Put(key, value) }
+		return func(f *fixture) {
+			// The prefetch stays pending across later writes, rollbacks and restores.
+			f.maps[index].Prefetch(key)
+			f.maps[index].Put(key, value)
+		}
 	case choice < 15:
 		_, isPresent := expected.maps[index][string(key)]
 		delete(expected.maps[index], string(key))

@@ -10,6 +10,9 @@ import (
 	"github.com/tevora-clearing/tessera/internal/codec"
 )
 
+// indexBatchSize is how many index insertions of a restore overlap their cache misses.
+const indexBatchSize = 64
+
 var (
 	// ErrInvalidSnapshot matches every error caused by a snapshot's bytes.
 	ErrInvalidSnapshot = errors.New("invalid table snapshot")
@@ -241,7 +244,7 @@ func (s *slab) countFreeSlots() (uint32, error) {
 
 func (r *Restorer) indexSlab(layout *schema, target *contents, class int) error {
 	source := &target.slabs[class]
-	entries := make([]indexEntry, 0, prefetchBatchSize)
+	entries := make([]indexEntry, 0, indexBatchSize)
 	var liveCount uint32
 	for index := range source.slotCount {
 		if slot := source.getSlot(index); slot[0] != tagFree {
@@ -266,7 +269,9 @@ func (r *Restorer) indexSlab(layout *schema, target *contents, class int) error 
 }
 
 func (r *Restorer) insertEntries(layout *schema, target *contents, entries []indexEntry) error {
-	target.index.prefetchEntries(entries)
+	for index := 0; index < len(entries) && target.index.directory != nil; index++ {
+		target.index.prefetchBuckets(entries[index])
+	}
 	for _, entry := range entries {
 		class, index := layout.splitLocation(entry.getLocation())
 		key := layout.getKey(target.slabs[class].getSlot(index))

@@ -35,11 +35,13 @@ func newSlab(slotSize int) slab {
 
 func getFreeLink(slot []byte) uint32 { return binary.BigEndian.Uint32(slot[1:]) }
 
-func (s *slab) getOffset(index uint32) int { return int(index&(1<<s.pageBits-1)) * s.slotSize }
+func (s *slab) getPage(index uint32) *page { return &s.pages[index>>(s.pageBits&31)] }
+
+func (s *slab) getOffset(index uint32) int { return int(index&(1<<(s.pageBits&31)-1)) * s.slotSize }
 
 func (s *slab) getSlot(index uint32) []byte {
 	offset := s.getOffset(index)
-	return s.pages[index>>s.pageBits].data[offset : offset+s.slotSize]
+	return s.getPage(index).data[offset : offset+s.slotSize]
 }
 
 // getUsedSize returns how many bytes of a page belong to the first slotCount slots.
@@ -73,7 +75,7 @@ func (s *slab) appendPage(firstPageSize int, memory *arena) []byte {
 
 // overwriteSlot sets the first size bytes of a slot to data and zero padding.
 func (s *slab) overwriteSlot(index uint32, data []byte, size int) {
-	target, offset := &s.pages[index>>s.pageBits], s.getOffset(index)
+	target, offset := s.getPage(index), s.getOffset(index)
 	if target.captures != nil {
 		target.lockCaptures(offset, size)
 		defer target.unlockCaptures()

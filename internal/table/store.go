@@ -34,6 +34,7 @@ type Store struct {
 	seed       maphash.Seed
 	generation uint64
 	err        error
+	prefetches prefetchPipeline
 
 	overflow      Overflow
 	namespace     uint32 // prefix of the current contents' keys in overflow
@@ -127,7 +128,7 @@ func (s *Store) replaceContents(replacements []contents, memory *arena) {
 		t.contents = replacements[index]
 	}
 	s.memory.dropReference()
-	s.memory = memory
+	s.memory, s.prefetches = memory, prefetchPipeline{}
 	s.generation++
 }
 

@@ -209,7 +209,9 @@ func (t *Table) insertRecord(keyHash uint64, class int, record []byte) {
 	state.liveCount++
 	at := t.makeLocation(class, index)
 	t.writeSlot(at, record, freeHeaderSize)
-	target.slabState = state
+	if target.slabState = state; state.freeLink != 0 {
+		target.prefetchSlot(state.freeLink - 1) // for the next insertion
+	}
 	t.residentCount++
 	t.residentBytes += int64(target.slotSize)
 
