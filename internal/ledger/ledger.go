@@ -102,17 +102,22 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
-		for index, encoded := range batch.Encoded {
+		for index := range batch.Encoded {
 			l.advanceLookahead()
 			messageCount++
-			if summary := batch.getSummary(index); !summary.isMalformed {
+			switch summary := batch.getSummary(index); {
+			case summary.isMalformed:
+				if summary.kind.IsStatement() {
+					l.recordInvalidStatement(batch.Sender)
+				}
+			case summary.needsDecoding():
 				batch.reloadStatement(index, &l.received.Statement)
-				l.assignRoles(&l.received, encoded)
+				l.assignRoles(&l.received, batch.Encoded[index])
 				l.handleMessage(&l.received, batch.SenderHeight)
-				l.drainLocalWork()
-			} else if summary.kind.IsStatement() {
-				l.recordInvalidStatement(batch.Sender)
+			default:
+				l.handleSummary(batch.Sender, summary, batch.getDigests(summary))
 			}
+			l.drainLocalWork()
 		}
 	}
 	return messageCount
@@ -123,7 +128,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 	switch request.Kind {
 	case message.RequestOrder:
 		checkStoredValue("order", l.order.Parse(prepared.Encoded))
-		l.handleOrder(id, &l.order)
+		l.handleOrder(id, &l.order, &prepared.firstStepDigests)
 	case message.RequestIssue:
 		l.handleIssue(id, request)
 	case message.RequestRedeem:
@@ -159,7 +164,7 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 	case message.KindDecline:
 		l.handleDecline(received)
 	case message.KindSettle, message.KindSettleNotice:
-		l.handleSettle(received)
+		l.handleSettle(received.Author, received.OrderID)
 	case message.KindReturn:
 		l.handleReturn(received)
 	case message.KindConfirm:

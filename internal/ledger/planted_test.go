@@ -29,7 +29,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"confirm_before_export_is_lost", "confirm_overtakes_export", different, "confirmation.go", "l.storeEarlyConfirm(confirm)", ""},
 		{
 			"one_step_parks_its_statement", "fake_item_in_statement", different + "|" + unsound, "registry.go",
-			"l.parkStep(&l.step, missing)", "l.parkStep(&l.step, missing)\nreturn",
+			"l.registerStep()", "count := l.parkedSteps.Len()\nif l.registerStep(); l.parkedSteps.Len() > count { return }",
 		},
 		{"new_id_overwrites_record", "id_squatting", different, "settle.go", "output.Version == 0 &&", "false &&"},
 		{"idle_channel_has_no_tick", "idle_channel_pruning", different, "source.go", "l.scheduleTick(destination, orderID.Deadline())", ""},
@@ -70,9 +70,8 @@ func TestPlantedBugs(t *testing.T) {
 	planted.Run(t, append(bugs, []planted.Bug{
 		{
 			// Invented steps never apply, so the pause never ends and equals dropping the messages.
-			Name: "channel_pauses_at_parked_step_quota", File: "ledger.go", Old: "l.handleMessage(&l.received, batch.SenderHeight)",
-			New: "if l.ScanSpilledSteps(nil, func(step ParkedStep) bool { return step.Author != batch.Sender }) {\n" +
-				"l.handleMessage(&l.received, batch.SenderHeight)\n}",
+			Name: "channel_pauses_at_parked_step_quota", File: "ledger.go", Old: "messageCount++",
+			New:           "messageCount++\nif !l.ScanSpilledSteps(nil, func(step ParkedStep) bool { return step.Author != batch.Sender }) { continue }",
 			TestArguments: []string{".", "-run", "TestFaultScenarios/parked_step_flood"}, ExpectedOutput: "expected the ACTIVE, confirmed state",
 		},
 		{

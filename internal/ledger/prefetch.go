@@ -61,7 +61,9 @@ func (l *Ledger) advanceLookahead() {
 func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder *receipt.Digest) {
 	summary := batch.getSummary(index)
 	digests := batch.getDigests(summary)
-	table.PrefetchBytes(batch.Encoded[index])
+	if summary.needsDecoding() {
+		table.PrefetchBytes(batch.Encoded[index])
+	}
 	for digestIndex := 1; summary.isForIssuer && digestIndex < len(digests); digestIndex++ {
 		l.registry.Prefetch(digests[digestIndex][:])
 	}

@@ -39,7 +39,12 @@ type messageSummary struct {
 	isMalformed, hasOneState bool
 	// The roles of this ledger that the message is for.
 	isForSource, isForDestination, isForIssuer bool
-	// The arena's digests in this range are the order ID and the statement's Digests.
+	// isSingleTransfer marks an Export or Settle of one transfer, if its step and signature are valid.
+	isSingleTransfer bool
+	// source, destination and mode are those of a single transfer.
+	source, destination label.LedgerID
+	mode                receipt.Mode
+	// The arena's digests in this range are the order ID, and the statement's Digests or a Confirm's Transit.
 	digestStart, digestEnd uint32
 	// receiptID and version are those of the first receipt that the message names.
 	receiptID receipt.ID
@@ -88,6 +93,7 @@ func (p *preparer) PrepareBatches(batches []PreparedBatch) {
 	}
 	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
 		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
+		arena.summaries[use.inputIndex].isSingleTransfer = false
 	}
 }
 
@@ -106,6 +112,13 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author l
 		summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
 	}
 	arena.digests = append(append(arena.digests, receipt.Digest(m.OrderID)), m.Digests()...)
+	if m.Kind == message.KindConfirm {
+		arena.digests = append(arena.digests, m.Transit)
+	}
+	if (m.Kind == message.KindExport || m.Kind == message.KindSettle) && m.Order.IsComplete() && isSingleTransfer(&m.Order.Order) {
+		summary.isSingleTransfer = m.Steps[0].Err == nil
+		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
+	}
 	summary.digestEnd = uint32(len(arena.digests))
 	return summary
 }

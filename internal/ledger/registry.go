@@ -79,9 +79,15 @@ func (l *Ledger) selectStep(statement *preparedMessage, source *message.Step) bo
 		}
 	}
 	step.kind, step.author, step.holder, step.orderID = statement.Kind, statement.Author, source.Holder, statement.OrderID
-	step.isAwaited = statement.Kind == message.KindExport && l.needsConfirmation(header, statement.Author)
-	step.height, step.receivedAt, step.sentAt = l.block.Height, l.block.Time, l.channelStates[statement.Author].clock
+	l.setStepContext(header.Mode)
 	return true
+}
+
+// setStepContext sets the fields of l.step that depend on this ledger's state.
+func (l *Ledger) setStepContext(mode receipt.Mode) {
+	step := &l.step
+	step.isAwaited = step.kind == message.KindExport && l.needsConfirmation(mode, step.author, step.holder)
+	step.height, step.receivedAt, step.sentAt = l.block.Height, l.block.Time, l.channelStates[step.author].clock
 }
 
 // registerStatement applies or parks each step of a statement from its author's channel.
@@ -90,15 +96,19 @@ func (l *Ledger) registerStatement(statement *preparedMessage) {
 		l.indexStatement(statement)
 	}
 	for index := range statement.Steps {
-		if !l.selectStep(statement, &statement.Steps[index]) {
-			continue
+		if l.selectStep(statement, &statement.Steps[index]) {
+			l.registerStep()
 		}
-		missing := l.applyStep(&l.step)
-		if missing == nil {
-			l.retryReadySteps()
-		} else if key := l.step.makeKey(); !l.relayedSteps.Delete(key[:]) {
-			l.parkStep(&l.step, missing)
-		}
+	}
+}
+
+// registerStep applies or parks l.step.
+func (l *Ledger) registerStep() {
+	missing := l.applyStep(&l.step)
+	if missing == nil {
+		l.retryReadySteps()
+	} else if key := l.step.makeKey(); !l.relayedSteps.Delete(key[:]) {
+		l.parkStep(&l.step, missing)
 	}
 }
 

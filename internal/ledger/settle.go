@@ -120,11 +120,11 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 	return false, isBlocked
 }
 
-// needsConfirmation reports whether the order's destination waits for all
+// needsConfirmation reports whether an order's destination waits for all
 // issuers of an input from source.
-func (l *Ledger) needsConfirmation(header *receipt.OrderHeader, source label.LedgerID) bool {
-	return header.Mode == receipt.ModeConfirmed || (source != header.Destination &&
-		l.knownLedgers.Contains(header.Destination) && l.manifest.Ledgers[header.Destination].Policies.RequireConfirmed)
+func (l *Ledger) needsConfirmation(mode receipt.Mode, source, destination label.LedgerID) bool {
+	return mode == receipt.ModeConfirmed || (source != destination &&
+		l.knownLedgers.Contains(destination) && l.manifest.Ledgers[destination].Policies.RequireConfirmed)
 }
 
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
@@ -142,7 +142,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		if state.Backing.Contains(l.id) && !hasKey(l.registry, transit[:]) {
 			missing.Add(l.id)
 		}
-		if l.needsConfirmation(&s.order.Header, state.Controller) {
+		if l.needsConfirmation(s.order.Header.Mode, state.Controller, l.id) {
 			missing = missing.Union(input.pendingIssuers)
 		}
 		waiting.missingConfirmCount += uint32(missing.Len())

@@ -20,7 +20,7 @@ type exportBuffers struct {
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
-func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) {
+func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request, firstStepDigests *[2]receipt.Digest) {
 	order := &request.Order
 	if order.InputCount() > 1 {
 		l.prefetchInputs(order)
@@ -53,14 +53,25 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) 
 	issuers := collectIssuers(states)
 	issuers.Remove(destination)
 	if issuers.Contains(l.id) {
-		// A message to itself would be encoded, decoded and hashed again.
-		own := &l.export.ownStatement
-		own.Author, own.Message = l.id, export
-		own.ComputeSteps()
-		l.registerStatement(own)
+		l.registerOwnExport(&export, firstStepDigests)
 		issuers.Remove(l.id)
 	}
-	l.sendToIssuers(&export, issuers, l.needsConfirmation(&order.Header, l.id))
+	l.sendToIssuers(&export, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
+}
+
+// registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
+func (l *Ledger) registerOwnExport(export *message.Message, firstStepDigests *[2]receipt.Digest) {
+	if state, header := &export.States[0], &export.Order.Header; isSingleTransfer(&export.Order.Order) {
+		summary := messageSummary{
+			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
+		}
+		l.registerSingleTransfer(l.id, export.OrderID, &summary, firstStepDigests)
+		return
+	}
+	own := &l.export.ownStatement
+	own.Author, own.Message = l.id, *export
+	own.ComputeSteps()
+	l.registerStatement(own)
 }
 
 // loadOrderInputs fills l.export.records with this source's inputs as they
@@ -137,16 +148,16 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, reas
 }
 
 // handleSettle replaces the order's OUTGOING inputs by tombstones.
-func (l *Ledger) handleSettle(settle *preparedMessage) {
-	inputs := l.findOpenExport(settle.OrderID, settle.Author)
+func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderID) {
+	inputs := l.findOpenExport(orderID, destination)
 	if inputs == nil {
 		return
 	}
 	// The destination role has already replaced the inputs of a same-ledger order.
-	for ; settle.Author != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
+	for ; destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
 		l.retireReceipt(receipt.ID(inputs), decodeTombstone(inputs[idSize:]))
 	}
-	l.closeExport(settle.OrderID)
+	l.closeExport(orderID)
 }
 
 // handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.

@@ -31,7 +31,7 @@ func TestSnapshotIsStableUnderConcurrentWrites(t *testing.T) {
 		store.Begin()
 		for range 100 {
 			key := encodeNumber(random.IntN(recordCount))
-			table.Prefetch(encodeNumber(0))
+			table.Prefetch(key)
 			if !table.Delete(key) {
 				t.Fatalf("key %x is missing", key)
 			}
