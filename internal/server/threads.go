@@ -18,15 +18,23 @@ const (
 	// so that the event loop does not wait behind the rest of a snapshot.
 	longTaskDuration    = 10 * time.Millisecond
 	spareThreadDuration = 2 * time.Second
+	// Above priorityCores, each doubling of CPU usage lowers the nice value by niceStepsPerDoubling.
+	priorityCores        = 0.125
+	niceStepsPerDoubling = 5
+	maxNiceSteps         = 15
 )
 
-// threadGovernor sets GOMAXPROCS by the process's recent CPU usage. With one
-// thread, waking a goroutine needs no system call (journal/transport.md).
+// threadGovernor sets GOMAXPROCS and the scheduling priority by the process's
+// recent CPU usage. With one thread, waking a goroutine needs no system call
+// (journal/transport.md). A busy ledger's event loop limits the whole network,
+// so it must not wait for a core behind the replicas of idle ones (journal/speed.md).
 type threadGovernor struct {
 	maxThreadCount int
 	sampleTime     time.Time
 	sampleCPUTime  time.Duration
 	peakCores      float64
+	// The process's nice value is baseNiceValue less niceSteps.
+	baseNiceValue, niceSteps int
 
 	taskCount int
 	// busySince is when taskCount last left zero.
@@ -35,7 +43,7 @@ type threadGovernor struct {
 }
 
 func newThreadGovernor() *threadGovernor {
-	return &threadGovernor{maxThreadCount: runtime.GOMAXPROCS(0), sampleTime: time.Now(), sampleCPUTime: readCPUTime()}
+	return &threadGovernor{maxThreadCount: runtime.GOMAXPROCS(0), sampleTime: time.Now(), sampleCPUTime: readCPUTime(), baseNiceValue: readNiceValue()}
 }
 
 // adjustThreads is cheap enough to call in every round.
@@ -45,6 +53,10 @@ func (g *threadGovernor) adjustThreads() {
 		cpuTime := readCPUTime()
 		g.recordUsage(float64(cpuTime-g.sampleCPUTime) / float64(elapsed))
 		g.sampleTime, g.sampleCPUTime = now, cpuTime
+		if steps := g.chooseNiceSteps(); steps != g.niceSteps {
+			g.niceSteps = steps
+			setNiceValue(g.baseNiceValue - steps)
+		}
 	}
 	runtime.GOMAXPROCS(g.chooseThreadCount(now))
 }
@@ -69,6 +81,10 @@ func (g *threadGovernor) chooseThreadCount(now time.Time) int {
 		threadCount++
 	}
 	return min(threadCount, g.maxThreadCount)
+}
+
+func (g *threadGovernor) chooseNiceSteps() int {
+	return min(int(niceStepsPerDoubling*math.Log2(max(g.peakCores/priorityCores, 1))), maxNiceSteps)
 }
 
 func readCPUTime() time.Duration {

@@ -31,3 +31,11 @@ func TestLongBackgroundTaskAddsAThread(t *testing.T) {
 		t.Errorf("thread counts are %v, expected %v", actual, expected)
 	}
 }
+
+func TestPriorityGrowsWithUsageUpToALimit(t *testing.T) {
+	for usedCores, expected := range map[float64]int{0: 0, 0.1: 0, 0.25: 5, 0.5: 10, 8: maxNiceSteps} {
+		if actual := (&threadGovernor{peakCores: usedCores}).chooseNiceSteps(); actual != expected {
+			t.Errorf("%g cores: %d nice steps, expected %d", usedCores, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package server
+
+func readNiceValue() int { return 0 }
+
+// setNiceValue has an effect only on Linux.
+func setNiceValue(int) {}
