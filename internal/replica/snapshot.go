@@ -23,7 +23,7 @@ type SnapshotOptions struct {
 	// Period is the length of the windows of block time whose first block may take
 	// a snapshot. It bounds the disk bandwidth of snapshots.
 	Period time.Duration
-	// A snapshot is due each time the log has grown by half the size of the state,
+	// A snapshot is due each time the log has grown by the size of the state,
 	// but at least MinLogBytes and at most MaxLogBytes, which bounds replay time.
 	MinLogBytes, MaxLogBytes int64
 	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
@@ -34,7 +34,7 @@ type SnapshotOptions struct {
 
 func defaultSnapshotOptions() SnapshotOptions {
 	return SnapshotOptions{
-		Period: 30 * time.Second, MinLogBytes: 8 << 20, MaxLogBytes: 128 << 20, ChunkBytes: table.ChunkSize, MaxLagBlocks: 256,
+		Period: 15 * time.Second, MinLogBytes: 8 << 20, MaxLogBytes: 96 << 20, ChunkBytes: table.ChunkSize, MaxLagBlocks: 256,
 	}
 }
 
@@ -100,7 +100,7 @@ func (r *Replica) maybeTakeSnapshot(block *consensus.Block) {
 	}
 	previousBytes := s.windowLogBytes
 	s.window, s.windowLogBytes = window, s.getLogBytes()
-	interval := max(min(r.tables.SizeBytes()/2, options.MaxLogBytes), options.MinLogBytes)
+	interval := max(min(r.tables.SizeBytes(), options.MaxLogBytes), options.MinLogBytes)
 	if s.windowLogBytes/interval != previousBytes/interval {
 		s.releaseCaptured()
 		s.captured, s.capturedHeight = r.tables.Snapshot(), block.Height
