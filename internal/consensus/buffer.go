@@ -57,13 +57,31 @@ func (b *blockBuffer) getCertificate(offset uint64) *proof.CertifiedHeader {
 	return b.slots[offset].certified
 }
 
-func (b *blockBuffer) findNextBlock(hash proof.Hash) *Block {
-	for _, block := range b.getSlot(0).blocks {
+func (b *blockBuffer) findBlock(offset uint64, hash proof.Hash) *Block {
+	if offset >= uint64(len(b.slots)) {
+		return nil
+	}
+	for _, block := range b.slots[offset].blocks {
 		if block != nil && block.Hash() == hash {
 			return block
 		}
 	}
 	return nil
+}
+
+// listCertifiedBlocks returns the consecutive certified blocks from the next height on.
+func (b *blockBuffer) listCertifiedBlocks() (blocks []*Block) {
+	for offset, slot := range b.slots {
+		if slot.certified == nil {
+			break
+		}
+		block := b.findBlock(uint64(offset), slot.certified.Header.InputsDigest)
+		if block == nil {
+			break
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
 }
 
 func (b *blockBuffer) dropNextHeight() {

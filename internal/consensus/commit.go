@@ -66,7 +66,7 @@ func (c *Core) findBlock(hash proof.Hash) *Block {
 			return block
 		}
 	}
-	return c.buffer.findNextBlock(hash)
+	return c.buffer.findBlock(0, hash)
 }
 
 func (c *Core) executeBlock(block *Block) {
@@ -86,17 +86,27 @@ func (c *Core) RevertExecution() {
 	}
 }
 
-func (c *Core) commitCertifiedBlocks() {
-	for c.isBehind() && c.err == nil {
-		certified := c.findCertificate(c.getNextHeight())
-		if certified == nil {
-			break
-		}
-		block := c.findBlock(certified.Header.InputsDigest)
-		if block == nil {
-			break
-		}
+// maybeCommitNextBlock reports whether the replica had that block and its certificate.
+func (c *Core) maybeCommitNextBlock() bool {
+	if !c.isBehind() || c.err != nil {
+		return false
+	}
+	certified := c.findCertificate(c.getNextHeight())
+	if certified == nil {
+		return false
+	}
+	block := c.findBlock(certified.Header.InputsDigest)
+	if block != nil {
 		c.commitBlock(block, certified)
+	}
+	return block != nil
+}
+
+func (c *Core) commitCertifiedBlocks() {
+	for hasCommitted := true; hasCommitted; hasCommitted = c.maybeCommitNextBlock() {
+		if blocks := c.buffer.listCertifiedBlocks(); len(blocks) > 1 {
+			c.application.DecodeAhead(blocks, c.maybeCommitNextBlock)
+		}
 	}
 	// Only a committed certificate sets the view: the keys of a later height
 	// may have been retired by a block that the replica has not seen.

@@ -55,6 +55,9 @@ type Application interface {
 	// ExecuteBlock applies block tentatively, with or without an earlier
 	// CheckBlock. The header's InputsDigest must be block.Hash().
 	ExecuteBlock(block *Block) proof.Header
+	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
+	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.
+	DecodeAhead(blocks []*Block, commitNext func() bool)
 	// RevertBlock undoes the last ExecuteBlock.
 	RevertBlock()
 	// CommitBlock makes the last ExecuteBlock final and appends the commit to

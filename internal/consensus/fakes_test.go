@@ -130,6 +130,14 @@ func (a *listApplication) ExecuteBlock(block *Block) proof.Header {
 	return header
 }
 
+func (a *listApplication) DecodeAhead(blocks []*Block, commitNext func() bool) {
+	for range blocks {
+		if !commitNext() {
+			return
+		}
+	}
+}
+
 func (a *listApplication) RevertBlock() { a.setOpen(false) }
 
 func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHeader) {

@@ -66,9 +66,24 @@ func (r *Replica) prepareReplay(height uint64) *replayedBlock {
 		return &replayedBlock{readErr: err}
 	}
 	block.Hash() // The block caches it.
-	inputs, _ := r.decodeInputs(block.Payload, false)
+	return &replayedBlock{block: block, certified: certified, inputs: r.decodeCertifiedBlock(block)}
+}
+
+// decodeCertifiedBlock is safe on any thread.
+func (r *Replica) decodeCertifiedBlock(block *consensus.Block) *blockInputs {
+	inputs, _ := r.decodeInputs(block.Payload, false) // A malformed payload executes as an empty one.
 	r.prepareBatches(inputs)
-	return &replayedBlock{block: block, certified: certified, inputs: inputs}
+	return inputs
+}
+
+// DecodeAhead implements consensus.Application.
+func (a application) DecodeAhead(blocks []*consensus.Block, commitNext func() bool) {
+	runPipeline(a.host, len(blocks),
+		func(index int) *blockInputs { return a.decodeCertifiedBlock(blocks[index]) },
+		func(inputs *blockInputs) bool {
+			a.inputs = inputs
+			return commitNext()
+		})
 }
 
 func (r *Replica) replayBlock(replayed *replayedBlock) {
