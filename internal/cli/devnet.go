@@ -43,6 +43,7 @@ func (c *devnetCommand) addCreationFlags(command *cobra.Command) {
 	flags.IntVar(&c.options.LedgerCount, "ledgers", 4, "number of ledgers, each of four replicas")
 	addPolicyFlags(command, &c.options.Policies)
 	flags.Var(&c.options.RetentionSize, "retention-size", "archive size per replica above which old history is deleted, such as 256MiB (default: keep all)")
+	flags.BoolVar(&c.options.BufferedIO, "buffered-io", false, "use the page cache instead of direct I/O for logs and snapshots")
 	flags.StringVar(&c.options.DataRoot, "data-root", "", "parent of the data directories (default: DIR/data)")
 	flags.IntVar(&c.options.BasePort, "base-port", 0, "first of two ports per replica (default: free ports for 'up', 7000 for 'plan')")
 }
@@ -152,6 +153,7 @@ func (c *devnetCommand) openOrCreateNetwork(command *cobra.Command) (*devnet.Net
 		"endorse":           c.options.Policies.ManualEndorsement == first.Policies.ManualEndorsement,
 		"require-confirmed": c.options.Policies.RequireConfirmed == first.Policies.RequireConfirmed,
 		"retention-size":    c.options.RetentionSize == config.RetentionSize,
+		"buffered-io":       c.options.BufferedIO == config.BufferedIO,
 		"data-root":         dataRoot == filepath.Dir(config.DataDirectory),
 		"base-port":         strconv.Itoa(c.options.BasePort) == basePort,
 	} {

@@ -43,6 +43,8 @@ type Options struct {
 	Policies    proof.Policies
 	// RetentionSize bounds each replica's archive. Zero keeps all history.
 	RetentionSize server.ByteSize
+	// BufferedIO sets each replica's server.Config.BufferedIO.
+	BufferedIO bool
 	// DataRoot is the absolute path of the data directories' parent on every host.
 	DataRoot string
 	// Sites lists the hosts of each site. Ledgers are assigned to the sites round-robin,
@@ -129,7 +131,7 @@ func (n *Network) createLedger(ledger int, options Options, placement placement)
 		config.GenesisFile, config.ManifestFile = "../../"+genesisFileName, identity.Profile{Directory: "../.."}.ManifestPath()
 		config.DataDirectory = filepath.Join(cmp.Or(options.DataRoot, "../../data"), formatReplicaName(id))
 		config.MonitorAddress, config.Profiling, config.RetentionSize = formatAddress(LoopbackHost, port+1), true, options.RetentionSize
-		config.SharedMachine = true
+		config.SharedMachine, config.BufferedIO = true, options.BufferedIO
 		// On its own machine, a host name often resolves to a loopback address.
 		if net.ParseIP(host) == nil && host != "localhost" {
 			config.ListenAddress = formatAddress("", port)

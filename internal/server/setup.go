@@ -38,6 +38,7 @@ func (c Config) LoadGenesis() (*proof.Manifest, error) {
 func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	return storage.Options{
 		RetentionBytes: int64(c.RetentionSize),
+		BufferedIO:     c.BufferedIO,
 		Identity:       fmt.Sprintf("network %s, ledger %d, genesis version %d", genesis.Network, c.Ledger, genesis.Version),
 	}
 }
