@@ -1,6 +1,7 @@
 package message
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
@@ -35,11 +36,15 @@ const (
 	// KindFault forwards what made Accused faulty at the sender: FaultKind
 	// (RequestEvidence or RequestDeclareFaulty) and that request's Payload.
 	KindFault
+	// KindProbe goes from an issuer to a ledger whose statement it lacks: Height, of the issuer's block.
+	KindProbe
+	// KindProbeReply answers a Probe with its Height. It follows every message sent before the Probe arrived.
+	KindProbeReply
 	kindCount
 )
 
 var kindNames = [kindCount]string{
-	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault",
+	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
 }
 
 // String returns the name of k, such as "Export".
@@ -80,6 +85,7 @@ type Message struct {
 	Accused    label.LedgerID
 	FaultKind  RequestKind
 	Payload    []byte
+	Height     uint64
 }
 
 // AppendTo appends the canonical encoding of m.
@@ -104,6 +110,8 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 		buffer = append(append(append(buffer, m.OrderID[:]...), m.ReceiptID[:]...), m.Transit[:]...)
 	case KindFault:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
+	case KindProbe, KindProbeReply:
+		buffer = binary.AppendUvarint(buffer, m.Height)
 	default:
 	}
 	return buffer
@@ -147,6 +155,8 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
 			reader.Failf("fault kind is %v, expected Evidence or DeclareFaulty", m.FaultKind)
 		}
 		m.Payload = reader.ReadFixed(reader.ReadCount("payload byte", MaxPayloadSize))
+	case KindProbe, KindProbeReply:
+		m.Height = reader.ReadUvarint()
 	case KindSettle, KindRestore, KindTick:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)

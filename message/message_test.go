@@ -72,7 +72,7 @@ func makeReencoder[T any](parse func([]byte) (T, error), appendTo func(*T, []byt
 
 func FuzzParseMessage(f *testing.F) {
 	var samples [][]byte
-	for kind := message.KindExport; kind <= message.KindFault; kind++ {
+	for kind := message.KindExport; kind <= message.KindProbeReply; kind++ {
 		samples = append(samples, newMessage(kind, newState(1), newState(2)).AppendTo(nil))
 	}
 	var reused message.Statement

@@ -16,6 +16,7 @@ type cache struct {
 	encodedManifest []byte
 	knownLedgers    label.Set
 	faulty          label.Set
+	rulesVersion    uint8
 
 	channelStates    [label.MaxLedgers]channelState
 	modifiedChannels label.Set
@@ -26,7 +27,7 @@ func (l *Ledger) refreshCache() {
 		return
 	}
 	l.isLoaded, l.generation = true, l.store.Generation()
-	l.faulty = decodeSet(l.getSetting(settingFaulty))
+	l.faulty, l.rulesVersion = decodeSet(l.getSetting(settingFaulty)), l.loadRulesVersion()
 	if encoded := l.getSetting(settingManifest); encoded == nil {
 		l.setManifest(l.genesis, nil)
 	} else if !bytes.Equal(encoded, l.encodedManifest) {

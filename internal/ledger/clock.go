@@ -1,19 +1,13 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	channelStateSize = 3 * timeSize
-	// backlogWindow is how long after its last batch a channel counts as delivering.
-	backlogWindow = 2 * time.Second
-)
+const channelStateSize = 3 * timeSize
 
 // channelState holds the times of the two channels between this ledger and a peer.
 type channelState struct {
@@ -27,17 +21,6 @@ func (l *Ledger) advanceChannelClock(sender label.LedgerID, sendTime receipt.Tim
 	state := &l.channelStates[sender]
 	state.clock, state.appliedAt = max(state.clock, sendTime), l.block.Time
 	l.modifiedChannels.Add(sender)
-}
-
-// hasBacklog reports whether a channel is still delivering batches sent no later than sendTime.
-func (l *Ledger) hasBacklog(sendTime receipt.Timestamp) bool {
-	for peer := range l.knownLedgers.All() {
-		state := &l.channelStates[peer]
-		if peer != l.id && state.clock <= sendTime && state.appliedAt.Add(backlogWindow) > l.block.Time {
-			return true
-		}
-	}
-	return false
 }
 
 // scheduleTick makes the destination's channel clock pass deadline, so that it

@@ -68,7 +68,7 @@ func TestWorkloadResultsMatchFirstRelease(t *testing.T) {
 func TestScheduleResultsMatchFirstRelease(t *testing.T) {
 	results := resultHash{sha256.New()}
 	for seed := range uint64(150) {
-		s := newSchedule(t, seed)
+		s := newSchedule(t, seed, 0)
 		s.onBlock = results.addBlock
 		for range scheduleStepCount {
 			s.runStep()

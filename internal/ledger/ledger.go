@@ -37,6 +37,8 @@ type BlockContext struct {
 	Time   receipt.Timestamp
 	// Unresponsive holds the ledgers that have stopped acknowledging their channels.
 	Unresponsive label.Set
+	// RulesVersion applies from this block on, if it is above the one in effect.
+	RulesVersion uint8
 }
 
 // Ledger executes blocks and answers reads.
@@ -82,6 +84,7 @@ func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger
 func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.refreshCache()
 	l.block, l.output = block, output
+	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
 	l.startLookahead(batches, requests)
 	messageCount := l.applyBatches(batches)
@@ -171,6 +174,10 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleConfirm(received)
 	case message.KindDispute:
 		l.handleDispute(received)
+	case message.KindProbe:
+		l.handleProbe(received)
+	case message.KindProbeReply:
+		l.handleProbeReply(received)
 	case message.KindFault:
 		l.handleFault(received)
 	default:

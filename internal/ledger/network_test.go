@@ -69,6 +69,7 @@ type node struct {
 	clockOffset  time.Duration
 	blockTime    receipt.Timestamp
 	unresponsive label.Set
+	rulesVersion uint8
 }
 
 type route struct{ from, to label.LedgerID }
@@ -108,7 +109,7 @@ func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes 
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
 	}, store, symbolic.Verifier{})
-	if n.nodes = append(n.nodes, &node{Ledger: created, store: store}); isHonest {
+	if n.nodes = append(n.nodes, &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion}); isHonest {
 		n.honest[id] = created
 	}
 }
@@ -127,7 +128,7 @@ func (n *network) getBlockTime(id label.LedgerID) receipt.Timestamp {
 func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) {
 	target := n.nodes[id]
 	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
-	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive}
+	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
 	execute := func() *blockOutput {
 		output := new(blockOutput)
 		target.store.Begin()

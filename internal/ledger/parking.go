@@ -1,22 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
-	"time"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
-)
-
-const (
-	// DisputeDelay is how long a Settle or Restore step stays parked before its issuer disputes it.
-	DisputeDelay = 3 * time.Second
-	// stallThreshold is the lateness of a timer that shows that the ledger was not committing blocks.
-	stallThreshold = time.Second
-	// maxDisputePostponements limits how often a stall or a backlog postpones one dispute.
-	maxDisputePostponements = 20
 )
 
 // parkStep keeps step until the missing digest is registered.
@@ -28,9 +19,30 @@ func (l *Ledger) parkStep(step *registryStep, missing *consumedDigest) {
 	l.valueBuffer = step.appendTo(l.valueBuffer[:0])
 	l.parkedSteps.Put(key[:], l.valueBuffer)
 	l.stepWaiters.appendValue(missing.digest, key[:])
-	if !step.producesTransit() {
+	if l.rulesVersion >= rulesWithProbes {
+		for _, digest := range step.produced {
+			l.stepWaiters.setFlag(digest)
+		}
+		l.maybeStartStepChecks(step, missing)
+	} else if !step.producesTransit() {
 		l.scheduleDispute(key, 0)
 	}
+}
+
+// isPending reports whether a parked step that is not disputed produces digest.
+func (l *Ledger) isPending(digest receipt.Digest) bool { return l.stepWaiters.hasFlag(digest) }
+
+// clearPendingDigests reports whether the digests that step produces were pending.
+func (l *Ledger) clearPendingDigests(step *registryStep) (werePending bool) {
+	for _, digest := range step.produced {
+		werePending = l.stepWaiters.clearFlag(digest) || werePending
+	}
+	return werePending
+}
+
+// findAwaitedDigest returns the digest for which applyStep would park step.
+func (l *Ledger) findAwaitedDigest(step *registryStep) *consumedDigest {
+	return cmp.Or(l.findMissingDigest(step.consumed[1:]), &step.consumed[0])
 }
 
 // retryReadySteps applies the queued parked steps, and those that they enable. It overwrites l.step.
@@ -40,10 +52,15 @@ func (l *Ledger) retryReadySteps() {
 		if !l.loadParkedStep(key) {
 			continue
 		}
-		if missing := l.applyStep(&l.step); missing != nil {
-			l.stepWaiters.appendValue(missing.digest, key[:])
-		} else {
+		missing := l.applyStep(&l.step)
+		if missing == nil {
 			l.parkedSteps.Delete(key[:])
+			l.clearPendingDigests(&l.step)
+			continue
+		}
+		l.stepWaiters.appendValue(missing.digest, key[:])
+		if l.rulesVersion >= rulesWithProbes {
+			l.maybeStartStepChecks(&l.step, missing)
 		}
 	}
 	l.readySteps = l.readySteps[:0]
@@ -55,28 +72,6 @@ func (l *Ledger) loadParkedStep(key StepKey) bool {
 		l.step.decode(value)
 	}
 	return found
-}
-
-func (l *Ledger) scheduleDispute(key StepKey, postponementCount byte) {
-	argument := [1 + len(key)]byte{postponementCount}
-	copy(argument[1:], key[:])
-	l.deadlines.addTimer(l.block.Time.Add(DisputeDelay), timerDispute, argument[:])
-}
-
-// maybeDisputeStep disputes a step that is still parked. If this issuer was
-// stalled, or is still applying batches older than the step, the missing
-// statement may be in its own backlog, so it waits for another DisputeDelay.
-func (l *Ledger) maybeDisputeStep(argument []byte, due receipt.Timestamp) {
-	postponementCount, key := argument[0], StepKey(argument[1:])
-	if !l.loadParkedStep(key) {
-		return
-	}
-	isBehind := l.block.Time > due.Add(stallThreshold) || l.hasBacklog(l.step.sentAt)
-	if isBehind && postponementCount < maxDisputePostponements {
-		l.scheduleDispute(key, postponementCount+1)
-		return
-	}
-	l.notifyHolder(&l.step, message.KindDispute, l.step.consumed[0].digest, true)
 }
 
 func (s *registryStep) appendTo(buffer []byte) []byte {

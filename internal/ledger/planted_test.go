@@ -45,8 +45,10 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{"abbreviated_return_counts", "abbreviated_return", different, "source.go", " || !returned.Order.IsComplete()", ""},
 		{"issuer_ignores_own_registry", "issuer_waits_for_own_registry", unsound, "settle.go", "missing.Add(l.id)", ""},
-		{"stall_causes_dispute", "stalled_issuer", different, "parking.go", "l.block.Time > due.Add(stallThreshold) ||", ""},
-		{"backlog_causes_dispute", "backlogged_issuer", different, "parking.go", " || l.hasBacklog(l.step.sentAt)", ""},
+		{"stall_causes_dispute", "stalled_issuer_version0", different, "dispute_version0.go", "l.block.Time > due.Add(stallThreshold) ||", ""},
+		{"backlog_causes_dispute", "backlogged_issuer_version0", different, "dispute_version0.go", " || l.hasBacklog(l.step.sentAt)", ""},
+		{"dispute_without_probe", "probe_before_dispute", different, "dispute.go", "l.maybeSendProbe(missing.source, step.height)", ""},
+		{"restore_awaits_its_author", "delayed_return", different, "registry.go", "step.consumed[0].source = header.Destination", ""},
 
 		{"label_omits_source", "", unsound, "settle.go", "joined.AddEdge(state.Controller, l.id)", "joined.AddLedger(l.id)"},
 		{"label_omits_issuer", "", unsound, "settle.go", "joined.AddLedgers(state.Backing.Issuers())", ""},
@@ -54,7 +56,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"registry_keeps_consumed_digest", "", unsound + "|has records", "registry.go", "l.registry.Delete(step.", "hasKey(l.registry, step."},
 		{"issuer_skips_signatures", "", unsound, "prepare_batch.go", "p.addExportSignatures(&work.signatures, m, len(arena.summaries))", ""},
 		{"relay_skips_signatures", "theft", unsound, "prepare_request.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
-		{"restore_is_never_disputed", "", unsound, "parking.go", "!step.producesTransit()", "step.kind == message.KindSettle"},
+		{"restore_is_never_disputed", "", unsound, "dispute.go", "!l.step.producesTransit()", "l.step.kind == message.KindSettle"},
 		{"tombstone_is_ignored", "", "exported twice", "settle.go", "found && retired.version >= state.Version", "found && retired.version == 1<<62"},
 		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},
 	} {

@@ -39,7 +39,7 @@ type schedule struct {
 func TestRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newSchedule(t, seed)
+			s := newSchedule(t, seed, ledger.LatestRulesVersion)
 			for range scheduleStepCount {
 				s.runStep()
 			}
@@ -54,7 +54,7 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
-func newSchedule(t *testing.T, seed uint64) *schedule {
+func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
 	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}}
 	policies := make([]proof.Policies, 4+s.random.IntN(2))
 	for index := range policies {
@@ -80,6 +80,7 @@ func newSchedule(t *testing.T, seed uint64) *schedule {
 		}
 	}
 	for id := range label.NewRangeSet(len(policies)).All() {
+		s.nodes[id].rulesVersion = rulesVersion
 		s.issueStates(id, 3)
 	}
 	return s

@@ -111,7 +111,7 @@ type ParkedStep struct {
 	Author  label.LedgerID
 	OrderID receipt.OrderID
 	// Missing is a consumed digest that the registry lacks. It belongs to the
-	// order's input Input, whose source is Source.
+	// order's input Input, and a statement of Source produces it.
 	Missing receipt.Digest
 	Input   message.ReceiptVersion
 	Source  label.LedgerID
@@ -143,10 +143,7 @@ func (l *Ledger) ScanSpilledSteps(afterKey []byte, visit func(ParkedStep) bool) 
 func (l *Ledger) describeParkedStep(value []byte) ParkedStep {
 	step := &l.step
 	step.decode(value)
-	missing := l.findMissingDigest(step.consumed[1:])
-	if missing == nil {
-		missing = &step.consumed[0]
-	}
+	missing := l.findAwaitedDigest(step)
 	return ParkedStep{
 		Key: step.makeKey(), Kind: step.kind, Author: step.author, OrderID: step.orderID,
 		Missing: missing.digest, Input: missing.state, Source: missing.source, Height: step.height, ParkedAt: step.receivedAt,

@@ -30,6 +30,7 @@ type registryStep struct {
 type consumedDigest struct {
 	digest receipt.Digest
 	state  message.ReceiptVersion
+	// source is the author of the statement that produces digest.
 	source label.LedgerID
 }
 
@@ -63,6 +64,9 @@ func (l *Ledger) selectStep(statement *preparedMessage, source *message.Step) bo
 	}
 	if source.Err != nil || len(step.consumed) == 0 {
 		return false
+	}
+	if statement.Kind == message.KindRestore && l.rulesVersion >= rulesWithProbes {
+		step.consumed[0].source = header.Destination
 	}
 	for index := range source.Outputs {
 		if source.Outputs[index].Backing.Contains(l.id) {

@@ -163,6 +163,7 @@ func (s *script) createLedgers(a *arguments) {
 func (s *script) configureLedger(a *arguments) {
 	target := s.nodes[parseLedger(a.values[0])]
 	target.clockOffset, target.unresponsive = a.parseDuration(a.getString("clock-offset", "0s")), a.getLedgers("unresponsive")
+	target.rulesVersion = uint8(a.getInteger("rules-version", uint64(target.rulesVersion)))
 }
 
 // setBlocked takes channels such as A>B, in which * stands for every ledger.

@@ -31,6 +31,8 @@ const (
 	settingFaulty byte = iota
 	settingManifest
 	settingKeyEpoch
+	settingRulesVersion
+	settingProbes
 )
 
 // tables is the replicated state. Each comment gives the key and the value.
@@ -56,7 +58,7 @@ type tables struct {
 	warrants     *table.Table // hash of an issued warrant number
 	totals       *table.Table // hash of a kind -> IssuerTotal
 	parkedSteps  *table.Table // StepKey -> registryStep
-	stepWaiters  multimap     // missing digest -> keys of the parked steps
+	stepWaiters  multimap     // missing digest -> keys of the parked steps; flagged if pending
 	relayedSteps *table.Table // StepKey of a step applied by relay
 
 	faults            *table.Table // faulty ledger -> Fault

@@ -31,6 +31,7 @@ const (
 	timerRequestDecision                  // request ID
 	timerOrderDecision                    // order ID, the sources that exported
 	timerEarlyConfirm                     // key of the record
+	timerStepCheck                        // stepCheck
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -74,6 +75,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.evaluateWaitingOrder(receipt.OrderID(argument))
 	case timerDispute:
 		l.maybeDisputeStep(argument, due)
+	case timerStepCheck:
+		l.checkParkedStep(argument, due)
 	case timerTick:
 		l.maybeSendTick(label.LedgerID(argument[0]))
 	case timerRequestDecision:

@@ -23,7 +23,8 @@ func (a application) BuildPayload(receipt.Timestamp) []byte {
 	for index, delivery := range inputs.deliveries {
 		payload.Deliveries[index] = delivery.Encoded
 	}
-	inputs.payload = payload.Encode()
+	payload.RulesVersion = a.selectRulesVersion()
+	inputs.payload, inputs.rulesVersion = payload.Encode(), payload.RulesVersion
 	a.inputs = inputs
 	isFull := len(inputs.requests) < len(a.pool.queue) || len(inputs.payload) > maxBlockDeliveryBytes/2
 	a.pacer.recordProposal(a.now, isFull, &a.config.Options)

@@ -28,6 +28,7 @@ const (
 const (
 	componentGossip byte = iota
 	componentResolver
+	componentRulesVersion
 )
 
 // DetectionOptions configures the detection of dishonest ledgers.
@@ -46,6 +47,7 @@ type detection struct {
 	resolver *resolver.Resolver
 	archive  resolver.Archive
 	claims   claimCache
+	upgrade  rulesUpgrade
 
 	// faulty is the committed set. accusations holds verified evidence against other ledgers.
 	faulty      label.Set
@@ -89,6 +91,8 @@ func (r *Replica) handleDetectionFrame(from proof.ReplicaID, body []byte) {
 		err = r.detection.gossip.HandleMessage(r.now, from, body[1:])
 	case body[0] == componentResolver:
 		err = r.detection.resolver.HandleMessage(from, body[1:])
+	case body[0] == componentRulesVersion && len(body) == 2 && from.Ledger == r.config.ID.Ledger:
+		r.detection.upgrade.recordAnnouncement(r.now, from.Index, body[1])
 	}
 	if err != nil {
 		r.logger.Debug("dropped a detection message", "from", from, "error", err)
@@ -153,6 +157,7 @@ func (r *Replica) advanceDetection() receipt.Timestamp {
 	// The gossip timer causes this call often enough.
 	if r.now.Sub(d.submittedAt).Abs() >= resubmitInterval {
 		d.submittedAt = r.now
+		r.maybeAnnounceRulesVersion()
 		for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
 			host.SubmitPayload(d.accusations[accused].RequestKind(), d.accusations[accused].AppendTo(nil))
 		}

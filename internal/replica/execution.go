@@ -52,7 +52,7 @@ func (r *Replica) executeBlock(block *consensus.Block) proof.Header {
 	r.tables.Begin()
 	r.channels.BeginBlock(&r.committed.Header, block.Time)
 	batches := r.applyDeliveries(r.inputs)
-	context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: r.channels.Unresponsive()}
+	context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: r.channels.Unresponsive(), RulesVersion: r.inputs.rulesVersion}
 	r.executor.ExecuteBlock(context, r.inputs.requests, batches, r.executed)
 	header.ChannelsRoot = r.channels.FinishBlock()
 	r.recordBlockSize(block)

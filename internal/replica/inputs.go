@@ -16,9 +16,10 @@ const (
 
 // blockInputs is a payload after the stateless work of decoding and hashing.
 type blockInputs struct {
-	payload    []byte
-	requests   []ledger.PreparedRequest
-	deliveries []*proof.Delivery
+	payload      []byte
+	requests     []ledger.PreparedRequest
+	deliveries   []*proof.Delivery
+	rulesVersion uint8
 	// batches holds every batch of every delivery, in order. It is nil until prepareBatches.
 	batches []ledger.PreparedBatch
 }
@@ -52,6 +53,7 @@ func (r *Replica) decodeInputs(encoded []byte, verify bool) (*blockInputs, error
 	if inputs.deliveries, err = payload.parseDeliveries(); err != nil {
 		return inputs, err
 	}
+	inputs.rulesVersion = payload.RulesVersion
 	inputs.requests = r.prepareRequests(payload.Requests, verify)
 	return inputs, nil
 }

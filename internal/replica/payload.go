@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/channel"
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -26,12 +27,18 @@ type Payload struct {
 	Requests [][]byte
 	// Deliveries are encoded proof.Delivery values, in the order to apply them.
 	Deliveries [][]byte
+	// RulesVersion is that of ledger.BlockContext. 0 is not encoded.
+	RulesVersion uint8
 }
 
 // Encode returns the canonical encoding of p.
 func (p *Payload) Encode() []byte {
 	buffer := make([]byte, 0, measureList(p.Requests)+measureList(p.Deliveries))
-	return appendList(appendList(buffer, p.Requests), p.Deliveries)
+	buffer = appendList(appendList(buffer, p.Requests), p.Deliveries)
+	if p.RulesVersion > 0 {
+		buffer = append(buffer, p.RulesVersion)
+	}
+	return buffer
 }
 
 // ParsePayload decodes exactly one Payload, which aliases encoded.
@@ -43,6 +50,11 @@ func ParsePayload(encoded []byte) (Payload, error) {
 	payload := Payload{
 		Requests:   readList(&reader, "request", maxBlockRequests),
 		Deliveries: readList(&reader, "delivery", channel.MaxBlockDeliveries),
+	}
+	if reader.Len() > 0 {
+		if payload.RulesVersion = reader.ReadUint8(); payload.RulesVersion == 0 || payload.RulesVersion > ledger.LatestRulesVersion {
+			reader.Failf("rules version is %d, expected 1 to %d", payload.RulesVersion, ledger.LatestRulesVersion)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return Payload{}, err

@@ -1,0 +1,38 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/byzantine"
+	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// TestLiarPostponesDisputeUpToTimeout has a liar that ignores each Probe and sends a Tick every second.
+func TestLiarPostponesDisputeUpToTimeout(t *testing.T) {
+	const issuer, liar, victim = 0, 1, 2
+	for imitatesBacklog, timeout := range map[bool]time.Duration{false: ledger.SilenceTimeout, true: ledger.BacklogTimeout} {
+		n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
+		n.blocked[route{issuer, liar}] = true
+		states := []receipt.State{byzantine.InventState(liar, issuer, receipt.PublicKey{2}, 0)}
+		_, request := n.buildOrder(victim, states)
+		export := byzantine.ForgeStatement(message.KindExport, request, states, label.Set{})
+		n.enqueueMessage(liar, sentMessage{to: victim, encoded: export.Encoded, sendTime: n.now})
+		tick := sentMessage{to: issuer, encoded: []byte{byte(message.KindTick)}, sendTime: startTime}
+		for n.nodes[victim].ReadReceipt(states[0].ID).Label.DisputedBy.IsEmpty() && n.now.Sub(startTime) < time.Hour {
+			if !imitatesBacklog {
+				tick.sendTime = n.now
+			}
+			n.enqueueMessage(liar, tick)
+			n.deliverMessages()
+			n.advanceTime(time.Second, label.Set{}, n.deliverMessages)
+		}
+		if actual, expected := n.now.Sub(startTime), timeout+ledger.DisputeDelay+time.Second; actual != expected {
+			t.Errorf("imitatesBacklog=%t: the dispute took %s, expected %s", imitatesBacklog, actual, expected)
+		}
+	}
+}
