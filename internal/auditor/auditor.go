@@ -17,7 +17,9 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/incident"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -41,29 +43,32 @@ type Options struct {
 func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 7_000_000} }
 
 type auditor struct {
-	client  *client.Client
-	options Options
-	logger  *slog.Logger
-	tracker *tracker
+	client    *client.Client
+	options   Options
+	logger    *slog.Logger
+	tracker   *tracker
+	submitter *submitter
 	// suspects has one queue per author, so that one ledger's flood hides no other's conflict.
-	suspects [label.MaxLedgers]chan auditfeed.Claim
+	// Those of the backfill wait in oldSuspects until that queue is empty.
+	suspects, oldSuspects [label.MaxLedgers]chan auditfeed.Claim
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
 
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount prometheus.Counter
 
 	backfillBlockCount prometheus.Gauge
-
-	// repeatedAccusations holds the ledgers whose evidence is resubmitted in the background.
-	repeatedAccusations sync.Map
 }
 
 func newAuditor(connection *client.Client, options Options, logger *slog.Logger, factory promauto.Factory) *auditor {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	submitToAll := func(ctx context.Context, accusation proof.Accusation) (incident.Submission, error) {
+		return incident.SubmitAccusation(ctx, connection, accusation)
+	}
 	a := &auditor{
 		client: connection, options: options, logger: logger, tracker: newTracker(options.MaxReceipts),
+		submitter:     &submitter{submitToAll: submitToAll, logger: logger},
 		claimCount:    newCounter("claims_total", "Exports and order outcomes checked."),
 		suspectCount:  newCounter("suspects_total", "Claims that may conflict with an earlier one."),
 		droppedCount:  newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
@@ -75,6 +80,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 	}
 	for author := range a.suspects {
 		a.suspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
+		a.oldSuspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
 	}
 	return a
 }
@@ -85,6 +91,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tessera_auditor_", registry))
 	a := newAuditor(connection, options, logger, factory)
 	running, stop := context.WithCancelCause(ctx)
+	defer a.submitter.submissions.Wait()
 	defer stop(nil)
 	var group sync.WaitGroup
 	for ledgerCount := 0; running.Err() == nil; sleepFor(running, manifestInterval) {
@@ -107,9 +114,11 @@ func sleepFor(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte,
-	addBlock func(label.LedgerID, []byte) (int, []auditfeed.Claim, error),
-) {
+func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) {
+	addBlock, queues := a.tracker.addBlock, &a.suspects
+	if isOld {
+		addBlock, queues = a.tracker.addOldBlock, &a.oldSuspects
+	}
 	claimCount, suspects, err := addBlock(receiver, block)
 	if err != nil {
 		a.logger.Error("two replicas sent the same malformed claims", "ledger", receiver, "height", height, "error", err)
@@ -118,7 +127,7 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 	a.suspectCount.Add(float64(len(suspects)))
 	for _, suspect := range suspects {
 		select {
-		case a.suspects[suspect.Author] <- suspect:
+		case queues[suspect.Author] <- suspect:
 		default:
 			a.droppedCount.Inc()
 		}

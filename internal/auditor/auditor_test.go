@@ -40,12 +40,12 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 	}
 	// The receipt alternates between ledgers 0 and 1.
 	hops := []prooftest.Transfer{prooftest.NewTransfer(prooftest.NewState(0, 1), 1)}
-	for len(hops) < 2*versionWindow {
+	for len(hops) < 2*chunkSize {
 		state := hops[len(hops)-1].Settled
 		hops = append(hops, prooftest.NewTransfer(state, 1-state.Controller))
 	}
-	for start := 0; start < len(hops); start += versionWindow {
-		for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(versionWindow) {
+	for start := 0; start < len(hops); start += chunkSize {
+		for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(chunkSize) {
 			hop := hops[start+offset]
 			for destination, retransmission := hop.Settled.Controller, 0; retransmission < 2; retransmission++ {
 				expectSuspects(0, 1-destination, destination, start+offset, hop.Export)
@@ -60,14 +60,26 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 }
 
 func TestLaggingFeedIsNotSuspect(t *testing.T) {
-	var versions exportedVersions
+	versions := newTracker(10).exports
 	for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(500) {
-		if version := uint64(1000 + offset); versions.addVersion(version) || versions.isBelowLargeGap(version) {
+		if versions.addVersion(1, uint64(1000+offset), false) {
 			t.Fatalf("the first export of version %d is suspect", 1000+offset)
 		}
 	}
-	if !versions.addVersion(1001) {
+	if !versions.addVersion(1, 1001, false) {
 		t.Fatal("the second export of an old version is not suspect")
+	}
+}
+
+func TestEvictedChunkHidesNoSecondExport(t *testing.T) {
+	versions, isExported := exportedVersions{newRecentMap[versionRange](10), newRecentMap[uint64](8)}, map[uint64]bool{}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5000 {
+		version := random.Uint64N(100 * chunkSize)
+		if !versions.addVersion(1, version, random.IntN(2) == 0) && isExported[version] {
+			t.Fatalf("the second export of version %d is not suspect", version)
+		}
+		isExported[version] = true
 	}
 }
 
@@ -80,9 +92,9 @@ func TestInventedVersionDoesNotHideSecondExport(t *testing.T) {
 }
 
 func TestRecentMapIsBounded(t *testing.T) {
-	recent := recentMap[int]{capacity: 10}
+	recent := newRecentMap[int](10)
 	for key := range uint64(103) {
-		recent.setValue(key, 0)
+		recent.setValue(key, 0, false)
 	}
 	if _, found := recent.getValue(98); !found || len(recent.current)+len(recent.previous) > 10 {
 		t.Fatalf("entries are %v and %v, expected the last 5 to 10", recent.current, recent.previous)
@@ -127,4 +139,17 @@ func FuzzParseClaims(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The versions of same-ledger transfers are in no claim, so a liar can leave gaps.
+func TestGapDoesNotHideOldSecondExport(t *testing.T) {
+	for _, latestVersion := range []uint64{9, 7 + 64, 1000} {
+		tracker := newTracker(10)
+		_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, latestVersion)...))
+		for version, expectedCount := range map[uint64]int{6: 0, 7: 1, 8: 0} {
+			if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, version)); len(suspects) != expectedCount {
+				t.Errorf("after versions 7 and %d, version %d has %d suspects, expected %d", latestVersion, version, len(suspects), expectedCount)
+			}
+		}
+	}
 }

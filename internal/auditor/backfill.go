@@ -80,7 +80,7 @@ func (b *backfill) handlePages(pages [2]auditfeed.Page, err error, duration time
 	}
 	size := 0
 	for _, block := range slices.Backward(blocks) {
-		b.auditBlock(b.ledger, b.remaining.Through, block, b.tracker.addOldBlock)
+		b.auditBlock(b.ledger, b.remaining.Through, block, true)
 		b.remaining.Through--
 		size += len(block)
 	}

@@ -48,8 +48,8 @@ func TestBackfillReachesFirstArchivedBlock(t *testing.T) {
 					t.Fatalf("delay is %v after a query of %v, expected a duty cycle of at most 5%%", delay, duration)
 				}
 			}
-			if b.countRemainingBlocks() != 0 || len(b.suspects[0]) != 1 {
-				t.Fatalf("remaining range is %+v with %d suspects, expected an empty range and 1", b.remaining, len(b.suspects[0]))
+			if b.countRemainingBlocks() != 0 || len(b.oldSuspects[0]) != 1 {
+				t.Fatalf("remaining range is %+v with %d suspects, expected an empty range and 1", b.remaining, len(b.oldSuspects[0]))
 			}
 		})
 	}
@@ -62,14 +62,14 @@ func TestOldClaimsDoNotEvictRecentClaims(t *testing.T) {
 		_, _, _ = tracker.addOldBlock(1, encodeExportClaim(uint64(id), id, 0))
 	}
 	_, suspects, _ := tracker.addOldBlock(2, encodeExportClaim(0, 255, 0))
-	if entryCount := len(tracker.receipts.current) + len(tracker.receipts.previous); len(suspects) != 1 || entryCount > 10 {
+	if entryCount := len(tracker.exports.receipts.current) + len(tracker.exports.receipts.previous); len(suspects) != 1 || entryCount > 10 {
 		t.Fatalf("tracker has %d suspects and %d entries, expected 1 and at most 10", len(suspects), entryCount)
 	}
 }
 
 func TestVersionGapInBackfillIsNotSuspect(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, encodeExportClaim(1, 1, 2*maxMissingVersions))
+	_, _, _ = tracker.addBlock(1, encodeExportClaim(1, 1, 8192))
 	if _, suspects, err := tracker.addOldBlock(2, encodeExportClaim(0, 1, 0)); len(suspects) != 0 || err != nil {
 		t.Fatalf("suspects are %v and error is %v, expected none", suspects, err)
 	}

@@ -122,7 +122,7 @@ func (f *follower) auditPages(first, second *auditfeed.Page, startTime time.Time
 	blockCount := 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
 		f.height++
-		f.auditBlock(f.ledger, f.height, first.Items[blockCount], f.tracker.addBlock)
+		f.auditBlock(f.ledger, f.height, first.Items[blockCount], false)
 	}
 	switch {
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):

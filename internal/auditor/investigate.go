@@ -27,13 +27,19 @@ const (
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
 	var evidence *proof.Evidence
 	for {
+		var claim auditfeed.Claim
+		oldSuspects := a.oldSuspects[author]
+		if len(a.suspects[author]) > 0 {
+			oldSuspects = nil
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case claim := <-a.suspects[author]:
-			if evidence == nil {
-				evidence = a.investigateClaim(ctx, claim)
-			}
+		case claim = <-a.suspects[author]:
+		case claim = <-oldSuspects:
+		}
+		if evidence == nil {
+			evidence = a.investigateClaim(ctx, claim)
 		}
 	}
 }
@@ -42,7 +48,7 @@ func (a *auditor) investigateClaim(ctx context.Context, claim auditfeed.Claim) *
 	for range maxInvestigationAttempts {
 		evidence, isComplete := a.collectEvidence(ctx, claim.Subject)
 		if evidence != nil {
-			a.submitEvidence(ctx, evidence)
+			a.reportEvidence(ctx, evidence)
 			if evidence.Accused() == claim.Author {
 				return evidence
 			}
@@ -97,36 +103,12 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (e
 	return nil, slices.Min(answerCounts) > proof.MaxFaultyReplicas
 }
 
-// submitEvidence retries until a ledger other than the accused one has committed evidence.
-func (a *auditor) submitEvidence(ctx context.Context, evidence *proof.Evidence) {
-	description, _ := evidence.Explain(a.client.Keyring())
-	a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
-	a.evidenceCount.Inc()
-	if a.submitUntil(ctx, evidence, investigationInterval, false) {
-		return
+func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) {
+	if a.submitter.submitEvidence(ctx, evidence) {
+		description, _ := evidence.Explain(a.client.Keyring())
+		a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
+		a.evidenceCount.Inc()
 	}
-	// The ledgers that have it so far may collude with the accused one and not forward it.
-	if _, isRepeating := a.repeatedAccusations.LoadOrStore(evidence.Accused(), true); !isRepeating {
-		go a.submitUntil(ctx, evidence, resubmissionInterval, true)
-	}
-}
-
-// resubmissionInterval is the period at which evidence goes to ledgers that have not committed it.
-const resubmissionInterval = 3 * time.Second
-
-// submitUntil submits evidence until one ledger or, with needsAll, every ledger
-// but the accused one has committed it. It reports whether all have.
-func (a *auditor) submitUntil(ctx context.Context, evidence *proof.Evidence, interval time.Duration, needsAll bool) bool {
-	for ; ctx.Err() == nil; sleepFor(ctx, interval) {
-		attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
-		result, err := incident.SubmitAccusation(attempt, a.client, evidence)
-		if cancel(); err != nil {
-			a.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
-		} else if isComplete := len(result.Failures) == 0; isComplete || !needsAll {
-			return isComplete
-		}
-	}
-	return false
 }
 
 // checkLiveCopies raises an alarm if id is ACTIVE and untainted at two ledgers.

@@ -7,12 +7,15 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
-	"github.com/tevora-clearing/tessera/internal/resolver"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// maxDecisionBlocks bounds the blocks that one query reads. A liar that moves a receipt
+// through this ledger more often than that hides its first Export from auditors.
+const maxDecisionBlocks = 1 << 16
 
 func init() {
 	registerQuery(auditfeed.QueryFaults, func(r *Replica, q query) { r.respondWithJSON(q, r.detection.faulty) })
@@ -49,7 +52,7 @@ func (r *Replica) handleDecisionsQuery(q query) {
 	var subject proof.Subject
 	if r.requireLedgerAccess(q) && r.parseQuery(q, &subject) {
 		r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
-			relay := proof.Relay{Statements: r.detection.archive.FindDecisions(subject, resolver.MaxSearchBlocks)}
+			relay := proof.Relay{Statements: r.detection.archive.FindDecisions(subject, maxDecisionBlocks)}
 			return relay.AppendTo(nil), 0, nil
 		})
 	}

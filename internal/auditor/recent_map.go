@@ -1,0 +1,43 @@
+package auditor
+
+// recentMap keeps at least the capacity/2 entries that were set last.
+type recentMap[V any] struct {
+	capacity          int
+	current, previous map[uint64]V
+	// hasDropped is false while every key that was set is still present.
+	hasDropped bool
+}
+
+func newRecentMap[V any](capacity int) recentMap[V] {
+	return recentMap[V]{capacity: capacity, current: map[uint64]V{}, previous: map[uint64]V{}}
+}
+
+func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
+	if value, found = m.current[key]; !found {
+		value, found = m.previous[key]
+	}
+	return value, found
+}
+
+// setValue sets the value of key. With isOld, it drops a new key rather than evict an entry.
+func (m *recentMap[V]) setValue(key uint64, value V, isOld bool) {
+	if isOld {
+		m.setOldValue(key, value)
+		return
+	}
+	if len(m.current) >= m.capacity/2 {
+		m.current, m.previous, m.hasDropped = m.previous, m.current, len(m.previous) > 0
+		clear(m.current)
+	}
+	m.current[key] = value
+}
+
+func (m *recentMap[V]) setOldValue(key uint64, value V) {
+	if _, found := m.current[key]; found {
+		m.current[key] = value
+	} else if _, found = m.previous[key]; found || len(m.previous) < m.capacity/2 {
+		m.previous[key] = value
+	} else {
+		m.hasDropped = true
+	}
+}
