@@ -52,10 +52,8 @@ func (c *Core) InstallSnapshot(now receipt.Timestamp, certified proof.CertifiedH
 	c.buffer, c.fetch, c.executed = blockBuffer{}, fetchState{}, nil
 	c.setCommitted(&certified)
 	c.updateKeys()
-	if c.state.Recovering {
-		// The block with the previous nonce may be inside the snapshot.
-		c.start.nonce = c.drawNonce()
-	}
+	// The block with the previous nonce may be inside the snapshot.
+	c.start.nonce = c.drawNonce()
 }
 
 // maybeFetchBlocks asks the peers in rotation, so that a liar serves at most

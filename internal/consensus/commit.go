@@ -32,7 +32,7 @@ func (c *Core) observeCertificate(certified *proof.CertifiedHeader) {
 			ErrDiverged, c.domain.Ledger, known.Header.Hash(), certified.Header.Hash(), height))
 		return
 	}
-	if c.state.Unused || c.hasForgottenVote(certified) {
+	if c.hasForgottenVote(certified) {
 		c.beginRecovery()
 	}
 	c.recordCertificate(certified)

@@ -98,14 +98,15 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 	c.keys, _, _ = c.keyring.KeysAt(c.domain.Ledger, c.getNextHeight())
 	challenge := c.drawNonce()
 	c.start.challenge = binary.BigEndian.Uint64(challenge[:]) | 1
+	c.start.nonce = c.drawNonce()
 	if c.lock != nil {
 		c.counters.StartsWithLock++
 	}
 	if c.state.Recovering {
 		c.counters.StartsRecovering++
-		c.start.nonce = c.drawNonce()
 	}
 	if !c.state.Unused {
+		c.markJoined()
 		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
 	}
 	return c, c.err
@@ -168,6 +169,7 @@ func (c *Core) Tick(now receipt.Timestamp) error {
 	c.timers.advance(now)
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()
+		c.maybeJoin()
 		c.maybeFinishStart()
 		isChanged = c.runRound() || c.maybeChangeView()
 	}

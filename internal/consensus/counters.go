@@ -41,6 +41,8 @@ type Counters struct {
 	FetchesFailed uint64
 	FetchesPruned uint64
 
+	// LateJoins are first starts after the ledger's first certificate.
+	LateJoins           uint64
 	StartsWithLock      uint64
 	StartsRecovering    uint64
 	RollbacksDetected   uint64

@@ -184,6 +184,8 @@ type Status struct {
 	Recovering bool
 	// Highest is the highest certificate that the sender has seen, if any.
 	Highest *proof.CertifiedHeader
+	// Unjoined is that of the sender's synced State.
+	Unjoined proof.SignerSet
 }
 
 // AppendTo appends the canonical encoding of s.
@@ -191,7 +193,7 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 	for _, field := range [...]uint64{s.RequestedView, s.CommittedHeight, s.Challenge, s.Response} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest)
+	return appendTrailingSet(appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest), s.Unjoined, 0)
 }
 
 // Decode reads s from reader.
@@ -199,6 +201,7 @@ func (s *Status) Decode(reader *codec.Reader) {
 	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Recovering, s.Highest = reader.ReadBool(), decodeOptional[proof.CertifiedHeader](reader)
+	s.Unjoined = readTrailingSet(reader, 0)
 }
 
 // NonceRequest asks for a block that contains the nonce of replica Origin.
@@ -279,6 +282,25 @@ func decodeOptional[T any, P encodable[T]](reader *codec.Reader) *T {
 	value := new(T)
 	P(value).Decode(reader)
 	return value
+}
+
+// appendTrailingSet appends the last field of an encoding, unless it is defaultSet.
+func appendTrailingSet(buffer []byte, set, defaultSet proof.SignerSet) []byte {
+	if set == defaultSet {
+		return buffer
+	}
+	return append(buffer, byte(set))
+}
+
+func readTrailingSet(reader *codec.Reader, defaultSet proof.SignerSet) proof.SignerSet {
+	if reader.Len() == 0 {
+		return defaultSet
+	}
+	set := proof.SignerSet(reader.ReadUint8())
+	if set == defaultSet || set > allReplicas {
+		reader.Failf("replica set is %#b, expected a subset of %#b other than %#b", set, allReplicas, defaultSet)
+	}
+	return set
 }
 
 func readReplicaIndex(reader *codec.Reader) uint8 {

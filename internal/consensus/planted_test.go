@@ -18,7 +18,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"lock_survives_view_change", "report.go", "lock != nil && lock.BlockHash != proposal.Block.Hash()", "false"},
 		{"lock_survives_view_change", "round.go", "if isRequired {", "if isRequired && false {"},
 		{"restart_during_recovery", "state.go", "AppendBool(buffer, s.Recovering)", "AppendBool(buffer, false)"},
-		{"replayed_report_after_wipe", "state.go", "State{Recovering: true}", "State{}"},
+		{"replayed_report_after_wipe", "state.go", "State{Recovering: true, ", "State{"},
 		{"replayed_nonce", "restart.go", " && nonce == c.start.nonce", ""},
 		{"report_justifies_one_height", "block.go", "view, committedHeight)", "view, 0)"},
 		{"lost_timeout", "status.go", "RequestedView: c.getOwnRequestedView()",
@@ -33,6 +33,9 @@ func TestPlantedBugs(t *testing.T) {
 			"max(c.getParentTime(), c.timers.now).Add(c.options.ClockTolerance)"},
 		{"replica_data_rollback", "restart.go", "return c.lock == nil || height > c.lock.Height || view > c.lock.View()", "return false"},
 		{"two_lost_replicas", "state.go", "second.Lock.outranks(first.Lock)", "false"},
+		{"join_record_is_synced", "join.go", "c.state.Unjoined &^= 1 << from", "c.state.Unjoined &^= 1 << from; return"},
+		{"recreated_disk_with_liar", "join.go", "join.deniers.Len() < proof.ReplicaCount-1", "false"},
+		{"late_first_start", "commit.go", "\tif c.hasForgottenVote(certified) {", "\tif c.state.Unused || c.hasForgottenVote(certified) {"},
 		{"view_change_backoff", "config.go", "8*time.Second", "8*time.Hour"},
 		{"silent_state_divergence", "commit.go", "if c.executedHeader != certified.Header {", "if false {"},
 	} {

@@ -19,6 +19,7 @@ type startState struct {
 	challenge  uint64
 	responders proof.SignerSet
 	isFinished bool
+	join       joinState
 	// In view, the replica may have lost prepares at heights up to prepareLimit.
 	view, prepareLimit uint64
 	// nonce is the one that ends recovery.
@@ -49,10 +50,7 @@ func (c *Core) isPrepareLimited() bool {
 
 func (c *Core) maybeFinishStart() {
 	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() {
-		if c.start.isFinished = true; c.state.Unused {
-			c.state.Unused = false
-			c.syncState()
-		}
+		c.start.isFinished = true
 	}
 }
 
@@ -76,7 +74,8 @@ func (c *Core) hasForgottenVote(certified *proof.CertifiedHeader) bool {
 
 func (c *Core) beginRecovery() {
 	c.counters.RollbacksDetected++
-	c.state.Recovering, c.state.Unused = true, false
+	c.state.Recovering = true
+	c.markJoined()
 	c.syncState()
 	c.start.nonce = c.drawNonce()
 	c.round = round{}
@@ -86,7 +85,8 @@ func (c *Core) beginRecovery() {
 // finishRecovery syncs the blocks, the certificate, its view and the cleared state at once.
 func (c *Core) finishRecovery() {
 	c.counters.RecoveriesCompleted++
-	c.state.Recovering = false
+	// The three peers have signed that certificate, so all have joined.
+	c.state.Recovering, c.state.Unused, c.state.Unjoined = false, false, 0
 	c.enterView(max(c.state.View, c.committed.Certificate.View))
 	c.broadcastStatus()
 }
@@ -105,7 +105,7 @@ func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {
 // resendNonces sends the replica's own nonce to all, and forwards the others
 // to the leader, which a lying origin may have left out.
 func (c *Core) resendNonces() {
-	if c.state.Recovering && !c.NeedsSnapshot() {
+	if c.needsNonce() && !c.NeedsSnapshot() {
 		c.broadcastMessage(&NonceRequest{Origin: c.index, Nonce: c.start.nonce})
 	}
 	for origin := range uint8(proof.ReplicaCount) {
@@ -135,7 +135,7 @@ func (c *Core) commitNonces(nonces []Nonce) {
 				}
 			}
 		}
-		if c.state.Recovering && nonce == c.start.nonce {
+		if c.needsNonce() && nonce == c.start.nonce {
 			c.finishRecovery()
 		}
 	}

@@ -158,6 +158,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		n.core, n.log = nil, &memoryLog{}
 	case "recreate-disk":
 		n.core, n.log = nil, &memoryLog{records: []logRecord{{state: GenesisState()}}}
+	case "deny-join": // The node lies that replica "of" has never joined.
+		n.core.state.Unjoined |= 1 << a.getNumber("of")
 	case "back-up":
 		s.backups[n] = n.log.clone()
 	case "roll-back":

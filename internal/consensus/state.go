@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // ErrNotIntact matches the refusal to rebuild replicas from a recovering disk.
@@ -14,6 +15,8 @@ var ErrNotIntact = errors.New("disk is empty, damaged, restored or recovering")
 // rebuildViewStep puts a rebuilt ledger beyond every view that a lost replica
 // can have signed in.
 const rebuildViewStep = 1 << 32
+
+const allReplicas proof.SignerSet = 1<<proof.ReplicaCount - 1
 
 // State is what a replica keeps on disk besides blocks, locks and certificates.
 type State struct {
@@ -26,13 +29,23 @@ type State struct {
 	// Recovering is set while the replica may have forgotten its signatures.
 	// The restore command sets it.
 	Recovering bool
-	// Unused is set until the first start has finished. A certificate before
-	// then starts recovery, because the disk may replace one that has signed.
+	// Unused is set on a new disk until the peers have confirmed that it does
+	// not replace one that has signed.
 	Unused bool
+	// Unjoined are the replicas that are not known to have left the Unused state.
+	Unjoined proof.SignerSet
 }
 
 // GenesisState returns the encoded State of a replica of a new ledger.
-func GenesisState() []byte { return State{Unused: true}.Encode() }
+func GenesisState() []byte { return State{Unused: true, Unjoined: allReplicas}.Encode() }
+
+// getDefaultUnjoined returns the Unjoined of an encoding without that field.
+func (s State) getDefaultUnjoined() proof.SignerSet {
+	if s.Unused {
+		return allReplicas
+	}
+	return 0
+}
 
 // Encode returns the argument for Log.AppendState.
 func (s State) Encode() []byte {
@@ -40,19 +53,21 @@ func (s State) Encode() []byte {
 	for _, field := range [...]uint64{s.View, s.RequestedView, s.RebuildView} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return codec.AppendBool(codec.AppendBool(buffer, s.Recovering), s.Unused)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, s.Recovering), s.Unused)
+	return appendTrailingSet(buffer, s.Unjoined, s.getDefaultUnjoined())
 }
 
 // ParseState decodes the result of Log.State. No state means recovering, never genesis.
 func ParseState(encoded []byte) (State, error) {
 	if len(encoded) == 0 {
-		return State{Recovering: true}, nil
+		return State{Recovering: true, Unjoined: allReplicas}, nil
 	}
 	reader := codec.NewReader(encoded)
 	state := State{
 		View: reader.ReadUvarint(), RequestedView: reader.ReadUvarint(), RebuildView: reader.ReadUvarint(),
 		Recovering: reader.ReadBool(), Unused: reader.ReadBool(),
 	}
+	state.Unjoined = readTrailingSet(&reader, state.getDefaultUnjoined())
 	return state, reader.Finish()
 }
 

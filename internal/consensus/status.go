@@ -20,7 +20,7 @@ const (
 func (c *Core) buildStatus() *Status {
 	return &Status{
 		RequestedView: c.getOwnRequestedView(), CommittedHeight: c.CommittedHeight(),
-		Recovering: c.state.Recovering || !c.hasCurrentKey(), Highest: c.highest,
+		Recovering: c.state.Recovering || !c.hasCurrentKey(), Highest: c.highest, Unjoined: c.state.Unjoined,
 	}
 }
 
@@ -37,9 +37,8 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	sender.requestedView, sender.isRecovering = max(sender.requestedView, status.RequestedView), status.Recovering
 	c.observeCertificate(status.Highest)
 	c.fetch.failed &^= 1 << from
-	if status.Response == c.start.challenge {
-		c.start.responders |= 1 << from
-	}
+	c.recordJoin(from, status)
+	c.recordStartAnswer(from, status)
 	if status.Challenge != 0 {
 		reply := c.buildStatus()
 		reply.Response = status.Challenge
@@ -72,6 +71,8 @@ func (c *Core) CheckReady() error {
 			ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
 	case c.CertifiedHeight() > c.CommittedHeight()+maxReadyLag || c.isBehind() && !c.start.isFinished:
 		return fmt.Errorf("%w: catching up, at height %d of %d", ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
+	case c.state.Unused:
+		return fmt.Errorf("%w: starting: %s", ErrNotReady, c.describeJoin())
 	case !c.start.isFinished:
 		return fmt.Errorf("%w: starting: %d peers have answered, expected %d", ErrNotReady, c.start.responders.Len(), proof.QuorumSize-1)
 	case !c.hasCurrentKey():

@@ -151,7 +151,7 @@ func (t target) failDisks(fail func(*memfs.FS)) func() {
 // mayBeRecovering is always true of a liar that has lost data, since it can notice an old disk at any time.
 func (n *Node) mayBeRecovering() bool {
 	if !n.HasLostData || n.IsFaulty || !n.IsRunning() {
-		return n.HasLostData || !n.hasJoined
+		return n.HasLostData
 	}
 	_, _, hasGap := n.store.FindGap()
 	return hasGap || n.Status().Recovering

@@ -43,10 +43,6 @@ func (s *Simulation) hasEvent(ledger label.LedgerID, id receipt.OrderID) bool {
 
 // observeNode checks the blocks that node has committed since the last call.
 func (s *Simulation) observeNode(node *Node) {
-	if !node.hasJoined {
-		status := node.Status()
-		node.hasJoined = status.Height > 0 && !status.Recovering
-	}
 	if s.Dishonest.Contains(node.ID.Ledger) {
 		return
 	}
@@ -144,7 +140,7 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 		share = consensus.Share{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
 		status, isStatus := sent.(*consensus.Status)
-		if isStatus && status.Recovering && node.hasJoined && !node.HasLostData && node.Status().Recovering {
+		if isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
 			s.Failf("replica %s is recovering, although its disk lost no synced data", node)
 		}
 		return

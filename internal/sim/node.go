@@ -46,9 +46,6 @@ type Node struct {
 	IsFaulty bool
 	// HasLostData permits the replica to recover. Without it, recovery shows a lost sync.
 	HasLostData bool
-	// hasJoined is set once the replica has a block and is not recovering. Until
-	// then it may recover without a data loss, as a late first start does.
-	hasJoined bool
 	// ExpectedError, besides injected disk errors, may stop the process. Err is why it last stopped.
 	ExpectedError, Err error
 

@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// A new disk cannot tell whether it replaces one that has signed, so its peers
+// remember that: a replica signs only after two peers have synced that it has
+// joined, and a new disk first asks whether any peer has that record.
+
+// joinState holds the peers' answers to a replica with a new disk.
+type joinState struct {
+	// recorders claim that the replica has joined before.
+	recorders proof.SignerSet
+	// deniers have no such record, as of a time after this start.
+	// intactDeniers are those among them that are not recovering.
+	deniers, intactDeniers proof.SignerSet
+}
+
+// recordJoin syncs that the sender of status has joined, before any reply says so.
+func (c *Core) recordJoin(from uint8, status *Status) {
+	if c.state.Unjoined.Contains(from) && !status.Unjoined.Contains(from) {
+		c.state.Unjoined &^= 1 << from
+		c.syncState()
+	}
+}
+
+// recordStartAnswer records what status says about this replica's start.
+func (c *Core) recordStartAnswer(from uint8, status *Status) {
+	isRecorded, isFresh := !status.Unjoined.Contains(c.index), status.Response == c.start.challenge
+	switch join := &c.start.join; {
+	case !c.state.Unused:
+		if isRecorded && isFresh {
+			c.start.responders |= 1 << from
+		}
+	case isRecorded:
+		if join.recorders |= 1 << from; join.recorders.Len() >= weakQuorumSize {
+			c.beginRecovery()
+		}
+	case isFresh:
+		if join.deniers |= 1 << from; !status.Recovering {
+			join.intactDeniers |= 1 << from
+		}
+	}
+}
+
+// maybeJoin ends the Unused state once the answers show that no earlier disk has
+// signed. Of two recorders one may lie, so that takes all three peers. Two are
+// enough before the first certificate, or a silent liar could stop a new ledger.
+func (c *Core) maybeJoin() {
+	join := &c.start.join
+	if !c.state.Unused || c.isBehind() || join.intactDeniers.Len() < proof.QuorumSize-1 {
+		return
+	}
+	if c.highest != nil {
+		if join.deniers.Len() < proof.ReplicaCount-1 {
+			return
+		}
+		c.counters.LateJoins++
+	}
+	c.markJoined()
+	c.syncState()
+	c.broadcastStatus()
+}
+
+func (c *Core) markJoined() {
+	c.state.Unused = false
+	c.state.Unjoined &^= 1 << c.index
+}
+
+// needsNonce also holds for a new disk with one recorder: if that peer is
+// honest, only a block with the nonce lets the replica join.
+func (c *Core) needsNonce() bool {
+	return c.state.Recovering || c.state.Unused && c.start.join.recorders != 0
+}
+
+func (c *Core) describeJoin() string {
+	expectedCount := proof.QuorumSize - 1
+	if c.highest != nil {
+		expectedCount = proof.ReplicaCount - 1
+	}
+	return fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.deniers.Len(), expectedCount)
+}
