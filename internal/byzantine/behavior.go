@@ -36,13 +36,18 @@ const (
 	Corrupt
 	// Silent sends nothing.
 	Silent
+	// Pad is Censor with large blocks of invented reads instead of empty ones.
+	Pad
+	// Crawl proposes only the inputs that followers would otherwise time out on.
+	Crawl
 
-	// AllBehaviors is every behavior but Silent, which would hide the others.
+	// AllBehaviors omits Silent, which would hide the others, and the variants of Censor.
 	AllBehaviors = Silent - 1
 )
 
 var behaviorNames = []string{
 	"equivocate", "hide-locks", "censor", "withhold", "stale-reads", "false-outcomes", "false-snapshots", "corrupt", "silent",
+	"pad", "crawl",
 }
 
 // ParseBehavior parses a comma-separated list of behavior names, or "all".

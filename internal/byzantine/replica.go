@@ -39,6 +39,7 @@ type Replica struct {
 	lastEmptyBlock receipt.Timestamp
 	variant        variant
 	reads          staleReads
+	crawler        crawler
 }
 
 // NewReplica is replica.New for a replica with the given behavior.
@@ -55,8 +56,11 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 	if message := parseConsensusFrame(frame); message != nil && !r.behavior.has(Silent) {
 		r.observeConsensus(from, message)
 	}
-	if r.behavior.has(Censor) && (hasKind(frame, replica.FrameRequests) || hasKind(frame, replica.FrameDelivery)) {
+	if r.behavior.has(Censor|Pad|Crawl) && (hasKind(frame, replica.FrameRequests) || hasKind(frame, replica.FrameDelivery)) {
 		r.lastEmptyBlock = now.Add(emptyBlockDuration)
+		if r.behavior.has(Crawl) && len(r.crawler.held) < maxHeldFrames {
+			r.crawler.held = append(r.crawler.held, heldFrame{from, frame})
+		}
 		return
 	}
 	r.Replica.HandlePeerMessage(now, from, frame)
@@ -71,6 +75,10 @@ func (r *Replica) Advance(now receipt.Timestamp) (receipt.Timestamp, error) {
 	}
 	if now >= r.nextEmptyBlock {
 		r.nextEmptyBlock = now.Add(emptyBlockInterval)
+		if r.behavior.has(Pad) {
+			r.submitPadding()
+		}
+		r.maybeReleaseFrames()
 		request := &consensus.NonceRequest{Origin: (r.config.ID.Index + 1) % proof.ReplicaCount}
 		binary.BigEndian.PutUint64(request.Nonce[:], r.random.Uint64())
 		r.Replica.HandlePeerMessage(now, r.getPeer(request.Origin), encodeConsensusFrame(request))

@@ -38,7 +38,7 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client replica.Cli
 	r.now = now
 	passed := &api.RequestBatch{Submits: batch.Submits, Queries: batch.Queries}
 	lies := &api.ResponseBatch{View: uint64(r.config.ID.Index)}
-	if r.behavior.has(Censor) && len(batch.Submits) > 0 {
+	if r.behavior.has(Censor|Pad|Crawl) && len(batch.Submits) > 0 {
 		passed.Submits, r.lastEmptyBlock = nil, now.Add(emptyBlockDuration)
 	}
 	for _, watch := range batch.Watches {

@@ -71,6 +71,7 @@ func (c *Core) findBlock(hash proof.Hash) *Block {
 
 func (c *Core) executeBlock(block *Block) {
 	if c.executed == nil || c.executed.Hash() != block.Hash() {
+		c.measureWork()
 		c.RevertExecution()
 		c.executed, c.executedHeader = block, c.application.ExecuteBlock(block)
 	}
@@ -130,12 +131,10 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	}
 	block, c.executed = c.executed, nil
 	c.counters.BlocksCommitted++
-	if len(block.Payload) >= largePayloadBytes {
-		c.timers.lastLargeCommit = c.timers.elapsed
-	}
+	interval := c.timers.elapsed - c.timers.lastCommit
 	c.buffer.dropNextHeight()
 	c.setCommitted(certified)
-	c.application.CommitBlock(block, certified)
+	c.recordProgress(block, interval, c.application.CommitBlock(block, certified))
 	c.updateKeys()
 	c.commitNonces(block.Nonces)
 	if c.unsyncedBytes > maxUnsyncedBytes {

@@ -62,7 +62,7 @@ type Application interface {
 	RevertBlock()
 	// CommitBlock makes the last ExecuteBlock final and appends the commit to
 	// the Log. It adds a key epoch that the block starts to the Keyring.
-	CommitBlock(block *Block, certified *proof.CertifiedHeader)
+	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
 	// OldestPendingTime returns when the oldest uncommitted input arrived or
 	// the ledger's timer became due. It is called on every Tick.
 	OldestPendingTime() (since receipt.Timestamp, found bool)
@@ -76,7 +76,8 @@ type Options struct {
 	// MaxViewTimeout caps that adaptation and the backoff.
 	MaxViewTimeout time.Duration
 	// CensorshipTimeout is how much longer than the view timeout one input may
-	// stay pending while other blocks commit.
+	// stay pending while other blocks commit, and the blocks of a backlog may
+	// exceed their allowed time.
 	CensorshipTimeout time.Duration
 	// StatusInterval is the period of status messages when nothing is overdue.
 	StatusInterval time.Duration

@@ -48,6 +48,7 @@ type Core struct {
 	fetch    fetchState
 	start    startState
 	timers   timers
+	pace     paceState
 	counters Counters
 	// suspension and rejection say why the replica does not prepare.
 	suspension, rejection error
@@ -226,6 +227,7 @@ func (c *Core) halt(err error) {
 }
 
 func (c *Core) syncLog() {
+	c.measureWork()
 	c.unsyncedBytes = 0
 	if err := c.log.Sync(); err != nil {
 		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.getNextHeight(), err))

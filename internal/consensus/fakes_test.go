@@ -79,6 +79,9 @@ type pendingInput struct {
 	since receipt.Timestamp
 }
 
+// backlogInputCount pending inputs are a backlog, and each is one share.
+const backlogInputCount = 3
+
 // listApplication implements Application. A payload is a list of input names.
 type listApplication struct {
 	log       *memoryLog
@@ -140,13 +143,14 @@ func (a *listApplication) DecodeAhead(blocks []*Block, commitNext func() bool) {
 
 func (a *listApplication) RevertBlock() { a.setOpen(false) }
 
-func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHeader) {
+func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress {
 	a.setOpen(false)
 	a.log.records = append(a.log.records, logRecord{height: block.Height, certified: certified.AppendTo(nil)})
 	a.payloads = append(a.payloads, string(block.Payload))
-	names := strings.Fields(string(block.Payload))
+	names, pendingCount := strings.Fields(string(block.Payload)), len(a.pending)
 	a.pending = slices.DeleteFunc(a.pending, func(input pendingInput) bool { return slices.Contains(names, input.name) })
 	a.onCommit(certified)
+	return Progress{ShareCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
 }
 
 func (a *listApplication) OldestPendingTime() (receipt.Timestamp, bool) {

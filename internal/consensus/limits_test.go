@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 )
@@ -43,25 +41,5 @@ func TestProposalFloodUsesBoundedMemory(t *testing.T) {
 	c.nodes[0].tick()
 	if c.runFor(0, deliverAll); !c.nodes[1].application.hasCommitted("a") {
 		t.Error("the flooded replica did not commit the leader's block")
-	}
-}
-
-func TestLargeBlocksPostponeCensorshipTimeoutUpToLimit(t *testing.T) {
-	const blockInterval = 250 * time.Millisecond
-	c := newCluster(t)
-	c.runFor(0, deliverAll)
-	for _, n := range c.nodes[1:] {
-		n.application.addInput("censored", c.now)
-	}
-	start := c.now
-	for c.nodes[1].core.View() == 0 && c.now.Sub(start) < 2*maxBacklogDelay {
-		c.nodes[0].application.pending = []pendingInput{{name: fmt.Sprint(c.now, strings.Repeat("x", largePayloadBytes)), since: c.now}}
-		c.nodes[0].tick()
-		c.runFor(blockInterval, deliverAll)
-	}
-	options := DefaultOptions()
-	expected := maxBacklogDelay + options.CensorshipTimeout + options.ViewTimeout
-	if elapsed := c.now.Sub(start); (elapsed - expected).Abs() > blockInterval {
-		t.Errorf("the view lasted %s, expected %s", elapsed, expected)
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/receipt"
@@ -13,10 +14,6 @@ const (
 	latencyMemory = 20 * time.Second
 	// resendsPerTimeout divides the view timeout into the resend interval.
 	resendsPerTimeout = 3
-	// A payload of largePayloadBytes shows that the leader is draining a backlog.
-	largePayloadBytes = 512 << 10
-	// maxBacklogDelay is how long such payloads can postpone a censorship timeout.
-	maxBacklogDelay = 30 * time.Second
 )
 
 // timers runs on a monotonic clock, elapsed, that it derives from the caller's.
@@ -37,7 +34,11 @@ type timers struct {
 	inputTime               receipt.Timestamp
 	inputStart, oldestStart time.Duration
 
-	lastLargeCommit         time.Duration
+	// workTime is how long the replica has spent on the next block. While
+	// isWorking, the Core asks for a Tick at once, whose time ends that work.
+	isWorking bool
+	workTime  time.Duration
+
 	backoffCount            int
 	peakLatency, lastCommit time.Duration
 }
@@ -48,8 +49,11 @@ type timers struct {
 func (t *timers) advance(now receipt.Timestamp) {
 	const maxLateness = 100 * time.Millisecond
 	limit := max(t.next-t.elapsed, 0) + maxLateness
-	t.elapsed += clampInterval(t.now, now, limit)
-	t.now = now
+	step := clampInterval(t.now, now, limit)
+	if t.isWorking && now != t.now {
+		t.isWorking, t.workTime = false, t.workTime+step
+	}
+	t.elapsed, t.now = t.elapsed+step, now
 }
 
 // clampInterval returns end - start, limited to the range from 0 to limit.
@@ -81,11 +85,17 @@ func (c *Core) ViewTimeout() time.Duration {
 
 func (c *Core) getProgressDeadline() time.Duration { return c.timers.waitStart + c.ViewTimeout() }
 
-// getCensorshipDeadline depends on the oldest input and the view. Only large
-// blocks postpone it, up to a limit: no other leader would drain a backlog faster.
+func (c *Core) getCensorshipTimeout() time.Duration {
+	return c.options.CensorshipTimeout + c.ViewTimeout()
+}
+
+// getCensorshipDeadline applies only to a follower, whose inputs an honest leader
+// puts ahead of any backlog. The leader's own inputs can wait much longer.
 func (c *Core) getCensorshipDeadline() time.Duration {
-	start := max(c.timers.oldestStart, c.timers.viewStart)
-	return min(max(start, c.timers.lastLargeCommit), start+maxBacklogDelay) + c.options.CensorshipTimeout + c.ViewTimeout()
+	if c.IsLeader() {
+		return math.MaxInt64
+	}
+	return max(c.timers.oldestStart, c.timers.viewStart) + c.getCensorshipTimeout()
 }
 
 // updateWaiting starts or stops the view timers.
@@ -162,5 +172,8 @@ func (c *Core) scheduleTimer() {
 
 // NextTimer returns when the Core needs the next Tick if no message arrives.
 func (c *Core) NextTimer() receipt.Timestamp {
+	if c.timers.isWorking {
+		return c.timers.now
+	}
 	return c.timers.now.Add(max(c.timers.next-c.timers.elapsed, 0) + time.Microsecond - 1)
 }

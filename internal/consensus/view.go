@@ -74,6 +74,9 @@ func (c *Core) findTimeoutCause() *uint64 {
 		return &c.counters.ProgressTimeouts
 	case c.timers.elapsed >= c.getCensorshipDeadline():
 		return &c.counters.CensorshipTimeouts
+	case c.pace.excess >= c.getCensorshipTimeout():
+		c.pace.backoffCount = min(c.pace.backoffCount+1, maxPaceBackoffCount)
+		return &c.counters.CensorshipTimeouts
 	}
 	return nil
 }
@@ -89,6 +92,7 @@ func (c *Core) enterView(view uint64) {
 	c.state.View, c.state.RequestedView = view, max(view, c.state.RequestedView)
 	c.syncState()
 	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
+	c.pace.hasBacklog, c.pace.excess = false, 0
 	c.startRound()
 	if c.lock == nil {
 		// Nobody need propose this block again, and it would keep reads waiting.

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -35,17 +34,6 @@ func (r *Replica) handleSubmit(to replyAddress, encoded []byte) {
 // dropped without notice if it is invalid or the pool is full.
 func (r *Replica) submitLocalRequest(encoded []byte) {
 	r.handleSubmit(replyAddress{session: &r.sessions.replicas[r.config.ID.Index]}, encoded)
-}
-
-func (r *Replica) handleForwardedRequests(from uint8, body []byte) {
-	reader := codec.NewReader(body)
-	requests := readList(&reader, "request", maxBlockRequests)
-	if reader.Finish() != nil {
-		return
-	}
-	for _, encoded := range requests {
-		r.enqueueArrival(arrival{replyAddress: replyAddress{session: &r.sessions.replicas[from]}, encoded: encoded, isForwarded: true})
-	}
 }
 
 func (r *Replica) enqueueArrival(entry arrival) {
@@ -95,6 +83,7 @@ func (r *Replica) admitArrivals() {
 		r.pool.queue = append(r.pool.queue, &pooled[index])
 		r.pool.byID[requests[index].ID] = &pooled[index]
 	}
+	r.pool.recordForwards(arrivals, requests)
 	clear(arrivals)
 	r.pool.arrivals = arrivals[:0]
 	r.forwardRequests()

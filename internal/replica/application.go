@@ -51,14 +51,16 @@ func (a application) ExecuteBlock(block *consensus.Block) proof.Header { return 
 func (a application) RevertBlock() { a.revertBlock() }
 
 // CommitBlock implements consensus.Application.
-func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) {
+func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) (progress consensus.Progress) {
 	executed := a.executed
+	a.pool.markCommitted(executed.inputs.requests)
+	progress.ShareCount = a.measureProgress(executed.inputs)
 	executed.events.setCertifiedHeader(certified)
 	a.indexDeliveries(block.Height, executed)
 	a.store.AppendCommit(block.Height, int64(block.Time), executed.events.encodedHeader, executed.events.encoded, executed.indexKeys)
 	a.commitBlock(block)
 	if a.err != nil {
-		return
+		return progress
 	}
 	a.idleSyncAt = a.now.Add(idleSyncDelay)
 	a.pacer.recordCommit(a.now, len(block.Payload))
@@ -68,11 +70,13 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 
 	a.lookups.cacheBlock(executed.events)
 	a.resolveWatches(executed.events)
-	a.removeCommittedRequests(executed.inputs.requests)
+	a.removeCommittedRequests()
 	// Consensus may execute the next block before it returns to Advance.
 	a.serveDeferredReads()
 	a.observeCommit(executed.inputs.deliveries)
 	executed.inputs.release()
+	progress.HasBacklog = a.hasRequestBacklog() || a.hasDeliveryBacklog()
+	return progress
 }
 
 // OldestPendingTime implements consensus.Application.
@@ -84,8 +88,8 @@ func (a application) OldestPendingTime() (since receipt.Timestamp, found bool) {
 // getOldestPendingTime returns since when a block has been necessary, or never.
 func (r *Replica) getOldestPendingTime() receipt.Timestamp {
 	since, found := r.endpoint.OldestPending()
-	if !found {
-		since = receipt.Never
+	if found {
+		since = since.Add(r.channelTurns.sumSince(since))
 	}
 	if len(r.pool.queue) > 0 {
 		since = min(since, r.pool.queue[0].pendingSince)

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/ledger"
+)
 
 // Forwarded requests share a connection with the follower's prepares and votes.
 // Without these limits they delay those, which causes a view change and more forwards.
@@ -10,16 +15,23 @@ const (
 	// repeatBytes of them are forwarded again after repeatInterval, in case a frame was lost.
 	repeatBytes    = 64 << 10
 	repeatInterval = 500 * time.Millisecond
+	// forwardReserveBytes holds one follower's window even if clients have used
+	// up Options.MaxPendingBytes, since the follower would take a drop for censorship.
+	forwardReserveBytes = forwardWindowBytes + maxBlockRequests*entryOverheadBytes
 )
 
-// selectOldest returns the oldest requests that fit in maxBytes, and at least one if any.
-func (p *requestPool) selectOldest(maxBytes int) []*pooledRequest {
-	for index, request := range p.queue {
-		if maxBytes -= len(request.Encoded); index == maxBlockRequests || (maxBytes < 0 && index > 0) {
-			return p.queue[:index]
+// selectPrefix returns the first requests whose costs fit in maxCost, and at least one if any.
+func selectPrefix(requests []*pooledRequest, maxCost int, computeCost func(*pooledRequest) int) []*pooledRequest {
+	for index, request := range requests {
+		if maxCost -= computeCost(request); index == maxBlockRequests || (maxCost < 0 && index > 0) {
+			return requests[:index]
 		}
 	}
-	return p.queue
+	return requests
+}
+
+func (p *requestPool) selectOldest(maxBytes int) []*pooledRequest {
+	return selectPrefix(p.queue, maxBytes, func(request *pooledRequest) int { return len(request.Encoded) })
 }
 
 // forwardRequests sends the leader the requests that have entered the window.
@@ -30,7 +42,12 @@ func (r *Replica) forwardRequests() {
 	var added []*pooledRequest
 	for _, request := range r.pool.selectOldest(forwardWindowBytes) {
 		if request.forwardedAt == 0 {
-			request.pendingSince, added = r.now, append(added, request)
+			added = append(added, request)
+		}
+	}
+	for _, request := range selectShare(r.pool.queue) {
+		if !request.isTimed {
+			request.isTimed, request.pendingSince = true, r.now
 		}
 	}
 	r.sendToLeader(added)
@@ -60,4 +77,35 @@ func (r *Replica) sendToLeader(requests []*pooledRequest) {
 		encoded[index], request.forwardedAt = request.Encoded, r.now
 	}
 	r.sendToReplica(r.core.Leader(), appendList([]byte{FrameRequests}, encoded))
+}
+
+func (r *Replica) handleForwardedRequests(from uint8, body []byte) {
+	reader := codec.NewReader(body)
+	requests := readList(&reader, "request", maxBlockRequests)
+	if reader.Finish() != nil {
+		return
+	}
+	entry := arrival{replyAddress: replyAddress{session: &r.sessions.replicas[from]}, arrivedAt: r.now, isForwarded: true, forwarder: from}
+	for _, entry.encoded = range requests {
+		if entry.session.pendingBytes >= forwardReserveBytes {
+			r.enqueueArrival(entry)
+			continue
+		}
+		r.sessions.chargeMemory(entry.session, measureRequest(entry.encoded))
+		r.pool.arrivals = append(r.pool.arrivals, entry)
+	}
+}
+
+// recordForwards notes which of the admitted arrivals a follower is timing.
+func (p *requestPool) recordForwards(arrivals []arrival, requests []ledger.PreparedRequest) {
+	for index := range arrivals {
+		entry := &arrivals[index]
+		if !entry.isForwarded {
+			continue
+		}
+		if request := p.byID[requests[index].ID]; request != nil && !request.forwarders.Contains(entry.forwarder) {
+			request.forwarders |= 1 << entry.forwarder
+			p.forwarded[entry.forwarder] = append(p.forwarded[entry.forwarder], request)
+		}
+	}
 }

@@ -1,26 +1,92 @@
 package replica
 
-// lightClientBytes is the most that a certificate may have pending for its
-// requests to overtake a backlog.
-const lightClientBytes = 256 << 10
+import (
+	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/proof"
+)
 
-// listCandidates returns the requests for the next block, in order. With a
-// backlog, those of light clients come first, in up to half of the block, so
-// that a client over the sustainable rate delays only itself.
-func (p *requestPool) listCandidates() []*pooledRequest {
-	if len(p.queue) <= maxBlockRequests {
-		return p.queue
+const (
+	// lightClientBytes is the most that a certificate may have pending for its
+	// requests to overtake a backlog.
+	lightClientBytes = 256 << 10
+	// followerShareCost is the part of every block that the leader gives to the
+	// oldest requests that one follower has forwarded.
+	followerShareCost = forwardWindowBytes / backlogShareCount
+	// sharesPerBlock leaves one share besides those of the followers.
+	sharesPerBlock = proof.ReplicaCount
+)
+
+// computeShareCost returns the size of the request, or more if a block's limit on
+// the count or the weight would otherwise hold fewer than sharesPerBlock shares.
+func (request *pooledRequest) computeShareCost() int {
+	const blockCost = sharesPerBlock * followerShareCost
+	return max(len(request.Encoded), blockCost/maxBlockRequests, weighRequest(&request.PreparedRequest)*blockCost/maxBlockRequestWeight)
+}
+
+// selectShare returns the first requests that fit in one follower's share.
+func selectShare(requests []*pooledRequest) []*pooledRequest {
+	return selectPrefix(requests, followerShareCost, (*pooledRequest).computeShareCost)
+}
+
+// selection marks the requests of one block.
+type selection struct{ count, weight int }
+
+// addRequest reports false if request does not fit.
+func (s *selection) addRequest(request *pooledRequest) bool {
+	if request.isSelected {
+		return true
 	}
-	// The oldest request stays first, so that it fits whatever its weight.
-	light, lightWeight := []*pooledRequest{p.queue[0]}, 0
-	var others []*pooledRequest
-	for _, request := range p.queue[1:] {
-		account := request.session.account
-		if account != nil && account.pendingBytes <= lightClientBytes && len(light) < maxBlockRequests/2 && lightWeight < maxBlockRequestWeight/2 {
-			light, lightWeight = append(light, request), lightWeight+weighRequest(&request.PreparedRequest)
-		} else if len(others) < maxBlockRequests {
-			others = append(others, request)
+	weight := s.weight + weighRequest(&request.PreparedRequest)
+	if s.count > 0 && (s.count >= maxBlockRequests || weight > maxBlockRequestWeight) {
+		return false
+	}
+	request.isSelected, s.count, s.weight = true, s.count+1, weight
+	return true
+}
+
+// selectRequests returns the requests for the next block, in order of arrival.
+// They stay in the pool until a block with them commits. With a backlog, the
+// followers' shares come first, so that no honest leader looks like a censor, and
+// then light clients, so that a client over the sustainable rate delays only itself.
+func (p *requestPool) selectRequests() []ledger.PreparedRequest {
+	if len(p.queue) == 0 {
+		return nil
+	}
+	var selected selection
+	selected.addRequest(p.queue[0])
+	// One request can exceed a share, so the followers take turns to be first.
+	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
+	for offset := range p.forwarded {
+		for _, request := range selectShare(p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount]) {
+			selected.addRequest(request)
 		}
 	}
-	return append(light, others...)[:maxBlockRequests]
+	if len(p.queue) > maxBlockRequests {
+		p.selectLightRequests(&selected)
+	}
+	for _, request := range p.queue {
+		if !selected.addRequest(request) {
+			break
+		}
+	}
+	requests := make([]ledger.PreparedRequest, 0, selected.count)
+	for index := 0; len(requests) < selected.count; index++ {
+		if request := p.queue[index]; request.isSelected {
+			requests, request.isSelected = append(requests, request.PreparedRequest), false
+		}
+	}
+	return requests
+}
+
+// selectLightRequests gives light clients up to half of the block.
+func (p *requestPool) selectLightRequests(selected *selection) {
+	maxCount, maxWeight := selected.count+maxBlockRequests/2, selected.weight+maxBlockRequestWeight/2
+	for _, request := range p.queue {
+		if selected.count >= maxCount || selected.weight >= maxWeight {
+			return
+		}
+		if account := request.session.account; account != nil && account.pendingBytes <= lightClientBytes {
+			selected.addRequest(request)
+		}
+	}
 }

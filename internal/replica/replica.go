@@ -80,8 +80,9 @@ type Replica struct {
 	// inputs caches the decoded payload of the block in flight.
 	inputs *blockInputs
 	// executed is the result of the uncommitted block that tables hold, or nil.
-	executed *executedBlock
-	pacer    pacer
+	executed     *executedBlock
+	pacer        pacer
+	channelTurns channelTurns
 
 	sessions sessions
 	pool     requestPool

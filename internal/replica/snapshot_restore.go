@@ -111,5 +111,6 @@ func (r *Replica) continueFromSnapshot(snapshot *archive.Snapshot, restorer *tab
 	r.adoptState()
 	r.failWatches(errBlocksSkipped)
 	r.core.InstallSnapshot(r.now, r.committed)
+	r.removeDecidedRequests()
 	r.logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Height, "bytes", snapshot.SizeBytes)
 }

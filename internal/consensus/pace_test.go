@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPaddedBlocksDoNotPostponeCensorshipTimeout(t *testing.T) {
+	const blockInterval = 250 * time.Millisecond
+	c := newCluster(t)
+	c.runFor(0, deliverAll)
+	for _, n := range c.nodes[1:] {
+		n.application.addInput("censored", c.now)
+	}
+	start := c.now
+	for c.nodes[1].core.View() == 0 && c.now.Sub(start) < 10*time.Second {
+		c.nodes[0].application.pending = []pendingInput{{name: fmt.Sprint(c.now, strings.Repeat("x", 512<<10)), since: c.now}}
+		c.nodes[0].tick()
+		c.runFor(blockInterval, deliverAll)
+	}
+	options := DefaultOptions()
+	expected := options.CensorshipTimeout + options.ViewTimeout
+	if elapsed := c.now.Sub(start); (elapsed - expected).Abs() > blockInterval {
+		t.Errorf("the view lasted %s, expected %s", elapsed, expected)
+	}
+}
+
+// TestBacklogPace lets every leader commit one share of a backlog per interval.
+func TestBacklogPace(t *testing.T) {
+	const inputCount = 100
+	for _, test := range []struct {
+		name               string
+		interval, workTime time.Duration
+		expectedView       uint64
+	}{
+		{"fast_leader_stays", 100 * time.Millisecond, 0, 0},
+		{"slow_leader_stays_if_followers_are_slow_too", 700 * time.Millisecond, 150 * time.Millisecond, 0},
+		{"slow_leaders_are_replaced_until_the_backoff_allows_their_pace", 700 * time.Millisecond, 0, 4},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t)
+			c.runFor(0, deliverAll)
+			for number := range inputCount {
+				// As in a replica, the timer of an input starts when it is next.
+				for _, n := range c.nodes {
+					n.application.pending = nil
+					for next := 0; next <= backlogInputCount && (next == 0 || !n.core.IsLeader()); next++ {
+						n.application.addInput(fmt.Sprint(number, "-", next), c.now)
+					}
+					n.tick()
+				}
+				c.runFor(0, deliverAll)
+				c.advanceTime(test.workTime + time.Microsecond)
+				c.runFor(test.interval-test.workTime, deliverAll)
+			}
+			if view := c.nodes[0].core.View(); view != test.expectedView {
+				t.Errorf("the view is %d after %d blocks, expected %d", view, inputCount, test.expectedView)
+			}
+		})
+	}
+}
