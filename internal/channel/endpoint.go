@@ -60,6 +60,8 @@ type Endpoint struct {
 
 	queues       []queue
 	pendingSince receipt.Timestamp
+	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
+	isForwardDue bool
 	cursors      []cursor // Reused by each selection.
 }
 
@@ -86,6 +88,7 @@ func (e *Endpoint) HandleCommit(now receipt.Timestamp, certified *proof.Certifie
 	e.peers, e.leaves = append(e.peers[:0], state.peers...), append(e.leaves[:0], state.leaves...)
 	e.updateSenders(now, isNewView)
 	e.pruneQueues(now)
+	e.isForwardDue = true
 }
 
 // ListHeadBlocks returns the heights of the blocks that received each peer's highest header.

@@ -18,6 +18,10 @@ const (
 	queuedProofBytes    = 1 << 20
 )
 
+// forwardWindowBytes bounds the deliveries that a follower forwards ahead of their
+// commit. They share a connection with its votes, and more would cause a timeout.
+const forwardWindowBytes = 3 << 19
+
 // ErrMisaddressed reports a delivery that is not from a known peer to this ledger.
 var ErrMisaddressed = errors.New("misaddressed delivery")
 
@@ -27,6 +31,8 @@ type entry struct {
 	// source indexes queue.usage.
 	source                int
 	isVerified, isInvalid bool
+	// isSentToLeader is set once a follower has forwarded the delivery in this view.
+	isSentToLeader bool
 	// readySince is when the delivery could first be applied, or receipt.Never.
 	readySince receipt.Timestamp
 }
@@ -76,6 +82,16 @@ func isObsolete(peer *peerState, delivery *proof.Delivery) bool {
 	return (len(delivery.Batches) == 0 || delivery.FirstSequence <= peer.receivedCount) && !peer.isChangedBy(delivery)
 }
 
+func (q *queue) hasNewBatches(peer *peerState) bool {
+	return slices.ContainsFunc(q.entries, func(queued *entry) bool { return len(peer.findNewBatches(queued.Delivery)) > 0 })
+}
+
+// isReady reports whether delivery is next on its channel. An acknowledgement waits
+// behind the channel's new batches, so that wait must not count as censorship.
+func isReady(peer *peerState, delivery *proof.Delivery, hasNewBatches bool) bool {
+	return len(peer.findNewBatches(delivery)) > 0 || !hasNewBatches && peer.hasNewStatus(delivery)
+}
+
 func (e *Endpoint) isLeader() bool { return proof.LeaderIndex(e.view) == e.config.ID.Index }
 
 // HandleDelivery queues an encoded delivery, which it keeps, from a replica of
@@ -119,30 +135,37 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 		if err := e.VerifyDeliveries([]*proof.Delivery{delivery}); err != nil {
 			return err
 		}
-		if added.isVerified = true; !isForwarded {
-			e.forwardToLeader(delivery)
-			if len(delivery.Batches) > 0 {
-				e.queues[id].directSenders |= 1 << from.Index
-			}
+		if added.isVerified = true; !isForwarded && len(delivery.Batches) > 0 {
+			e.queues[id].directSenders |= 1 << from.Index
 		}
 	}
-	if peer.isChangedBy(delivery) {
+	if isReady(peer, delivery, e.queues[id].hasNewBatches(peer)) {
 		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
 	}
 	if dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes); dropCount > 0 {
 		e.Counters.DeliveriesRejected += uint64(dropCount)
 		e.pruneQueues(now)
 	}
+	e.forwardToLeader()
 	return nil
 }
 
-func (e *Endpoint) forwardToLeader(delivery *proof.Delivery) {
+// forwardToLeader makes a follower send the deliveries that have entered the window.
+func (e *Endpoint) forwardToLeader() {
+	if e.isLeader() || e.pendingSince == receipt.Never {
+		return
+	}
 	leader := proof.ReplicaID{Ledger: e.config.ID.Ledger, Index: proof.LeaderIndex(e.view)}
-	e.config.Send(leader, append([]byte{e.config.FrameKind}, delivery.Encoded...))
+	for _, selected := range e.selectEntries(forwardWindowBytes) {
+		if !selected.isSentToLeader {
+			selected.isSentToLeader = true
+			e.config.Send(leader, append([]byte{e.config.FrameKind}, selected.Encoded...))
+		}
+	}
 }
 
 // SetView tells e the replica's consensus view. In a new view, a follower
-// forwards its queued deliveries to the leader.
+// forwards its window again.
 func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
 	if view == e.view {
 		return
@@ -156,11 +179,10 @@ func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
 	}
 	e.verifyEntries(entries)
 	for _, queued := range entries {
-		if queued.isVerified {
-			e.forwardToLeader(queued.Delivery)
-		}
+		queued.isSentToLeader = false
 	}
 	e.pruneQueues(now)
+	e.forwardToLeader()
 }
 
 // pruneQueues drops invalid and obsolete entries. Entries that have become
@@ -174,14 +196,17 @@ func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
 				queue.addUsage(queued, -1)
 				return true
 			}
-			if peer.isChangedBy(queued.Delivery) {
+			return false
+		})
+		hasNewBatches := queue.hasNewBatches(peer)
+		for _, queued := range queue.entries {
+			if isReady(peer, queued.Delivery, hasNewBatches) {
 				queued.readySince = min(queued.readySince, now)
 			} else {
 				queued.readySince = receipt.Never
 			}
 			e.pendingSince = min(e.pendingSince, queued.readySince)
-			return false
-		})
+		}
 	}
 }
 

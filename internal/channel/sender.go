@@ -175,6 +175,10 @@ func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sende
 
 // Advance sends the deliveries that are due, and returns when the next is, or receipt.Never.
 func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
+	if e.isForwardDue {
+		e.isForwardDue = false
+		e.forwardToLeader()
+	}
 	if now < e.lastAdvance {
 		e.shiftTimers(now - e.lastAdvance)
 	}
