@@ -18,13 +18,15 @@ const (
 	blockReadCost = 8 << 10
 )
 
-// fetchState tracks the one outstanding FetchRequest.
+// fetchState tracks the latest FetchRequest of catch-up.
 type fetchState struct {
 	isPending bool
 	peer      uint8
 	height    uint64
 	retryAt   time.Duration
-	// failed peers are asked last, until their next status.
+	// responseBytes is the size of the last useful response, and predicts the next.
+	responseBytes int
+	// failed peers are asked last, until their first status after the catch-up.
 	failed proof.SignerSet
 	// pruned and failureCount are since the last commit.
 	pruned       proof.SignerSet
@@ -56,37 +58,63 @@ func (c *Core) InstallSnapshot(now receipt.Timestamp, certified proof.CertifiedH
 	c.start.nonce = c.drawNonce()
 }
 
-// maybeFetchBlocks asks the peers in rotation, so that a liar serves at most
-// every other request.
+// findMissingHeight returns the lowest height that lacks its certificate or its block.
+func (c *Core) findMissingHeight() uint64 {
+	height := c.getNextHeight()
+	for ; height <= c.CertifiedHeight(); height++ {
+		certified := c.findCertificate(height)
+		if certified == nil || c.buffer.findBlock(height-c.getNextHeight(), certified.Header.InputsDigest) == nil {
+			break
+		}
+	}
+	return height
+}
+
 func (c *Core) maybeFetchBlocks() {
-	f := &c.fetch
-	if !c.isBehind() {
-		f.isPending, f.retryAt = false, 0
+	f, height := &c.fetch, c.findMissingHeight()
+	if height > c.CertifiedHeight() {
+		f.isPending, f.retryAt, f.responseBytes = false, 0, 0
 		return
 	}
-	if c.timers.elapsed < f.retryAt {
-		return
-	}
-	if f.isPending || f.height == c.getNextHeight() {
+	if height <= f.height {
+		if c.timers.elapsed < f.retryAt {
+			return
+		}
 		c.counters.FetchesFailed++
 		f.failed |= 1 << f.peer
 		f.failureCount++
 	}
-	excluded := f.failed | 1<<c.index
-	if excluded.Len() == proof.ReplicaCount {
-		f.failed, excluded = 0, 1<<c.index
+	unavailable := proof.SignerSet(1 << c.index)
+	for index := range uint8(proof.ReplicaCount) {
+		if c.peers[index].transfer.isFetchInFlight {
+			unavailable |= 1 << index
+			c.sendProbe(index)
+		}
 	}
-	for isExcluded := true; isExcluded; isExcluded = excluded.Contains(f.peer) {
+	f.height, f.retryAt = height, c.timers.elapsed+c.getResendInterval()+estimateTransferTime(f.responseBytes)
+	if f.isPending = unavailable != allReplicas; f.isPending {
+		f.selectPeer(unavailable)
+		c.counters.FetchesSent++
+		c.requestBlocks(f.peer, height)
+	}
+}
+
+// selectPeer rotates, so that a liar that has not failed serves at most every other request.
+func (f *fetchState) selectPeer(unavailable proof.SignerSet) {
+	if f.failed|unavailable == allReplicas {
+		f.failed &= unavailable
+	}
+	for isExcluded := true; isExcluded; isExcluded = (f.failed | unavailable).Contains(f.peer) {
 		f.peer = (f.peer + 1) % proof.ReplicaCount
 	}
-	f.isPending, f.height, f.retryAt = true, c.getNextHeight(), c.timers.elapsed+c.getResendInterval()
-	c.counters.FetchesSent++
-	c.sendMessage(f.peer, &FetchRequest{Height: f.height})
 }
 
 func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
+	c.peers[from].transfer.isFetchInFlight = false
+	previousHeight, size := c.findMissingHeight(), 0
 	for _, fetched := range response.Blocks {
-		if fetched.Block.Height >= c.getNextHeight() {
+		size += len(fetched.Block.Encoded())
+		if fetched.Block.Height >= previousHeight {
 			c.observeCertificate(fetched.Certified)
 			// Without the copy, a small buffered block could retain a large frame.
 			block, _ := ParseBlock(bytes.Clone(fetched.Block.Encoded()))
@@ -105,6 +133,21 @@ func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 			f.retryAt = 0
 		}
 	}
+	if height := c.findMissingHeight(); height > previousHeight && height <= c.CertifiedHeight() {
+		c.continueFetch(from, size, len(response.Blocks))
+	}
+}
+
+// continueFetch requests the next blocks before those of a response are executed.
+func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
+	f := &c.fetch
+	f.responseBytes = min(responseBytes, maxFetchBytes)
+	if f.failed &^= 1 << from; responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights {
+		f.failed |= 1 << from // Short responses would let a liar slow the catch-up.
+	}
+	// The leader's thread and its link to this replica are busy with the new blocks.
+	f.failed |= 1 << c.Leader()
+	c.maybeFetchBlocks()
 }
 
 func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {

@@ -73,6 +73,7 @@ type peer struct {
 	isDisconnected bool
 	// reachableUntil is on the monotonic clock.
 	reachableUntil time.Duration
+	transfer       transferState
 	servedBytes    int // of fetch responses since the last periodic status
 }
 

@@ -44,7 +44,7 @@ func (c *Core) handleReport(from uint8, report *Report) {
 	c.peers[from].report, c.peers[from].isReportVerified = report, false
 	if lock := report.Signed.Lock; lock != nil && c.findBlock(lock.BlockHash) == nil {
 		c.counters.LockedBlocksFetched++
-		c.sendMessage(from, &FetchRequest{Height: c.getNextHeight()})
+		c.requestBlocks(from, c.getNextHeight())
 	}
 }
 

@@ -71,13 +71,16 @@ func (c *Core) maybePropose(hasInput bool) {
 	}
 	c.counters.BlocksProposed++
 	c.syncParent()
-	frame := c.broadcastMessage(&Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: block})
+	frame := EncodeFrame(c.framePrefix, &Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: block})
+	c.round.block, c.round.proposalFrame = block, frame
+	for to := range uint8(proof.ReplicaCount) {
+		c.sendProposal(to)
+	}
 	if block.encoded == nil {
 		// Decoding aliases the frame, which saves a second copy of the payload.
 		sent, _ := ParseMessage(frame[1:])
 		block.encoded = sent.(*Proposal).Block.encoded
 	}
-	c.round.block, c.round.proposalFrame = block, frame
 	c.postponeResend()
 	c.prepareBlock(block)
 }
@@ -243,8 +246,7 @@ func (c *Core) resendRound() {
 			continue
 		}
 		if c.round.proposalFrame != nil && !c.round.prepares.received.Contains(to) {
-			c.counters.Resends++
-			c.sendFrame(to, c.round.proposalFrame)
+			c.resendProposal(to)
 		}
 		if c.round.lockFrame != nil {
 			c.sendFrame(to, c.round.lockFrame)

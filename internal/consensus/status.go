@@ -36,7 +36,10 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	sender := &c.peers[from]
 	sender.requestedView, sender.isRecovering = max(sender.requestedView, status.RequestedView), status.Recovering
 	c.observeCertificate(status.Highest)
-	c.fetch.failed &^= 1 << from
+	if !c.isBehind() {
+		c.fetch.failed &^= 1 << from
+	}
+	sender.transfer.recordResponse(status.Response)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
 	if status.Challenge != 0 {
@@ -49,7 +52,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	if status.CommittedHeight > c.CommittedHeight() && !c.isBehind() {
 		// Its certificate did not verify, perhaps because the blocks in between change the keys.
-		c.sendMessage(from, &FetchRequest{Height: c.getNextHeight()})
+		c.requestBlocks(from, c.getNextHeight())
 	}
 }
 

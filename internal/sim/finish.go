@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +33,9 @@ func (s *Simulation) Finish() error {
 		return model.checkNoneOutgoing()
 	})
 	if s.err == nil {
-		s.readFinalState(model)
+		for receipts := range slices.Chunk(model.receipts, message.MaxReceiptIDs) {
+			s.readFinalState(receipts)
+		}
 	}
 	s.AwaitReplicas()
 	s.checkHistory()
@@ -70,17 +73,17 @@ func (s *Simulation) AwaitReplicas() {
 	}
 }
 
-// readFinalState reads every receipt at every ledger, until all live ones are confirmed.
-func (s *Simulation) readFinalState(model *controlModel) {
-	ids := make([]receipt.ID, len(model.receipts))
-	for index, current := range model.receipts {
+// readFinalState reads receipts at every ledger, until all live ones are confirmed.
+func (s *Simulation) readFinalState(receipts []*custody) {
+	ids := make([]receipt.ID, len(receipts))
+	for index, current := range receipts {
 		ids[index] = current.id
 	}
 	for ledger := range s.Ledgers().All() {
 		pending := errors.New("the final read has no answer")
 		var check func(views []message.ReceiptView)
 		check = func(views []message.ReceiptView) {
-			if pending = checkFinalViews(ledger, model, views); pending != nil {
+			if pending = checkFinalViews(ledger, receipts, views); pending != nil {
 				s.Schedule(time.Second, func() { s.Client.Read(ledger, ids, check) })
 			} else {
 				s.Client.readAndRecord(ledger, ids, true, func([]message.ReceiptView) {})
@@ -92,9 +95,9 @@ func (s *Simulation) readFinalState(model *controlModel) {
 	s.WaitUntil(LivenessTimeout, s.Client.checkIdle)
 }
 
-func checkFinalViews(ledger label.LedgerID, model *controlModel, views []message.ReceiptView) error {
+func checkFinalViews(ledger label.LedgerID, receipts []*custody, views []message.ReceiptView) error {
 	for index, view := range views {
-		expected := model.receipts[index]
+		expected := receipts[index]
 		isController := !expected.isRetired && expected.controller == ledger
 		switch {
 		case view.Status.IsLive() != isController:

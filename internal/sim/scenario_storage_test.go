@@ -29,25 +29,10 @@ func TestStorageFaults(t *testing.T) {
 		follower.SyncDuration -= 5 * time.Second
 	})
 	runUnderLoad(t, "slow_replica_memory/network", func(s scenario) {
-		remove := s.throttleNode(s.listFollowers(source)[0], 500)
+		follower := s.listFollowers(source)[0]
+		remove := s.LimitBandwidth(500, func(p *Packet) bool { return p.To == follower })
 		runSlowReplica(s)
 		remove()
-	})
-}
-
-// throttleNode limits the bandwidth from each peer to node. A full queue drops packets.
-func (s scenario) throttleNode(node *Node, bytesPerSecond int) (remove func()) {
-	const maxQueueDelay = 10 * time.Second
-	busyUntil := map[*Node]time.Duration{}
-	return s.AddRule(func(p *Packet) {
-		switch {
-		case p.To != node:
-		case busyUntil[p.From] > s.elapsed+maxQueueDelay:
-			p.CopyCount = 0
-		default:
-			busyUntil[p.From] = max(busyUntil[p.From], s.elapsed) + time.Duration(len(p.Frame))*time.Second/time.Duration(bytesPerSecond)
-			p.Delay = busyUntil[p.From] - s.elapsed
-		}
 	})
 }
 

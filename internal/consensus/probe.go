@@ -1,0 +1,60 @@
+package consensus
+
+// largeFrameBytes is the size from which a repeated frame can congest a link.
+const largeFrameBytes = 64 << 10
+
+// transferState tracks the large frames between the replica and one peer. A timer
+// cannot tell a lost frame from a slow one, and a second copy would delay the votes
+// behind it. A connection keeps its order, so the reply to a later probe can.
+type transferState struct {
+	// isProposalInFlight and isFetchInFlight block a repeat until the probe's reply.
+	isProposalInFlight, isFetchInFlight bool
+	// probe is the Status.Challenge that follows them. It is even, unlike that of a start.
+	probe uint64
+}
+
+// renewProbe makes the replies to earlier probes obsolete.
+func (t *transferState) renewProbe() { t.probe += 2 }
+
+func (t *transferState) recordResponse(response uint64) {
+	if response == t.probe {
+		t.isProposalInFlight, t.isFetchInFlight = false, false
+	}
+}
+
+func (c *Core) sendProbe(to uint8) {
+	status := c.buildStatus()
+	status.Challenge = c.peers[to].transfer.probe
+	c.sendMessage(to, status)
+}
+
+func (c *Core) sendProposal(to uint8) {
+	transfer := &c.peers[to].transfer
+	transfer.isProposalInFlight = len(c.round.proposalFrame) >= largeFrameBytes
+	if transfer.isProposalInFlight {
+		transfer.renewProbe()
+	}
+	c.sendFrame(to, c.round.proposalFrame)
+}
+
+// resendProposal sends a probe instead while the last copy may be in flight.
+func (c *Core) resendProposal(to uint8) {
+	if c.peers[to].transfer.isProposalInFlight {
+		c.sendProbe(to)
+		return
+	}
+	c.counters.Resends++
+	c.sendProposal(to)
+}
+
+// requestBlocks sends a probe instead while the last response may be in flight.
+func (c *Core) requestBlocks(from uint8, height uint64) {
+	transfer := &c.peers[from].transfer
+	if transfer.isFetchInFlight {
+		c.sendProbe(from)
+		return
+	}
+	transfer.isFetchInFlight = true
+	transfer.renewProbe()
+	c.sendMessage(from, &FetchRequest{Height: height})
+}
