@@ -9,6 +9,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -731,6 +732,60 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_ResponseBatch = sync.Pool{
+	New: func() interface{} {
+		return &ResponseBatch{}
+	},
+}
+
+func (m *ResponseBatch) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Headers {
+			mm.Reset()
+		}
+		f0 := m.Headers[:0]
+		for _, mm := range m.Outcomes {
+			mm.Reset()
+		}
+		f1 := m.Outcomes[:0]
+		f2 := m.AcceptedTags[:0]
+		for _, mm := range m.NotFound {
+			mm.Reset()
+		}
+		f3 := m.NotFound[:0]
+		for _, mm := range m.Reads {
+			mm.Reset()
+		}
+		f4 := m.Reads[:0]
+		for _, mm := range m.Queries {
+			mm.Reset()
+		}
+		f5 := m.Queries[:0]
+		for _, mm := range m.Errors {
+			mm.Reset()
+		}
+		f6 := m.Errors[:0]
+		f7 := m.FaultyLedgers[:0]
+		m.Reset()
+		m.Headers = f0
+		m.Outcomes = f1
+		m.AcceptedTags = f2
+		m.NotFound = f3
+		m.Reads = f4
+		m.Queries = f5
+		m.Errors = f6
+		m.FaultyLedgers = f7
+	}
+}
+func (m *ResponseBatch) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ResponseBatch.Put(m)
+	}
+}
+func ResponseBatchFromVTPool() *ResponseBatch {
+	return vtprotoPool_ResponseBatch.Get().(*ResponseBatch)
+}
 func (m *RequestBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1723,7 +1778,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Headers = append(m.Headers, &Header{})
+			if len(m.Headers) == cap(m.Headers) {
+				m.Headers = append(m.Headers, &Header{})
+			} else {
+				m.Headers = m.Headers[:len(m.Headers)+1]
+				if m.Headers[len(m.Headers)-1] == nil {
+					m.Headers[len(m.Headers)-1] = &Header{}
+				}
+			}
 			if err := m.Headers[len(m.Headers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1757,7 +1819,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Outcomes = append(m.Outcomes, &Outcome{})
+			if len(m.Outcomes) == cap(m.Outcomes) {
+				m.Outcomes = append(m.Outcomes, &Outcome{})
+			} else {
+				m.Outcomes = m.Outcomes[:len(m.Outcomes)+1]
+				if m.Outcomes[len(m.Outcomes)-1] == nil {
+					m.Outcomes[len(m.Outcomes)-1] = &Outcome{}
+				}
+			}
 			if err := m.Outcomes[len(m.Outcomes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1814,7 +1883,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.AcceptedTags) == 0 {
+				if elementCount != 0 && len(m.AcceptedTags) == 0 && cap(m.AcceptedTags) < elementCount {
 					m.AcceptedTags = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1867,7 +1936,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.NotFound = append(m.NotFound, &NotFound{})
+			if len(m.NotFound) == cap(m.NotFound) {
+				m.NotFound = append(m.NotFound, &NotFound{})
+			} else {
+				m.NotFound = m.NotFound[:len(m.NotFound)+1]
+				if m.NotFound[len(m.NotFound)-1] == nil {
+					m.NotFound[len(m.NotFound)-1] = &NotFound{}
+				}
+			}
 			if err := m.NotFound[len(m.NotFound)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1901,7 +1977,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reads = append(m.Reads, &ReadResult{})
+			if len(m.Reads) == cap(m.Reads) {
+				m.Reads = append(m.Reads, &ReadResult{})
+			} else {
+				m.Reads = m.Reads[:len(m.Reads)+1]
+				if m.Reads[len(m.Reads)-1] == nil {
+					m.Reads[len(m.Reads)-1] = &ReadResult{}
+				}
+			}
 			if err := m.Reads[len(m.Reads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1935,7 +2018,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Queries = append(m.Queries, &QueryResult{})
+			if len(m.Queries) == cap(m.Queries) {
+				m.Queries = append(m.Queries, &QueryResult{})
+			} else {
+				m.Queries = m.Queries[:len(m.Queries)+1]
+				if m.Queries[len(m.Queries)-1] == nil {
+					m.Queries[len(m.Queries)-1] = &QueryResult{}
+				}
+			}
 			if err := m.Queries[len(m.Queries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1969,7 +2059,14 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Errors = append(m.Errors, &Error{})
+			if len(m.Errors) == cap(m.Errors) {
+				m.Errors = append(m.Errors, &Error{})
+			} else {
+				m.Errors = m.Errors[:len(m.Errors)+1]
+				if m.Errors[len(m.Errors)-1] == nil {
+					m.Errors[len(m.Errors)-1] = &Error{}
+				}
+			}
 			if err := m.Errors[len(m.Errors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

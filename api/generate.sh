@@ -6,5 +6,6 @@
 set -eu
 cd "$(dirname "$0")/.."
 protoc --go_out=paths=source_relative:. \
-	--go-vtproto_out=paths=source_relative,features=marshal+unmarshal_unsafe+size:. api/api.proto
+	--go-vtproto_out=paths=source_relative,features=marshal+unmarshal_unsafe+size+pool:. \
+	--go-vtproto_opt=pool=github.com/tevora-clearing/tessera/api.ResponseBatch api/api.proto
 protoc --go-grpc_out=paths=source_relative:. api/service/service.proto

@@ -89,14 +89,14 @@ func (c *Client) completeTaint(call *readCall) {
 		for index := range call.views {
 			c.faults.addTaint(&call.views[index])
 		}
-		call.done(call.views, nil)
+		call.runCallback(nil)
 	default:
 		go func() {
 			select {
 			case <-c.faults.initialized:
 				c.completeTaint(call)
 			case <-call.ctx.Done():
-				call.done(nil, ErrTaintUnverified)
+				call.runCallback(ErrTaintUnverified)
 			}
 		}()
 	}
@@ -108,7 +108,7 @@ type faultReports struct {
 	unverified  label.Set
 	claimants   replicaSet
 	isVerifying bool
-	retryAt     time.Time
+	retryAt     time.Duration
 	// verified holds the replicas of which a report has been checked.
 	verified      replicaSet
 	isInitialized bool
@@ -157,7 +157,7 @@ func (s *session) verifyFaultReports() {
 	defer s.unlock()
 	reports := &s.faultReports
 	for reports.claimants != 0 {
-		claimed, claimants, delay := reports.unverified, reports.claimants, reports.retryAt.Sub(s.now)
+		claimed, claimants, delay := reports.unverified, reports.claimants, reports.retryAt-s.now
 		reports.unverified, reports.claimants = label.Set{}, 0
 		s.unlock()
 		time.Sleep(delay)
@@ -165,7 +165,7 @@ func (s *session) verifyFaultReports() {
 		isProven := s.client.verifyClaims(ctx, s.ledger, claimed)
 		cancel()
 		if s.lock(); !isProven {
-			reports.retryAt = s.now.Add(falseClaimDelay)
+			reports.retryAt = s.now + falseClaimDelay
 		}
 		reports.verified |= claimants
 		s.maybeSendFirstReport()

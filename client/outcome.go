@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -37,7 +38,9 @@ type Outcome struct {
 
 	certified *proof.CertifiedHeader
 	event     []byte
-	path      proof.MerklePath
+	// path holds the concatenated hashes of the event's Merkle path.
+	path                   []byte
+	eventIndex, eventCount uint32
 }
 
 // Proof returns the certified event that decided the request. It is the zero
@@ -46,39 +49,17 @@ func (o *Outcome) Proof() proof.EventProof {
 	if o.certified == nil {
 		return proof.EventProof{}
 	}
-	return proof.EventProof{Certified: *o.certified, Event: o.event, Path: o.path}
+	path := proof.MerklePath{Index: int(o.eventIndex), LeafCount: int(o.eventCount)}
+	for hash := range slices.Chunk(o.path, len(proof.Hash{})) {
+		path.Hashes = append(path.Hashes, proof.Hash(hash))
+	}
+	return proof.EventProof{Certified: *o.certified, Event: o.event, Path: path}
 }
 
 // Event returns the decoded event of Proof, or the zero value.
 func (o *Outcome) Event() message.Event {
 	event, _ := message.ParseEvent(o.event) // It was decoded when it was verified.
 	return event
-}
-
-// checkOutputs checks a saved order's outputs against the order.
-func checkOutputs(request *Request, outputs []message.ReceiptView) error {
-	for index := range outputs {
-		if err := checkView(request.Order.Header.Destination, &outputs[index]); err != nil {
-			return err
-		}
-	}
-	if request.InputStates == nil {
-		return nil
-	}
-	expected, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
-	if err != nil {
-		return fmt.Errorf("%w: order %v: %w", ErrDishonestLedger, request.ID, err)
-	}
-	if len(outputs) != len(expected) {
-		return fmt.Errorf("%w: order %v: output count is %d, expected %d", ErrDishonestLedger, request.ID, len(outputs), len(expected))
-	}
-	for index := range expected {
-		if !outputs[index].State.Equal(&expected[index]) {
-			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v",
-				ErrDishonestLedger, request.ID, index, outputs[index].State, expected[index])
-		}
-	}
-	return nil
 }
 
 // checkView checks that ledger has not omitted itself or an issuer from the

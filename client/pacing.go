@@ -22,11 +22,11 @@ const (
 // latencyEstimate is an exponential moving average.
 type latencyEstimate struct {
 	average   time.Duration
-	sampledAt time.Time
+	sampledAt time.Duration
 }
 
-func (e *latencyEstimate) addSample(startedAt, now time.Time) {
-	e.average += (min(now.Sub(startedAt), maxLatencySample) - e.average) / 8
+func (e *latencyEstimate) addSample(startedAt, now time.Duration) {
+	e.average += (min(now-startedAt, maxLatencySample) - e.average) / 8
 	e.sampledAt = now
 }
 
@@ -43,9 +43,9 @@ func clampDuration(value, lowest, highest time.Duration) time.Duration {
 	return min(max(value, lowest), highest)
 }
 
-func (p *pacer) expireEstimates(now time.Time) {
+func (p *pacer) expireEstimates(now time.Duration) {
 	for _, estimate := range [...]*latencyEstimate{&p.read, &p.acceptance, &p.outcome} {
-		if now.Sub(estimate.sampledAt) > estimateLifetime {
+		if now-estimate.sampledAt > estimateLifetime {
 			estimate.average = 0
 		}
 	}

@@ -10,7 +10,7 @@ func TestPlantedBugs(t *testing.T) {
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, file, old, new, test, expectedOutput string }{
 		{"unverified certificate", "verify.go", "VerifyCertificate(&certified); err != nil", "VerifyCertificate(&certified); false", "TestLyingWatcher/forged", "outcome is REFUSED"},
-		{"unverified event", "verify.go", "VerifyInclusion(); err != nil", "VerifyInclusion(); false", "TestLyingWatcher/edited", "outcome is REFUSED"},
+		{"unverified event", "verify.go", "case !v.paths.VerifyPath(", "case false && !v.paths.VerifyPath(", "TestLyingWatcher/edited", "outcome is REFUSED"},
 		{"header of any ledger", "verify.go", "certified.Header.Ledger != s.ledger", "false", "TestLyingWatcher/other_ledger", "outcome is REFUSED"},
 		{"event of any order", "tracker.go", "outcome.OrderID != t.id", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
 		{"expiry from one replica", "tracker.go", "t.expired.count() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},

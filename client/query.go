@@ -184,15 +184,13 @@ func (s *session) advanceQuery(call *queryCall) {
 	case call.ctx.Err() != nil:
 		s.completeQuery(call.replica, tag, nil, fmt.Errorf("%w: replica %v did not answer: %w", ErrUnavailable, call.replica.id, call.ctx.Err()))
 	case !call.isSent:
-		if batch := s.reserveEntry(call.replica, len(call.request.Kind)+len(call.request.Body), 0); batch != nil {
-			batch.Queries, call.isSent = append(batch.Queries, call.request), true
-		}
+		call.isSent = s.queueEntry(call.replica, call.request, 0)
 	}
 }
 
 func (s *session) completeQuery(replica *stream, tag uint64, body []byte, err error) {
 	if call := s.queries[tag]; call != nil && call.replica == replica {
 		delete(s.queries, tag)
-		s.queueCallback(func() { call.done(body, err) })
+		s.queueCallback(callbackFunc(func() { call.done(body, err) }))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -29,11 +30,35 @@ const (
 
 // readCall is one call of Read or ReadAsync.
 type readCall struct {
-	ctx            context.Context
+	ctx context.Context
+	// views is allocated with the first answer, when it is about to be written.
 	views          []message.ReceiptView
 	remainingCount int // 0 once the call has ended
 	addsTaint      bool
-	done           func([]message.ReceiptView, error)
+	// One of these is set.
+	done    func([]message.ReceiptView, error)
+	doneOne func(message.ReceiptView, error)
+}
+
+func (call *readCall) finishCall(c *Client) {
+	if call.addsTaint {
+		c.completeTaint(call)
+	} else {
+		call.runCallback(nil)
+	}
+}
+
+func (call *readCall) runCallback(err error) {
+	switch {
+	case call.done != nil && err != nil:
+		call.done(nil, err)
+	case call.done != nil:
+		call.done(call.views, nil)
+	case err != nil:
+		call.doneOne(message.ReceiptView{}, err)
+	default:
+		call.doneOne(call.views[0], nil)
+	}
 }
 
 // readEntry is one receipt ID of a readCall.
@@ -41,11 +66,22 @@ type readEntry struct {
 	call       *readCall // nil once the entry is resolved
 	index      int
 	id         receipt.ID
-	startedAt  time.Time
+	startedAt  time.Duration
 	roundCount int // of the rounds that ended without a quorum
 }
 
 func (e readEntry) isResolved() bool { return e.call == nil || e.call.remainingCount == 0 }
+
+func (e readEntry) getView() *message.ReceiptView {
+	switch call := e.call; {
+	case call.views != nil:
+	case call.remainingCount == 1:
+		call.views = allocateView()
+	default:
+		call.views = make([]message.ReceiptView, call.remainingCount)
+	}
+	return &e.call.views[e.index]
+}
 
 // readBatch is one round of a quorum read, shared by the entries of many calls.
 type readBatch struct {
@@ -57,7 +93,7 @@ type readBatch struct {
 	failed     replicaSet // sent an error
 	invalid    replicaSet // sent a permanent error
 	lastError  error
-	sentAt     time.Time
+	sentAt     time.Duration
 	needsSpare bool
 }
 
@@ -94,25 +130,19 @@ func (c *Client) readViews(ledger label.LedgerID, ids []receipt.ID, call *readCa
 // ReadAsync is Read for one ID, under the callback rules of SubmitAsync.
 // Concurrent reads of one ledger share their messages.
 func (c *Client) ReadAsync(ctx context.Context, ledger label.LedgerID, id receipt.ID, done func(message.ReceiptView, error)) {
-	c.startRead(ledger, []receipt.ID{id}, &readCall{ctx: ctx, addsTaint: true, done: func(views []message.ReceiptView, err error) {
-		if err != nil {
-			done(message.ReceiptView{}, err)
-			return
-		}
-		done(views[0], nil)
-	}})
+	c.startRead(ledger, []receipt.ID{id}, &readCall{ctx: ctx, addsTaint: true, doneOne: done})
 }
 
 func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCall) {
 	s, err := c.beginCall(ledger)
 	if err != nil {
-		call.done(nil, err)
+		call.runCallback(err)
 		return
 	}
 	if call.addsTaint {
 		c.startFaultMonitor()
 	}
-	call.views, call.remainingCount = make([]message.ReceiptView, len(ids)), len(ids)
+	call.remainingCount = len(ids)
 	s.lock()
 	defer s.unlock()
 	for index, id := range ids {
@@ -142,7 +172,7 @@ func (s *session) sendQueuedReads() {
 }
 
 func (s *session) advanceReadBatch(batch *readBatch) {
-	age, responded := s.now.Sub(batch.sentAt), batch.answered|batch.failed
+	age, responded := s.now-batch.sentAt, batch.answered|batch.failed
 	isLate, hasQuorum := age > s.pacer.getSpareReadDelay(), batch.answered.count() >= proof.QuorumSize
 	if s.fatalError != nil || age > s.pacer.getQuorumReadTimeout() || hasQuorum && batch.sent&^responded == 0 ||
 		isLate && (responded == allReplicas || hasQuorum || batch.hasCanceledEntry()) {
@@ -154,8 +184,7 @@ func (s *session) advanceReadBatch(batch *readBatch) {
 		if (batch.sent | responded).contains(replica) || replica == s.getSpare() && !needsSpare {
 			continue
 		}
-		if queued := s.reserveEntry(replica, len(batch.request.ReceiptIds), 0); queued != nil {
-			queued.Reads = append(queued.Reads, batch.request)
+		if s.queueEntry(replica, batch.request, 0) {
 			batch.sent.add(replica)
 		}
 	}
@@ -200,12 +229,13 @@ func (s *session) resolveReads(batch *readBatch) bool {
 		if others := batch.sent &^ agreeing; others != 0 {
 			s.suspect = s.streams[bits.TrailingZeros8(uint8(others))]
 		}
-		view, err := message.ParseReceiptView(encoded)
-		if err != nil {
+		reader := codec.NewReader(encoded)
+		entry.getView().Decode(&reader)
+		if err := reader.Finish(); err != nil {
 			s.failRead(entry.call, fmt.Errorf("ledger %d: receipt %v: %w", s.ledger, entry.id, err))
 			continue
 		}
-		s.resolveRead(entry, &view)
+		s.resolveRead(entry)
 	}
 	return isComplete
 }
@@ -227,8 +257,9 @@ func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) 
 	return nil, 0
 }
 
-func (s *session) resolveRead(entry *readEntry, view *message.ReceiptView) {
-	call := entry.call
+// resolveRead checks the view of entry, which the caller has filled.
+func (s *session) resolveRead(entry *readEntry) {
+	call, view := entry.call, entry.getView()
 	if view.State.ID != entry.id {
 		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrDishonestLedger, s.ledger, view.State.ID, entry.id))
 		return
@@ -237,19 +268,15 @@ func (s *session) resolveRead(entry *readEntry, view *message.ReceiptView) {
 		s.failRead(call, err)
 		return
 	}
-	call.views[entry.index], entry.call = *view, nil
-	switch call.remainingCount--; {
-	case call.remainingCount > 0:
-	case call.addsTaint:
-		s.queueCallback(func() { s.client.completeTaint(call) })
-	default:
-		s.queueCallback(func() { call.done(call.views, nil) })
+	entry.call = nil
+	if call.remainingCount--; call.remainingCount == 0 {
+		s.queueCallback(call)
 	}
 }
 
 func (s *session) failRead(call *readCall, err error) {
 	call.remainingCount = 0
-	s.queueCallback(func() { call.done(nil, err) })
+	s.queueCallback(callbackFunc(func() { call.runCallback(err) }))
 }
 
 // endReadBatch fails or retries the unresolved entries of batch.
@@ -265,7 +292,7 @@ func (s *session) endReadBatch(batch *readBatch) {
 			s.failRead(entry.call, batch.lastError)
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
-		case s.now.Sub(entry.startedAt) > s.pacer.getQuorumReadTimeout() && batch.answered != 0:
+		case s.now-entry.startedAt > s.pacer.getQuorumReadTimeout() && batch.answered != 0:
 			overdue = append(overdue, entry)
 		default:
 			entry.roundCount++
@@ -297,7 +324,8 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 		switch {
 		case entry.isResolved():
 		case len(outcome.Receipts) == len(entries):
-			s.resolveRead(&entry, &outcome.Receipts[index])
+			*entry.getView() = outcome.Receipts[index]
+			s.resolveRead(&entry)
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, outcome.Cause))
 		default:

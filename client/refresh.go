@@ -24,15 +24,13 @@ func (s *session) newRefreshQuery() *api.Query {
 }
 
 func (s *session) maybeRefresh() {
-	if !s.needsRefresh || s.now.Sub(s.refreshedAt) < refreshInterval {
+	if !s.needsRefresh || s.now-s.refreshedAt < refreshInterval {
 		return
 	}
 	s.needsRefresh, s.refreshedAt = false, s.now
 	query := s.newRefreshQuery()
 	for _, replica := range s.streams {
-		if batch := s.reserveEntry(replica, len(query.Body), 0); batch != nil {
-			batch.Queries = append(batch.Queries, query)
-		}
+		s.queueEntry(replica, query, 0)
 	}
 }
 

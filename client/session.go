@@ -19,12 +19,20 @@ const (
 	// maxQueuedBytes bounds the unsent entries of one stream. Further entries wait
 	// for the next tick.
 	maxQueuedBytes = api.MaxRequestBatchBytes / 2
-	// entryOverheadBytes bounds the envelope of one entry.
-	entryOverheadBytes = 32
 	// With more than maxFullScanCount trackers, a scan skips those without a due
 	// timeout, and so notices their canceled contexts up to a silence timeout late.
 	maxFullScanCount = 32
 )
+
+// clockOrigin is what the times in a session are measured from. It makes time 0 long ago.
+var clockOrigin = time.Now().Add(-time.Hour)
+
+// finishedCall is a call whose callback is due.
+type finishedCall interface{ finishCall(*Client) }
+
+type callbackFunc func()
+
+func (callback callbackFunc) finishCall(*Client) { callback() }
 
 // replicaSet is a set of the replicas of one ledger.
 type replicaSet uint8
@@ -42,39 +50,41 @@ func (r replicaSet) hasHonestReplica() bool        { return r.count() > proof.Ma
 type session struct {
 	client          *Client
 	ledger          label.LedgerID
-	createdAt       time.Time
 	streams         [proof.ReplicaCount]*stream
 	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight atomic.Uint64
 
 	mutex     sync.Mutex
-	now       time.Time // when the lock was taken
-	callbacks []func()  // run after the lock is released
+	now       time.Duration  // when the lock was taken
+	callbacks []finishedCall // run after the lock is released
 
 	lastTag     uint64
 	trackers    trackerTable
 	readBatches map[uint64]*readBatch
 	queuedReads []readEntry
 	queries     map[uint64]*queryCall
+	// submitEntry and watchEntry are the scratch space of sendTracker.
+	submitEntry api.Submit
+	watchEntry  api.Watch
 
 	view         uint64
 	suspect      *stream // the replica that was last slow or wrong; it is asked last
 	fatalError   error   // fails every call
 	needsRefresh bool
-	refreshedAt  time.Time
+	refreshedAt  time.Duration
 	faultReports faultReports
 
 	tickScheduled bool
 	pacer         pacer
 	flushTimer    *time.Timer // nil unless a flush is scheduled
 	flushInterval time.Duration
-	flushedAt     time.Time
-	trackedAt     time.Time
+	flushedAt     time.Duration
+	trackedAt     time.Duration
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
-		client: client, ledger: ledger, createdAt: time.Now(), pacer: pacer{minLinger: client.linger},
+		client: client, ledger: ledger, pacer: pacer{minLinger: client.linger},
 		trackers: trackerTable{pages: map[uint64]*trackerPage{}}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 	}
 	for index := range s.streams {
@@ -86,7 +96,7 @@ func newSession(client *Client, ledger label.LedgerID) *session {
 
 func (s *session) lock() {
 	s.mutex.Lock()
-	s.now = time.Now()
+	s.now = time.Since(clockOrigin)
 }
 
 func (s *session) unlock() {
@@ -97,12 +107,12 @@ func (s *session) unlock() {
 		s.client.inFlight.Add(-int64(len(callbacks)))
 	}
 	for _, callback := range callbacks {
-		callback()
+		callback.finishCall(s.client)
 	}
 }
 
 // queueCallback ends one call: unlock frees its slot and runs callback.
-func (s *session) queueCallback(callback func()) { s.callbacks = append(s.callbacks, callback) }
+func (s *session) queueCallback(callback finishedCall) { s.callbacks = append(s.callbacks, callback) }
 
 func (s *session) allocateTag() uint64 {
 	s.lastTag++
@@ -132,19 +142,18 @@ func (s *session) getWatcher() *stream {
 // explainDelay returns the most specific known cause of a call's timeout, or nil.
 func (s *session) explainDelay(lastError error) error { return cmp.Or(lastError, s.getSpare().err) }
 
-// reserveEntry returns the batch to which the caller appends an entry of size
-// bytes, or nil if replica is disconnected or its queue is full. It passes
-// linger to scheduleFlush.
-func (s *session) reserveEntry(replica *stream, size int, linger time.Duration) *api.RequestBatch {
-	if replica.err != nil || replica.queuedBytes > maxQueuedBytes {
-		return nil
+// queueEntry adds entry to the next batch for replica, unless replica is
+// disconnected or its queue is full. It passes linger to scheduleFlush.
+func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger time.Duration) (isQueued bool) {
+	if replica.err != nil || len(replica.queued) > maxQueuedBytes {
+		return false
 	}
 	if replica.queued == nil {
-		replica.queued = &api.RequestBatch{}
+		replica.queued = make(api.EncodedRequests, 0, replica.lastBatchBytes*5/4)
 	}
-	replica.queuedBytes += size + entryOverheadBytes
+	replica.queued.AppendEntry(entry)
 	s.scheduleFlush(linger)
-	return replica.queued
+	return true
 }
 
 // scheduleFlush makes the next flush follow the last one within interval, and so
@@ -153,7 +162,7 @@ func (s *session) scheduleFlush(interval time.Duration) {
 	if s.flushTimer != nil && (interval >= s.flushInterval || !s.flushTimer.Stop()) {
 		return
 	}
-	s.flushTimer, s.flushInterval = time.AfterFunc(interval-s.now.Sub(s.flushedAt), s.flush), interval
+	s.flushTimer, s.flushInterval = time.AfterFunc(s.flushedAt+interval-s.now, s.flush), interval
 }
 
 func (s *session) flush() {
@@ -186,14 +195,14 @@ func (s *session) handleTick() {
 	if s.client.ctx.Err() != nil {
 		s.fatalError = ErrClosed
 	}
-	if s.now.Sub(s.trackedAt) >= s.pacer.getScanInterval() {
+	if s.now-s.trackedAt >= s.pacer.getScanInterval() {
 		s.pacer.addRetryBudget(retryBudgetPerScan)
 		s.trackedAt = s.now
-		dueAge := s.now.Sub(s.createdAt)
+		dueTime := s.now
 		if s.trackers.count <= maxFullScanCount || s.fatalError != nil {
-			dueAge = math.MaxInt64
+			dueTime = math.MaxInt64
 		}
-		s.trackers.scanTrackers(dueAge, s.advanceTracker)
+		s.trackers.scanTrackers(dueTime, s.advanceTracker)
 	}
 	for _, batch := range s.readBatches {
 		s.advanceReadBatch(batch)
@@ -228,7 +237,7 @@ func (s *session) handleConnectionState(replica *stream, err error) {
 	if err == nil || !wasUsable {
 		return
 	}
-	replica.queued, replica.queuedBytes, s.suspect = nil, 0, replica
+	replica.queued, s.suspect = nil, replica
 	s.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
 		if t.sent.contains(replica) {
 			t.sent.remove(replica)
@@ -246,14 +255,13 @@ func (s *session) handleConnectionState(replica *stream, err error) {
 
 func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 	s.learnKeys(batch)
-	outcomes := s.verifyOutcomes(batch)
+	if len(batch.Headers)+len(batch.Outcomes) > 0 {
+		s.handleOutcomes(replica, batch)
+	}
 	s.lock()
 	defer s.unlock()
 	s.learnView(replica, batch.View)
 	s.handleFaultReport(replica, batch.FaultyLedgers)
-	for index := range outcomes {
-		s.handleOutcome(replica, &outcomes[index])
-	}
 	for _, tag := range batch.AcceptedTags {
 		s.handleAccepted(replica, tag)
 	}

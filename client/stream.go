@@ -27,14 +27,14 @@ type stream struct {
 	id proof.ReplicaID
 	// err is why the last connection failed. It is nil while the stream is open
 	// and during the first attempt to open it.
-	err         error
-	queued      *api.RequestBatch
-	queuedBytes int
-	flushed     chan struct{} // signals that queued is due
-	view        uint64        // as claimed by the replica
-	decidedAt   time.Time     // when the replica last reported a decision
+	err            error
+	queued         api.EncodedRequests
+	lastBatchBytes int
+	flushed        chan struct{} // signals that queued is due
+	view           uint64        // as claimed by the replica
+	decidedAt      time.Duration // when the replica last reported a decision
 	// latestAcceptedStart is the start time of the last request that the replica accepted.
-	latestAcceptedStart time.Time
+	latestAcceptedStart time.Duration
 }
 
 // maintainStream reconnects to replica until the client is closed.
@@ -86,10 +86,11 @@ func (s *session) runStream(replica *stream) error {
 }
 
 func (s *session) sendBatches(ctx context.Context, replica *stream, exchange service.Replica_ExchangeClient) error {
-	batch := &api.RequestBatch{Queries: []*api.Query{s.newRefreshQuery()}}
+	var batch api.EncodedRequests
+	batch.AppendEntry(s.newRefreshQuery())
 	for {
 		if batch != nil {
-			if err := exchange.Send(batch); err != nil {
+			if err := exchange.SendMsg(batch); err != nil {
 				return err
 			}
 		}
@@ -99,20 +100,21 @@ func (s *session) sendBatches(ctx context.Context, replica *stream, exchange ser
 		case <-replica.flushed:
 		}
 		s.mutex.Lock()
-		batch, replica.queued, replica.queuedBytes = replica.queued, nil, 0
+		batch, replica.queued, replica.lastBatchBytes = replica.queued, nil, len(replica.queued)
 		s.mutex.Unlock()
 	}
 }
 
 func (s *session) receiveBatches(replica *stream, exchange service.Replica_ExchangeClient) error {
+	batch := new(api.ResponseBatch)
 	for isFirst := true; ; isFirst = false {
-		batch, err := exchange.Recv()
-		if err != nil {
+		if err := exchange.RecvMsg(batch); err != nil {
 			return err
 		}
 		if isFirst {
 			s.handleConnectionState(replica, nil)
 		}
 		s.handleResponses(replica, batch)
+		batch.ResetVT() // It keeps the entries for reuse, but not the bytes that they refer to.
 	}
 }

@@ -3,25 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// operation is one wait for the outcome of a request. It has one tracker at
-// each ledger involved, and the first final answer completes it.
-type operation struct {
-	ctx       context.Context
-	id        receipt.OrderID
-	request   *Request // nil if only the ID is known
-	encoded   []byte   // nil if the operation only watches
-	done      func(Outcome, error)
-	completed atomic.Bool
-	// sourceSlot is the slot of one source's tracker.
-	sourceSlot atomic.Pointer[trackerSlot]
-}
 
 // Submit sends a signed request and waits for its outcome, retrying across
 // replicas and leaders. If ctx ends first, the outcome is Pending and the error
@@ -32,21 +17,22 @@ func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) 
 
 // SubmitAsync is Submit without a goroutine or timer per request. It calls done
 // exactly once, possibly before it returns. done may start other asynchronous
-// calls but must not block, and request must not change until then. ctx is only
-// polled, so many calls can share one at no cost.
+// calls but must not block, and request may be reused once SubmitAsync returns. ctx is
+// only polled, so many calls can share one at no cost.
 func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Outcome, error)) {
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
-	encoded := request.AppendTo(make([]byte, 0, 224)) // fits a transfer of one receipt
-	if len(encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
+	op := newOperation(ctx, request, done)
+	op.encoded = request.AppendTo(op.expectedOutputs[len(op.expectedOutputs):])
+	if len(op.encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
 		done(Outcome{OrderID: request.ID},
-			fmt.Errorf("%w: size is %d bytes, limit is %d", ErrInvalidRequest, len(encoded), message.MaxRequestSize))
+			fmt.Errorf("%w: size is %d bytes, limit is %d", ErrInvalidRequest, len(op.encoded), message.MaxRequestSize))
 		return
 	}
 	sources, decider := request.getRoute()
-	c.startOperation(&operation{ctx: ctx, id: request.ID, request: request, encoded: encoded, done: done}, sources, decider)
+	c.startOperation(op, sources, decider)
 }
 
 // Watch waits for the outcome of request like Submit, but does not send it.
@@ -56,7 +42,7 @@ func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
 	}
 	sources, decider := request.getRoute()
 	return waitForResult(func(done func(Outcome, error)) {
-		c.startOperation(&operation{ctx: ctx, id: request.ID, request: request, done: done}, sources, decider)
+		c.startOperation(newOperation(ctx, request, done), sources, decider)
 	})
 }
 
@@ -68,7 +54,7 @@ func (c *Client) startOperation(op *operation, sources label.Set, decider label.
 	ledgers := sources
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {
-		c.getSession(ledger).addTracker(&tracker{
+		c.getSession(ledger).addTracker(tracker{
 			operation: op, isDecider: ledger == decider, canRefuse: ledger == decider || sources.Len() == 1,
 			isWatch: op.encoded == nil || !sources.Contains(ledger),
 		})

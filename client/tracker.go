@@ -23,8 +23,9 @@ const (
 // tracker follows one operation at one ledger.
 type tracker struct {
 	*operation
-	tag       uint64
-	slot      *trackerSlot
+	tag uint64
+	// idleUntil is the time before which no timeout is due.
+	idleUntil time.Duration
 	isDecider bool // this ledger's outcome is the operation's
 	isWatch   bool // the request is not submitted to this ledger
 	canRefuse bool // a rejection or an expiry at this ledger is final
@@ -35,13 +36,12 @@ type tracker struct {
 	pruned   replicaSet // claim that their archive no longer covers the order
 	invalid  replicaSet // claim a permanent error
 
-	broadcast  bool
-	errorCount int
-	lastError  error
-	startedAt  time.Time
-	retryAt    time.Time
+	broadcast bool
 	// overdueWatcher is replaced if another replica then has the outcome first.
-	overdueWatcher *stream
+	overdueWatcher     replicaSet
+	errorCount         int32
+	lastError          error
+	startedAt, retryAt time.Duration
 }
 
 func computeBackoff(errorCount int) time.Duration {
@@ -49,43 +49,40 @@ func computeBackoff(errorCount int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-func (s *session) addTracker(t *tracker) {
+func (s *session) addTracker(added tracker) {
 	s.lock()
 	defer s.unlock()
-	t.tag, t.startedAt = s.allocateTag(), s.now
-	s.trackers.insertTracker(t)
-	if !t.isDecider {
-		t.sourceSlot.Store(t.slot)
-	}
+	added.tag, added.startedAt = s.allocateTag(), s.now
+	t := s.trackers.insertTracker(added)
 	s.pacer.addRetryBudget(retryBudgetPerRequest)
 	s.scheduleTick()
 	if s.advanceTracker(t); t.sent != 0 && !t.broadcast {
-		t.slot.idleUntil = s.now.Sub(s.createdAt) + s.pacer.getSilenceTimeout(t.isWatch)
+		t.idleUntil = s.now + s.pacer.getSilenceTimeout(t.isWatch)
 	}
 }
 
 // advanceTracker ends t or sends it to the replicas that are due: at first only
 // to the primary, which is the leader or the watcher, and on a delay to all.
 func (s *session) advanceTracker(t *tracker) {
-	t.slot.idleUntil = 0
+	t.idleUntil = 0
 	switch {
 	case t.completed.Load():
-		s.trackers.deleteTracker(t.tag)
+		s.trackers.deleteTracker(t)
 		return
 	case t.ctx.Err() != nil:
-		s.completeTracker(t, Outcome{Cause: s.explainDelay(t.lastError)}, nil)
+		s.completeTracker(t, &outcomeResult{outcome: Outcome{Cause: s.explainDelay(t.lastError)}})
 		return
 	case s.fatalError != nil:
-		s.completeTracker(t, Outcome{}, s.fatalError)
+		s.completeTracker(t, &outcomeResult{err: s.fatalError})
 		return
-	case t.accepted.hasHonestReplica() || s.now.Before(t.retryAt):
+	case t.accepted.hasHonestReplica() || s.now < t.retryAt:
 		return
 	}
 	primary := s.getLeader()
 	if t.isWatch {
 		primary = s.getWatcher()
 	}
-	age := s.now.Sub(t.startedAt)
+	age := s.now - t.startedAt
 	switch isOverdue := age > s.pacer.getBroadcastDelay(); {
 	case t.broadcast:
 		if isOverdue && s.pacer.spendRetryBudget() { // A replica may have dropped the entry.
@@ -94,7 +91,7 @@ func (s *session) advanceTracker(t *tracker) {
 	case primary.err != nil || isOverdue:
 		t.broadcast, t.startedAt = true, s.now
 		if t.isWatch {
-			t.overdueWatcher = primary
+			t.overdueWatcher.add(primary)
 		}
 	default:
 		if t.sent == 0 || age > s.pacer.getSilenceTimeout(t.isWatch) && t.accepted == 0 && !t.sent.contains(primary) {
@@ -116,39 +113,35 @@ func (s *session) advanceTracker(t *tracker) {
 func (s *session) isStarved(t *tracker, primary *stream, age time.Duration) bool {
 	timeout := s.pacer.getSilenceTimeout(t.isWatch)
 	return age > timeout && t.accepted == 0 &&
-		(s.now.Sub(primary.decidedAt) > timeout || !t.isWatch && primary.latestAcceptedStart.Sub(t.startedAt) > timeout)
+		(s.now-primary.decidedAt > timeout || !t.isWatch && primary.latestAcceptedStart-t.startedAt > timeout)
 }
 
 func (s *session) sendTracker(t *tracker, replica *stream) {
+	var isQueued bool
 	if t.isWatch {
 		// The outcome is two blocks away, so a watch can wait for other entries.
-		if batch := s.reserveEntry(replica, len(t.id), 2*s.pacer.getLinger()); batch != nil {
-			batch.Watches = append(batch.Watches, &api.Watch{Tag: t.tag, OrderId: t.id[:]})
-			t.sent.add(replica)
-		}
-	} else if batch := s.reserveEntry(replica, len(t.encoded), s.pacer.getLinger()); batch != nil {
-		batch.Submits = append(batch.Submits, &api.Submit{Tag: t.tag, Request: t.encoded})
+		s.watchEntry.Tag, s.watchEntry.OrderId = t.tag, t.id[:]
+		isQueued = s.queueEntry(replica, &s.watchEntry, 2*s.pacer.getLinger())
+	} else {
+		s.submitEntry.Tag, s.submitEntry.Request = t.tag, t.encoded
+		isQueued = s.queueEntry(replica, &s.submitEntry, s.pacer.getLinger())
+	}
+	if isQueued {
 		t.sent.add(replica)
 	}
 }
 
-func (s *session) completeTracker(t *tracker, outcome Outcome, err error) {
-	s.trackers.deleteTracker(t.tag)
+// completeTracker deletes t, and ends its operation with result unless that has ended.
+func (s *session) completeTracker(t *tracker, result *outcomeResult) {
 	if t.completed.CompareAndSwap(false, true) {
-		if slot := t.sourceSlot.Load(); slot != nil {
-			slot.isObsolete.Store(true)
-		}
-		outcome.OrderID = t.id
-		s.queueCallback(func() { t.done(outcome, err) })
+		result.operation, result.outcome.OrderID = t.operation, t.id
+		s.queueCallback(result)
 	}
+	s.trackers.deleteTracker(t)
 }
 
-func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
-	t := s.trackers.findTracker(verified.tag)
-	if t == nil {
-		return
-	}
-	outcome, err := verified.outcome, verified.err
+func (s *session) handleOutcome(t *tracker, replica *stream, result *outcomeResult) {
+	outcome, err := &result.outcome, result.err
 	if err == nil && outcome.OrderID != t.id {
 		err = fmt.Errorf("%w: event is of request %v, expected %v", proof.ErrInvalidProof, outcome.OrderID, t.id)
 	}
@@ -164,25 +157,25 @@ func (s *session) handleOutcome(replica *stream, verified *verifiedOutcome) {
 	}
 	if t.broadcast && t.isWatch {
 		watcher := s.getWatcher()
-		if replica != watcher && (watcher == t.overdueWatcher || s.now.Sub(watcher.decidedAt) > minSilenceTimeout) {
+		if replica != watcher && (t.overdueWatcher.contains(watcher) || s.now-watcher.decidedAt > minSilenceTimeout) {
 			s.suspect = watcher
 		}
 	}
 	switch {
 	case outcome.Status == Refused && t.canRefuse:
-		s.completeTracker(t, outcome, nil)
+		s.completeTracker(t, result)
 	case !t.isDecider:
 		t.accepted = allReplicas
 	default:
-		if t.request != nil && t.request.Kind == message.RequestOrder {
-			if err = checkOutputs(t.request, outcome.Receipts); err != nil {
+		if t.isOrder {
+			if result.err = t.checkOutputs(s.ledger, outcome.Receipts); result.err != nil {
 				outcome.Status, outcome.Receipts = Pending, nil
 			}
 			for index := range outcome.Receipts {
 				s.client.faults.addTaint(&outcome.Receipts[index])
 			}
 		}
-		s.completeTracker(t, outcome, err)
+		s.completeTracker(t, result)
 	}
 }
 
@@ -197,13 +190,13 @@ func (s *session) handleAccepted(replica *stream, tag uint64) {
 
 // isCoveredBy reports whether the replica searched every block that can have the decision.
 func (t *tracker) isCoveredBy(response *api.NotFound) bool {
-	if response.Covered || t.request == nil || response.FirstHeight == 0 {
+	if response.Covered || response.FirstHeight == 0 {
 		return response.Covered
 	}
 	if t.isDecider {
-		return response.FirstHeight-1 <= t.request.priorDeciderHeight
+		return response.FirstHeight-1 <= t.priorDeciderHeight
 	}
-	return response.FirstHeight-1 <= t.request.priorSourceHeight
+	return response.FirstHeight-1 <= t.priorSourceHeight
 }
 
 func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
@@ -212,16 +205,16 @@ func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
 	case t == nil:
 	case t.canRefuse && t.isCoveredBy(response):
 		if t.expired.add(replica); t.expired.count() >= proof.QuorumSize {
-			s.completeTracker(t, Outcome{Status: Refused, Reason: message.ReasonExpired}, nil)
+			s.completeTracker(t, &outcomeResult{outcome: Outcome{Status: Refused, Reason: message.ReasonExpired}})
 		}
 	case t.isDecider:
 		if t.pruned.add(replica); t.pruned.hasHonestReplica() && (t.pruned|t.expired).count() >= proof.QuorumSize {
-			s.completeTracker(t, Outcome{}, fmt.Errorf("%w: the archive of ledger %d does not cover order %v", ErrPruned, s.ledger, t.id))
+			s.completeTracker(t, &outcomeResult{err: fmt.Errorf("%w: the archive of ledger %d does not cover order %v", ErrPruned, s.ledger, t.id)})
 		}
 	default:
 		t.accepted.add(replica) // This source has nothing to add to the decider's answer.
 	}
-	if t != nil {
+	if t != nil && t.operation != nil {
 		t.broadcast = true
 		s.advanceTracker(t)
 	}
@@ -231,10 +224,10 @@ func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
 	if !t.sent.contains(replica) {
 		return // Unsolicited errors must not extend the backoff.
 	}
-	t.lastError, t.slot.idleUntil = err, 0
+	t.lastError, t.idleUntil = err, 0
 	if isPermanent(err) {
 		if t.invalid.add(replica); t.invalid.hasHonestReplica() {
-			s.completeTracker(t, Outcome{}, err)
+			s.completeTracker(t, &outcomeResult{err: err})
 			return
 		}
 	}
@@ -243,8 +236,8 @@ func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
 		s.advanceTracker(t)
 	}
 	t.sent.remove(replica)
-	if !s.now.Before(t.retryAt) {
-		t.retryAt = s.now.Add(computeBackoff(t.errorCount))
+	if s.now >= t.retryAt {
+		t.retryAt = s.now + computeBackoff(int(t.errorCount))
 		t.errorCount++
 	}
 	if !t.broadcast {

@@ -1,74 +1,80 @@
 package client
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
-const slotsPerPage = 64
-
-// trackerSlot has what a scan needs to skip a tracker without a cache miss on it.
-type trackerSlot struct {
-	tracker *tracker
-	// idleUntil is the age of the session before which no timeout of the tracker is due.
-	idleUntil time.Duration
-	// isObsolete is set, without the session's lock, when another ledger completes the operation.
-	isObsolete atomic.Bool
-}
+const trackersPerPage = 32
 
 type trackerPage struct {
-	count int
-	slots [slotsPerPage]trackerSlot
+	number uint64
+	count  int
+	// A tracker without an operation is a free slot.
+	trackers [trackersPerPage]tracker
 }
 
-// trackerTable maps tags to trackers. Tags are consecutive, so it stores them in pages.
+// trackerTable maps tags to trackers. Tags are consecutive and are answered
+// roughly in order, so it stores the trackers in pages.
 type trackerTable struct {
 	pages map[uint64]*trackerPage
-	count int
+	// recent is the page of the last lookup, or nil.
+	recent *trackerPage
+	count  int
 }
 
-func (table *trackerTable) insertTracker(t *tracker) {
-	page := table.pages[t.tag/slotsPerPage]
-	if page == nil {
-		page = new(trackerPage)
-		table.pages[t.tag/slotsPerPage] = page
+func (table *trackerTable) findPage(tag uint64) *trackerPage {
+	if table.recent == nil || table.recent.number != tag/trackersPerPage {
+		table.recent = table.pages[tag/trackersPerPage]
 	}
-	t.slot = &page.slots[t.tag%slotsPerPage]
-	t.slot.tracker = t
+	return table.recent
+}
+
+// insertTracker returns the stored copy of added.
+func (table *trackerTable) insertTracker(added tracker) *tracker {
+	page := table.findPage(added.tag)
+	if page == nil {
+		page = &trackerPage{number: added.tag / trackersPerPage}
+		table.pages[page.number] = page
+	}
 	page.count++
 	table.count++
+	stored := &page.trackers[added.tag%trackersPerPage]
+	*stored = added
+	return stored
 }
 
 func (table *trackerTable) findTracker(tag uint64) *tracker {
-	if page := table.pages[tag/slotsPerPage]; page != nil {
-		return page.slots[tag%slotsPerPage].tracker
+	if page := table.findPage(tag); page != nil && page.trackers[tag%trackersPerPage].operation != nil {
+		return &page.trackers[tag%trackersPerPage]
 	}
 	return nil
 }
 
-func (table *trackerTable) deleteTracker(tag uint64) {
-	page := table.pages[tag/slotsPerPage]
-	if page == nil || page.slots[tag%slotsPerPage].tracker == nil {
-		return
-	}
-	page.slots[tag%slotsPerPage].tracker = nil
+// deleteTracker sets t.operation to nil.
+func (table *trackerTable) deleteTracker(t *tracker) {
+	page := table.findPage(t.tag)
+	t.operation = nil
 	table.count--
 	if page.count--; page.count == 0 {
-		delete(table.pages, tag/slotsPerPage)
+		delete(table.pages, page.number)
+		table.recent = nil
 	}
 }
 
-// scanTrackers deletes the obsolete trackers, and calls visit with each other
-// one whose idleUntil is at most dueAge. visit may delete trackers.
-func (table *trackerTable) scanTrackers(dueAge time.Duration, visit func(*tracker)) {
-	for pageNumber, page := range table.pages {
-		for index := range page.slots {
-			switch slot := &page.slots[index]; {
-			case slot.tracker == nil:
-			case slot.isObsolete.Load():
-				table.deleteTracker(pageNumber*slotsPerPage + uint64(index))
-			case slot.idleUntil <= dueAge:
-				visit(slot.tracker)
+// scanTrackers considers the trackers whose idleUntil is at most dueTime. It deletes
+// those of completed operations and calls visit with the others. visit may delete trackers.
+func (table *trackerTable) scanTrackers(dueTime time.Duration, visit func(*tracker)) {
+	for _, page := range table.pages {
+		for index := range page.trackers {
+			if t := &page.trackers[index]; t.operation != nil && t.idleUntil <= dueTime {
+				t.prefetch()
+			}
+		}
+		for index := range page.trackers {
+			switch t := &page.trackers[index]; {
+			case t.operation == nil || t.idleUntil > dueTime:
+			case t.completed.Load():
+				table.deleteTracker(t)
+			default:
+				visit(t)
 			}
 		}
 	}

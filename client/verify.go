@@ -2,49 +2,89 @@ package client
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // headerCacheSize is the number of recent headers per ledger whose certificates
 // are not verified again.
 const headerCacheSize = 16
 
-type verifiedOutcome struct {
-	tag     uint64
+// outcomeResult is an outcome whose proof has been checked, or the error of that check.
+type outcomeResult struct {
 	outcome Outcome
 	err     error
+	// operation is set once the result completes it.
+	operation *operation
 }
+
+func (r *outcomeResult) finishCall(*Client) { r.operation.done(r.outcome, r.err) }
 
 type verifiedHeader struct {
 	certified *proof.CertifiedHeader
 	err       error
 }
 
-// verifyOutcomes checks the proofs in batch. It does not need the session's lock.
-func (s *session) verifyOutcomes(batch *api.ResponseBatch) []verifiedOutcome {
-	headers := make(map[uint64]verifiedHeader)
+// outcomeChunkSize is the number of outcomes that are verified and delivered
+// together: enough to fill the hash lanes, and few enough to stay in the CPU's cache.
+const outcomeChunkSize = 64
+
+// outcomeVerifier is the scratch space for the outcomes of one response batch.
+type outcomeVerifier struct {
+	headers map[uint64]verifiedHeader
+	results [outcomeChunkSize]outcomeResult
+	events  [outcomeChunkSize][]byte
+	leaves  [outcomeChunkSize]proof.Hash
+	paths   merkle.PathVerifier
+	event   message.Event
+}
+
+var verifierPool = sync.Pool{New: func() any { return &outcomeVerifier{headers: map[uint64]verifiedHeader{}} }}
+
+// handleOutcomes checks the proofs in batch and completes their calls. It takes the lock.
+func (s *session) handleOutcomes(replica *stream, batch *api.ResponseBatch) {
+	v := verifierPool.Get().(*outcomeVerifier)
+	defer verifierPool.Put(v)
+	clear(v.headers)
 	for _, header := range batch.Headers {
 		certified, err := s.verifyHeader(header.CertifiedHeader)
-		headers[header.Height] = verifiedHeader{certified, err}
+		v.headers[header.Height] = verifiedHeader{certified, err}
 	}
-	results := make([]verifiedOutcome, len(batch.Outcomes))
-	for index, response := range batch.Outcomes {
-		result := &results[index]
-		result.tag = response.Tag
-		switch header, found := headers[response.Height]; {
-		case !found:
-			result.err = fmt.Errorf("%w: no header for height %d", proof.ErrInvalidProof, response.Height)
-		case header.err != nil:
-			result.err = header.err
-		default:
-			result.outcome, result.err = verifyEvent(header.certified, response)
+	for responses := range slices.Chunk(batch.Outcomes, outcomeChunkSize) {
+		results := v.verifyOutcomes(responses)
+		s.lock()
+		for _, response := range responses {
+			if t := s.trackers.findTracker(response.Tag); t != nil {
+				t.prefetch()
+			}
 		}
+		for index, response := range responses {
+			if t := s.trackers.findTracker(response.Tag); t != nil {
+				s.handleOutcome(t, replica, &results[index])
+			}
+		}
+		s.unlock()
 	}
-	return results
+}
+
+// verifyOutcomes returns one result per response, valid until the next call.
+func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []outcomeResult {
+	for index, response := range responses {
+		v.events[index] = response.Event
+	}
+	leaves := merkle.AppendLeafHashes(v.leaves[:0], v.events[:len(responses)])
+	for index, response := range responses {
+		v.results[index].outcome, v.results[index].err = v.verifyEvent(response, leaves[index])
+	}
+	return v.results[:len(responses)]
 }
 
 func (s *session) verifyHeader(encoded []byte) (*proof.CertifiedHeader, error) {
@@ -77,19 +117,27 @@ func (c *Client) getCertifiedHeight(ledger label.LedgerID) uint64 {
 	return 0
 }
 
-func verifyEvent(certified *proof.CertifiedHeader, response *api.Outcome) (Outcome, error) {
-	const hashSize = len(proof.Hash{})
-	outcome := Outcome{Status: Saved, certified: certified, event: response.Event, path: proof.MerklePath{
-		Index: int(response.EventIndex), LeafCount: int(response.EventCount), Hashes: make([]proof.Hash, len(response.Path)/hashSize),
-	}}
-	for index := range outcome.path.Hashes {
-		outcome.path.Hashes[index] = proof.Hash(response.Path[index*hashSize:])
+func (v *outcomeVerifier) verifyEvent(response *api.Outcome, leaf proof.Hash) (Outcome, error) {
+	header, found := v.headers[response.Height]
+	switch {
+	case !found:
+		return Outcome{}, fmt.Errorf("%w: no header for height %d", proof.ErrInvalidProof, response.Height)
+	case header.err != nil:
+		return Outcome{}, header.err
+	case !v.paths.VerifyPath(&header.certified.Header.EventsRoot, leaf, response.EventIndex, response.EventCount, response.Path):
+		return Outcome{}, fmt.Errorf("%w: height %d: the header does not commit to event %d of %d",
+			proof.ErrInvalidProof, response.Height, response.EventIndex, response.EventCount)
 	}
-	eventProof := outcome.Proof()
-	if err := eventProof.VerifyInclusion(); err != nil {
-		return Outcome{}, err
+	outcome := Outcome{
+		Status: Saved, certified: header.certified,
+		event: response.Event, path: response.Path, eventIndex: response.EventIndex, eventCount: response.EventCount,
 	}
-	event, err := message.ParseEvent(response.Event)
+	event, reader := &v.event, codec.NewReader(response.Event)
+	event.Receipts = allocateView()
+	if event.Decode(&reader); len(event.Receipts) == 0 {
+		event.Receipts = nil
+	}
+	err := reader.Finish()
 	switch {
 	case err != nil:
 		return Outcome{}, err
@@ -100,4 +148,15 @@ func verifyEvent(certified *proof.CertifiedHeader, response *api.Outcome) (Outco
 	}
 	outcome.OrderID, outcome.Reason, outcome.Receipts = event.ID, event.Reason, event.Receipts
 	return outcome, nil
+}
+
+// allocateView returns one view, into which a typical receipt decodes without a further allocation.
+func allocateView() []message.ReceiptView {
+	storage := new(struct {
+		views   [1]message.ReceiptView
+		shares  [1]receipt.Share
+		entries [4]label.Entry
+	})
+	storage.views[0].State.Backing, storage.views[0].Label.Entries = storage.shares[:0], storage.entries[:0]
+	return storage.views[:]
 }

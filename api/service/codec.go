@@ -9,17 +9,12 @@ import "fmt"
 // gRPC allocates per message for a codec of this interface.
 type Codec struct{}
 
-type generatedMessage interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVTUnsafe(data []byte) error
-}
-
 // Name returns the content subtype of protobuf.
 func (Codec) Name() string { return "proto" }
 
 // Marshal encodes value, a message of package api.
 func (Codec) Marshal(value any) ([]byte, error) {
-	generated, ok := value.(generatedMessage)
+	generated, ok := value.(interface{ MarshalVT() ([]byte, error) })
 	if !ok {
 		return nil, fmt.Errorf("cannot marshal %T: expected a message of package api", value)
 	}
@@ -28,7 +23,7 @@ func (Codec) Marshal(value any) ([]byte, error) {
 
 // Unmarshal decodes data into value, a message of package api.
 func (Codec) Unmarshal(data []byte, value any) error {
-	generated, ok := value.(generatedMessage)
+	generated, ok := value.(interface{ UnmarshalVTUnsafe([]byte) error })
 	if !ok {
 		return fmt.Errorf("cannot unmarshal %T: expected a message of package api", value)
 	}
