@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -66,6 +67,10 @@ func (s requestStore) saveRequest(path string, fingerprint receipt.Digest, reque
 func (s requestStore) loadRequest(path string, fingerprint receipt.Digest) (*client.Request, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
+		return nil, err
+	}
+	// The file's creator may have failed, or may still be running, before its own sync.
+	if err := durable.SyncDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	var stored storedRequest
