@@ -141,6 +141,16 @@ func TestSnapshotCacheEvictsLeastRecentList(t *testing.T) {
 	}
 }
 
+func TestSnapshotCacheBoundsItemCount(t *testing.T) {
+	cache := snapshotCache[int]{limit: maxHoldingsSnapshots}
+	for index := range 5 {
+		cache.keepSnapshot(&snapshot[int]{list: index, length: maxCachedItems / 2})
+	}
+	if count, oldest := len(cache.snapshots), cache.snapshots[0].list; count != 3 || oldest != 2 {
+		t.Fatalf("the cache has %d lists from list %d, expected 3 from list 2", count, oldest)
+	}
+}
+
 func TestTokenIsPrivateStableAndLong(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "gateway", "token")
 	created, createError := LoadOrCreateToken(path)

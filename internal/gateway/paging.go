@@ -16,6 +16,8 @@ import (
 const (
 	defaultPageSize = 100
 	maxPageSize     = 10_000
+	// maxCachedItems bounds the total length of the lists in one snapshotCache, apart from the latest.
+	maxCachedItems = 2_000_000
 )
 
 var errCursorExpired = errors.New("the list of this cursor is no longer kept; start again without a cursor")
@@ -120,5 +122,12 @@ func (c *snapshotCache[T]) keepSnapshot(current *snapshot[T]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.snapshots = append(slices.DeleteFunc(c.snapshots, func(kept *snapshot[T]) bool { return kept == current }), current)
-	c.snapshots = slices.Delete(c.snapshots, 0, max(len(c.snapshots)-c.limit, 0))
+	itemCount := -current.length
+	for _, kept := range c.snapshots {
+		itemCount += kept.length
+	}
+	for len(c.snapshots) > c.limit || itemCount > maxCachedItems {
+		itemCount -= c.snapshots[0].length
+		c.snapshots = slices.Delete(c.snapshots, 0, 1)
+	}
 }
