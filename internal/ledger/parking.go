@@ -19,6 +19,7 @@ func (l *Ledger) parkStep(step *registryStep, missing *consumedDigest) {
 	l.valueBuffer = step.appendTo(l.valueBuffer[:0])
 	l.parkedSteps.Put(key[:], l.valueBuffer)
 	l.stepWaiters.appendValue(missing.digest, key[:])
+	l.secondSpends.recordParkedStep(key, &missing.state)
 	if l.rulesVersion >= rulesWithProbes {
 		for _, digest := range step.produced {
 			l.stepWaiters.setFlag(digest)

@@ -161,6 +161,9 @@ func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
 		}
 	}
 	l.registerDigests(step.produced)
+	if step.kind == message.KindExport {
+		l.secondSpends.recordExport(&step.consumed[0].state, l.registry.Len())
+	}
 	if step.kind == message.KindExport && step.holder == l.id {
 		l.countConfirmation(step.orderID)
 	} else if step.producesTransit() {

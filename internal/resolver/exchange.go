@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -26,9 +25,17 @@ type proofRequest struct {
 	order   receipt.OrderID
 	receipt receipt.ID
 	digest  receipt.Digest
+	// isUrgent selects a separate budget. It is one more byte, which a response lacks.
+	isUrgent bool
 }
 
-func (p *proofRequest) encode() []byte { return slices.Concat(p.order[:], p.receipt[:], p.digest[:]) }
+func (p *proofRequest) encode() []byte {
+	encoded := slices.Concat(p.order[:], p.receipt[:], p.digest[:])
+	if p.isUrgent {
+		return codec.AppendBool(encoded, true)
+	}
+	return encoded
+}
 
 // parseMessage returns a nil response for a request.
 func parseMessage(encoded []byte) (request proofRequest, response *proof.StatementProof, err error) {
@@ -36,7 +43,9 @@ func parseMessage(encoded []byte) (request proofRequest, response *proof.Stateme
 	reader.ReadInto(request.order[:])
 	reader.ReadInto(request.receipt[:])
 	reader.ReadInto(request.digest[:])
-	if reader.Len() > 0 {
+	if reader.Len() == 1 {
+		request.isUrgent = reader.ReadBool()
+	} else if reader.Len() > 0 {
 		response = new(proof.StatementProof)
 		response.Decode(&reader)
 	}
@@ -44,9 +53,8 @@ func parseMessage(encoded []byte) (request proofRequest, response *proof.Stateme
 }
 
 type openRequest struct {
-	to      proof.ReplicaID
-	step    ledger.ParkedStep
-	attempt int
+	to proof.ReplicaID
+	examination
 }
 
 // exchange is the state of the requests between resolvers.
@@ -65,11 +73,12 @@ func appendBounded[T any](values []T, value T, limit int) []T {
 }
 
 // requestProducer asks another of the author's replicas at each attempt.
-func (r *Resolver) requestProducer(step ledger.ParkedStep, attempt int) {
-	to := proof.ReplicaID{Ledger: step.Author, Index: uint8((int(r.id.Index) + attempt) % proof.ReplicaCount)}
+func (r *Resolver) requestProducer(current examination) {
+	step := &current.step
+	to := proof.ReplicaID{Ledger: step.Author, Index: uint8((int(r.id.Index) + current.attempt) % proof.ReplicaCount)}
 	if to != r.id {
-		r.openRequests = appendBounded(r.openRequests, openRequest{to, step, attempt}, maxOpenRequests)
-		r.host.SendToResolver(to, (&proofRequest{step.OrderID, step.Input.ID, step.Missing}).encode())
+		r.openRequests = appendBounded(r.openRequests, openRequest{to, current}, maxOpenRequests)
+		r.host.SendToResolver(to, (&proofRequest{step.OrderID, step.Input.ID, step.Missing, current.isUrgent}).encode())
 	}
 }
 
@@ -94,19 +103,19 @@ func (r *Resolver) HandleMessage(from proof.ReplicaID, encoded []byte) error {
 }
 
 func (r *Resolver) serveRequest(from proof.ReplicaID, request *proofRequest) {
-	replicaCount := 0
+	replicaCount, key := 0, servedBudgetKey{from.Ledger, request.isUrgent}
 	for _, other := range r.served {
 		if other == from {
 			replicaCount++
 		}
 	}
-	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests || !r.servedBudgets[from.Ledger].isAvailable(r.now) {
+	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests || !r.servedBudgets[key].isAvailable(r.now) {
 		return
 	}
-	r.served = append(r.served, from)
+	r.served, request.isUrgent = append(r.served, from), false
 	var producers []proof.StatementProof
 	r.runSearch(func(archive Archive) { producers = archive.findProducer(request, from.Ledger) }, func(readBytes int) {
-		r.servedBudgets[from.Ledger] = r.servedBudgets[from.Ledger].addBytes(r.now, readBytes, servedBytesPerSecond)
+		r.servedBudgets[key] = r.servedBudgets[key].addBytes(r.now, readBytes, servedBytesPerSecond)
 		index := slices.Index(r.served, from)
 		if r.served = slices.Delete(r.served, index, index+1); len(producers) > 0 {
 			r.host.SendToResolver(from, producers[0].AppendTo(request.encode()))
@@ -133,7 +142,7 @@ func (r *Resolver) handleProducer(open *openRequest, producer *proof.StatementPr
 	}
 	others := slices.Clone(r.fetched)
 	r.fetched = appendBounded(r.fetched, *producer, maxFetchedStatements)
-	r.searchForEvidence(open.attempt, func(archive Archive) *proof.Evidence {
+	r.searchForEvidence(open.examination, func(archive Archive) *proof.Evidence {
 		if evidence := proof.FindEvidence(keyring, *producer); evidence != nil {
 			return evidence
 		}

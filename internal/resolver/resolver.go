@@ -29,6 +29,8 @@ const (
 	// The time between two attempts starts at retryDelay and doubles maxBackoffDoublings times.
 	retryDelay          = 500 * time.Millisecond
 	maxBackoffDoublings = 6
+	// urgentAttemptCount attempts on a second spend reach an honest replica of its receiver.
+	urgentAttemptCount = proof.MaxFaultyReplicas + 1
 )
 
 // Host is what a Resolver needs from its replica.
@@ -51,6 +53,7 @@ type Host interface {
 type Registry interface {
 	ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (next uint64, done bool)
 	ScanSpilledSteps(afterKey []byte, visit func(ledger.ParkedStep) bool) (done bool)
+	ListSecondSpends() []ledger.ParkedStep
 	ChannelProgress(sender label.LedgerID) (clock, appliedAt receipt.Timestamp)
 	FindParkedStep(key ledger.StepKey) (ledger.ParkedStep, bool)
 	ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool)
@@ -69,6 +72,14 @@ type Options struct {
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{ParkedDelay: 800 * time.Millisecond, StepInterval: 250 * time.Millisecond}
+}
+
+// examination is one attempt on a step.
+type examination struct {
+	step ledger.ParkedStep
+	// attempt counts from 0.
+	attempt  int
+	isUrgent bool
 }
 
 type attempts struct {
@@ -128,10 +139,11 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		if r.scheduleScan(idleScanInterval); !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
 			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
-			r.searchForEvidence(0, func(archive Archive) *proof.Evidence { return archive.findInvalidStatement(author, height) })
+			r.searchForEvidence(examination{}, func(archive Archive) *proof.Evidence { return archive.findInvalidStatement(author, height) })
 		}
 		return true
 	})
+	r.examineSecondSpends(registry.ListSecondSpends())
 	r.budgetTime = max(r.budgetTime, now.Add(-burstStepCount*r.options.StepInterval))
 	for _, step := range r.selectSteps(now, registry) {
 		// Half of the burst is reserved for authors that have not just been examined.
@@ -142,15 +154,23 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 		if r.budgetTime >= limit || r.searchCount >= burstStepCount {
 			break
 		}
-		if len(r.attempts) == maxTrackedSteps {
-			clear(r.attempts)
-		}
-		count := r.attempts[step.Key].count
-		r.attempts[step.Key] = attempts{count + 1, now.Add(retryDelay << min(count, maxBackoffDoublings))}
 		r.budgetTime, r.lastExamined[step.Author] = r.budgetTime.Add(r.options.StepInterval), now
-		r.examineStep(step, count)
+		r.examineStep(step, false)
 	}
 	return r.nextScan
+}
+
+// examineSecondSpends needs no ParkedDelay and has its own budget, so that neither lag nor a flood delays it.
+func (r *Resolver) examineSecondSpends(steps []ledger.ParkedStep) {
+	for _, step := range steps {
+		previous := r.attempts[step.Key]
+		if previous.count >= urgentAttemptCount || r.host.IsAccused(step.Source) {
+			continue
+		}
+		if r.scheduleScan(scanInterval); r.now >= previous.nextTime && r.urgentBudget.isAvailable(r.now) && r.searchCount < 2*burstStepCount {
+			r.examineStep(step, true)
+		}
+	}
 }
 
 func (r *Resolver) scheduleScan(delay time.Duration) {
@@ -227,9 +247,15 @@ func computeBlockLimit(attempt int) int {
 	return min(MaxSearchBlocks, 8<<(2*min(attempt, maxBackoffDoublings)))
 }
 
-func (r *Resolver) examineStep(step ledger.ParkedStep, attempt int) {
+func (r *Resolver) examineStep(step ledger.ParkedStep, isUrgent bool) {
+	if len(r.attempts) == maxTrackedSteps {
+		clear(r.attempts)
+	}
+	attempt := r.attempts[step.Key].count
+	r.attempts[step.Key] = attempts{attempt + 1, r.now.Add(retryDelay << min(attempt, maxBackoffDoublings))}
+	current := examination{step, attempt, isUrgent}
 	if !r.host.IsAccused(step.Author) && step.Kind != message.KindRestore {
-		r.searchForEvidence(attempt, func(archive Archive) *proof.Evidence {
+		r.searchForEvidence(current, func(archive Archive) *proof.Evidence {
 			decisions := archive.FindDecisions(getSubject(step.Kind, &step), computeBlockLimit(attempt))
 			for index := range decisions {
 				if decisions[index].Author() != step.Author {
@@ -245,7 +271,7 @@ func (r *Resolver) examineStep(step ledger.ParkedStep, attempt int) {
 	// An Export consumes what its own author produced. An honest author has sent
 	// that statement earlier on the same channel, and a dishonest one would not answer.
 	if step.Kind != message.KindExport {
-		r.requestProducer(step, attempt)
+		r.requestProducer(current)
 	}
 }
 
@@ -257,11 +283,11 @@ func getSubject(kind message.Kind, step *ledger.ParkedStep) proof.Subject {
 	return proof.Subject{Order: step.OrderID}
 }
 
-func (r *Resolver) searchForEvidence(attempt int, find func(Archive) *proof.Evidence) {
+func (r *Resolver) searchForEvidence(current examination, find func(Archive) *proof.Evidence) {
 	var evidence *proof.Evidence
 	r.searchCount++
 	r.runSearch(func(archive Archive) { evidence = find(archive) }, func(readBytes int) {
-		r.chargeAttempt(attempt, readBytes)
+		r.chargeAttempt(current, readBytes)
 		if r.searchCount--; evidence != nil {
 			r.host.SubmitAccusation(evidence)
 		}

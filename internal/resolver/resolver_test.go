@@ -28,7 +28,7 @@ type testReplica struct {
 	network                        *testNetwork
 	blocks                         []*proof.Delivery
 	blockReadCount                 int
-	parked                         []ledger.ParkedStep
+	parked, secondSpends           []ledger.ParkedStep
 	invalidHeight                  uint64
 	hasBacklog, hasLaggingChannels bool
 }
@@ -106,6 +106,8 @@ func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(ledger.ParkedSte
 	}
 	return cursor, true
 }
+
+func (r *testReplica) ListSecondSpends() []ledger.ParkedStep { return r.secondSpends }
 
 func (r *testReplica) IsBacklogged() bool { return r.hasBacklog }
 
@@ -263,7 +265,7 @@ func TestFloodHasBoundedCostAndHidesNoOtherAuthor(t *testing.T) {
 func TestOnlyAnIssuerGetsAStatement(t *testing.T) {
 	network := newTestNetwork(t)
 	network.sendStatement(liar, firstVictim, first.Export)
-	request := proofRequest{first.ID, first.Settled.ID, receipt.TransitDigest(inbound.Settled.Digest(), first.ID, receipt.Position{})}
+	request := proofRequest{first.ID, first.Settled.ID, receipt.TransitDigest(inbound.Settled.Digest(), first.ID, receipt.Position{}), false}
 	archive := network.replicas[firstVictim].archive
 	if forIssuer, forOther := len(archive.findProducer(&request, issuer)), len(archive.findProducer(&request, secondVictim)); forIssuer != 1 || forOther != 0 {
 		t.Fatalf("the issuer gets %d statements and another ledger %d, expected 1 and 0", forIssuer, forOther)
@@ -272,7 +274,7 @@ func TestOnlyAnIssuerGetsAStatement(t *testing.T) {
 
 // FuzzHandleMessage answers an open request. Whatever is relayed must verify.
 func FuzzHandleMessage(f *testing.F) {
-	request := proofRequest{first.ID, first.Settled.ID, receipt.TransitDigest(inbound.Settled.Digest(), first.ID, receipt.Position{})}
+	request := proofRequest{first.ID, first.Settled.ID, receipt.TransitDigest(inbound.Settled.Digest(), first.ID, receipt.Position{}), false}
 	response := (&prooftest.Chain{Ledger: liar}).ProveMessage(firstVictim, first.Export)
 	f.Add(request.encode())
 	f.Add(response.AppendTo(request.encode()))

@@ -18,8 +18,8 @@ const (
 	// A channel that has delivered nothing for stallTimeout is silent, not lagging.
 	stallTimeout = time.Second
 
-	// Archive bytes per second for first attempts, for the deeper searches of
-	// retries, and for the requests of each other ledger. None starves another.
+	// Archive bytes per second for first attempts (and as many for second spends), for the
+	// deeper searches of retries, and for the requests of each other ledger. None starves another.
 	firstAttemptBytesPerSecond = 4 << 20
 	retryBytesPerSecond        = 1 << 20
 	servedBytesPerSecond       = 256 << 10
@@ -41,19 +41,24 @@ func computeReadDuration(count, bytesPerSecond int) time.Duration {
 	return time.Duration(count) * (time.Second / time.Duration(bytesPerSecond))
 }
 
+type servedBudgetKey struct {
+	requester label.LedgerID
+	isUrgent  bool
+}
+
 type throttle struct {
 	// now is the time of the last Advance.
-	now           receipt.Timestamp
-	isBacklogged  bool
-	retryBudget   readBudget
-	servedBudgets map[label.LedgerID]readBudget
+	now                       receipt.Timestamp
+	isBacklogged              bool
+	retryBudget, urgentBudget readBudget
+	servedBudgets             map[servedBudgetKey]readBudget
 	// lagExplainsUntil is, by author, until when a lagging channel explains its parked Exports.
 	lagExplainsUntil map[label.LedgerID]receipt.Timestamp
 }
 
 func newThrottle() throttle {
 	return throttle{
-		servedBudgets:    map[label.LedgerID]readBudget{},
+		servedBudgets:    map[servedBudgetKey]readBudget{},
 		lagExplainsUntil: map[label.LedgerID]receipt.Timestamp{},
 	}
 }
@@ -89,8 +94,10 @@ func (r *Resolver) runSearch(search func(Archive), done func(readBytes int)) {
 	r.host.RunInBackground(func() { search(archive) }, func() { done(readBytes) })
 }
 
-func (r *Resolver) chargeAttempt(attempt, readBytes int) {
-	if attempt > 0 {
+func (r *Resolver) chargeAttempt(current examination, readBytes int) {
+	if current.isUrgent {
+		r.urgentBudget = r.urgentBudget.addBytes(r.now, readBytes, firstAttemptBytesPerSecond)
+	} else if current.attempt > 0 {
 		r.retryBudget = r.retryBudget.addBytes(r.now, readBytes, retryBytesPerSecond)
 	} else if excess := computeReadDuration(readBytes, firstAttemptBytesPerSecond) - r.options.StepInterval; excess > 0 {
 		r.budgetTime = r.budgetTime.Add(excess)

@@ -50,3 +50,16 @@ func TestArchiveReadsStayWithinBudget(t *testing.T) {
 	network.runFor(2 * time.Second)
 	network.expectEvidence("double_export")
 }
+
+func TestSecondSpendIsNotThrottled(t *testing.T) {
+	network := newTestNetwork(t)
+	replica := network.replicas[issuer]
+	replica.hasBacklog, replica.budgetTime = true, network.now.Add(time.Hour)
+	network.replicas[secondVictim].servedBudgets[servedBudgetKey{requester: issuer}] = readBudget(replica.budgetTime)
+	network.sendStatement(liar, issuer, first.Export)
+	network.sendStatement(liar, secondVictim, second.Export)
+	network.parkStatement(secondVictim, second.Settle)
+	replica.secondSpends = replica.parked
+	network.runFor(scanInterval)
+	network.expectEvidence("double_export")
+}

@@ -169,6 +169,14 @@ func TestProvableLies(t *testing.T) {
 		i.moveReceipt(i.held, firstHolder)
 		i.expectTaint(detectionTimeout, i.moveReceipt(i.forgeExport(i.held, secondHolder), unrelatedLedger))
 	})
+	runIncident(t, "double_spend_in_withheld_flood", proof.Policies{}, func(i incident) {
+		i.moveReceipt(i.held, firstHolder)
+		i.RunFor(time.Second)
+		defer i.DropPackets(func(p *Packet) bool { return isDelivery(p, incidentLiar, incidentIssuer) })()
+		i.commitLie(byzantine.Lie{Flood: byzantine.Flood{Issuer: incidentIssuer, Destination: secondHolder, Count: 300}})
+		i.RunFor(2 * time.Second)
+		i.expectTaint(detectionTimeout, i.forgeExport(i.held, secondHolder))
+	})
 	runIncident(t, "double_spend_with_require_confirmed", proof.Policies{RequireConfirmed: true}, func(i incident) {
 		i.moveReceipt(i.held, firstHolder)
 		i.forgeExport(i.held, secondHolder, incidentIssuer)
@@ -242,6 +250,6 @@ func TestUnprovableLies(t *testing.T) {
 		i.scenario.expect(parkedCount == 2*floodSize, "%d steps are parked, expected %d", parkedCount, 2*floodSize)
 		// The flood must not hide a double spend from the resolver.
 		i.moveReceipt(i.held, firstHolder)
-		i.expectTaint(5*time.Second, i.forgeExport(i.held, secondHolder))
+		i.expectTaint(detectionTimeout, i.forgeExport(i.held, secondHolder))
 	})
 }
