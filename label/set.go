@@ -1,6 +1,7 @@
 package label
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"iter"
@@ -132,15 +133,20 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 // AppendTo appends the canonical encoding: a size byte and a little-endian
 // bitmap without trailing zero bytes.
 func (s Set) AppendTo(buffer []byte) []byte {
-	size := 0
-	for index, word := range s {
-		if word != 0 {
-			size = index*8 + (bits.Len64(word)+7)/8
+	fullWords, lastWord := 0, s[0]
+	if s[1]|s[2]|s[3] != 0 {
+		for index, word := range &s {
+			if word != 0 {
+				fullWords, lastWord = index, word
+			}
 		}
 	}
-	buffer = append(buffer, byte(size))
-	for index := range size {
-		buffer = append(buffer, byte(s[index/8]>>(index%8*8)))
+	buffer = append(buffer, byte(8*fullWords+(bits.Len64(lastWord)+7)/8))
+	for _, word := range s[:fullWords] {
+		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	}
+	for ; lastWord != 0; lastWord >>= 8 {
+		buffer = append(buffer, byte(lastWord))
 	}
 	return buffer
 }
@@ -153,7 +159,10 @@ func (s *Set) Decode(reader *codec.Reader) {
 		reader.Failf("ledger bitmap of %d bytes is too long or has a trailing zero byte", size)
 		return
 	}
-	for index, value := range bitmap {
-		s[index/8] |= uint64(value) << (index % 8 * 8)
+	var word uint64
+	for index := len(bitmap) - 1; index >= 0; index-- {
+		if word = word<<8 | uint64(bitmap[index]); index%8 == 0 {
+			s[index/8] = word
+		}
 	}
 }

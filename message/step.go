@@ -75,8 +75,9 @@ func (s *Statement) buildSteps() {
 		item := &s.Order.Items[index]
 		for inputIndex := 0; inputIndex < len(item.Inputs) && len(states) > 0; inputIndex++ {
 			if item.Inputs[inputIndex].ID == states[0].ID {
-				s.Steps = append(s.Steps, Step{Item: item, Position: receipt.Position{Item: s.Order.ItemIndex(index), Index: inputIndex}})
+				s.Steps = append(s.Steps, Step{})
 				step := &s.Steps[len(s.Steps)-1]
+				step.Item, step.Position = item, receipt.Position{Item: s.Order.ItemIndex(index), Index: inputIndex}
 				s.assignStates(step, states)
 				states = states[len(step.States):]
 			}

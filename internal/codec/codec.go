@@ -42,6 +42,9 @@ type Reader struct {
 	data   []byte
 	offset int
 	err    error
+	// These describe the first read past the end. Err formats it later, which keeps
+	// the fixed-size reads small enough to be inlined.
+	truncatedOffset, truncatedSize int
 }
 
 // NewReader returns a Reader positioned at the start of data.
@@ -49,21 +52,34 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // Failf records a decoding error unless one is already recorded.
 func (r *Reader) Failf(format string, arguments ...any) {
-	if r.err == nil {
+	if r.Err() == nil {
 		r.err = fmt.Errorf("%w at offset %d: %s", ErrMalformed, r.offset, fmt.Sprintf(format, arguments...))
 	}
 	r.offset = len(r.data)
 }
 
 // Err returns the first decoding error.
-func (r *Reader) Err() error { return r.err }
+func (r *Reader) Err() error {
+	if r.truncatedSize != 0 && r.err == nil {
+		r.err = fmt.Errorf("%w at offset %d: expected %d bytes, %d remain", ErrMalformed, r.truncatedOffset, r.truncatedSize, len(r.data)-r.truncatedOffset)
+	}
+	return r.err
+}
+
+func (r *Reader) markTruncated(size int) {
+	if r.truncatedSize == 0 {
+		r.truncatedOffset = r.offset
+		r.truncatedSize = size
+	}
+	r.offset = len(r.data)
+}
 
 // Finish returns the first decoding error, or an error if bytes remain.
 func (r *Reader) Finish() error {
 	if remaining := r.Len(); remaining > 0 {
 		r.Failf("%d trailing bytes", remaining)
 	}
-	return r.err
+	return r.Err()
 }
 
 // Len returns the number of unread bytes.
@@ -77,12 +93,13 @@ func (r *Reader) SliceFrom(start int) []byte { return r.data[start:r.offset:r.of
 
 // ReadFixed returns the next size bytes, aliasing the input, or nil on error.
 func (r *Reader) ReadFixed(size int) []byte {
-	if size < 0 || size > r.Len() {
-		r.Failf("expected %d bytes, %d remain", size, r.Len())
+	unread := r.data[r.offset:]
+	if uint(size) > uint(len(unread)) {
+		r.markTruncated(size)
 		return nil
 	}
 	r.offset += size
-	return r.SliceFrom(r.offset - size)
+	return unread[:size:size]
 }
 
 // ReadInto fills destination with the next len(destination) bytes.
@@ -91,7 +108,7 @@ func (r *Reader) ReadInto(destination []byte) { copy(destination, r.ReadFixed(le
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() uint8 {
 	if r.offset >= len(r.data) {
-		r.Failf("expected 1 byte, 0 remain")
+		r.markTruncated(1)
 		return 0
 	}
 	r.offset++
@@ -125,6 +142,10 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads an unsigned varint and rejects a non-minimal one.
 func (r *Reader) ReadUvarint() uint64 {
+	if unread := r.data[r.offset:]; len(unread) > 0 && unread[0] < 0x80 {
+		r.offset++
+		return uint64(unread[0])
+	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 || (size > 1 && r.data[r.offset+size-1] == 0) {
 		r.Failf("varint is truncated, too large or not minimal")
