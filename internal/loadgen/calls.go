@@ -1,10 +1,8 @@
 package loadgen
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -51,38 +49,33 @@ func (r *runner) shouldRepeatCall(err error) bool {
 	return false
 }
 
-// submitRequest calls handle with the final outcome of request or with an error, and records the history.
+// submitRequest is SubmitAsync, and records the history. If there is one, request must not be reused.
 func (r *runner) submitRequest(request *client.Request, handle func(client.Outcome, error)) {
+	if r.History == nil {
+		r.client.SubmitAsync(r.ctx, request, handle)
+		return
+	}
 	start := readClock()
 	r.client.SubmitAsync(r.ctx, request, func(outcome client.Outcome, err error) {
-		if r.History != nil {
-			record := history.NewRequestRecord(request.ID, &request.Request, request.InputStates, outcome.Receipts)
-			record.Start, record.End, record.Outcome = start, max(start, readClock()), outcome.Status.String()
-			if outcome.Status == client.Refused {
-				record.Reason = outcome.Reason.String()
-			}
-			r.History.WriteRecord(record)
+		record := history.NewRequestRecord(request.ID, &request.Request, request.InputStates, outcome.Receipts)
+		record.Start, record.End, record.Outcome = start, max(start, readClock()), outcome.Status.String()
+		if outcome.Status == client.Refused {
+			record.Reason = outcome.Reason.String()
 		}
-		if r.shouldRepeatCall(err) {
-			time.AfterFunc(transientErrorDelay, func() { r.submitRequest(request, handle) })
-			return
-		}
-		if err == nil && outcome.Status == client.Pending {
-			err = fmt.Errorf("order %v is PENDING: %w", request.ID, cmp.Or(outcome.Cause, context.Cause(r.ctx)))
-		}
+		r.History.WriteRecord(record)
 		handle(outcome, err)
 	})
 }
 
-// readReceipt calls handle with ledger's view of id or with an error, and records the history.
+// readReceipt is ReadAsync, and records the history.
 func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(message.ReceiptView, error)) {
+	if r.History == nil {
+		r.client.ReadAsync(r.ctx, ledger, id, handle)
+		return
+	}
 	start := readClock()
 	r.client.ReadAsync(r.ctx, ledger, id, func(view message.ReceiptView, err error) {
-		if r.shouldRepeatCall(err) {
-			time.AfterFunc(transientErrorDelay, func() { r.readReceipt(ledger, id, handle) })
-			return
-		}
-		if err == nil && r.History != nil {
+		if err == nil {
 			r.History.WriteRecord(history.NewReadRecord(start, max(start, readClock()), ledger, view))
 		}
 		handle(view, err)

@@ -87,13 +87,13 @@ func writeFinalEntries(entries []finalEntry, state *finalState, partialResult io
 func (r *runner) planFinalReads(numbers []int64) (entries []finalEntry, entriesByLedger [][]*finalEntry) {
 	entries, entriesByLedger = make([]finalEntry, len(numbers)), make([][]*finalEntry, len(r.operatorKeys))
 	for index, number := range numbers {
-		expected, status := r.model.loadExpectation(number)
+		expected := r.model.loadExpectation(r.model.findRecord(number), make(receipt.Backing, 0, 1))
 		entries[index] = finalEntry{number: number, id: expected.state.ID}
 		var ledgers label.Set
 		if r.History != nil {
 			mask := uint64(expected.visited)
 			ledgers = label.Set{mask, mask, mask, mask}.Intersect(label.NewRangeSet(len(entriesByLedger)))
-		} else if status == recordLive {
+		} else if expected.status == recordLive {
 			ledgers.Add(expected.state.Controller)
 		}
 		for ledger := range ledgers.All() {
@@ -148,15 +148,15 @@ func (r *runner) readUntilDrained(ledger label.LedgerID, ids []receipt.ID, drain
 }
 
 func (r *runner) checkFinalView(ledger label.LedgerID, entry *finalEntry, view *message.ReceiptView) error {
-	expected, status := r.model.loadExpectation(entry.number)
-	if status != recordLive || ledger != expected.state.Controller {
+	expected := r.model.loadExpectation(r.model.findRecord(entry.number), nil)
+	if expected.status != recordLive || ledger != expected.state.Controller {
 		if view.Status.IsLive() {
 			return fmt.Errorf("receipt %v is %v at ledger %d, which does not control it", entry.id, view.Status, ledger)
 		}
 		return nil
 	}
 	if view.Status == message.StatusActive {
-		entry.owner, entry.controller = r.model.findOwner(view.State.Owner), view.State.Controller
+		entry.owner, entry.controller = r.model.findOwner(view.State.Owner, expected.owner), view.State.Controller
 	}
 	return expected.checkView(view)
 }

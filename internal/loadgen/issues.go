@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"strconv"
-	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/trace"
 	"github.com/tevora-clearing/tessera/message"
@@ -12,44 +11,46 @@ import (
 // issueBatchSize is the largest number of set-up issues in one task and request.
 const issueBatchSize = 1000
 
-// issue is one line of an issue task. Its receipt is at the same index of task.numbers.
+// issue is one line of an issue task. Its receipt is at the same index of task.records.
 type issue struct {
-	commodity, grade string
-	quantityGrams    uint64
-	ownerNumber      int64
-	lineNumber       int
+	owner         *owner
+	kindIndex     uint16
+	quantityGrams uint64
+	lineNumber    int
 }
 
-func (t *task) addIssue(operation *trace.Operation) {
-	t.numbers = append(t.numbers, operation.Receipt)
-	t.issues = append(t.issues, issue{operation.Commodity, operation.Grade, operation.QuantityGrams, operation.Owner, operation.LineNumber})
+func (r *runner) addIssue(t *task, operation *trace.Operation) error {
+	kindIndex, err := r.model.internKind(operation.Commodity, operation.Grade)
+	if err != nil {
+		return newTraceError(operation.LineNumber, "%v", err)
+	}
+	t.issues = append(t.issues, issue{r.model.getOwner(operation.Owner), kindIndex, operation.QuantityGrams, operation.LineNumber})
 	t.weight = int64(len(t.issues))
+	return nil
 }
 
-// addToIssueBatch reports whether operation is a set-up issue that can share a request, and if so admits it.
-func (s *scheduler) addToIssueBatch(operation *trace.Operation) bool {
-	isSetupIssue := operation.Type == trace.Issue && !operation.IsTimed() && !s.hasTimedTask
-	// The trace's leading issues are independent while their numbers ascend. They
-	// skip the dependency table, and the first other line waits for all of them instead.
-	if !s.tracksDependencies && (!isSetupIssue || operation.Receipt < s.nextLeadingNumber) {
-		s.waitForWeight(0)
-		s.tracksDependencies = true
-	}
-	if !isSetupIssue {
-		return false
-	}
-	batch := s.issueBatches[operation.Ledger]
+// canBatchIssue reports whether operation is a set-up issue that waits for no other line.
+func (r *runner) canBatchIssue(operation *trace.Operation) bool {
+	return operation.Type == trace.Issue && !operation.IsTimed() && !r.hasTimedTask &&
+		r.model.findOrCreateRecord(operation.Receipt, false).lastTaskID.Load() == 0
+}
+
+func (r *runner) addToIssueBatch(operation *trace.Operation) error {
+	batch := r.issueBatches[operation.Ledger]
 	if batch == nil {
-		batch = &task{operation: *operation, issues: make([]issue, 0, issueBatchSize)}
+		batch = r.newTask(operation)
+		batch.issues = make([]issue, 0, issueBatchSize)
+		batch.records, batch.numbers = make([]*record, 0, issueBatchSize), make([]int64, 0, issueBatchSize)
+		r.issueBatches[operation.Ledger] = batch
 	}
-	if s.nextLeadingNumber = operation.Receipt + 1; s.tracksDependencies && !s.dependencies.claimNumber(batch, operation.Receipt) {
-		return false
+	if err := r.addReceipts(batch, operation); err != nil {
+		return err
 	}
-	s.issueBatches[operation.Ledger] = batch
-	if batch.addIssue(operation); len(batch.issues) == issueBatchSize && s.flushIssueBatch(operation.Ledger) >= maxWeight {
-		s.waitForWeight(maxWeight * 3 / 4)
+	batch.records[len(batch.records)-1].lastTaskID.Store(batch.id)
+	if len(batch.issues) == issueBatchSize && r.flushIssueBatch(operation.Ledger) >= maxWeight {
+		r.waitForWeight(maxWeight * 3 / 4)
 	}
-	return true
+	return nil
 }
 
 func (s *scheduler) flushIssueBatch(ledger int) (totalWeight int64) {
@@ -66,12 +67,10 @@ func (r *runner) buildWarrants(issues []issue) []message.Warrant {
 	for index, line := range issues {
 		warrants[index] = message.Warrant{
 			Number:   r.warrantPrefix + strconv.Itoa(line.lineNumber),
-			Kind:     strings.TrimSuffix(line.commodity+"/"+line.grade, "/"),
+			Kind:     r.model.kinds.getElement(int(line.kindIndex)),
+			Owner:    line.owner.ensureKey().publicKey,
 			Quantity: line.quantityGrams * receipt.Gram,
 		}
-	}
-	for index, line := range issues {
-		warrants[index].Owner = r.model.getOwner(line.ownerNumber).publicKey
 	}
 	return warrants
 }

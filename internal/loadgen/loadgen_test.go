@@ -68,7 +68,7 @@ func (n testNetwork) assertDigest(report *loadgen.Report, finalState string) {
 
 const issueLine = `{"op":"issue","receipt":0,"ledger":0,"owner":17,"commodity":"copper","grade":"A","quantity_g":100}` + "\n"
 
-// mixedTrace has every operation, a sparse receipt number and times that are out of order.
+// mixedTrace has every operation, reads of retired receipts, a sparse receipt number and times that are out of order.
 const mixedTrace = issueLine + `{"op":"issue","receipt":1,"ledger":0,"owner":17,"commodity":"copper","grade":"A","quantity_g":100}
 {"op":"issue","receipt":2,"ledger":2,"owner":21,"commodity":"copper","grade":"A","quantity_g":50}
 {"op":"issue","receipt":9000000000000,"ledger":1,"owner":5,"commodity":"zinc","grade":"SHG","quantity_g":1}
@@ -79,6 +79,9 @@ const mixedTrace = issueLine + `{"op":"issue","receipt":1,"ledger":0,"owner":17,
 {"at_us":500,"op":"read","receipt":901}
 {"at_us":90000,"op":"transfer","receipts":[901],"to_ledger":0,"to_owner":3}
 {"at_us":600,"op":"redeem","receipt":901}
+{"at_us":610,"op":"read","receipt":901}
+{"at_us":620,"op":"read","receipt":900}
+{"at_us":630,"op":"read","receipt":0}
 {"at_us":700,"op":"transfer","receipts":[902],"to_ledger":1,"to_owner":4}
 {"at_us":800,"op":"issue","receipt":3,"ledger":2,"owner":8,"commodity":"tin","grade":"A","quantity_g":5}
 `

@@ -1,14 +1,14 @@
 package loadgen
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -19,14 +19,25 @@ const (
 	recordsPerPage = 1024
 	// Past unconditionalPageCount, a page is added only while a quarter of the further records are in use.
 	unconditionalPageCount = 1024
+	maxKindCount           = 1 << 16
 )
 
 // owner is the key of one owner number of the trace.
 type owner struct {
-	number    int64
-	index     uint32 // in model.owners
-	publicKey receipt.PublicKey
-	signer    signature.Signer
+	number        int64
+	index         uint32 // in model.owners
+	publicKey     receipt.PublicKey
+	signer        signature.Signer
+	keyGeneration sync.Once
+}
+
+// ensureKey returns o with its key, which it generates on first use.
+func (o *owner) ensureKey() *owner {
+	o.keyGeneration.Do(func() {
+		o.signer = signature.NewSigner(identity.GenerateKey())
+		o.publicKey = o.signer.PublicKey()
+	})
+	return o
 }
 
 // ledgerMask is a ledger set folded into 64 bits. It is exact for up to 64 ledgers.
@@ -38,8 +49,12 @@ func foldSet(ledgers label.Set) ledgerMask {
 
 // expectation is what a ledger must answer about one receipt.
 type expectation struct {
-	state receipt.State
-	owner *owner
+	state     receipt.State
+	owner     *owner
+	kindIndex uint16
+	status    recordStatus
+	// consumer is the ledger that consumed the receipt, if status is recordConsumed.
+	consumer label.LedgerID
 	// visited holds the ledgers that the receipt and its ancestors reached.
 	visited ledgerMask
 }
@@ -64,83 +79,115 @@ func (e *expectation) checkView(view *message.ReceiptView) error {
 	return nil
 }
 
+// checkTombstone returns an error unless view is the last controller's record of a retired receipt.
+func (e *expectation) checkTombstone(view *message.ReceiptView) error {
+	expected, movedTo := message.StatusConsumed, e.consumer
+	if e.status == recordRedeemed {
+		expected, movedTo = message.StatusRedeemed, 0
+	} else if view.Status == message.StatusOutgoing && e.consumer != e.state.Controller {
+		expected = view.Status // The source learns of the settlement after the client.
+	}
+	if view.Status != expected || view.State.Version != e.state.Version || view.MovedTo != movedTo {
+		return fmt.Errorf("receipt %v is %v at version %d with destination %d, expected %v, %d and %d",
+			e.state.ID, view.Status, view.State.Version, view.MovedTo, expected, e.state.Version, movedTo)
+	}
+	return nil
+}
+
 type recordStatus uint8
 
 const (
 	recordAbsent recordStatus = iota
 	recordLive
-	recordRetired
+	recordConsumed
+	recordRedeemed
 	// recordFailed means that an operation failed, so that the state is unknown.
 	recordFailed
+
+	statusBits = 3
+	statusMask = 1<<statusBits - 1
 )
 
-// record is an expectation in 64 bytes without pointers, which the garbage collector does not scan.
+// record is an expectation in one cache line without pointers, which the garbage
+// collector does not scan. The running task on its receipt has exclusive use of it.
 type record struct {
 	id      receipt.ID
 	origin  receipt.Origin
 	visited ledgerMask
 	// quantity is 0 if the backing has several issuers and is in model.backings.
-	quantity              uint64
-	version               uint32
-	ownerIndex, kindIndex uint32
-	issuer, controller    label.LedgerID
-	status                recordStatus
+	quantity uint64
+	// lastTaskID identifies the last unfinished task on the receipt, or is 0.
+	lastTaskID     atomic.Uint32
+	version        uint32
+	ownerAndStatus uint32
+	kindIndex      uint16
+	controller     label.LedgerID
+	// peer is the issuer of a live receipt and the consumer of a consumed one.
+	peer label.LedgerID
 }
 
-// model maps the trace's numbers to keys and to expected states. It is safe for
-// concurrent use on different receipts.
+func (r *record) getStatus() recordStatus { return recordStatus(r.ownerAndStatus & statusMask) }
+
+// appendOnlyList has one writer and any number of concurrent readers.
+type appendOnlyList[Element any] struct {
+	elements  []Element
+	published atomic.Pointer[[]Element]
+}
+
+func (l *appendOnlyList[Element]) appendElement(added Element) {
+	l.elements = append(l.elements, added)
+	l.published.Store(new(l.elements))
+}
+
+func (l *appendOnlyList[Element]) getElement(index int) Element { return (*l.published.Load())[index] }
+
+// model maps the trace's numbers to keys and to expected states. Only the goroutine
+// that reads the trace adds records, kinds and owners, so their maps need no lock.
 type model struct {
-	// mutex guards the maps and slices, but not the contents of the records.
-	mutex sync.RWMutex
 	// pages holds the records of dense numbers, and sparse those of all others.
 	pages         map[int64]*[recordsPerPage]record
 	sparse        map[int64]*record
-	recordCount   atomic.Int64
-	backings      map[int64]receipt.Backing
-	kinds         []string
-	kindIndexes   map[string]uint32
-	owners        []*owner
+	createdCount  int
+	kinds         appendOnlyList[string]
+	kindIndexes   map[[2]string]uint16
+	owners        appendOnlyList[*owner]
 	ownerByNumber map[int64]*owner
-	ownerByKey    map[receipt.PublicKey]*owner
+	// backings maps a *record to its receipt.Backing.
+	backings sync.Map
 }
 
 func newModel() *model {
 	return &model{
-		pages: map[int64]*[recordsPerPage]record{}, sparse: map[int64]*record{}, backings: map[int64]receipt.Backing{},
-		kindIndexes: map[string]uint32{}, ownerByNumber: map[int64]*owner{}, ownerByKey: map[receipt.PublicKey]*owner{},
+		pages: map[int64]*[recordsPerPage]record{}, sparse: map[int64]*record{},
+		kindIndexes: map[[2]string]uint16{}, ownerByNumber: map[int64]*owner{},
 	}
 }
 
-// getOrCreate returns table[key], and calls create with the write lock if there is none.
-func getOrCreate[Key comparable, Value any](mutex *sync.RWMutex, table map[Key]Value, key Key, create func() Value) Value {
-	mutex.RLock()
-	value, found := table[key]
-	mutex.RUnlock()
-	if found {
-		return value
-	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	if value, found = table[key]; !found {
-		value = create()
-		table[key] = value
-	}
-	return value
-}
-
-// getOwner returns the key of an owner number, which it generates on first use.
 func (m *model) getOwner(number int64) *owner {
-	return getOrCreate(&m.mutex, m.ownerByNumber, number, func() *owner {
-		var seed [ed25519.SeedSize]byte
-		_, _ = rand.Read(seed[:]) // It never fails.
-		signer := signature.NewSigner(ed25519.NewKeyFromSeed(seed[:]))
-		created := &owner{number: number, index: uint32(len(m.owners)), publicKey: signer.PublicKey(), signer: signer}
-		m.owners, m.ownerByKey[created.publicKey] = append(m.owners, created), created
-		return created
-	})
+	found := m.ownerByNumber[number]
+	if found == nil {
+		found = &owner{number: number, index: uint32(len(m.ownerByNumber))}
+		m.ownerByNumber[number] = found
+		m.owners.appendElement(found)
+	}
+	return found
 }
 
-// findRecord returns the record of number, or nil. The caller holds m.mutex.
+func (m *model) internKind(commodity, grade string) (uint16, error) {
+	key := [2]string{commodity, grade}
+	index, found := m.kindIndexes[key]
+	if !found {
+		if len(m.kindIndexes) == maxKindCount {
+			return 0, fmt.Errorf("the trace has over %d pairs of commodity and grade", maxKindCount)
+		}
+		index = uint16(len(m.kindIndexes))
+		m.kindIndexes[key] = index
+		m.kinds.appendElement(strings.TrimSuffix(commodity+"/"+grade, "/"))
+	}
+	return index, nil
+}
+
+// findRecord returns the record of number, or nil.
 func (m *model) findRecord(number int64) *record {
 	if found := m.sparse[number]; found != nil {
 		return found
@@ -151,92 +198,74 @@ func (m *model) findRecord(number int64) *record {
 	return nil
 }
 
-func (m *model) findOrCreateRecord(number int64) *record {
-	m.mutex.RLock()
-	found := m.findRecord(number)
-	m.mutex.RUnlock()
-	if found == nil {
-		found = m.createRecord(number)
+// findOrCreateRecord returns the record of number. isCreated says that the trace creates that receipt here.
+func (m *model) findOrCreateRecord(number int64, isCreated bool) *record {
+	if isCreated {
+		m.createdCount++
 	}
-	if found.status == recordAbsent {
-		m.recordCount.Add(1)
+	if found := m.findRecord(number); found != nil {
+		return found
 	}
-	return found
-}
-
-func (m *model) createRecord(number int64) *record {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	switch {
-	case m.findRecord(number) != nil: // Another goroutine has added the page.
-	case (len(m.pages)-unconditionalPageCount)*recordsPerPage < 4*(int(m.recordCount.Load())-len(m.sparse)):
+	if (len(m.pages)-unconditionalPageCount)*recordsPerPage < 4*(m.createdCount-len(m.sparse)) {
 		m.pages[number/recordsPerPage] = new([recordsPerPage]record)
-	default:
+	} else {
 		m.sparse[number] = new(record)
 	}
 	return m.findRecord(number)
 }
 
-// setStatus marks a receipt as retired or failed.
-func (m *model) setStatus(number int64, status recordStatus) {
-	stored := m.findOrCreateRecord(number)
-	if stored.status = status; stored.quantity == 0 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		delete(m.backings, number)
+// retireRecord marks a receipt as consumed by ledger, redeemed or failed.
+func (m *model) retireRecord(stored *record, status recordStatus, ledger label.LedgerID) {
+	stored.ownerAndStatus, stored.peer = stored.ownerAndStatus&^statusMask|uint32(status), ledger
+	if stored.quantity == 0 {
+		m.backings.Delete(stored)
 	}
 }
 
-func (m *model) storeExpectation(number int64, expected *expectation) {
+func (m *model) storeExpectation(stored *record, expected *expectation) {
 	state := &expected.state
-	kindIndex := getOrCreate(&m.mutex, m.kindIndexes, state.Kind, func() uint32 {
-		m.kinds = append(m.kinds, state.Kind)
-		return uint32(len(m.kinds) - 1)
-	})
-	stored := m.findOrCreateRecord(number)
-	*stored = record{
-		id: state.ID, origin: state.Origin, visited: expected.visited, version: uint32(state.Version),
-		kindIndex: kindIndex, ownerIndex: expected.owner.index, controller: state.Controller, status: recordLive,
-	}
 	if len(state.Backing) == 1 {
-		stored.issuer, stored.quantity = state.Backing[0].Issuer, state.Backing[0].Quantity
-	} else {
-		getOrCreate(&m.mutex, m.backings, number, func() receipt.Backing { return state.Backing })
+		stored.peer, stored.quantity = state.Backing[0].Issuer, state.Backing[0].Quantity
+	} else if stored.getStatus() != recordLive {
+		stored.quantity = 0
+		m.backings.Store(stored, state.Backing)
 	}
+	stored.id, stored.origin, stored.visited, stored.version = state.ID, state.Origin, expected.visited, uint32(state.Version)
+	stored.kindIndex, stored.controller = expected.kindIndex, state.Controller
+	stored.ownerAndStatus = expected.owner.index<<statusBits | uint32(recordLive)
 }
 
-// loadExpectation returns the last state of a live or retired receipt. That of
-// a retired one has no backing.
-func (m *model) loadExpectation(number int64) (expectation, recordStatus) {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	stored := m.findRecord(number)
-	if stored == nil {
-		return expectation{}, recordAbsent
+// loadExpectation returns the last state of a receipt. That of a retired one has
+// no backing. It appends a backing of one issuer to buffer.
+func (m *model) loadExpectation(stored *record, buffer receipt.Backing) expectation {
+	var backing receipt.Backing
+	switch status := stored.getStatus(); {
+	case status == recordAbsent || status == recordFailed:
+		return expectation{status: status}
+	case status != recordLive:
+	case stored.quantity != 0:
+		backing = append(buffer, receipt.Share{Issuer: stored.peer, Quantity: stored.quantity})
+	default:
+		found, _ := m.backings.Load(stored)
+		backing = found.(receipt.Backing)
 	}
-	if stored.status == recordAbsent || stored.status == recordFailed {
-		return expectation{}, stored.status
+	holder := m.owners.getElement(int(stored.ownerAndStatus >> statusBits))
+	return expectation{
+		owner: holder, kindIndex: stored.kindIndex, status: stored.getStatus(), consumer: stored.peer, visited: stored.visited,
+		state: receipt.State{
+			ID: stored.id, Version: uint64(stored.version), Kind: m.kinds.getElement(int(stored.kindIndex)), Backing: backing,
+			Owner: holder.publicKey, Controller: stored.controller, Origin: stored.origin,
+		},
 	}
-	backing := receipt.Backing{{Issuer: stored.issuer, Quantity: stored.quantity}}
-	if stored.quantity == 0 || stored.status == recordRetired {
-		backing = m.backings[number]
-	}
-	holder := m.owners[stored.ownerIndex]
-	return expectation{owner: holder, visited: stored.visited, state: receipt.State{
-		ID: stored.id, Version: uint64(stored.version), Kind: m.kinds[stored.kindIndex], Backing: backing,
-		Owner: holder.publicKey, Controller: stored.controller, Origin: stored.origin,
-	}}, stored.status
 }
 
 // listNumbers returns the numbers of all records in ascending order.
 func (m *model) listNumbers() []int64 {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	numbers := make([]int64, 0, m.recordCount.Load())
+	numbers := make([]int64, 0, m.createdCount)
 	for _, pageNumber := range slices.Sorted(maps.Keys(m.pages)) {
 		page := m.pages[pageNumber]
 		for index := range page {
-			if page[index].status != recordAbsent {
+			if page[index].getStatus() != recordAbsent {
 				numbers = append(numbers, pageNumber*recordsPerPage+int64(index))
 			}
 		}
@@ -246,9 +275,15 @@ func (m *model) listNumbers() []int64 {
 	return numbers
 }
 
-// findOwner returns the owner with publicKey, or nil.
-func (m *model) findOwner(publicKey receipt.PublicKey) *owner {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.ownerByKey[publicKey]
+// findOwner returns the owner with publicKey, or nil. It is slow unless that is likely.
+func (m *model) findOwner(publicKey receipt.PublicKey, likely *owner) *owner {
+	if likely.publicKey == publicKey {
+		return likely
+	}
+	for _, candidate := range m.owners.elements {
+		if candidate.publicKey == publicKey {
+			return candidate
+		}
+	}
+	return nil
 }

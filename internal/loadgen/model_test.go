@@ -42,17 +42,18 @@ func TestCheckViewCatchesWrongAnswers(t *testing.T) {
 func TestModelStoresSparseNumbersInBoundedPages(t *testing.T) {
 	stored, random := newModel(), rand.New(rand.NewPCG(1, 1))
 	numbers := make([]int64, 5000)
+	stored.kinds.appendElement("copper/A")
 	for index := range numbers {
 		numbers[index] = random.Int64()
 		state := receipt.State{Backing: receipt.Backing{{Quantity: uint64(numbers[index])}}}
-		stored.storeExpectation(numbers[index], &expectation{state: state, owner: stored.getOwner(1)})
+		stored.storeExpectation(stored.findOrCreateRecord(numbers[index], true), &expectation{state: state, owner: stored.getOwner(1)})
 	}
 	if slices.Sort(numbers); !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
 		t.Fatalf("model lists %d of %d numbers in %d pages", len(stored.listNumbers()), len(numbers), len(stored.pages))
 	}
 	for _, number := range numbers {
-		if loaded, status := stored.loadExpectation(number); status != recordLive || loaded.state.Backing.Total() != uint64(number) {
-			t.Fatalf("receipt %d has status %d and state %+v", number, status, loaded.state)
+		if loaded := stored.loadExpectation(stored.findRecord(number), nil); loaded.status != recordLive || loaded.state.Backing.Total() != uint64(number) {
+			t.Fatalf("receipt %d has status %d and state %+v", number, loaded.status, loaded.state)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/internal/trace"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -20,13 +19,14 @@ import (
 type attempt struct {
 	task    *task
 	request *client.Request
-	outputs []receipt.State
 }
 
 // worker starts tasks, and signs all orders of one batch together.
 type worker struct {
 	*runner
 	attempts []attempt
+	// scratch holds the requests of attempts. Reuse keeps them and their slices in the CPU's cache.
+	scratch [workerBatchSize]client.Request
 	// These have one element per signature.
 	signers  []signature.Signer
 	items    []signature.Item
@@ -53,35 +53,33 @@ func (w *worker) startTasks(tasks []*task) {
 	}
 	for _, signed := range w.attempts {
 		w.sendReadProbes(signed.task, maxProbeDelay*time.Duration(signed.request.ID[31])/255)
-		w.submitRequest(signed.request, func(outcome client.Outcome, err error) { w.handleOutcome(signed.task, signed.outputs, &outcome, err) })
+		w.submitRequest(signed.request, signed.task.onOutcome)
 	}
 }
 
 // prepareTask sends a read at once, and adds any other operation to w.attempts.
 func (w *worker) prepareTask(current *task) error {
-	if current.started.IsZero() {
-		current.started = time.Now()
+	if current.started == 0 {
+		current.started = w.measureElapsed()
 	}
-	if err := cmp.Or(context.Cause(w.ctx), w.loadInputs(current)); err != nil {
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	if err := w.loadInputs(current); err != nil {
 		return err
 	}
-	buildRequest := (*runner).buildOrder
-	switch current.operation.Type {
-	case trace.Read:
-		w.sendRead(current)
+	if current.operationType == trace.Read {
+		w.readReceipt(current.destination, current.inputs[0].state.ID, current.onView)
 		return nil
-	case trace.Issue, trace.Redeem:
-		buildRequest = (*runner).buildOperatorRequest
 	}
-	request, err := buildRequest(w.runner, current)
-	if err != nil {
+	request := &w.scratch[len(w.attempts)]
+	if w.History != nil {
+		request = new(client.Request)
+	}
+	if err := w.buildRequest(current, request); err != nil {
 		return err
 	}
-	outputs, err := computeOutputs(current, request)
-	if err != nil {
-		return current.newTraceError("%v", err)
-	}
-	w.attempts = append(w.attempts, attempt{task: current, request: request, outputs: outputs})
+	w.attempts = append(w.attempts, attempt{task: current, request: request})
 	firstSigner := len(w.signers)
 	for index := range current.inputs {
 		if signer := current.inputs[index].owner.signer; !slices.Contains(w.signers[firstSigner:], signer) {
@@ -92,101 +90,99 @@ func (w *worker) prepareTask(current *task) error {
 }
 
 func (r *runner) loadInputs(current *task) error {
-	current.inputs = current.firstInput[:0]
-	for index, number := range current.numbers {
-		expected, status := r.model.loadExpectation(number)
-		switch isInput := index < current.inputCount; {
+	current.inputs = slices.Grow(current.firstInput[:0], current.inputCount)
+	shares := slices.Grow(current.firstShare[:0], current.inputCount)
+	for index, stored := range current.records {
+		switch status, isInput := stored.getStatus(), index < current.inputCount; {
 		case status == recordFailed:
-			return fmt.Errorf("an earlier operation on receipt %d failed", number)
-		case isInput && status != recordLive:
-			return current.newTraceError("receipt %d was never created or is already consumed", number)
+			return fmt.Errorf("an earlier operation on receipt %d failed", current.numbers[index])
+		case isInput && status != recordLive && (status == recordAbsent || current.operationType != trace.Read):
+			return newTraceError(current.lineNumber, "receipt %d was never created or is already consumed", current.numbers[index])
 		case isInput:
-			current.inputs = append(current.inputs, expected)
+			current.inputs = append(current.inputs, r.model.loadExpectation(stored, shares[index:index]))
 		case status == recordLive:
-			return current.newTraceError("receipt %d already exists", number)
+			return newTraceError(current.lineNumber, "receipt %d already exists", current.numbers[index])
 		}
 	}
-	if operation := &current.operation; operation.Type == trace.Transfer && operation.ToOwner != trace.Absent {
-		current.newOwner = r.model.getOwner(operation.ToOwner)
+	switch current.operationType {
+	case trace.Split, trace.Read, trace.Redeem:
+		current.destination = current.inputs[0].state.Controller
+	}
+	if current.newOwner != nil {
+		current.newOwner.ensureKey()
 	} else if len(current.inputs) > 0 {
 		current.newOwner = current.inputs[0].owner
 	}
 	return nil
 }
 
-// computeOutputs returns the states of the receipts that request creates.
-func computeOutputs(current *task, request *client.Request) ([]receipt.State, error) {
-	switch current.operation.Type {
-	case trace.Merge, trace.Split:
-		return receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
-	case trace.Issue:
-		return request.ComputeIssuedStates(request.ID), nil
-	default:
-		return nil, nil
-	}
-}
-
-// getDestination returns the ledger that decides the operation.
-func (t *task) getDestination() label.LedgerID {
-	switch t.operation.Type {
-	case trace.Issue:
-		return label.LedgerID(t.operation.Ledger)
-	case trace.Transfer, trace.Merge:
-		return label.LedgerID(t.operation.ToLedger)
-	}
-	return t.inputs[0].state.Controller
-}
-
-func (t *task) listInputStates() []receipt.State {
-	states := make([]receipt.State, len(t.inputs))
-	for index := range t.inputs {
-		states[index] = t.inputs[index].state
-	}
-	return states
-}
-
 func (r *runner) computeDeadline() receipt.Timestamp { return readClock().Add(r.Deadline) }
 
-func (r *runner) buildOperatorRequest(current *task) (*client.Request, error) {
-	content := message.Request{Kind: message.RequestIssue, Ledger: current.getDestination(), Deadline: r.computeDeadline()}
-	if current.operation.Type == trace.Redeem {
-		content.Kind, content.Input = message.RequestRedeem, current.inputs[0].state.AsInput()
-	} else {
-		content.Warrants = r.buildWarrants(current.issues)
+// buildRequest overwrites request, reusing its slices, and sets current.created.
+func (r *runner) buildRequest(current *task, request *client.Request) (err error) {
+	*request = client.Request{InputStates: request.InputStates[:0], Request: message.Request{
+		Order: receipt.Order{Items: request.Order.Items[:0]}, Signatures: request.Signatures[:0],
+	}}
+	for index := range current.inputs {
+		request.InputStates = append(request.InputStates, current.inputs[index].state)
 	}
-	operator, err := r.operatorKeys[content.Ledger]()
-	if err != nil {
-		err = fmt.Errorf("load the operator key of ledger %d: %w", content.Ledger, err)
-		r.abortRun(err)
-		return nil, err
+	switch current.operationType {
+	case trace.Issue, trace.Redeem:
+		err = r.buildOperatorRequest(current, request)
+	default:
+		if err = r.buildOrder(current, request); err != nil {
+			err = newTraceError(current.lineNumber, "%v", err)
+		}
 	}
-	request := r.client.MarkNew(client.NewRequest(r.client.Network(), content))
-	request.InputStates = current.listInputStates()
-	request.SignAsOperator(operator)
-	return request, nil
+	r.client.MarkNew(request)
+	return err
 }
 
-func (r *runner) buildOrder(current *task) (*client.Request, error) {
-	operation, states := &current.operation, current.listInputStates()
-	order := receipt.Order{Header: receipt.OrderHeader{Destination: current.getDestination(), Deadline: r.computeDeadline()}}
-	switch operation.Type {
+func (r *runner) buildOperatorRequest(current *task, request *client.Request) error {
+	operator, err := r.operatorKeys[current.destination]()
+	if err != nil {
+		err = fmt.Errorf("load the operator key of ledger %d: %w", current.destination, err)
+		r.abortRun(err)
+		return err
+	}
+	request.Ledger, request.Deadline = current.destination, r.computeDeadline()
+	if current.operationType == trace.Redeem {
+		request.Kind, request.Input = message.RequestRedeem, current.inputs[0].state.AsInput()
+	} else {
+		request.Kind, request.Warrants = message.RequestIssue, r.buildWarrants(current.issues)
+	}
+	request.ID = request.ComputeID(r.client.Network())
+	request.SignAsOperator(operator)
+	current.created = request.ComputeIssuedStates(request.ID)
+	return nil
+}
+
+func (r *runner) buildOrder(current *task, request *client.Request) (err error) {
+	order, states := &request.Order, request.InputStates
+	request.Kind, order.Header = message.RequestOrder, receipt.OrderHeader{Destination: current.destination, Deadline: r.computeDeadline()}
+	switch current.operationType {
 	case trace.Transfer:
+		order.Items = codec.Resize(order.Items, len(states))
 		for index := range states {
-			order.Items = append(order.Items, receipt.NewTransfer(&states[index], current.newOwner.publicKey))
+			inputs := append(order.Items[index].Inputs[:0], states[index].AsInput())
+			order.Items[index] = receipt.Item{Type: receipt.Transfer, Inputs: inputs, Owner: current.newOwner.publicKey}
 		}
 	case trace.Merge:
-		order.Items = []receipt.Item{receipt.NewMerge(states, current.newOwner.publicKey)}
+		order.Items = append(order.Items, receipt.NewMerge(states, current.newOwner.publicKey))
 	case trace.Split:
-		item, err := buildSplit(&states[0], operation.Outputs)
+		item, err := buildSplit(&states[0], current.splitOutputs)
 		if err != nil {
-			return nil, current.newTraceError("%v", err)
+			return err
 		}
-		order.Items = []receipt.Item{item}
+		order.Items = append(order.Items, item)
 	}
 	if !r.Confirmed {
 		order.Header.Mode = order.DefaultMode()
 	}
-	return r.client.MarkNew(client.NewOrder(r.client.Network(), order, states)), nil
+	if request.ID = request.ComputeID(r.client.Network()); current.operationType != trace.Transfer {
+		current.created, err = receipt.ApplyOrder(request.ID, order, states)
+	}
+	return err
 }
 
 func buildSplit(state *receipt.State, parts []trace.SplitOutput) (receipt.Item, error) {
@@ -206,14 +202,4 @@ func buildSplit(state *receipt.State, parts []trace.SplitOutput) (receipt.Item, 
 		outputs[index] = receipt.Output{Owner: state.Owner, Backing: backing}
 	}
 	return receipt.NewSplit(state, outputs), nil
-}
-
-func (r *runner) sendRead(current *task) {
-	expected := &current.inputs[0]
-	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
-		if err == nil {
-			err, current.labelEntryCount = expected.checkView(&view), view.Label.Size()
-		}
-		r.finishTask(current, err)
-	})
 }

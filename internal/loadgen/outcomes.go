@@ -1,6 +1,9 @@
 package loadgen
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,7 +11,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/trace"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // The delay before a retry doubles from minRetryDelay, at most maxRetryDoublings times.
@@ -21,16 +23,39 @@ func computeRetryDelay(retryCount int) time.Duration {
 	return minRetryDelay << min(retryCount, maxRetryDoublings)
 }
 
-func (r *runner) handleOutcome(current *task, outputs []receipt.State, outcome *client.Outcome, err error) {
+// handleCallError restarts current if the SDK has rejected its call before any effect, and otherwise fails it.
+func (r *runner) handleCallError(current *task, err error) {
+	if errors.Is(err, client.ErrOverloaded) && r.shouldRepeatCall(err) {
+		time.AfterFunc(transientErrorDelay, func() { r.ready.pushTasks(current) })
+	} else {
+		r.finishTask(current, err)
+	}
+}
+
+func (r *runner) handleView(current *task, view *message.ReceiptView, err error) {
+	switch expected := &current.inputs[0]; {
+	case err != nil:
+		r.handleCallError(current, err)
+	case expected.status == recordLive:
+		current.labelEntryCount = view.Label.Size()
+		r.finishTask(current, expected.checkView(view))
+	default:
+		r.finishTask(current, expected.checkTombstone(view))
+	}
+}
+
+func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error) {
 	switch {
 	case err != nil:
-		r.finishTask(current, err)
+		r.handleCallError(current, err)
+	case outcome.Status == client.Pending:
+		r.finishTask(current, fmt.Errorf("order %v is PENDING: %w", outcome.OrderID, cmp.Or(outcome.Cause, context.Cause(r.ctx))))
 	case outcome.Status == client.Saved:
-		err = r.applySavedOutcome(current, outputs, outcome)
+		err = r.applySavedOutcome(current, outcome)
 		r.sendReadProbes(current, 0)
 		r.sendDoubleSpendProbe(current)
 		r.finishTask(current, err)
-	case current.mayRetry(outcome.Reason) && time.Since(current.started) < maxRetryDuration:
+	case current.mayRetry(outcome.Reason) && r.measureElapsed()-current.started < maxRetryDuration:
 		r.countRetry(outcome.Reason.String())
 		r.retryWhenRestored(current, 0)
 	default:
@@ -73,14 +98,14 @@ func (r *runner) refreshInputs(current *task, index int) {
 	}
 	expected := &current.inputs[index]
 	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
-		if err == nil && view.Status == message.StatusOutgoing {
+		if r.shouldRepeatCall(err) || view.Status == message.StatusOutgoing {
 			r.retryWhenRestored(current, index)
 			return
 		}
 		if err == nil {
 			if view.State.Version == expected.state.Version+1 {
 				expected.state.Version, expected.state.Origin = view.State.Version, view.State.Origin
-				expected.visited |= foldSet(label.NewSet(current.getDestination()))
+				expected.visited |= foldSet(label.NewSet(current.destination))
 			}
 			err = expected.checkView(&view)
 		}
@@ -88,48 +113,52 @@ func (r *runner) refreshInputs(current *task, index int) {
 			r.finishTask(current, fmt.Errorf("after a refusal: %w", err))
 			return
 		}
-		r.model.storeExpectation(current.numbers[index], expected)
+		r.model.storeExpectation(current.records[index], expected)
 		r.refreshInputs(current, index+1)
 	})
 }
 
 // applySavedOutcome checks outcome against the expected states and updates the model.
-func (r *runner) applySavedOutcome(current *task, created []receipt.State, outcome *client.Outcome) error {
-	views, expectedCount, isTransfer := outcome.Receipts, len(created), current.operation.Type == trace.Transfer
+func (r *runner) applySavedOutcome(current *task, outcome *client.Outcome) error {
+	views, expectedCount, isTransfer := outcome.Receipts, len(current.created), current.operationType == trace.Transfer
 	if isTransfer {
 		expectedCount = len(current.inputs)
 	}
-	if current.operation.Type == trace.Redeem {
+	retiredStatus := recordConsumed
+	if current.operationType == trace.Redeem {
+		retiredStatus = recordRedeemed
 		if len(views) != 1 || views[0].Status != message.StatusRedeemed || views[0].State.ID != current.inputs[0].state.ID {
 			return fmt.Errorf("the saved outcome is %+v, expected one REDEEMED receipt", views)
 		}
 	} else if len(views) != expectedCount {
 		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), expectedCount)
 	}
-	destination := current.getDestination()
+	destination := current.destination
 	visited := foldSet(label.NewSet(destination))
 	if !isTransfer {
 		for index := range current.inputs {
 			visited |= current.inputs[index].visited
-			r.model.setStatus(current.numbers[index], recordRetired)
+			r.model.retireRecord(current.records[index], retiredStatus, destination)
 		}
 	}
-	for index, number := range current.numbers[len(current.numbers)-expectedCount:] {
+	for index, stored := range current.records[len(current.records)-expectedCount:] {
 		expected := expectation{owner: current.newOwner, visited: visited}
 		if state := &expected.state; isTransfer {
 			*state, expected.visited = current.inputs[index].state, visited|current.inputs[index].visited
 			state.Version, state.Owner, state.Controller, state.Origin = state.Version+1, expected.owner.publicKey, destination, outcome.OrderID.Origin()
 		} else {
-			*state = created[index]
+			*state = current.created[index]
 		}
 		if current.issues != nil {
-			expected.owner = r.model.getOwner(current.issues[index].ownerNumber)
+			expected.owner, expected.kindIndex = current.issues[index].owner, current.issues[index].kindIndex
+		} else {
+			expected.kindIndex = current.inputs[min(index, len(current.inputs)-1)].kindIndex
 		}
 		if err := expected.checkView(&views[index]); err != nil {
 			return err
 		}
 		current.labelEntryCount = max(current.labelEntryCount, views[index].Label.Size())
-		r.model.storeExpectation(number, &expected)
+		r.model.storeExpectation(stored, &expected)
 	}
 	return nil
 }

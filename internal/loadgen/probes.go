@@ -22,7 +22,7 @@ const (
 
 // admitProbe reports whether current gets a probe. If so, the caller must call finishProbe.
 func (r *runner) admitProbe(current *task, interval int) bool {
-	if !r.Probes || len(current.inputs) == 0 || current.operation.LineNumber%interval != 0 || r.probeCount.Load() >= maxProbeCount {
+	if !r.Probes || len(current.inputs) == 0 || current.lineNumber%interval != 0 || r.probeCount.Load() >= maxProbeCount {
 		return false
 	}
 	r.probeCount.Add(1)
@@ -41,7 +41,7 @@ func (r *runner) sendReadProbes(current *task, delay time.Duration) {
 		if !r.admitProbe(current, readProbeInterval) {
 			return
 		}
-		state, ledger := current.inputs[0].state, current.getDestination()
+		state, ledger := current.inputs[0].state, current.destination
 		if isSource {
 			ledger = state.Controller
 		}
@@ -55,11 +55,11 @@ func (r *runner) sendDoubleSpendProbe(saved *task) {
 		return
 	}
 	spent := &saved.inputs[0]
-	destination := label.LedgerID((int(saved.getDestination()) + 1) % len(r.operatorKeys))
+	destination := label.LedgerID((int(saved.destination) + 1) % len(r.operatorKeys))
 	request := client.NewOrder(r.client.Network(), receipt.Order{
 		Header: receipt.OrderHeader{Destination: destination, Deadline: r.computeDeadline(), Mode: receipt.ModeFast},
 		Items:  []receipt.Item{receipt.NewTransfer(&spent.state, spent.state.Owner)},
-	}, []receipt.State{spent.state})
+	}, []receipt.State{spent.state.Clone()})
 	request.Sign(spent.owner.signer)
 	r.submitRequest(r.client.MarkNew(request), func(client.Outcome, error) { r.finishProbe() })
 }

@@ -17,8 +17,10 @@ import (
 const (
 	// maxWeight limits the total weight of the unfinished tasks.
 	maxWeight = 1 << 18
-	// setupOrderWeight is the weight of a set-up line other than an issue. All others weigh 1.
-	setupOrderWeight = 16
+	// A set-up line other than an issue weighs setupReceiptWeight per receipt, and
+	// at least setupOrderWeight. All other lines weigh 1.
+	setupOrderWeight   = 16
+	setupReceiptWeight = 4
 	// lookaheadCount is the number of lines within which at_us may be out of order.
 	lookaheadCount = 1 << 14
 	// dispatchInterval is the shortest sleep, so that one wake-up starts many
@@ -26,43 +28,21 @@ const (
 	dispatchInterval = 2 * time.Millisecond
 )
 
-// task is one operation of the trace or one batch of issues, until it finishes.
-type task struct {
-	operation trace.Operation
-	// numbers lists the input receipts and then the created ones.
-	numbers []int64
-	// firstNumber and firstInput back numbers and inputs, which saves two allocations.
-	firstNumber [1]int64
-	firstInput  [1]expectation
-	inputCount  int
-	weight      int64
-	// blockerCount counts unfinished predecessors, less 1 once the task is due. At -1 the task starts.
-	blockerCount   atomic.Int32
-	predecessorEnd atomic.Pointer[time.Time]
-	successors     []*task
-	issues         []issue
-
-	inputs             []expectation
-	newOwner           *owner
-	scheduled, started time.Time
-	retryCount         int
-	labelEntryCount    int
-}
-
 // scheduler starts each task when it is due and all earlier tasks on its receipts have finished.
 type scheduler struct {
 	ready readyQueue
+	// clockOrigin changes only while no task runs.
+	clockOrigin time.Time
 
 	// Only the goroutine that reads the trace uses these fields.
-	upcoming           []*task // sorted by scheduled time
-	due                []*task
-	issueBatches       map[int]*task
-	setupStart         time.Time
-	hasTimedTask       bool
-	tracksDependencies bool
-	nextLeadingNumber  int64
+	upcoming     []*task // sorted by scheduled time
+	parsed, due  []*task
+	issueBatches map[int]*task
+	hasTimedTask bool
+	taskTable    taskTable
+	// lastElapsed is the last reading of the trace's clock.
+	lastElapsed time.Duration
 
-	dependencies         dependencyTable
 	weight, runningCount atomic.Int64
 
 	// mutex guards the remaining fields.
@@ -71,12 +51,13 @@ type scheduler struct {
 	awaitedWeight int64
 	phase         string
 	finishedCount int
+	finishedTasks []*task
 	measurements  *Measurements
 }
 
 func (s *scheduler) initScheduler() {
 	s.issueBatches, s.measurements = map[int]*task{}, newMeasurements()
-	s.setupStart, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
+	s.clockOrigin, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
 }
 
 func (s *scheduler) setPhase(phase string) {
@@ -86,50 +67,57 @@ func (s *scheduler) setPhase(phase string) {
 }
 
 func (r *runner) dispatchTrace(reader *trace.Reader) error {
+	defer r.admitParsedTasks()
 	for operation := new(trace.Operation); r.ctx.Err() == nil; {
-		if err := reader.ReadOperation(operation); errors.Is(err, io.EOF) {
+		err := reader.ReadOperation(operation)
+		if err == nil {
+			err = r.dispatchOperation(operation)
+		}
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return err
-		}
-		if ledger := max(operation.Ledger, operation.ToLedger); ledger >= len(r.operatorKeys) {
-			return newTask(operation).newTraceError("ledger is %d, but the network has %d ledgers", ledger, len(r.operatorKeys))
-		}
-		if !r.addToIssueBatch(operation) {
-			r.admitTask(newTask(operation))
 		}
 	}
 	return nil
 }
 
-func newTask(operation *trace.Operation) *task {
-	created := &task{operation: *operation, weight: 1}
-	if operation.Type == trace.Issue {
-		created.addIssue(operation)
-		return created
+func (r *runner) dispatchOperation(operation *trace.Operation) error {
+	if ledger := max(operation.Ledger, operation.ToLedger); ledger >= len(r.operatorKeys) {
+		return newTraceError(operation.LineNumber, "ledger is %d, but the network has %d ledgers", ledger, len(r.operatorKeys))
 	}
-	created.numbers = operation.AppendInputs(created.firstNumber[:0])
-	created.inputCount = len(created.numbers)
-	created.numbers = operation.AppendCreated(created.numbers)
-	return created
+	if r.canBatchIssue(operation) {
+		return r.addToIssueBatch(operation)
+	}
+	next := r.newTask(operation)
+	if err := r.addReceipts(next, operation); err != nil {
+		return err
+	}
+	// During the set-up, a batched issue must not overtake an earlier line.
+	if r.parsed = append(r.parsed, next); len(r.parsed) == workerBatchSize || !r.hasTimedTask {
+		r.admitParsedTasks()
+	}
+	return nil
 }
 
-func (t *task) countLines() int { return max(len(t.issues), 1) }
-
-func (t *task) newTraceError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: line %d: %s", trace.ErrInvalidTrace, t.operation.LineNumber, fmt.Sprintf(format, arguments...))
+func (r *runner) admitParsedTasks() {
+	prefetchTasks(r.parsed)
+	for _, next := range r.parsed {
+		r.admitTask(next)
+	}
+	r.parsed = r.parsed[:0]
 }
 
 func (r *runner) admitTask(next *task) {
-	if next.operation.IsTimed() && !r.hasTimedTask {
+	if next.isTimed && !r.hasTimedTask {
 		r.waitForWeight(0)
 		r.hasTimedTask = true
 	}
 	if !r.hasTimedTask {
-		next.weight = setupOrderWeight
+		next.weight = max(setupOrderWeight, setupReceiptWeight*int64(len(next.records)))
 	}
 	totalWeight := r.weight.Add(next.weight)
-	r.dependencies.linkTask(next)
+	r.taskTable.linkTask(next)
 	// An untimed line after a timed one sorts first, so it is due at once.
 	if !r.hasTimedTask {
 		r.releaseTask(next)
@@ -144,7 +132,7 @@ func (r *runner) admitTask(next *task) {
 // insertUpcoming takes constant time if the trace is in time order.
 func (s *scheduler) insertUpcoming(next *task) {
 	isLater := func(index int) bool {
-		return s.upcoming[index].operation.AtMicroseconds > next.operation.AtMicroseconds
+		return s.upcoming[index].scheduled > next.scheduled
 	}
 	index := len(s.upcoming)
 	if index > 0 && isLater(index-1) {
@@ -166,16 +154,19 @@ func (s *scheduler) waitForWeight(limit int64) {
 }
 
 func (r *runner) startClock() {
-	setupDuration := time.Since(r.setupStart)
+	setupDuration := r.measureElapsed()
 	r.connectReplicas()
 	r.sleepFor(time.Until(r.StartAt))
 	if r.OnStart != nil && r.ctx.Err() == nil {
 		r.OnStart()
 	}
 	r.setPhase("load")
-	now := time.Now()
-	r.measurements.SetupDuration, r.measurements.Start, r.measurements.End = setupDuration, now, now
+	r.clockOrigin = time.Now()
+	r.measurements.SetupDuration, r.measurements.Start, r.measurements.End = setupDuration, r.clockOrigin, r.clockOrigin
 }
+
+// measureElapsed returns the time since time 0 of the trace or, before that, since the start of the set-up.
+func (s *scheduler) measureElapsed() time.Duration { return time.Since(s.clockOrigin) }
 
 func (r *runner) releaseEarliestTask() {
 	if r.measurements.Start.IsZero() {
@@ -183,8 +174,10 @@ func (r *runner) releaseEarliestTask() {
 	}
 	earliest := r.upcoming[0]
 	r.upcoming[0], r.upcoming = nil, r.upcoming[1:]
-	earliest.scheduled = r.measurements.Start.Add(time.Duration(earliest.operation.AtMicroseconds) * time.Microsecond)
-	if delay := time.Until(earliest.scheduled); delay > 0 {
+	if earliest.scheduled > r.lastElapsed {
+		r.lastElapsed = r.measureElapsed()
+	}
+	if delay := earliest.scheduled - r.lastElapsed; delay > 0 {
 		r.flushDueTasks()
 		r.sleepFor(max(delay, dispatchInterval))
 	}
@@ -227,14 +220,14 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.abortRun(err)
 	}
 	if err != nil {
-		for _, number := range finished.numbers {
-			r.model.setStatus(number, recordFailed)
+		for _, stored := range finished.records {
+			r.model.retireRecord(stored, recordFailed, finished.destination)
 		}
 	}
-	successors := r.dependencies.unlinkTask(finished)
-	now := time.Now()
+	successors := finished.unlinkTask()
+	now := r.measureElapsed()
 	for _, successor := range successors {
-		if successor.predecessorEnd.Store(new(now)); r.removeBlocker(successor) {
+		if successor.predecessorEnd.Store(int64(now)); r.removeBlocker(successor) {
 			r.ready.pushTasks(successor)
 		}
 	}
@@ -244,29 +237,26 @@ func (r *runner) finishTask(finished *task, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil {
-		r.measurements.addFailures(finished.countLines(), fmt.Sprintf("line %d: %s: %v", finished.operation.LineNumber, finished.operation.Type, err))
+		r.measurements.addFailures(finished.countLines(), fmt.Sprintf("line %d: %s: %v", finished.lineNumber, finished.operationType, err))
 	}
-	if finished.operation.IsTimed() {
-		r.measurements.addSample(now, &measured, r.ExcludedLedgers)
+	if finished.isTimed {
+		r.measurements.addSample(r.clockOrigin.Add(now), &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
-	r.finishedCount += finished.countLines()
+	r.finishedCount, r.finishedTasks = r.finishedCount+finished.countLines(), append(r.finishedTasks, finished)
 	if r.weight.Add(-finished.weight) <= r.awaitedWeight {
 		r.weightDropped.Signal()
 	}
 }
 
-func (t *task) buildSample(end time.Time, err error) sample {
-	ready := t.scheduled
-	if predecessorEnd := t.predecessorEnd.Load(); predecessorEnd != nil {
-		ready = selectLater(ready, *predecessorEnd)
-	}
+func (t *task) buildSample(end time.Duration, err error) sample {
+	ready := max(t.scheduled, time.Duration(t.predecessorEnd.Load()))
 	measured := sample{
-		operationType: t.operation.Type, inputCount: max(t.inputCount, 1),
-		latency: end.Sub(ready), lag: t.started.Sub(t.scheduled), isFailed: err != nil,
+		operationType: t.operationType, inputCount: max(t.inputCount, 1),
+		latency: end - ready, lag: t.started - t.scheduled, isFailed: err != nil,
 	}
-	if t.operation.Type == trace.Transfer && len(t.inputs) > 0 {
-		measured.source, measured.destination = t.inputs[0].state.Controller, t.getDestination()
+	if t.operationType == trace.Transfer && len(t.inputs) > 0 {
+		measured.source, measured.destination = t.inputs[0].state.Controller, t.destination
 		if measured.source == measured.destination {
 			measured.operationType = localTransfer
 		}
