@@ -32,6 +32,7 @@ func (r *Replica) loadSnapshot() error {
 	if err != nil {
 		return fmt.Errorf("load the snapshot at height %d: %w", height, err)
 	}
+	r.logger.Info("loaded a snapshot", "height", height, "bytes", snapshot.SizeBytes)
 	return r.installSnapshot(snapshot, restorer)
 }
 
@@ -58,6 +59,7 @@ func (r *Replica) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *a
 	if err != nil {
 		return nil, err
 	}
+	restorer.RunParallel = r.host.RunParallel
 	return reader.Snapshot(), restorer.Finish()
 }
 

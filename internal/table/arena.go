@@ -26,6 +26,9 @@ type arena struct {
 	unused         []byte
 	unfaulted      []byte // the end of the last mapping
 	mappedBytes    int    // allocated from mappings
+	// expectedBytes is a size that the arena will soon reach. Up to it, each mapping
+	// is made resident at once, by concurrent page faults.
+	expectedBytes int
 }
 
 func newArena() *arena {
@@ -50,7 +53,8 @@ func (a *arena) allocateBytes(size int) []byte {
 		a.unfaulted = a.unfaulted[(len(a.unfaulted)-len(a.unused))/prefaultSize*prefaultSize:]
 	}
 	a.mappedBytes += alignedSize
-	if a.mappedBytes >= minPrefaultedBytes && len(a.unfaulted) > max(len(a.unused)-prefaultSize, 0) {
+	aheadBytes := max(a.expectedBytes-a.mappedBytes, prefaultSize)
+	for a.mappedBytes >= minPrefaultedBytes && len(a.unfaulted) > max(len(a.unused)-aheadBytes, 0) {
 		offheap.Prefault(a.unfaulted[:prefaultSize])
 		a.unfaulted = a.unfaulted[prefaultSize:]
 	}

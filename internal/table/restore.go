@@ -10,9 +10,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/codec"
 )
 
-// indexBatchSize is how many index insertions of a restore overlap their cache misses.
-const indexBatchSize = 64
-
 var (
 	// ErrInvalidSnapshot matches every error caused by a snapshot's bytes.
 	ErrInvalidSnapshot = errors.New("invalid table snapshot")
@@ -24,6 +21,10 @@ var (
 // the store until Install, so it may run on another goroutine. Its errors are
 // sticky. The caller must call Store.Install or Abort.
 type Restorer struct {
+	// RunParallel calls work for each index below count, possibly concurrently, and
+	// returns when all calls have. The default uses only the caller's thread.
+	RunParallel func(count int, work func(index int))
+
 	schemas   []schema
 	tables    []contents
 	memory    *arena // nil after Install or Abort
@@ -45,13 +46,19 @@ type Restorer struct {
 func (s *Store) NewRestorer() *Restorer {
 	s.lastNamespace++
 	r := &Restorer{
-		tables: make([]contents, len(s.tables)), memory: newArena(),
+		tables: make([]contents, len(s.tables)), memory: newArena(), RunParallel: runSerially,
 		seed: s.seed, overflow: s.overflow, namespace: s.lastNamespace,
 	}
 	for _, t := range s.tables {
 		r.schemas = append(r.schemas, t.schema)
 	}
 	return r
+}
+
+func runSerially(count int, work func(index int)) {
+	for index := range count {
+		work(index)
+	}
 }
 
 // AddChunk adds the snapshot's next chunk. It does not retain chunk.
@@ -90,8 +97,9 @@ func (r *Restorer) Finish() error {
 		return r.rejectSnapshot(fmt.Errorf("truncated with %d unparsed bytes and %d incomplete size classes",
 			len(r.unparsed), len(r.incompleteSlabs)))
 	}
+	builder := &indexBuilder{restorer: r}
 	for id := range r.tables {
-		if err := r.finishTable(&r.schemas[id], &r.tables[id]); err != nil {
+		if err := r.finishTable(&r.schemas[id], &r.tables[id], builder); err != nil {
 			return r.rejectSnapshot(fmt.Errorf("table %s: %w", r.schemas[id].name, err))
 		}
 	}
@@ -174,6 +182,7 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 			restored.spillCursor = uint32(reader.ReadBounded("spillCursor", uint64(restored.slotCount)))
 			if restored.slotCount > 0 {
 				r.incompleteSlabs = append(r.incompleteSlabs, restored)
+				r.memory.expectedBytes += int(restored.slotCount) * restored.slotSize
 			}
 		}
 	}
@@ -208,7 +217,7 @@ func (r *Restorer) decodeSpilled(reader *codec.Reader) {
 	r.tables[id].countSpilled(maphash.Bytes(r.seed, key), len(key)+valueSize)
 }
 
-func (r *Restorer) finishTable(layout *schema, target *contents) error {
+func (r *Restorer) finishTable(layout *schema, target *contents, builder *indexBuilder) error {
 	if expected := r.expectedSpilledCounts[layout.id]; uint64(target.spilledCount) != expected {
 		return fmt.Errorf("spilled record count is %d, expected %d", target.spilledCount, expected)
 	}
@@ -222,13 +231,7 @@ func (r *Restorer) finishTable(layout *schema, target *contents) error {
 		target.residentCount += int(restored.liveCount)
 		target.residentBytes += int64(restored.liveCount) * int64(restored.slotSize)
 	}
-	target.index.reserveEntries(target.residentCount, r.memory)
-	for class := range target.slabs {
-		if err := r.indexSlab(layout, target, class); err != nil {
-			return err
-		}
-	}
-	return nil
+	return builder.buildIndex(layout, target)
 }
 
 func (s *slab) countFreeSlots() (uint32, error) {
@@ -240,46 +243,4 @@ func (s *slab) countFreeSlots() (uint32, error) {
 		count++
 	}
 	return count, nil
-}
-
-func (r *Restorer) indexSlab(layout *schema, target *contents, class int) error {
-	source := &target.slabs[class]
-	entries := make([]indexEntry, 0, indexBatchSize)
-	var liveCount uint32
-	for index := range source.slotCount {
-		if slot := source.getSlot(index); slot[0] != tagFree {
-			if size := layout.getRecordSize(slot); slot[0] != tagLive || size > len(slot) {
-				return fmt.Errorf("slot %d of %d bytes has tag %d and record size %d", index, len(slot), slot[0], size)
-			}
-			keyHash := maphash.Bytes(r.seed, layout.getKey(slot))
-			entries = append(entries, makeIndexEntry(keyHash, layout.makeLocation(class, index)))
-			liveCount++
-		}
-		if len(entries) == cap(entries) || index == source.slotCount-1 {
-			if err := r.insertEntries(layout, target, entries); err != nil {
-				return err
-			}
-			entries = entries[:0]
-		}
-	}
-	if liveCount != source.liveCount {
-		return fmt.Errorf("size class %d has %d records, expected %d", class, liveCount, source.liveCount)
-	}
-	return nil
-}
-
-func (r *Restorer) insertEntries(layout *schema, target *contents, entries []indexEntry) error {
-	for index := 0; index < len(entries) && target.index.directory != nil; index++ {
-		target.index.prefetchBuckets(entries[index])
-	}
-	for _, entry := range entries {
-		class, index := layout.splitLocation(entry.getLocation())
-		key := layout.getKey(target.slabs[class].getSlot(index))
-		// An entry has all the bits of the key's hash that the index uses.
-		if _, duplicate := target.findSlot(layout, uint64(entry), key); duplicate != nil {
-			return fmt.Errorf("key %x occurs twice", key)
-		}
-		target.index.insertEntry(entry, r.memory)
-	}
-	return nil
 }
