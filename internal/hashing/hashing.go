@@ -1,5 +1,5 @@
-// Package hashing computes SHA-2 digests of short messages. With AVX-512 it hashes
-// many messages at once, and single ones without the standard library's buffering.
+// Package hashing computes SHA-2 digests of short messages. On amd64 it hashes
+// several messages at once, and single ones without the standard library's buffering.
 package hashing
 
 import (
@@ -11,13 +11,13 @@ import (
 const Sum512Lanes = 8
 
 // Sum256 returns the SHA-256 digest of data.
-func Sum256(data []byte) [32]byte { return sum256(data) }
+func Sum256(data []byte) [32]byte { return sum256(data, 0, 0) }
 
 // Sum256Prefixed returns the SHA-256 digest of prefix followed by data.
-func Sum256Prefixed(prefix byte, data []byte) [32]byte { return sum256Prefixed(prefix, data) }
+func Sum256Prefixed(prefix byte, data []byte) [32]byte { return sum256(data, prefix, 1) }
 
-// Sum256Batch sets digests[i] to Sum256Prefixed(prefix, messages[i]). A digest may
-// overlap its own message and earlier ones.
+// Sum256Batch sets digests[i] to Sum256Prefixed(prefix, messages[i]). If the messages have
+// one size, a digest may overlap its own message and earlier ones.
 func Sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
 	sum256Batch(digests, prefix, messages)
 }
@@ -28,18 +28,12 @@ func Sum512Batch(digests [][64]byte, messages [][96]byte, size int) {
 	sum512Batch(digests, messages, size)
 }
 
-func sum256PrefixedPortable(prefix byte, data []byte) (digest [32]byte) {
+func sum256Portable(data []byte, prefix byte, prefixSize int) (digest [32]byte) {
 	hasher := sha256.New()
-	hasher.Write([]byte{prefix})
+	hasher.Write([]byte{prefix}[:prefixSize])
 	hasher.Write(data)
 	hasher.Sum(digest[:0])
 	return digest
-}
-
-func sum256Serially(digests [][32]byte, prefix byte, messages [][]byte) {
-	for index, message := range messages {
-		digests[index] = sum256Prefixed(prefix, message)
-	}
 }
 
 func sum512Serially(digests [][64]byte, messages [][96]byte, size int) {

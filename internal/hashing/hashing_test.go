@@ -51,7 +51,7 @@ func FuzzBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		source := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))
 		random := rand.New(source)
-		messages, sizeLimit := make([][]byte, random.IntN(50)), 1+random.IntN(400)
+		messages, sizeLimit := make([][]byte, random.IntN(1+random.IntN(600))), 1+random.IntN(600)
 		for index := range messages {
 			messages[index] = make([]byte, random.IntN(sizeLimit))
 			_, _ = source.Read(messages[index])

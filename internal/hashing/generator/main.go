@@ -26,6 +26,8 @@ func main() {
 		asm.DATA(4*word, operand.U32(0x00010203+0x04040404*(word%4)))
 	}
 	generateHashOne256(sha256, byteSwap)
+	generateHashPadded256(sha256, byteSwap, "hashPadded256", 1)
+	generateHashPadded256(sha256, byteSwap, "hashPaddedPair256", 2)
 	generateHashLanes256(sha256, byteSwap)
 	generateHashLanes512(sha512)
 	asm.Generate()

@@ -22,11 +22,7 @@ func generateHashOne256(sha256 *variant, byteSwap operand.Mem) {
 	block, paddingBytes := reg.Z16, reg.Z17
 	asm.VMOVQ(loadParameter("prefix"), reg.X16)
 	asm.VPBROADCASTB(loadImmediate(0x80).As32(), paddingBytes)
-	abef, cdgh, scratch := reg.X1, reg.X2, reg.X3
-	asm.VPSHUFD(operand.U8(0xb1), sha256.initialState, scratch)
-	asm.VPSHUFD(operand.U8(0xb1), sha256.initialState.Offset(16), cdgh)
-	asm.VPUNPCKLQDQ(scratch, cdgh, abef)
-	asm.VPUNPCKHQDQ(scratch, cdgh, cdgh)
+	s := newStream(sha256, 0)
 
 	asm.Label("next_block")
 	asm.VMOVDQU8(operand.Mem{Base: cursor}, computeByteMask(remaining, allowed), block)
@@ -37,8 +33,7 @@ func generateHashOne256(sha256 *variant, byteSwap operand.Mem) {
 	asm.KMOVQ(paddingBit, paddingMask)
 	asm.VMOVDQU8(paddingBytes, paddingMask, block)
 	asm.VPSHUFB(byteSwap, block, block)
-	words := [4]operand.Op{reg.X4, reg.X5, reg.X6, reg.X7}
-	for index, quarter := range words {
+	for index, quarter := range s.words {
 		asm.VEXTRACTI32X4(operand.U8(index), block, quarter)
 	}
 	lengthWord := loadImmediate(0)
@@ -46,26 +41,9 @@ func generateHashOne256(sha256 *variant, byteSwap operand.Mem) {
 	asm.CMOVQLE(bitCount, lengthWord)
 	asm.VMOVQ(lengthWord, scratch)
 	asm.VPSLLDQ(operand.U8(12), scratch, scratch)
-	asm.VPOR(scratch, words[3], words[3])
+	asm.VPOR(scratch, s.words[3], s.words[3])
 
-	savedABEF, savedCDGH := reg.X8, reg.X9
-	asm.VMOVDQA(abef, savedABEF)
-	asm.VMOVDQA(cdgh, savedCDGH)
-	for step := range sha256.roundCount / 4 {
-		current := words[step%4]
-		if step >= 4 {
-			asm.SHA256MSG1(words[(step+1)%4], current)
-			asm.VPALIGNR(operand.U8(4), words[(step+2)%4], words[(step+3)%4], scratch)
-			asm.VPADDD(scratch, current, current)
-			asm.SHA256MSG2(words[(step+3)%4], current)
-		}
-		asm.VPADDD(sha256.roundConstants.Offset(16*step), current, reg.X0)
-		asm.SHA256RNDS2(reg.X0, abef, cdgh)
-		asm.VPSHUFD(operand.U8(0x0e), reg.X0, reg.X0)
-		asm.SHA256RNDS2(reg.X0, cdgh, abef)
-	}
-	asm.VPADDD(savedABEF, abef, abef)
-	asm.VPADDD(savedCDGH, cdgh, cdgh)
+	compressBlocks(sha256, s)
 	asm.VPXORQ(block, block, block)
 	asm.MOVQ(operand.I32(-1), allowed)
 	asm.ADDQ(operand.U8(blockSize), cursor)
@@ -73,12 +51,6 @@ func generateHashOne256(sha256 *variant, byteSwap operand.Mem) {
 	asm.CMPQ(remaining, operand.I8(maxLastBlockBytes-blockSize))
 	asm.JGT(operand.LabelRef("next_block"))
 
-	digest := operand.Mem{Base: loadParameter("digest")}
-	for half, unpack := range []instruction{asm.VPUNPCKHQDQ, asm.VPUNPCKLQDQ} {
-		unpack(cdgh, abef, scratch)
-		asm.VPSHUFD(operand.U8(0xb1), scratch, scratch)
-		asm.VPSHUFB(byteSwap, scratch, scratch)
-		asm.VMOVDQU(scratch, digest.Offset(16*half))
-	}
+	s.storeDigest(operand.Mem{Base: loadParameter("digest")}, byteSwap)
 	asm.RET()
 }
