@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -32,16 +31,6 @@ func AppendBatchPrefix(buffer []byte, time receipt.Timestamp, messageCount int) 
 	return codec.AppendCount(binary.BigEndian.AppendUint64(buffer, uint64(time)), messageCount)
 }
 
-// ComputeDigest returns the digest of b as the batch with the given sequence number.
-func (b *Batch) ComputeDigest(sequence uint64) Hash {
-	var storage [32]Hash
-	hashes := storage[:0]
-	if len(b.Messages) > len(storage) {
-		hashes = make([]Hash, 0, len(b.Messages))
-	}
-	return hashBatch(sequence, b.Time, merkle.ComputeRoot(merkle.AppendLeafHashes(hashes, b.Messages)))
-}
-
 // Delivery carries consecutive batches of one channel, or none, and the
 // acknowledgement of the opposite channel, under one certificate.
 type Delivery struct {
@@ -59,18 +48,6 @@ type Delivery struct {
 
 // EndSequence returns the number of batches sent up to the end of d.
 func (d *Delivery) EndSequence() uint64 { return d.FirstSequence + uint64(len(d.Batches)) }
-
-// VerifyInclusion checks everything except the certificate.
-func (d *Delivery) VerifyInclusion() error {
-	if err := d.Links.Verify(&d.Certified.Header); err != nil {
-		return err
-	}
-	hash := d.Previous
-	for index := range d.Batches {
-		hash = HashPair(hash, d.Batches[index].ComputeDigest(d.FirstSequence+uint64(index)))
-	}
-	return d.verifyPath(hash)
-}
 
 // AppendPrefix appends the encoding of d up to its batches, for a caller that
 // then appends batchCount batches that are already encoded.

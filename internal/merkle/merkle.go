@@ -54,22 +54,6 @@ func appendParents(nodes, children []Hash) []Hash {
 	return append(nodes, children[2*pairCount:]...)
 }
 
-// ComputeRoot returns the root over leaves, or the zero hash if there are none.
-func ComputeRoot(leaves []Hash) Hash {
-	switch len(leaves) {
-	case 0:
-		return Hash{}
-	case 1:
-		return leaves[0]
-	}
-	var storage [2 * pairsPerBatch]Hash
-	level := appendParents(storage[:0], leaves)
-	for len(level) > 1 {
-		level = appendParents(level[:0], level)
-	}
-	return level[0]
-}
-
 // Tree stores every node, so that proofs need no hashing. The zero value is an empty tree.
 type Tree struct {
 	// nodes holds the levels from the leaves upward. The last node of a level

@@ -82,3 +82,18 @@ func verifyPath(root, leaf merkle.Hash, index, leafCount int, path []merkle.Hash
 	computed, ok := merkle.ComputeRootFromPath(leaf, index, leafCount, path)
 	return ok && computed == root
 }
+
+func TestReduceTreesMatchesSeparateTrees(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		leafCounts := rapid.SliceOfN(rapid.IntRange(0, 40), 0, 6).Draw(t, "leafCounts")
+		leaves := newLeaves(240)
+		nodes := slices.Clone(leaves)
+		merkle.ReduceTrees(nodes, leafCounts)
+		for index, count := range leafCounts {
+			if expected := merkle.NewTree(leaves[:count]).Root(); count > 0 && nodes[0] != expected {
+				t.Fatalf("root of tree %d is %x, expected %x", index, nodes[0], expected)
+			}
+			leaves, nodes = leaves[count:], nodes[count:]
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/merkle"
+)
+
+// newDelivery computes the channel root one batch and one message at a time.
+func newDelivery(firstSequence uint64, messageCounts ...int) *Delivery {
+	delivery := &Delivery{FirstSequence: firstSequence}
+	var sentRoot Hash
+	for _, count := range messageCounts {
+		batch := Batch{Time: 5}
+		var leaves []Hash
+		for index := range count {
+			message := fmt.Append(make([]byte, 50*(index%5)), delivery.EndSequence(), index)
+			batch.Messages, leaves = append(batch.Messages, message), append(leaves, merkle.HashLeaf(message))
+		}
+		sentRoot = HashPair(sentRoot, hashBatch(delivery.EndSequence(), batch.Time, merkle.NewTree(leaves).Root()))
+		delivery.Batches = append(delivery.Batches, batch)
+	}
+	delivery.LeafPath.LeafCount = 1
+	delivery.Certified.Header = Header{Height: 1, ChannelsRoot: ChannelLeaf{SentRoot: sentRoot}.Hash()}
+	return delivery
+}
+
+func TestVerifyInclusionsRejectsOnlyTheDamagedDelivery(t *testing.T) {
+	const damagedIndex = 2
+	deliveries := []*Delivery{newDelivery(0, 3, 0, 1), newDelivery(7), newDelivery(10, 2, 9), newDelivery(20, 300, 5)}
+	deliveries[damagedIndex].Batches[1].Messages[8][0]++
+	errs := make([]error, len(deliveries))
+	VerifyInclusions(deliveries, errs)
+	for index, err := range errs {
+		if isDamaged := index == damagedIndex; (err != nil) != isDamaged || errors.Is(deliveries[index].VerifyInclusion(), ErrInvalidProof) != isDamaged {
+			t.Errorf("delivery %d: error is %v, expected one only for delivery %d", index, err, damagedIndex)
+		}
+	}
+}
+
+// BenchmarkInclusion reports the time for 20 deliveries of 8 messages.
+func BenchmarkInclusion(b *testing.B) {
+	deliveries, errs := make([]*Delivery, 20), make([]error, 20)
+	for index := range deliveries {
+		deliveries[index] = newDelivery(0, 8)
+	}
+	b.Run("separately", func(b *testing.B) {
+		for b.Loop() {
+			for index, delivery := range deliveries {
+				errs[index] = delivery.VerifyInclusion()
+			}
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for b.Loop() {
+			VerifyInclusions(deliveries, errs)
+		}
+	})
+}
