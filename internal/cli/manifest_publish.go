@@ -3,17 +3,23 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+var errManifestConflict = errors.New("the ledger has a different manifest")
 
 type publication struct {
 	Ledger  label.LedgerID `json:"ledger"`
@@ -25,11 +31,15 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 	manifest := s.client.Manifest()
 	results := make([]publication, len(manifest.Ledgers))
 	var submissions sync.WaitGroup
+	var hasConflict atomic.Bool
 	for index := range results {
 		submissions.Go(func() {
 			results[index] = publication{Ledger: label.LedgerID(index), Adopted: true}
 			if err := submitManifest(ctx, s.client, manifest, label.LedgerID(index)); err != nil {
 				results[index].Adopted, results[index].Cause = false, err.Error()
+				if errors.Is(err, errManifestConflict) {
+					hasConflict.Store(true)
+				}
 			}
 		})
 	}
@@ -44,6 +54,9 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 		fmt.Fprintf(output, "%d of %d ledgers have manifest version %d.\n", len(results)-len(failures), len(results), manifest.Version)
 		writeTable(output, nil, failures)
 	})
+	if err == nil && hasConflict.Load() {
+		return fmt.Errorf("%s is out of date: replace it with the last published manifest, and repeat the change", s.profile.ManifestPath())
+	}
 	if err == nil && len(failures) > 0 {
 		return &exitError{code: exitPending, err: fmt.Errorf("%d ledgers have not adopted the manifest yet; they get it from any ledger that has", len(failures))}
 	}
@@ -57,11 +70,36 @@ func submitManifest(ctx context.Context, connection *client.Client, manifest *pr
 	switch {
 	case outcome.Status == client.Pending:
 		return cmp.Or(err, outcome.Cause, context.DeadlineExceeded)
-	// A stale version means that the ledger has this one or a later one.
-	case outcome.Status == client.Refused && outcome.Reason != message.ReasonStaleVersion:
+	case outcome.Reason == message.ReasonStaleVersion:
+		return compareManifest(ctx, connection, manifest, ledger)
+	case outcome.Status == client.Refused:
 		return fmt.Errorf("refused: %v", outcome.Reason)
 	}
 	return nil
+}
+
+// compareManifest returns errManifestConflict unless the current manifest of ledger is expected.
+func compareManifest(ctx context.Context, connection *client.Client, expected *proof.Manifest, ledger label.LedgerID) error {
+	body, _ := json.Marshal(api.KeysQuery{}) // A KeysQuery always marshals.
+	var actual *proof.Manifest
+	err := connection.Query(ctx, ledger, api.QueryKeys, body, func(answer []byte) (err error) {
+		var result api.KeysResult
+		if err := json.Unmarshal(answer, &result); err != nil {
+			return err
+		}
+		keyring, err := proof.ParseKeyring(result.Manifest)
+		if err != nil {
+			return err
+		}
+		if actual = keyring.Manifest(); actual.Network != expected.Network || actual.AuthorityKey != expected.AuthorityKey || actual.Version < expected.Version {
+			return fmt.Errorf("%w: a replica lacks manifest version %d", client.ErrUnavailable, expected.Version)
+		}
+		return nil
+	})
+	if err == nil && actual.Digest() != expected.Digest() {
+		return fmt.Errorf("%w, of version %d", errManifestConflict, actual.Version)
+	}
+	return err
 }
 
 func getDefaultDeadline() receipt.Timestamp {
