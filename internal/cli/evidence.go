@@ -71,7 +71,7 @@ func newEvidenceExportCommand(env *environment) *cobra.Command {
 			return errors.Join(fmt.Errorf("no ledger that answered has evidence against %s", s.client.Manifest().DescribeLedger(accused)),
 				s.reportFailures(result.Failures))
 		}
-		if err := identity.CreateFile(*path, proof.EncodeEvidenceFile(result.Incidents[index].Accusation), 0o644); err != nil {
+		if err := identity.CreateFile(*path, proof.EncodeEvidenceFile(result.Incidents[index].Accusation), 0o600); err != nil {
 			return err
 		}
 		return env.printIncident(result.Incidents[index])

@@ -35,7 +35,7 @@ func newProofExportCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(*path, encoded, 0o644); err != nil {
+		if err := os.WriteFile(*path, encoded, 0o600); err != nil {
 			return err
 		}
 		return env.printProof(s.client.Manifest(), *path, encoded)
