@@ -68,7 +68,12 @@ func addOrderTermsFlags(command *cobra.Command, terms *wallet.OrderTerms) {
 func addTransferFlags(command *cobra.Command, transfer *wallet.Transfer) {
 	addOrderTermsFlags(command, &transfer.OrderTerms)
 	addLedgerNameFlag(command, &transfer.ToLedger, "to-ledger", "destination ledger")
-	command.Flags().StringVar(&transfer.ToOwner, "to-owner", "", "new owner, by key name or public key (default: unchanged)")
+	command.Flags().Func("to-owner", "new `owner`, by key name or public key (default: unchanged)", func(value string) error {
+		if transfer.ToOwner = value; value == "" { // An unset shell variable must not select the default.
+			return errors.New("expected a key name or a public key")
+		}
+		return nil
+	})
 	markFlagsRequired(command, "to-ledger")
 }
 
