@@ -26,9 +26,10 @@ func init() {
 			return
 		}
 		records := r.ledger.CountRecords()
+		openOrders, openOrderCount := r.sampleOpenOrders(records)
 		r.respondWithJSON(q, api.BacklogResult{
-			Channels: r.listChannelBacklogs(), OpenOrderCount: records.OpenExports + records.WaitingOrders,
-			OpenOrders: r.sampleOpenOrders(), ParkedStepCount: records.ParkedSteps, FaultyLedgers: r.ledger.FaultyLedgers(),
+			Channels: r.listChannelBacklogs(), OpenOrderCount: openOrderCount,
+			OpenOrders: openOrders, ParkedStepCount: records.ParkedSteps, FaultyLedgers: r.ledger.FaultyLedgers(),
 		})
 	})
 }
@@ -46,14 +47,15 @@ func (r *Replica) listChannelBacklogs() []api.ChannelBacklog {
 	return backlogs
 }
 
-func (r *Replica) sampleOpenOrders() []api.OpenOrder {
-	var orders []api.OpenOrder
+// sampleOpenOrders returns some open orders and the count of all. Past maxScannedOpenOrders
+// waiting orders, that count includes refused ones that are kept until their deadline.
+func (r *Replica) sampleOpenOrders(records ledger.RecordCounts) (orders []api.OpenOrder, count int) {
 	r.ledger.ScanOpenExports(0, func(export ledger.OpenExport) bool {
 		orders = append(orders, api.OpenOrder{OrderID: export.OrderID, WaitsFor: api.WaitDecision, Ledgers: label.NewSet(export.Destination)})
 		return len(orders) < maxScannedOpenOrders
 	})
 	exportCount := len(orders)
-	r.ledger.ScanWaitingOrders(0, func(waiting ledger.WaitingOrder) bool {
+	_, isComplete := r.ledger.ScanWaitingOrders(0, func(waiting ledger.WaitingOrder) bool {
 		order := api.OpenOrder{OrderID: waiting.OrderID, WaitsFor: api.WaitOtherOrder}
 		if !waiting.MissingSources.IsEmpty() {
 			order.WaitsFor, order.Ledgers = api.WaitExport, waiting.MissingSources
@@ -63,7 +65,10 @@ func (r *Replica) sampleOpenOrders() []api.OpenOrder {
 		orders = append(orders, order)
 		return len(orders) < exportCount+maxScannedOpenOrders
 	})
+	if isComplete {
+		records.WaitingOrders = len(orders) - exportCount
+	}
 	// An order ID starts with its deadline.
 	slices.SortFunc(orders, func(a, b api.OpenOrder) int { return bytes.Compare(a.OrderID[:], b.OrderID[:]) })
-	return orders[:min(len(orders), api.MaxOpenOrders)]
+	return orders[:min(len(orders), api.MaxOpenOrders)], records.OpenExports + records.WaitingOrders
 }
