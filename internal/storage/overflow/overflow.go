@@ -4,15 +4,16 @@ package overflow
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -25,29 +26,45 @@ const (
 // none of Pebble's memory, files and goroutines. It is safe for concurrent use.
 type Database struct {
 	path       string
+	fileSystem vfs.FS
 	openOnce   func() (*pebble.DB, error)
 	database   atomic.Pointer[pebble.DB]
-	flushError atomic.Pointer[error]
+	// failure ends with Pebble's first background error as its cause.
+	failure       context.Context
+	recordFailure context.CancelCauseFunc
 }
 
 // New deletes the directory at path and returns an empty Database that will use
 // it. The caller must hold the lock of the enclosing data directory.
-func New(path string) (*Database, error) {
-	d := &Database{path: path}
+func New(path string) (*Database, error) { return newDatabase(vfs.Default, path) }
+
+func newDatabase(fileSystem vfs.FS, path string) (*Database, error) {
+	d := &Database{path: path, fileSystem: fileSystem}
+	d.failure, d.recordFailure = context.WithCancelCause(context.Background())
 	d.openOnce = sync.OnceValues(d.openPebble)
-	return d, os.RemoveAll(path)
+	return d, fileSystem.RemoveAll(path)
 }
 
-// errorLogger drops Pebble's informational messages.
-type errorLogger struct{ pebble.Logger }
+// errorLogger drops Pebble's informational messages, and adds the path to fatal ones.
+type errorLogger struct {
+	pebble.Logger
+	path string
+}
 
 func (errorLogger) Infof(string, ...any) {}
 
+func (l errorLogger) Fatalf(format string, arguments ...any) {
+	l.Logger.Fatalf("overflow database %s: %s", l.path, fmt.Sprintf(format, arguments...))
+}
+
 func (d *Database) openPebble() (*pebble.DB, error) {
+	// Pebble would let every local user read the directory.
+	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
+		return nil, err
+	}
 	options := &pebble.Options{
-		DisableWAL: true, MemTableSize: memTableBytes, CacheSize: blockCacheBytes, Logger: errorLogger{pebble.DefaultLogger},
-		// Pebble retries a failed flush, and would in the end block writes instead of failing them.
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) { d.flushError.CompareAndSwap(nil, &err) }},
+		FS: d.fileSystem, DisableWAL: true, MemTableSize: memTableBytes, CacheSize: blockCacheBytes, Logger: errorLogger{pebble.DefaultLogger, d.path},
+		EventListener: &pebble.EventListener{BackgroundError: d.recordFailure},
 	}
 	// Higher levels inherit both settings. The records are mostly hashes, which do not compress.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
@@ -55,6 +72,28 @@ func (d *Database) openPebble() (*pebble.DB, error) {
 	database, err := pebble.Open(d.path, options)
 	d.database.Store(database)
 	return database, err
+}
+
+func (d *Database) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("overflow database %s: %w", d.path, err)
+}
+
+// runUntilFailure abandons call at the first background error. Pebble retries a
+// failed flush without end, and blocks its callers instead of failing them.
+func (d *Database) runUntilFailure(call func() error) error {
+	result := make(chan error, 1)
+	if d.failure.Err() == nil {
+		go func() { result <- call() }()
+	}
+	select {
+	case err := <-result:
+		return d.wrapError(err)
+	case <-d.failure.Done():
+		return d.wrapError(context.Cause(d.failure))
+	}
 }
 
 // Get implements table.Overflow.
@@ -76,11 +115,8 @@ func (d *Database) Get(key []byte) (value []byte, found bool, err error) {
 // Apply implements table.Overflow.
 func (d *Database) Apply(keys, values [][]byte) error {
 	database, err := d.openOnce()
-	if failure := d.flushError.Load(); failure != nil {
-		err = *failure
-	}
 	if err != nil {
-		return fmt.Errorf("overflow database %s: %w", d.path, err)
+		return d.wrapError(err)
 	}
 	batch := database.NewBatch()
 	for index := 0; index < len(keys) && err == nil; index++ {
@@ -90,16 +126,17 @@ func (d *Database) Apply(keys, values [][]byte) error {
 			err = batch.Set(keys[index], values[index], nil)
 		}
 	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	if err != nil {
+		return errors.Join(err, batch.Close())
 	}
-	return errors.Join(err, batch.Close())
+	return d.runUntilFailure(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
 }
 
 // DeleteRange implements table.Overflow.
 func (d *Database) DeleteRange(start, end []byte) error {
 	if database := d.database.Load(); database != nil {
-		return database.DeleteRange(start, end, pebble.NoSync)
+		start, end := bytes.Clone(start), bytes.Clone(end) // An abandoned call still uses them.
+		return d.runUntilFailure(func() error { return database.DeleteRange(start, end, pebble.NoSync) })
 	}
 	return nil
 }
@@ -124,10 +161,11 @@ func (d *Database) NewView() (scan func(start, end []byte, visit func(key, value
 	return scan, func() { _ = snapshot.Close() } // Snapshot.Close always returns nil.
 }
 
-// Close closes the database. Its views must have been released.
+// Close closes the database. Its views must have been released. After a background
+// error it returns that error, and only the end of the process stops Pebble.
 func (d *Database) Close() error {
 	if database := d.database.Swap(nil); database != nil {
-		return database.Close()
+		return d.runUntilFailure(database.Close)
 	}
 	return nil
 }

@@ -57,8 +57,10 @@ func TestMatchesMemoryOverflowAndStartsEmpty(t *testing.T) {
 		if !bytes.Equal(runWorkload(t, database), expected) {
 			t.Fatal("reads or snapshots differ from those with the in-memory overflow")
 		}
-		if _, err := os.Stat(path); err != nil {
+		if info, err := os.Stat(path); err != nil {
 			t.Fatalf("the workload spilled nothing: %v", err)
+		} else if info.Mode().Perm() != 0o700 {
+			t.Errorf("directory mode is %v, expected access for the owner only", info.Mode())
 		}
 		if err := database.Close(); err != nil {
 			t.Fatal(err)
