@@ -31,13 +31,25 @@ var errorsByCode = map[api.ErrorCode]error{
 	api.ErrorCode_PRUNED:            ErrPruned,
 }
 
-// convertError quotes the text of response, which a lying replica controls.
+// replicaError is formatted only on demand, because an overloaded ledger sends thousands per second.
+type replicaError struct {
+	class   error
+	replica proof.ReplicaID
+	text    string
+}
+
+// Error quotes the text, which a lying replica controls.
+func (e *replicaError) Error() string {
+	return fmt.Sprintf("%v: replica %v: %.1000q", e.class, e.replica, e.text)
+}
+func (e *replicaError) Unwrap() error { return e.class }
+
 func convertError(replica proof.ReplicaID, response *api.Error) error {
 	class, known := errorsByCode[response.Code]
 	if !known {
 		class = ErrUnavailable
 	}
-	return fmt.Errorf("%w: replica %v: %.1000q", class, replica, response.Text)
+	return &replicaError{class, replica, response.Text}
 }
 
 // isPermanent reports whether a retry cannot change an honest replica's err.

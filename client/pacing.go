@@ -8,6 +8,8 @@ const (
 	// maxLingerFactor bounds the linger as a multiple of Config.Linger.
 	maxLingerFactor   = 10
 	minSilenceTimeout = 300 * time.Millisecond
+	// After each maxBroadcastDelay an entry goes to one more replica whatever the budget.
+	maxBroadcastDelay = 10 * time.Second
 	// An estimate without a new sample for estimateLifetime is forgotten.
 	estimateLifetime = 5 * time.Second
 	// maxLatencySample keeps one outage from dominating an estimate.
@@ -87,9 +89,10 @@ func (p *pacer) getSilenceTimeout(isWatch bool) time.Duration {
 	return clampDuration(3*latency, minSilenceTimeout, 2*time.Second)
 }
 
-// getBroadcastDelay returns when an entry goes to all replicas whatever the budget.
+// getBroadcastDelay returns how long an entry waits at a responsive replica
+// before the budget is spent on asking all.
 func (p *pacer) getBroadcastDelay() time.Duration {
-	return clampDuration(5*max(p.acceptance.average, p.outcome.average), 3*time.Second, 10*time.Second)
+	return clampDuration(5*max(p.acceptance.average, p.outcome.average), 3*time.Second, maxBroadcastDelay)
 }
 
 func (p *pacer) addRetryBudget(amount float64) {

@@ -197,7 +197,10 @@ func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte
 	}
 	if len(views) == len(batch.entries) {
 		batch.answers[replica.id.Index] = views
-		batch.answered.add(replica)
+		// The last answer of the quorum could be a liar's, who would inflate the estimate.
+		if batch.answered.add(replica); batch.answered.count() == proof.QuorumSize-proof.MaxFaultyReplicas {
+			s.pacer.read.addSample(batch.sentAt, s.now)
+		}
 	} else {
 		batch.failed.add(replica)
 		batch.lastError = err

@@ -145,7 +145,7 @@ func (s *session) explainDelay(lastError error) error { return cmp.Or(lastError,
 // queueEntry adds entry to the next batch for replica, unless replica is
 // disconnected or its queue is full. It passes linger to scheduleFlush.
 func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger time.Duration) (isQueued bool) {
-	if replica.err != nil || len(replica.queued) > maxQueuedBytes {
+	if !replica.canQueue() {
 		return false
 	}
 	if replica.queued == nil {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -37,6 +36,8 @@ type stream struct {
 	latestAcceptedStart time.Duration
 }
 
+func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQueuedBytes }
+
 // maintainStream reconnects to replica until the client is closed.
 func (s *session) maintainStream(replica *stream) {
 	for errorCount := 0; ; errorCount++ {
@@ -45,7 +46,7 @@ func (s *session) maintainStream(replica *stream) {
 		if cause.Code() == codes.Unauthenticated {
 			class = ErrUnauthenticated
 		}
-		s.handleConnectionState(replica, fmt.Errorf("%w: replica %v: %.1000q", class, replica.id, cause.Message()))
+		s.handleConnectionState(replica, &replicaError{class, replica.id, cause.Message()})
 		if time.Since(startedAt) > maxBackoff {
 			errorCount = 0
 		}

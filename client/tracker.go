@@ -3,21 +3,11 @@ package client
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-)
-
-const (
-	// The delay after an error doubles from minBackoff to maxBackoff.
-	minBackoff = 100 * time.Millisecond
-	maxBackoff = 2 * time.Second
-	// maxOverloadRetries bounds the retries to a leader that claims overload
-	// before the followers are asked to enforce the request.
-	maxOverloadRetries = 4
 )
 
 // tracker follows one operation at one ledger.
@@ -35,6 +25,7 @@ type tracker struct {
 	expired  replicaSet // claim that the order expired without a record
 	pruned   replicaSet // claim that their archive no longer covers the order
 	invalid  replicaSet // claim a permanent error
+	skipped  replicaSet // have failed or timed out, and are asked last
 
 	broadcast bool
 	// overdueWatcher is replaced if another replica then has the outcome first.
@@ -42,11 +33,6 @@ type tracker struct {
 	errorCount         int32
 	lastError          error
 	startedAt, retryAt time.Duration
-}
-
-func computeBackoff(errorCount int) time.Duration {
-	limit := min(minBackoff<<min(errorCount, 8), maxBackoff)
-	return limit/2 + rand.N(limit/2)
 }
 
 func (s *session) addTracker(added tracker) {
@@ -59,61 +45,6 @@ func (s *session) addTracker(added tracker) {
 	if s.advanceTracker(t); t.sent != 0 && !t.broadcast {
 		t.idleUntil = s.now + s.pacer.getSilenceTimeout(t.isWatch)
 	}
-}
-
-// advanceTracker ends t or sends it to the replicas that are due: at first only
-// to the primary, which is the leader or the watcher, and on a delay to all.
-func (s *session) advanceTracker(t *tracker) {
-	t.idleUntil = 0
-	switch {
-	case t.completed.Load():
-		s.trackers.deleteTracker(t)
-		return
-	case t.ctx.Err() != nil:
-		s.completeTracker(t, &outcomeResult{outcome: Outcome{Cause: s.explainDelay(t.lastError)}})
-		return
-	case s.fatalError != nil:
-		s.completeTracker(t, &outcomeResult{err: s.fatalError})
-		return
-	case t.accepted.hasHonestReplica() || s.now < t.retryAt:
-		return
-	}
-	primary := s.getLeader()
-	if t.isWatch {
-		primary = s.getWatcher()
-	}
-	age := s.now - t.startedAt
-	switch isOverdue := age > s.pacer.getBroadcastDelay(); {
-	case t.broadcast:
-		if isOverdue && s.pacer.spendRetryBudget() { // A replica may have dropped the entry.
-			t.sent, t.startedAt = t.accepted|t.expired, s.now
-		}
-	case primary.err != nil || isOverdue:
-		t.broadcast, t.startedAt = true, s.now
-		if t.isWatch {
-			t.overdueWatcher.add(primary)
-		}
-	default:
-		if t.sent == 0 || age > s.pacer.getSilenceTimeout(t.isWatch) && t.accepted == 0 && !t.sent.contains(primary) {
-			s.sendTracker(t, primary) // It is new, or another replica has become the primary.
-			return
-		}
-		if t.broadcast = s.isStarved(t, primary, age) && s.pacer.spendRetryBudget(); !t.broadcast {
-			return
-		}
-	}
-	for _, replica := range s.streams {
-		if !t.sent.contains(replica) {
-			s.sendTracker(t, replica)
-		}
-	}
-}
-
-// isStarved reports whether primary has been silent, or has accepted much later requests than t.
-func (s *session) isStarved(t *tracker, primary *stream, age time.Duration) bool {
-	timeout := s.pacer.getSilenceTimeout(t.isWatch)
-	return age > timeout && t.accepted == 0 &&
-		(s.now-primary.decidedAt > timeout || !t.isWatch && primary.latestAcceptedStart-t.startedAt > timeout)
 }
 
 func (s *session) sendTracker(t *tracker, replica *stream) {
@@ -217,30 +148,5 @@ func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
 	if t != nil && t.operation != nil {
 		t.broadcast = true
 		s.advanceTracker(t)
-	}
-}
-
-func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
-	if !t.sent.contains(replica) {
-		return // Unsolicited errors must not extend the backoff.
-	}
-	t.lastError, t.idleUntil = err, 0
-	if isPermanent(err) {
-		if t.invalid.add(replica); t.invalid.hasHonestReplica() {
-			s.completeTracker(t, &outcomeResult{err: err})
-			return
-		}
-	}
-	if !errors.Is(err, ErrOverloaded) || t.errorCount >= maxOverloadRetries {
-		t.broadcast = true
-		s.advanceTracker(t)
-	}
-	t.sent.remove(replica)
-	if s.now >= t.retryAt {
-		t.retryAt = s.now + computeBackoff(int(t.errorCount))
-		t.errorCount++
-	}
-	if !t.broadcast {
-		t.startedAt = t.retryAt
 	}
 }
