@@ -51,6 +51,37 @@ func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, enco
 	return nil
 }
 
+// ParseTransfer is Parse without the hashing, which it leaves to hasher. It reports false,
+// and adds nothing, unless encoded is an Export or Settle of a single transfer whose step
+// is valid. OrderID, all digests and the output's Origin are undefined afterwards.
+func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *receipt.TransferHasher) bool {
+	if kind := PeekKind(encoded); kind != KindExport && kind != KindSettle {
+		return false
+	}
+	reader := codec.NewReader(encoded)
+	s.decode(&reader, false)
+	if s.Author = author; reader.Finish() != nil || !s.Order.IsComplete() || !s.Order.IsSingleTransfer() || s.validate() != nil {
+		return false
+	}
+	if s.buildSteps(); s.Steps[0].Err != nil {
+		return false
+	}
+	var output *receipt.State
+	if s.Kind == KindSettle {
+		output = &s.Steps[0].Outputs[0]
+	}
+	hasher.AddTransfer(network, &s.Order.Order, &s.States[0], output)
+	return true
+}
+
+// SelectStepDigests returns the Digests of a statement that ParseTransfer has accepted.
+func SelectStepDigests(kind Kind, digests *receipt.TransferDigests) (consumed, produced receipt.Digest) {
+	if kind == KindSettle {
+		return digests.Transit, digests.Output
+	}
+	return digests.Input, digests.Transit
+}
+
 // Digests returns the digests of all the steps of s, for Reload.
 func (s *Statement) Digests() []receipt.Digest { return s.digests }
 

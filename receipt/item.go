@@ -124,10 +124,12 @@ func (i *Item) validate(ledgerCount int) error {
 func (i *Item) computeLeafHash() merkle.Hash {
 	if i.Type != Transfer {
 		// A larger stack buffer keeps a ten-way merge or split off the heap.
-		return hashing.Sum256(i.AppendTo(append(make([]byte, 0, 1<<10), itemTag...)))
+		return hashing.Sum256(i.appendHashInput(make([]byte, 0, 1<<10)))
 	}
-	return hashing.Sum256(i.AppendTo(append(make([]byte, 0, hashBufferSize), itemTag...)))
+	return hashing.Sum256(i.appendHashInput(make([]byte, 0, hashBufferSize)))
 }
+
+func (i *Item) appendHashInput(buffer []byte) []byte { return i.AppendTo(append(buffer, itemTag...)) }
 
 // AppendTo appends the canonical encoding of i.
 func (i *Item) AppendTo(buffer []byte) []byte {

@@ -82,9 +82,12 @@ func (h *OrderHeader) Decode(reader *codec.Reader) {
 }
 
 func (h *OrderHeader) computeOrderID(network NetworkID, itemCount int, root merkle.Hash) OrderID {
-	buffer := append(append(make([]byte, 0, hashBufferSize), orderTag...), network[:]...)
-	buffer = append(codec.AppendCount(h.AppendTo(buffer), itemCount), root[:]...)
-	return NewOrderID(h.Deadline, hashing.Sum256(buffer))
+	return NewOrderID(h.Deadline, hashing.Sum256(h.appendHashInput(make([]byte, 0, hashBufferSize), &network, itemCount, &root)))
+}
+
+func (h *OrderHeader) appendHashInput(buffer []byte, network *NetworkID, itemCount int, root *merkle.Hash) []byte {
+	buffer = append(append(buffer, orderTag...), network[:]...)
+	return append(codec.AppendCount(h.AppendTo(buffer), itemCount), root[:]...)
 }
 
 // Order is an atomic set of items with one destination.

@@ -84,8 +84,10 @@ func (s *State) Equal(other *State) bool {
 
 // Digest returns the hash of all fields of s.
 func (s *State) Digest() Digest {
-	return hashing.Sum256(s.AppendTo(append(make([]byte, 0, hashBufferSize), stateTag...)))
+	return hashing.Sum256(s.appendHashInput(make([]byte, 0, hashBufferSize)))
 }
+
+func (s *State) appendHashInput(buffer []byte) []byte { return s.AppendTo(append(buffer, stateTag...)) }
 
 // AsInput returns the order input that s matches.
 func (s *State) AsInput() Input {
@@ -146,8 +148,12 @@ func DeriveID(orderID OrderID, position Position) ID {
 // TransitDigest returns the digest that an Export produces from the state
 // digest of the input at position. The destination holds it.
 func TransitDigest(stateDigest Digest, orderID OrderID, position Position) Digest {
-	buffer := append(append(make([]byte, 0, 96), transitTag...), stateDigest[:]...)
-	return hashing.Sum256(position.appendTo(append(buffer, orderID[:]...)))
+	return hashing.Sum256(appendTransitInput(make([]byte, 0, 96), &stateDigest, &orderID, position))
+}
+
+func appendTransitInput(buffer []byte, stateDigest *Digest, orderID *OrderID, position Position) []byte {
+	buffer = append(append(buffer, transitTag...), stateDigest[:]...)
+	return position.appendTo(append(buffer, orderID[:]...))
 }
 
 // ReturnedDigest returns the digest that a Return produces from transit. The source holds it.

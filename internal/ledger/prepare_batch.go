@@ -56,6 +56,8 @@ type workspace struct {
 	message    preparedMessage
 	request    message.Request
 	signatures signatureBatch
+	hasher     receipt.TransferHasher
+	unhashed   []unhashedTransfer
 }
 
 var (
@@ -88,9 +90,14 @@ func (p *preparer) PrepareBatches(batches []PreparedBatch) {
 		batch := &batches[index]
 		batch.arena, batch.firstIndex, batch.ownsArena = arena, len(arena.summaries), index == 0
 		for _, encoded := range batch.Encoded {
+			itemStart, messageIndex := len(work.signatures.items), len(arena.summaries)
 			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch.Sender, encoded))
+			if arena.summaries[messageIndex].isSingleTransfer {
+				work.deferTransfer(messageIndex, itemStart, arena.storeDigests)
+			}
 		}
 	}
+	work.hashTransfers(arena.storeDigests)
 	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
 		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
 		arena.summaries[use.inputIndex].isSingleTransfer = false
@@ -99,7 +106,10 @@ func (p *preparer) PrepareBatches(batches []PreparedBatch) {
 
 func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author label.LedgerID, encoded []byte) messageSummary {
 	m := &work.message
-	if p.parseMessage(m, author, encoded) != nil {
+	isTransfer := m.ParseTransfer(p.genesis.Network, author, encoded, &work.hasher)
+	if isTransfer {
+		p.assignRoles(m, encoded)
+	} else if p.parseMessage(m, author, encoded) != nil {
 		return messageSummary{kind: m.Kind, isMalformed: true}
 	}
 	p.addExportSignatures(&work.signatures, m, len(arena.summaries))
@@ -115,12 +125,18 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author l
 	if m.Kind == message.KindConfirm {
 		arena.digests = append(arena.digests, m.Transit)
 	}
-	if (m.Kind == message.KindExport || m.Kind == message.KindSettle) && m.Order.IsComplete() && isSingleTransfer(&m.Order.Order) {
-		summary.isSingleTransfer = m.Steps[0].Err == nil
+	if summary.isSingleTransfer = isTransfer; isTransfer {
 		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
 	}
 	summary.digestEnd = uint32(len(arena.digests))
 	return summary
+}
+
+func (a *batchArena) storeDigests(messageIndex int, digests *receipt.TransferDigests) {
+	summary := &a.summaries[messageIndex]
+	stored := a.digests[summary.digestStart:summary.digestEnd]
+	stored[0] = receipt.Digest(digests.OrderID)
+	stored[1], stored[2] = message.SelectStepDigests(summary.kind, digests)
 }
 
 func (b *PreparedBatch) getSummary(index int) *messageSummary {

@@ -33,7 +33,7 @@ type PreparedRequest struct {
 	body          *requestBody
 	firstInputID  receipt.ID
 	highestLedger label.LedgerID // that an order names
-	// firstStepDigests are the state digest and the transit digest of an order's first input.
+	// firstStepDigests are the state digest and the transit digest of a single transfer.
 	firstStepDigests [2]receipt.Digest
 }
 
@@ -63,16 +63,31 @@ func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequ
 	requests := make([]PreparedRequest, len(encoded))
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
+	storeDigests := func(index int, digests *receipt.TransferDigests) {
+		requests[index].ID, requests[index].firstStepDigests = digests.OrderID, [2]receipt.Digest{digests.Input, digests.Transit}
+	}
 	for index := range requests {
 		request, decoded := &requests[index], &work.request
 		if request.Encoded, request.body = encoded[index], orderBody; !bytes.HasPrefix(request.Encoded, []byte{byte(message.RequestOrder)}) {
 			request.body = new(requestBody)
 			decoded = &request.body.Request
 		}
+		if request.Err = decoded.Parse(request.Encoded); request.Err != nil {
+			continue
+		}
+		isTransfer, itemStart := decoded.Order.IsSingleTransfer(), len(work.signatures.items)
+		if !isTransfer {
+			request.ID = decoded.ComputeID(p.genesis.Network)
+		}
 		if request.Err = p.prepareRequest(request, decoded, verify); request.Err == nil && verify {
 			request.Err = p.addRequestSignatures(&work.signatures, request.ID, decoded, index)
 		}
+		if isTransfer {
+			work.hasher.AddTransfer(p.genesis.Network, &decoded.Order, nil, nil)
+			work.deferTransfer(index, itemStart, storeDigests)
+		}
 	}
+	work.hashTransfers(storeDigests)
 	items := work.signatures.items
 	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
 		request := &requests[use.inputIndex]
@@ -83,10 +98,6 @@ func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequ
 }
 
 func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Request, verify bool) error {
-	if err := decoded.Parse(request.Encoded); err != nil {
-		return err
-	}
-	request.ID = decoded.ComputeID(p.genesis.Network)
 	if err := decoded.Validate(label.MaxLedgers); err != nil {
 		return err
 	}
@@ -95,9 +106,7 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 		if countInputs(order, p.id) == 0 {
 			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, order.Sources(), p.id)
 		}
-		first := &order.Items[0].Inputs[0]
-		request.firstInputID, request.highestLedger = first.ID, order.Header.Destination
-		request.firstStepDigests = [2]receipt.Digest{first.Digest, receipt.TransitDigest(first.Digest, request.ID, receipt.Position{})}
+		request.firstInputID, request.highestLedger = order.Items[0].Inputs[0].ID, order.Header.Destination
 		for _, input := range order.Inputs {
 			request.highestLedger = max(request.highestLedger, input.Source)
 		}

@@ -1,0 +1,109 @@
+package receipt
+
+import (
+	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/hashing"
+	"github.com/tevora-clearing/tessera/internal/merkle"
+)
+
+// IsSingleTransfer reports whether o has exactly one item, a Transfer of one input.
+func (o *Order) IsSingleTransfer() bool {
+	return len(o.Items) == 1 && o.Items[0].Type == Transfer && len(o.Items[0].Inputs) == 1
+}
+
+// TransferDigests are the hashes of an order with a single transfer.
+type TransferDigests struct {
+	OrderID OrderID
+	// Output is zero unless AddTransfer got an output state.
+	Input, Transit, Output Digest
+}
+
+// TransferHasher computes the digests of many single transfers together. Each digest of
+// a transfer covers the previous one, so only different transfers can share vector
+// lanes. The zero value is ready for use, and its memory is reused.
+type TransferHasher struct {
+	inputs, items, headers, transits, outputs hashInputList
+	transfers                                 []pendingTransfer
+	results                                   []TransferDigests
+}
+
+type pendingTransfer struct {
+	deadline            Timestamp
+	hasInput, hasOutput bool
+}
+
+// AddTransfer copies an order for which IsSingleTransfer is true. Unless it is nil, input
+// replaces the Digest of the order's input, and output gets the order's Origin.
+func (h *TransferHasher) AddTransfer(network NetworkID, order *Order, input, output *State) {
+	h.transfers = append(h.transfers, pendingTransfer{order.Header.Deadline, input != nil, output != nil})
+	if input != nil {
+		h.inputs.addInput(input.appendHashInput(h.inputs.buffer))
+	}
+	h.items.addInput(order.Items[0].appendHashInput(h.items.buffer))
+	h.headers.addInput(order.Header.appendHashInput(h.headers.buffer, &network, 1, &merkle.Hash{}))
+	if output != nil {
+		h.outputs.addInput(output.appendHashInput(h.outputs.buffer))
+	}
+}
+
+// ComputeDigests removes the added transfers and returns their digests, which are valid
+// until the next call.
+func (h *TransferHasher) ComputeDigests() []TransferDigests {
+	h.results = codec.Resize(h.results, len(h.transfers))
+	digests := h.inputs.computeDigests()
+	for index, transfer := range h.transfers {
+		// An encoded item ends with its input's Digest and Owner.
+		inputDigest := (*Digest)(h.items.getSuffix(index, len(Digest{})+len(PublicKey{})))
+		if transfer.hasInput {
+			*inputDigest, digests = digests[0], digests[1:]
+		}
+		h.results[index].Input, h.results[index].Output = *inputDigest, Digest{}
+	}
+	for index, root := range h.items.computeDigests() {
+		*(*merkle.Hash)(h.headers.getSuffix(index, len(root))) = root
+	}
+	outputIndex := 0
+	for index, hash := range h.headers.computeDigests() {
+		result := &h.results[index]
+		result.OrderID = NewOrderID(h.transfers[index].deadline, hash)
+		h.transits.addInput(appendTransitInput(h.transits.buffer, &result.Input, &result.OrderID, Position{}))
+		if h.transfers[index].hasOutput {
+			*(*Origin)(h.outputs.getSuffix(outputIndex, len(Origin{}))) = result.OrderID.Origin()
+			outputIndex++
+		}
+	}
+	digests = h.outputs.computeDigests()
+	for index, transit := range h.transits.computeDigests() {
+		if h.results[index].Transit = transit; h.transfers[index].hasOutput {
+			h.results[index].Output, digests = digests[0], digests[1:]
+		}
+	}
+	h.transfers = h.transfers[:0]
+	return h.results
+}
+
+// hashInputList holds hash inputs that have the same domain tag.
+type hashInputList struct {
+	buffer []byte
+	// inputs omit their first byte, which Sum256Batch takes separately.
+	inputs  [][]byte
+	digests [][32]byte
+}
+
+// addInput takes l.buffer with one more input appended.
+func (l *hashInputList) addInput(extended []byte) {
+	l.inputs, l.buffer = append(l.inputs, extended[len(l.buffer)+1:]), extended
+}
+
+func (l *hashInputList) getSuffix(index, size int) []byte {
+	return l.inputs[index][len(l.inputs[index])-size:]
+}
+
+// computeDigests hashes and removes the inputs.
+func (l *hashInputList) computeDigests() [][32]byte {
+	if l.digests = codec.Resize(l.digests, len(l.inputs)); len(l.inputs) > 0 {
+		hashing.Sum256Batch(l.digests, l.buffer[0], l.inputs)
+	}
+	l.buffer, l.inputs = l.buffer[:0], l.inputs[:0]
+	return l.digests
+}
