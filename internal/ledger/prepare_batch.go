@@ -28,6 +28,10 @@ type PreparedBatch struct {
 // lines, and decoding it again into one reused value costs less than loading
 // them (journal/ledger-speed.md).
 type batchArena struct {
+	// fill computes the other fields, under fillOnce.
+	fill     func()
+	fillOnce sync.Once
+
 	summaries []messageSummary
 	digests   []receipt.Digest
 	// unsignedSteps maps a message's index to its steps whose signature is invalid.
@@ -71,6 +75,7 @@ var (
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
 		arena.summaries, arena.digests = arena.summaries[:0], arena.digests[:0]
+		arena.fill, arena.fillOnce = nil, sync.Once{}
 		clear(arena.unsignedSteps)
 		arenaPool.Put(arena)
 	}
@@ -80,15 +85,26 @@ func (b *PreparedBatch) Release() {
 // PrepareBatches hashes the Encoded messages of each batch, whose exported
 // fields the caller has set, and verifies all their signatures in one call.
 // Replay must call it too: an invalid signature changes what a block does.
-func (p *preparer) PrepareBatches(batches []PreparedBatch) {
-	if len(batches) == 0 {
-		return
+func (p *preparer) PrepareBatches(batches []PreparedBatch) { p.DeferBatches(batches)() }
+
+// DeferBatches is PrepareBatches at the first use of one of batches, or at an
+// earlier call of prepare. Any thread may call prepare, until Release.
+func (p *preparer) DeferBatches(batches []PreparedBatch) (prepare func()) {
+	arena, messageCount := arenaPool.Get().(*batchArena), 0
+	for index := range batches {
+		batch := &batches[index]
+		batch.arena, batch.firstIndex, batch.ownsArena = arena, messageCount, index == 0
+		messageCount += len(batch.Encoded)
 	}
-	arena, work := arenaPool.Get().(*batchArena), workspacePool.Get().(*workspace)
+	arena.fill = func() { p.fillArena(arena, batches) }
+	return func() { arena.fillOnce.Do(arena.fill) }
+}
+
+func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
+	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
 	for index := range batches {
 		batch := &batches[index]
-		batch.arena, batch.firstIndex, batch.ownsArena = arena, len(arena.summaries), index == 0
 		for _, encoded := range batch.Encoded {
 			itemStart, messageIndex := len(work.signatures.items), len(arena.summaries)
 			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch.Sender, encoded))
@@ -140,6 +156,7 @@ func (a *batchArena) storeDigests(messageIndex int, digests *receipt.TransferDig
 }
 
 func (b *PreparedBatch) getSummary(index int) *messageSummary {
+	b.arena.fillOnce.Do(b.arena.fill)
 	return &b.arena.summaries[b.firstIndex+index]
 }
 

@@ -39,7 +39,6 @@ func (r *Replica) executeBlock(block *consensus.Block) proof.Header {
 		// A payload that does not decode executes as an empty one on every replica.
 		r.inputs, _ = r.decodeInputs(block.Payload, false)
 	}
-	r.prepareBatches(r.inputs)
 	header := proof.Header{
 		Network: r.config.Genesis.Network, Ledger: r.config.ID.Ledger, Epoch: r.ledger.KeyEpoch(),
 		Height: block.Height, Parent: block.Parent, Time: block.Time, InputsDigest: block.Hash(),
@@ -51,9 +50,11 @@ func (r *Replica) executeBlock(block *consensus.Block) proof.Header {
 
 	r.tables.Begin()
 	r.channels.BeginBlock(&r.committed.Header, block.Time)
-	batches := r.applyDeliveries(r.inputs)
-	context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: r.channels.Unresponsive(), RulesVersion: r.inputs.rulesVersion}
-	r.executor.ExecuteBlock(context, r.inputs.requests, batches, r.executed)
+	r.prepareBatches(r.inputs, func() {
+		batches := r.applyDeliveries(r.inputs)
+		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: r.channels.Unresponsive(), RulesVersion: r.inputs.rulesVersion}
+		r.executor.ExecuteBlock(context, r.inputs.requests, batches, r.executed)
+	})
 	header.ChannelsRoot = r.channels.FinishBlock()
 	r.recordBlockSize(block)
 

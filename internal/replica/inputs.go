@@ -20,8 +20,10 @@ type blockInputs struct {
 	requests     []ledger.PreparedRequest
 	deliveries   []*proof.Delivery
 	rulesVersion uint8
-	// batches holds every batch of every delivery, in order. It is nil until prepareBatches.
+	// batches holds every batch of every delivery, in order. It is nil until deferBatches.
 	batches []ledger.PreparedBatch
+	// preparations are the unfinished stateless work on batches, in chunks.
+	preparations []func()
 }
 
 // isFor reports whether i was made from the memory of payload.
@@ -87,27 +89,44 @@ func (r *Replica) prepareRequests(encoded [][]byte, verify bool) []ledger.Prepar
 	return requests
 }
 
-// prepareBatches decodes the channel messages of inputs, once.
-func (r *Replica) prepareBatches(inputs *blockInputs) {
+// prepareBatches finishes the stateless work on the channel messages of inputs.
+// It calls use meanwhile, which waits only for the messages that it reads.
+func (r *Replica) prepareBatches(inputs *blockInputs, use func()) {
+	r.deferBatches(inputs)
+	tasks := inputs.preparations
+	inputs.preparations = nil
+	// The thread of use needs the first chunk at once, so it prepares that itself.
+	r.host.RunParallel(max(len(tasks), 1), func(index int) {
+		if index < len(tasks) {
+			tasks[index]()
+		}
+		if index == 0 {
+			use()
+		}
+	})
+}
+
+// deferBatches sets inputs.batches and inputs.preparations, once.
+func (r *Replica) deferBatches(inputs *blockInputs) {
 	if inputs.batches != nil {
 		return
 	}
-	inputs.batches = make([]ledger.PreparedBatch, 0, 2*len(inputs.deliveries))
-	boundaries, messageCount := []int{0}, 0
+	batchCount := 0
+	for _, delivery := range inputs.deliveries {
+		batchCount += len(delivery.Batches)
+	}
+	inputs.batches = make([]ledger.PreparedBatch, 0, batchCount)
+	chunkStart, messageCount := 0, 0
 	for _, delivery := range inputs.deliveries {
 		for _, batch := range delivery.Batches {
-			if messageCount >= 2*parallelChunkSize {
-				boundaries, messageCount = append(boundaries, len(inputs.batches)), 0
-			}
-			messageCount += len(batch.Messages)
 			inputs.batches = append(inputs.batches, ledger.PreparedBatch{
 				Sender: delivery.Sender(), SendTime: batch.Time,
 				SenderHeight: delivery.Certified.Header.Height, Encoded: batch.Messages,
 			})
+			if messageCount += len(batch.Messages); messageCount >= 2*parallelChunkSize || len(inputs.batches) == batchCount {
+				inputs.preparations = append(inputs.preparations, r.ledger.DeferBatches(inputs.batches[chunkStart:]))
+				chunkStart, messageCount = len(inputs.batches), 0
+			}
 		}
 	}
-	boundaries = append(boundaries, len(inputs.batches))
-	r.host.RunParallel(len(boundaries)-1, func(chunk int) {
-		r.ledger.PrepareBatches(inputs.batches[boundaries[chunk]:boundaries[chunk+1]])
-	})
 }

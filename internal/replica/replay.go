@@ -72,7 +72,7 @@ func (r *Replica) prepareReplay(height uint64) *replayedBlock {
 // decodeCertifiedBlock is safe on any thread.
 func (r *Replica) decodeCertifiedBlock(block *consensus.Block) *blockInputs {
 	inputs, _ := r.decodeInputs(block.Payload, false) // A malformed payload executes as an empty one.
-	r.prepareBatches(inputs)
+	r.prepareBatches(inputs, func() {})
 	return inputs
 }
 

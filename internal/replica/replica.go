@@ -207,10 +207,6 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 	r.flushResponses()
 
 	next = min(next, r.advanceSnapshots(), r.advanceDetection(), r.maybeSweep(), r.maybePropose(), r.advanceStorage())
-	if r.inputs != nil {
-		// This overlaps the round trip that turns prepares into a lock.
-		r.prepareBatches(r.inputs)
-	}
 	r.startLookups()
 	r.flushResponses()
 	return min(next, r.getAdmissionTime(), r.core.NextTimer()), r.err

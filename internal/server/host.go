@@ -22,14 +22,17 @@ func (s *server) Respond(client replica.ClientID, batch *api.ResponseBatch) {
 	}
 }
 
-// RunParallel implements replica.Host. The caller works too, and waits only for
-// indexes that a worker has claimed, never for a worker that has no CPU yet.
+// RunParallel implements replica.Host. The caller starts with index 0, and waits only
+// for indexes that a worker has claimed, never for a worker that has no CPU yet.
 func (s *server) RunParallel(count int, work func(index int)) {
-	var nextIndex atomic.Int64
+	if count == 0 {
+		return
+	}
+	var lastIndex atomic.Int64
 	var unfinished sync.WaitGroup
-	unfinished.Add(count)
+	unfinished.Add(count - 1)
 	runWorker := func() {
-		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+		for index := lastIndex.Add(1); index < int64(count); index = lastIndex.Add(1) {
 			work(int(index))
 			unfinished.Done()
 		}
@@ -37,6 +40,7 @@ func (s *server) RunParallel(count int, work func(index int)) {
 	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
 		go runWorker()
 	}
+	work(0)
 	runWorker()
 	unfinished.Wait()
 }
