@@ -27,7 +27,7 @@ const (
 func MakeDishonest(config *replica.Config, host replica.Host, signers [proof.ReplicaCount]signature.Signer) replica.Host {
 	liar := &dishonestLedger{Host: host, id: config.ID.Ledger, network: config.Genesis.Network, signers: signers}
 	config.NewExecutor = func(honest *ledger.Ledger, store *table.Store) replica.Executor {
-		liar.honest, liar.settings, liar.withheld = honest, store.NewBlobTable("lie_settings", 1), store.NewQueue("withheld_messages")
+		liar.honest, liar.settings, liar.withheld = honest, store.NewBlobTable("lie_settings", 1), store.NewBlobTable("withheld_messages", 8)
 		return liar
 	}
 	return liar
@@ -43,7 +43,7 @@ type dishonestLedger struct {
 
 	honest   *ledger.Ledger
 	settings *table.Table
-	withheld *table.Queue // receiver, message
+	withheld *table.Table // receiver and message, by index from 0
 }
 
 // lieSettings is the replicated state that lies change.
@@ -88,9 +88,12 @@ func (d *dishonestLedger) applyLie(lie *Lie, block ledger.BlockContext) {
 		settings.Policy = *lie.Policy
 	}
 	if lie.Disclose {
-		for settings.forkVictims = (label.Set{}); d.withheld.Len() > 0; d.withheld.PopFront() {
-			entry := d.withheld.At(0)
+		settings.forkVictims = label.Set{}
+		for index := range uint64(d.withheld.Len()) {
+			key := binary.BigEndian.AppendUint64(nil, index)
+			entry, _ := d.withheld.Get(key)
 			d.Output.SendMessage(label.LedgerID(entry[0]), entry[1:], true)
+			d.withheld.Delete(key)
 		}
 	}
 	if !lie.ForkVictims.IsEmpty() {
@@ -135,7 +138,7 @@ func (d *dishonestLedger) SendMessage(to label.LedgerID, encoded []byte, urgent 
 			clear(sent.Labels)
 		}
 	case policy.WithholdFrom.Contains(to) && (sent.Kind.IsStatement() || sent.Kind == message.KindSettleNotice || sent.Kind == message.KindConfirm):
-		d.withheld.Push(append([]byte{byte(to)}, encoded...))
+		d.withheld.Put(binary.BigEndian.AppendUint64(nil, uint64(d.withheld.Len())), append([]byte{byte(to)}, encoded...))
 		return
 	}
 	d.Output.SendMessage(to, sent.AppendTo(nil), urgent)

@@ -11,7 +11,7 @@ func BenchmarkLargeTable(b *testing.B) {
 	const recordCount, blockSize = 5_000_000, 1000
 	store := NewStore(Options{})
 	defer store.Close()
-	table, queue := store.NewTable("receipts", 16, 64), store.NewQueue("outbox")
+	table := store.NewTable("receipts", 16, 64)
 	var key [16]byte
 	var value [64]byte
 	random := rand.New(rand.NewPCG(1, 0))
@@ -49,9 +49,6 @@ func BenchmarkLargeTable(b *testing.B) {
 	b.Run("update_during_snapshot", func(b *testing.B) {
 		defer store.Snapshot().Release()
 		runInBlocks(b.N, updateRandomRecord)
-	})
-	b.Run("push_pop", func(b *testing.B) {
-		runInBlocks(b.N, func(int) { queue.Push(value[:]); queue.PopFront() })
 	})
 	b.Run("take_snapshot", func(b *testing.B) {
 		for b.Loop() {

@@ -13,8 +13,7 @@ import (
 // fixture is a store with one table of each kind.
 type fixture struct {
 	*Store
-	maps   []*Table
-	queues []*Queue
+	maps []*Table
 }
 
 func newFixture() *fixture {
@@ -25,24 +24,18 @@ func newFixture() *fixture {
 			s.NewTable("fixed", 2, 900), s.NewTable("set", 2, 0), s.NewBlobTable("blob", 2),
 			s.NewTable("spilled set", 2, 0).SpillAbove(100), s.NewBlobTable("spilled blob", 2).SpillAbove(4000),
 		},
-		queues: []*Queue{s.NewQueue("queue"), s.NewQueue("spilled queue").SpillAbove(1000)},
 	}
 }
 
 // model is the expected contents of a fixture.
 type model struct {
-	maps      [5]map[string]string
-	queues    [2][]string
-	popCounts [2]uint64
+	maps [5]map[string]string
 }
 
 func (m model) cloneContents() model {
 	for index, records := range m.maps {
 		m.maps[index] = map[string]string{}
 		maps.Copy(m.maps[index], records)
-	}
-	for index := range m.queues {
-		m.queues[index] = slices.Clone(m.queues[index])
 	}
 	return m
 }
@@ -64,10 +57,10 @@ func generateValue(random *rand.Rand, size int) []byte {
 
 // generateWrite applies one random write to expected and returns it for fixtures.
 func generateWrite(t testing.TB, random *rand.Rand, layout *fixture, expected *model) func(*fixture) {
-	index, queueIndex := random.IntN(len(expected.maps)), random.IntN(len(expected.queues))
+	index := random.IntN(len(expected.maps))
 	key := makeModelKey(random.IntN(modelKeyCount))
-	switch choice := random.IntN(20); {
-	case choice < 10:
+	switch choice := random.IntN(3); {
+	case choice < 2:
 		value := generateValue(random, layout.maps[index].valueSize)
 		expected.maps[index][string(key)] = string(value)
 		return func(f *fixture) {
@@ -75,7 +68,7 @@ func generateWrite(t testing.TB, random *rand.Rand, layout *fixture, expected *m
 			f.maps[index].Prefetch(key)
 			f.maps[index].Put(key, value)
 		}
-	case choice < 15:
+	default:
 		_, isPresent := expected.maps[index][string(key)]
 		delete(expected.maps[index], string(key))
 		return func(f *fixture) {
@@ -83,14 +76,6 @@ func generateWrite(t testing.TB, random *rand.Rand, layout *fixture, expected *m
 				t.Fatalf("%s: Delete(%x) = %t, expected %t", f.maps[index].name, key, actual, isPresent)
 			}
 		}
-	case choice < 18 || len(expected.queues[queueIndex]) == 0:
-		value := generateValue(random, variableSize)
-		expected.queues[queueIndex] = append(expected.queues[queueIndex], string(value))
-		return func(f *fixture) { f.queues[queueIndex].Push(value) }
-	default:
-		expected.queues[queueIndex] = expected.queues[queueIndex][1:]
-		expected.popCounts[queueIndex]++
-		return func(f *fixture) { f.queues[queueIndex].PopFront() }
 	}
 }
 
@@ -117,15 +102,6 @@ func (f *fixture) checkContents(t *testing.T, expected model) {
 			if found != isPresent || string(value) != expectedValue {
 				t.Fatalf("%s: Get(%d) = %x, %t; expected %x, %t", table.name, number, value, found, expectedValue, isPresent)
 			}
-		}
-	}
-	for index, queue := range f.queues {
-		var actual []string
-		for position := range queue.Len() {
-			actual = append(actual, string(queue.At(position)))
-		}
-		if !slices.Equal(actual, expected.queues[index]) || queue.FirstSequence() != expected.popCounts[index] {
-			t.Fatalf("%s differs from the model", queue.values.name)
 		}
 	}
 }
@@ -241,7 +217,7 @@ func runModelTest(t *testing.T, random *rand.Rand) {
 			t.Fatalf("step %d: SizeBytes is %d, expected %d", step, subject.SizeBytes(), reference.SizeBytes())
 		}
 	}
-	if subject.maps[3].spilledCount == 0 || subject.maps[4].spilledCount == 0 || subject.queues[1].values.spilledCount == 0 {
+	if subject.maps[3].spilledCount == 0 || subject.maps[4].spilledCount == 0 {
 		t.Fatal("the workload left a spillable table without spilled records")
 	}
 }

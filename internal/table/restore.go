@@ -171,7 +171,9 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 		if actual, expected := reader.ReadBytes(), layout.appendDeclaration(nil); !bytes.Equal(actual, expected) {
 			reader.Failf("table %d is declared as %.80q, expected %q", id, actual, expected)
 		}
-		target.firstSequence = reader.ReadUvarint()
+		if reserved := reader.ReadUint8(); reserved != 0 {
+			reader.Failf("reserved byte of table %d is %d, expected 0", id, reserved)
+		}
 		r.expectedSpilledCounts = append(r.expectedSpilledCounts, reader.ReadUvarint())
 		target.slabs = make([]slab, reader.ReadCount("size class", layout.getClass(MaxValueSize)+1))
 		for class := range target.slabs {

@@ -7,7 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/codec"
 )
 
-// MaxValueSize is the largest value of a blob table or queue, in bytes.
+// MaxValueSize is the largest value of a blob table, in bytes.
 const MaxValueSize = 1<<24 - 1
 
 // A live slot is: tagLive, a 3-byte value size (blob tables only), key, value.

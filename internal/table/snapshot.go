@@ -51,7 +51,7 @@ func (s *Store) Snapshot() *Snapshot {
 	header := codec.AppendCount([]byte{snapshotFormatVersion}, len(s.tables))
 	for _, t := range s.tables {
 		header = codec.AppendBytes(header, t.appendDeclaration(nil))
-		header = binary.AppendUvarint(header, t.firstSequence)
+		header = append(header, 0) // reserved
 		header = codec.AppendCount(header, t.spilledCount)
 		header = codec.AppendCount(header, t.countUsedClasses())
 		for class := range t.countUsedClasses() {

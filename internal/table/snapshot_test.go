@@ -73,7 +73,6 @@ func newPopulatedFixture(t testing.TB) *fixture {
 		f.maps[3].Put(makeModelKey(number), nil)
 	}
 	f.maps[2].Delete(makeModelKey(3))
-	f.queues[0].Push([]byte("message"))
 	requireNoError(t, f.Commit())
 	return f
 }

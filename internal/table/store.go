@@ -1,4 +1,4 @@
-// Package table holds replicated state in pointer-free hash tables and queues,
+// Package table holds replicated state in pointer-free hash tables,
 // with transactions, a digest of each transaction's writes, and snapshots.
 //
 // The position of every record is a function of the committed writes alone, so
@@ -26,7 +26,7 @@ type Options struct {
 	Overflow Overflow
 }
 
-// Store is a set of tables and queues that change in one transaction. It is not
+// Store is a set of tables that change in one transaction. It is not
 // safe for concurrent use; a Snapshot or Restorer may run on another goroutine.
 type Store struct {
 	tables     []*Table
@@ -49,7 +49,7 @@ type Store struct {
 }
 
 // NewStore returns a Store without tables. Every replica must declare the same
-// tables and queues in the same order, before it takes or restores a snapshot.
+// tables in the same order, before it takes or restores a snapshot.
 func NewStore(options Options) *Store {
 	if options.Overflow == nil {
 		options.Overflow = &memoryOverflow{}

@@ -22,8 +22,6 @@ func TestWriteDigestDistinguishesWrites(t *testing.T) {
 		"other table": func(f *fixture) { f.maps[4].Put(first, nil) },
 		"put twice":   func(f *fixture) { f.maps[2].Put(first, nil); f.maps[2].Put(first, nil) },
 		"delete":      func(f *fixture) { f.maps[2].Put(first, nil); f.maps[2].Delete(first) },
-		"push":        func(f *fixture) { f.queues[0].Push(nil) },
-		"pop":         func(f *fixture) { f.queues[0].Push(nil); f.queues[0].PopFront() },
 	} {
 		digest := newFixture().applyWrites(t, []func(*fixture){write})
 		if other, found := namesByDigest[digest]; found {
@@ -66,26 +64,26 @@ func TestLargestValueSurvivesSnapshot(t *testing.T) {
 	defer f.Close()
 	value := bytes.Repeat([]byte{7}, MaxValueSize)
 	f.Begin()
-	for _, queue := range f.queues {
-		queue.Push(value)
-		queue.Push(value)
+	blobTables := []*Table{f.maps[2], f.maps[4]}
+	for _, table := range blobTables {
+		table.Put(makeModelKey(0), value)
+		table.Put(makeModelKey(1), value)
 	}
 	requireNoError(t, f.Commit())
 	requireNoError(t, restoreSnapshot(f.Store, encodeSnapshot(t, f.Snapshot())))
-	for _, queue := range f.queues {
-		if !bytes.Equal(queue.At(1), value) {
-			t.Errorf("%s: restored value differs", queue.values.name)
+	for _, table := range blobTables {
+		if restored, _ := table.Get(makeModelKey(1)); !bytes.Equal(restored, value) {
+			t.Errorf("%s: restored value differs", table.name)
 		}
 	}
 }
 
 func TestMisusePanicsWithCause(t *testing.T) {
 	for expected, misuse := range map[string]func(*fixture){
-		"write: transaction open is false":   func(f *fixture) { f.queues[0].Push(nil) },
+		"write: transaction open is false":   func(f *fixture) { f.maps[2].Put(makeModelKey(1), nil) },
 		"Snapshot: transaction open is true": func(f *fixture) { f.Begin(); f.Snapshot() },
 		"key has 1 bytes, expected 2":        func(f *fixture) { f.maps[0].Get([]byte{1}) },
 		"value has 0 bytes":                  func(f *fixture) { f.Begin(); f.maps[0].Put(makeModelKey(1), nil) },
-		"index is 0, length is 0":            func(f *fixture) { f.Begin(); f.queues[0].PopFront() },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			defer func() {
@@ -106,8 +104,6 @@ func TestSteadyStateDoesNotAllocate(t *testing.T) {
 		f.maps[2].Put(key[:], value[:])
 		f.maps[2].Get(key[:])
 		f.maps[2].Delete(key[:])
-		f.queues[0].Push(value[:])
-		f.queues[0].PopFront()
 		requireNoError(t, f.Commit())
 	})
 	if allocationCount != 0 {
@@ -181,21 +177,21 @@ func TestOverflowErrorsAreReported(t *testing.T) {
 	errDisk := errors.New("disk failed")
 	overflow := &observedOverflow{}
 	store := NewStore(Options{Overflow: overflow})
-	queue := store.NewQueue("outbox").SpillAbove(1)
+	table := store.NewBlobTable("outbox", 2).SpillAbove(1)
 	store.Begin()
-	queue.Push([]byte("message"))
+	table.Put(makeModelKey(1), []byte("message"))
 	requireNoError(t, store.Commit())
 	overflow.err = errDisk
 	store.Begin()
-	queue.PopFront()
-	if _, err := store.WriteDigest(); !errors.Is(err, errDisk) || queue.Len() != 0 {
-		t.Errorf("after a failed read: error is %v, Len is %d", err, queue.Len())
+	table.Delete(makeModelKey(1))
+	if _, err := store.WriteDigest(); !errors.Is(err, errDisk) {
+		t.Errorf("after a failed read: error is %v", err)
 	}
 
 	store = NewStore(Options{Overflow: &observedOverflow{err: errDisk}})
-	queue = store.NewQueue("outbox").SpillAbove(1)
+	table = store.NewBlobTable("outbox", 2).SpillAbove(1)
 	store.Begin()
-	queue.Push([]byte("message"))
+	table.Put(makeModelKey(1), []byte("message"))
 	if err := store.Commit(); !errors.Is(err, errDisk) {
 		t.Errorf("after a failed write: error is %v", err)
 	}

@@ -31,7 +31,6 @@ type counters struct {
 	residentBytes int64
 	spilledCount  int
 	spilledBytes  int64
-	firstSequence uint64 // of a queue
 }
 
 // NewTable declares a table whose values have valueSize bytes.
