@@ -6,7 +6,12 @@ import "time"
 // slow network gets more messages, which make it slower (journal/sdk.md).
 const (
 	// maxLingerFactor bounds the linger as a multiple of Config.Linger.
-	maxLingerFactor   = 10
+	maxLingerFactor = 10
+	// lingerPerCall is how much linger each unfinished call of the client justifies.
+	lingerPerCall = 4 * time.Microsecond
+	// A queue of fullBatchBytes gains nothing from more than the least linger.
+	fullBatchBytes = 64 << 10
+
 	minSilenceTimeout = 300 * time.Millisecond
 	// After each maxBroadcastDelay an entry goes to one more replica whatever the budget.
 	maxBroadcastDelay = 10 * time.Second
@@ -39,6 +44,9 @@ type pacer struct {
 	// The latencies of a quorum read, of a source's acceptance and of an outcome.
 	read, acceptance, outcome latencyEstimate
 	retryBudget               float64
+	// The client's longest round trip to any ledger, and its unfinished calls, at the last scan.
+	maxRoundTrip time.Duration
+	callCount    int64
 }
 
 func clampDuration(value, lowest, highest time.Duration) time.Duration {
@@ -53,9 +61,30 @@ func (p *pacer) expireEstimates(now time.Duration) {
 	}
 }
 
-// getLinger returns the least time between two batches.
+// getLinger returns the least time between two batches. It follows the latency
+// that distance does not explain, and more closely if the client causes that load.
 func (p *pacer) getLinger() time.Duration {
-	return clampDuration(max(p.outcome.average/5, p.acceptance.average/3, p.read.average/4), p.minLinger, maxLingerFactor*p.minLinger)
+	outcomeDelay := p.outcome.average - 2*p.maxRoundTrip
+	linger := max(outcomeDelay/5, (p.acceptance.average-p.maxRoundTrip)/3, (p.read.average-p.maxRoundTrip)/4,
+		min(outcomeDelay*2/5, time.Duration(p.callCount)*lingerPerCall))
+	return clampDuration(linger, p.minLinger, maxLingerFactor*p.minLinger)
+}
+
+// addLatencySample records an answer to an entry that was sent to this ledger alone.
+func (s *session) addLatencySample(estimate *latencyEstimate, startedAt time.Duration) {
+	estimate.addSample(startedAt, s.now)
+	if latency, lowest := int64(s.now-startedAt), s.roundTrip.Load(); latency > 0 && (lowest == 0 || latency < lowest) {
+		s.roundTrip.Store(latency)
+	}
+}
+
+func (c *Client) findMaxRoundTrip() (longest time.Duration) {
+	for ledger := range c.keyring.LedgerCount() {
+		if s := c.sessions[ledger].Load(); s != nil {
+			longest = max(longest, time.Duration(s.roundTrip.Load()))
+		}
+	}
+	return longest
 }
 
 // getTickInterval returns the time between two checks of the reads and queries.

@@ -199,7 +199,7 @@ func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte
 		batch.answers[replica.id.Index] = views
 		// The last answer of the quorum could be a liar's, who would inflate the estimate.
 		if batch.answered.add(replica); batch.answered.count() == proof.QuorumSize-proof.MaxFaultyReplicas {
-			s.pacer.read.addSample(batch.sentAt, s.now)
+			s.addLatencySample(&s.pacer.read, batch.sentAt)
 		}
 	} else {
 		batch.failed.add(replica)

@@ -53,6 +53,7 @@ type session struct {
 	streams         [proof.ReplicaCount]*stream
 	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight atomic.Uint64
+	roundTrip       atomic.Int64 // the lowest latency so far in nanoseconds, or 0
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken
@@ -151,7 +152,9 @@ func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger tim
 	if replica.queued == nil {
 		replica.queued = make(api.EncodedRequests, 0, replica.lastBatchBytes*5/4)
 	}
-	replica.queued.AppendEntry(entry)
+	if replica.queued.AppendEntry(entry); len(replica.queued) >= fullBatchBytes {
+		linger = min(linger, s.pacer.minLinger)
+	}
 	s.scheduleFlush(linger)
 	return true
 }
@@ -197,6 +200,7 @@ func (s *session) handleTick() {
 	}
 	if s.now-s.trackedAt >= s.pacer.getScanInterval() {
 		s.pacer.addRetryBudget(retryBudgetPerScan)
+		s.pacer.maxRoundTrip, s.pacer.callCount = s.client.findMaxRoundTrip(), s.client.inFlight.Load()
 		s.trackedAt = s.now
 		dueTime := s.now
 		if s.trackers.count <= maxFullScanCount || s.fatalError != nil {

@@ -115,7 +115,7 @@ func (s *session) handleAccepted(replica *stream, tag uint64) {
 	if t := s.trackers.findTracker(tag); t != nil && !t.isDecider {
 		t.accepted.add(replica)
 		replica.latestAcceptedStart = t.startedAt
-		s.pacer.acceptance.addSample(t.startedAt, s.now)
+		s.addLatencySample(&s.pacer.acceptance, t.startedAt)
 	}
 }
 
