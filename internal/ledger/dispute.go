@@ -19,6 +19,12 @@ const (
 	BacklogTimeout = 5 * time.Minute
 	// probeDelay leaves a second for the reply to a Probe before DisputeDelay ends.
 	probeDelay = DisputeDelay - time.Second
+	// maxBlockStepChecks is the number of checked or disputed steps after which a block
+	// starts no further batch of timers. A flood's steps are on disk, at about 10 µs each.
+	maxBlockStepChecks = 1024
+
+	maxSilentCount = byte(SilenceTimeout / DisputeDelay)
+	maxCheckCount  = byte(BacklogTimeout / DisputeDelay)
 )
 
 // stepCheck is the argument of a timerStepCheck. Timeouts count checks and not
@@ -30,7 +36,7 @@ type stepCheck struct {
 }
 
 func (c *stepCheck) hasTimedOut() bool {
-	return c.silentCount > byte(SilenceTimeout/DisputeDelay) || c.checkCount > byte(BacklogTimeout/DisputeDelay)
+	return c.silentCount > maxSilentCount || c.checkCount > maxCheckCount
 }
 
 func (l *Ledger) scheduleStepCheck(due receipt.Timestamp, check stepCheck) {
@@ -61,7 +67,7 @@ func (l *Ledger) mayBeInTransit(step *registryStep, sender label.LedgerID) bool 
 // checkParkedStep disputes a step that is still parked, unless the missing statement may yet arrive.
 func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 	check, step := stepCheck{key: StepKey(argument[2:]), checkCount: argument[0] + 1}, &l.step
-	if !l.loadParkedStep(check.key) || !l.isPending(step.produced[0]) {
+	if l.stepCheckCount++; !l.loadParkedStep(check.key) || !l.isPending(step.produced[0]) {
 		return
 	}
 	missing := l.findAwaitedDigest(step)
@@ -79,7 +85,8 @@ func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 	case mayArrive && !check.hasTimedOut():
 		l.scheduleStepCheck(l.block.Time.Add(DisputeDelay-deadlineResolution), check)
 	default:
-		l.disputeSteps(check.key)
+		l.disputeStep(step)
+		l.disputeDependentSteps()
 	}
 }
 
@@ -90,19 +97,27 @@ func (l *Ledger) isDeliveringBacklog(sender label.LedgerID, parkedAt, due receip
 	return state.clock <= parkedAt && state.appliedAt >= due.Add(-DisputeDelay)
 }
 
-// disputeSteps disputes a parked step and all that depend on it. Only the holders
-// of states get a Dispute. It overwrites l.step.
-func (l *Ledger) disputeSteps(first StepKey) {
-	l.readySteps = append(l.readySteps, first[:]...)
-	for offset := 0; offset < len(l.readySteps); offset += len(first) {
-		if !l.loadParkedStep(StepKey(l.readySteps[offset:])) || !l.clearPendingDigests(&l.step) {
-			continue
-		}
-		if !l.step.producesTransit() {
-			l.notifyHolder(&l.step, message.KindDispute, l.step.consumed[0].digest, true)
-		}
-		for _, digest := range l.step.produced {
-			l.readySteps = l.stepWaiters.listValues(l.readySteps, digest)
+// disputeStep queues the steps that depend on step. Only the holder of a state gets a Dispute.
+func (l *Ledger) disputeStep(step *registryStep) {
+	if !l.clearPendingDigests(step) {
+		return
+	}
+	if !step.producesTransit() {
+		l.notifyHolder(step, message.KindDispute, step.consumed[0].digest, true)
+	}
+	for _, digest := range step.produced {
+		l.readySteps = l.stepWaiters.listValues(l.readySteps, digest)
+	}
+}
+
+// disputeDependentSteps disputes the queued steps, in later blocks if they are too many. It overwrites l.step.
+func (l *Ledger) disputeDependentSteps() {
+	for offset := 0; offset < len(l.readySteps); offset += len(StepKey{}) {
+		key := StepKey(l.readySteps[offset:])
+		if l.stepCheckCount++; l.stepCheckCount > 2*maxBlockStepChecks {
+			l.scheduleStepCheck(l.block.Time, stepCheck{key: key, checkCount: maxCheckCount})
+		} else if l.loadParkedStep(key) {
+			l.disputeStep(&l.step)
 		}
 	}
 	l.readySteps = l.readySteps[:0]

@@ -36,3 +36,22 @@ func TestLiarPostponesDisputeUpToTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestDisputesOfAFloodSpanBlocks(t *testing.T) {
+	const issuer, liar, victim, orderCount, maxBlockDisputes = 0, 1, 2, 4, 2048
+	n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
+	for order := range uint64(orderCount) {
+		var invented []receipt.State
+		for number := range uint64(1000) {
+			invented = append(invented, byzantine.InventState(liar, issuer, receipt.PublicKey{2}, order<<32|number))
+		}
+		n.forgeExport(liar, victim, invented)
+	}
+	n.onBlock = func(output *blockOutput) {
+		if len(output.messages) > maxBlockDisputes {
+			t.Fatalf("a block sends %d messages, limit is %d", len(output.messages), maxBlockDisputes)
+		}
+	}
+	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
+	n.requireNoError(n.checker.CheckDetection(n.honest))
+}

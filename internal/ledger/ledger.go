@@ -54,8 +54,10 @@ type Ledger struct {
 	// readyOrders holds the waiting orders to evaluate again.
 	readyOrders []receipt.OrderID
 	// pinChanges holds the block's changes to archivePins, sorted by height.
-	pinChanges   []pinChange
-	secondSpends secondSpendFilter
+	pinChanges []pinChange
+	// stepCheckCount counts toward maxBlockStepChecks.
+	stepCheckCount int
+	secondSpends   secondSpendFilter
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record       record

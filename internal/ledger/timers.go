@@ -58,8 +58,9 @@ func (l *Ledger) fireTimers(inputCount int) {
 
 // fireQueueTimers handles the due timers of queue. It starts no further batch after limit timers.
 func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
+	l.stepCheckCount = 0
 	// After an overflow error the queue may not shrink, and the block cannot commit.
-	for limit > 0 && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
+	for limit > 0 && l.stepCheckCount < maxBlockStepChecks && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
 		batch := queue.popBatch()
 		l.prefetchTimers(batch)
 		for kind, argument := range batch.iterateTimers {

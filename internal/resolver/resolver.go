@@ -22,6 +22,8 @@ const (
 	scanStepCount    = 2048
 	scanInterval     = 100 * time.Millisecond
 	idleScanInterval = time.Second
+	// spilledStepCost is the cost of a step on disk relative to one in memory.
+	spilledStepCost = 16
 	// burstStepCount is how many steps can be examined at once after a quiet period.
 	burstStepCount = 16
 	// maxTrackedSteps bounds Resolver.attempts. At the limit, all backoffs are reset.
@@ -188,7 +190,7 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
 		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.isAvailable(now)) {
 			r.scheduleScan(scanInterval)
-		} else if r.needsExamination(step, registry) {
+		} else if remaining -= computeLookupCost(step.Kind); r.needsExamination(step, registry) {
 			if previous.count == 0 {
 				r.scheduleScan(scanInterval)
 			}
@@ -207,7 +209,7 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			r.scheduleScan(idleScanInterval)
 		}
 	}
-	r.isMidScan, remaining = !isDone, scanStepCount/16
+	r.isMidScan, remaining = !isDone, scanStepCount/spilledStepCost
 	if registry.ScanSpilledSteps(r.spilledCursor, func(step ledger.ParkedStep) bool {
 		r.spilledCursor = step.Key[:]
 		return visit(step)
@@ -240,6 +242,14 @@ func (r *Resolver) needsExamination(step ledger.ParkedStep, registry Registry) b
 	copy(key[1:], step.Missing[:])
 	_, isExportParked := registry.FindParkedStep(key)
 	return !isExportParked
+}
+
+// computeLookupCost returns how many visits of a scan needsExamination is worth. Its lookup may read the disk.
+func computeLookupCost(kind message.Kind) int {
+	if kind == message.KindExport {
+		return 0
+	}
+	return spilledStepCost
 }
 
 // computeBlockLimit starts small: most conflicts are recent, and a busy receipt is in hundreds of blocks.
