@@ -113,6 +113,7 @@ func (r *Replica) mixPayload(own []byte) []byte {
 	for _, encoded := range [...][]byte{own, *slot} {
 		if payload, err := replica.ParsePayload(encoded); err == nil {
 			all.Requests, all.Deliveries = append(all.Requests, payload.Requests...), append(all.Deliveries, payload.Deliveries...)
+			all.RulesVersion = max(all.RulesVersion, payload.RulesVersion)
 		}
 	}
 	*slot = own
@@ -122,6 +123,6 @@ func (r *Replica) mixPayload(own []byte) []byte {
 		}
 		return sample
 	}
-	mixed := replica.Payload{Requests: drawSample(all.Requests), Deliveries: drawSample(all.Deliveries)}
+	mixed := replica.Payload{Requests: drawSample(all.Requests), Deliveries: drawSample(all.Deliveries), RulesVersion: all.RulesVersion}
 	return mixed.Encode()
 }

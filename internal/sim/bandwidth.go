@@ -20,3 +20,5 @@ func (s *Simulation) LimitBandwidth(bytesPerSecond int, matches func(*Packet) bo
 		}
 	})
 }
+
+func matchAll(*Packet) bool { return true }

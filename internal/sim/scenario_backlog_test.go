@@ -15,8 +15,6 @@ import (
 // linkBytesPerSecond is one follower's part of a leader's 30 MB/s.
 const linkBytesPerSecond = 10_000_000
 
-func matchAll(*Packet) bool { return true }
-
 // runWithLeader runs body with the given behavior of ledger 0's first leader.
 func runWithLeader(t *testing.T, id string, ledgerCount int, behavior byzantine.Behavior, body func(scenario)) {
 	t.Run(id, func(t *testing.T) {

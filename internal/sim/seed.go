@@ -5,10 +5,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/byzantine"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -23,12 +25,30 @@ const (
 
 // RunSeed runs the random workload and faults that seed determines, with a liar
 // in each ledger, and then the healed phase. trace may be nil.
-func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	defer convertPanic(seed, &err)
+func RunSeed(seed uint64, trace io.Writer) (Coverage, error) {
+	return runFaults(drawOptions(seed), trace, func(*Simulation) {})
+}
+
+// RunSlowLinkSeed is RunSeed with links that its small workload can congest. Its
+// censoring liars crawl instead.
+func RunSlowLinkSeed(seed uint64, trace io.Writer) (Coverage, error) {
 	options := drawOptions(seed)
+	for id, behavior := range options.Liars {
+		if behavior&byzantine.Censor != 0 {
+			options.Liars[id] |= byzantine.Crawl
+		}
+	}
+	return runFaults(options, trace, func(s *Simulation) {
+		s.LimitBandwidth(drawElement(s.Random, 30_000, 100_000, 300_000), matchAll)
+	})
+}
+
+func runFaults(options Options, trace io.Writer, configure func(*Simulation)) (coverage Coverage, err error) {
+	defer convertPanic(options.Seed, &err)
 	options.Trace = trace
 	s := New(options)
 	defer s.Close()
+	configure(s)
 	s.StartWorkload(seedOrderCount, faultPhase)
 	targets := s.drawTargets()
 	openFaultCount := minFaultCount + s.Random.IntN(maxFaultCount-minFaultCount+1)
@@ -42,7 +62,19 @@ func RunSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	s.RunUntil(faultPhase+maxFaultDuration, func() bool { return openFaultCount == 0 })
 	s.Tracef("the healed phase starts")
 	enableRecovery(targets)
-	return s.Coverage, s.Finish()
+	if s.Finish() == nil {
+		s.checkNoDisputes()
+	}
+	return s.Coverage, s.Err()
+}
+
+// checkNoDisputes relies on every fault being shorter than an issuer's wait for a missing step.
+func (s *Simulation) checkNoDisputes() {
+	for ledger := range s.Ledgers().All() {
+		if slices.ContainsFunc(s.Events(ledger), func(event message.Event) bool { return event.Kind == message.EventDisputed }) {
+			s.Failf("ledger %d committed a dispute, although all ledgers are honest", ledger)
+		}
+	}
 }
 
 // convertPanic, when deferred, turns a panic into an error that names seed.

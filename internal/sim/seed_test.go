@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime/debug"
@@ -11,10 +12,11 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
-	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
-	printsTrace     = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+	firstSeed         = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount         = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
+	slowLinkSeedCount = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
+	maxFailureCount   = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	printsTrace       = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 )
 
 // fullCoverageSeedCount is the size from which a run must reach every counted branch.
@@ -25,14 +27,18 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { testSeeds(t, RunSeed, *seedCount) }
+
+func TestSlowLinkSeeds(t *testing.T) { testSeeds(t, RunSlowLinkSeed, *slowLinkSeedCount) }
+
+func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
 	if *printsTrace {
-		if _, err := RunSeed(*firstSeed, os.Stdout); err != nil {
+		if _, err := runSeed(*firstSeed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
-	summary := RunSeeds(RunSeed, *firstSeed, *seedCount, *maxFailureCount)
+	summary := RunSeeds(runSeed, *firstSeed, count, *maxFailureCount)
 	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
 		if testing.Verbose() {
 			t.Logf("%s %d", name, summary.Coverage[name])
@@ -42,7 +48,7 @@ func TestSeeds(t *testing.T) {
 		t.Error(err)
 	}
 	if t.Failed() {
-		t.Log("replay with: go test ./internal/sim -run TestSeeds -print-trace -seed SEED")
+		t.Logf("replay with: go test ./internal/sim -run %s -print-trace -seed SEED", t.Name())
 	}
 	unreached := summary.Coverage.ListUnreached()
 	t.Logf("%d seeds passed, %d failed; %d counters, unreached: %v", summary.PassedCount, len(summary.Failures), len(summary.Coverage), unreached)
