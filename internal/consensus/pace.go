@@ -49,15 +49,17 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 	if t.elapsed >= p.backoffEnd {
 		p.backoffCount = 0
 	}
-	hasBacklog := progress.HasBacklog && !c.isBehind()
-	if p.hasBacklog && hasBacklog {
+	switch {
+	case !p.hasBacklog || !progress.HasBacklog:
+		p.excess = 0
+	case c.isBehind():
+		// The block may predate the backlog. The excess stays, since a leader can leave a follower behind.
+	default:
 		allowance := blockAllowance + estimateTransferTime(min(len(block.Payload), maxAllowedPayloadBytes)) + workMultiple*t.workTime
 		p.excess = max(p.excess+interval-time.Duration(float64(allowance<<p.backoffCount)*progress.ShareCount), 0)
 		p.backoffEnd = t.elapsed + paceBackoffDuration
-	} else {
-		p.excess = 0
 	}
-	p.hasBacklog, t.workTime = hasBacklog, 0
+	p.hasBacklog, t.workTime = progress.HasBacklog, 0
 }
 
 // measureWork makes the rest of the current call count as timers.workTime.

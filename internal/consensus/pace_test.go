@@ -43,14 +43,7 @@ func TestBacklogPace(t *testing.T) {
 			c := newCluster(t)
 			c.runFor(0, deliverAll)
 			for number := range inputCount {
-				// As in a replica, the timer of an input starts when it is next.
-				for _, n := range c.nodes {
-					n.application.pending = nil
-					for next := 0; next <= backlogInputCount && (next == 0 || !n.core.IsLeader()); next++ {
-						n.application.addInput(fmt.Sprint(number, "-", next), c.now)
-					}
-					n.tick()
-				}
+				c.renewBacklog(number)
 				c.runFor(0, deliverAll)
 				c.advanceTime(test.workTime + time.Microsecond)
 				c.runFor(test.interval-test.workTime, deliverAll)
@@ -59,5 +52,38 @@ func TestBacklogPace(t *testing.T) {
 				t.Errorf("the view is %d after %d blocks, expected %d", view, inputCount, test.expectedView)
 			}
 		})
+	}
+}
+
+// renewBacklog gives the followers a backlog, and the leader one input of it. The
+// inputs are new because a replica starts the timer of an input when it is next.
+func (c *cluster) renewBacklog(number int) {
+	for _, n := range c.nodes {
+		n.application.pending = nil
+		for next := 0; next <= backlogInputCount && (next == 0 || !n.core.IsLeader()); next++ {
+			n.application.addInput(fmt.Sprint(number, "-", next), c.now)
+		}
+		n.tick()
+	}
+}
+
+func TestSlowLeaderGainsNothingByLeavingFollowersBehindInTurn(t *testing.T) {
+	c := newCluster(t)
+	c.runFor(0, deliverAll)
+	for round := 0; round < 30 && c.nodes[1].core.View() == 0; round++ {
+		// One follower misses two blocks, and learns of them from the third.
+		for number := range 3 {
+			c.renewBacklog(3*round + number)
+			c.runFor(0, func(sent envelope) bool { return number < 2 && sent.to == c.nodes[1+round%3] })
+		}
+		c.advanceTime(time.Microsecond)
+		c.runFor(900*time.Millisecond, deliverAll)
+	}
+	var timeoutCount uint64
+	for _, n := range c.nodes {
+		timeoutCount += n.core.Counters().CensorshipTimeouts
+	}
+	if timeoutCount < weakQuorumSize {
+		t.Errorf("%d followers timed out, expected at least %d", timeoutCount, weakQuorumSize)
 	}
 }
