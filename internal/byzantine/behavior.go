@@ -36,7 +36,7 @@ const (
 	Corrupt
 	// Silent sends nothing.
 	Silent
-	// Pad is Censor with large blocks of invented reads instead of empty ones.
+	// Pad is Censor with large blocks of invented orders instead of empty ones.
 	Pad
 	// Crawl proposes only the inputs that followers would otherwise time out on.
 	Crawl

@@ -91,7 +91,9 @@ func (r *Replica) getOldestPendingTime() receipt.Timestamp {
 	if found {
 		since = since.Add(r.channelTurns.sumSince(since))
 	}
-	if len(r.pool.queue) > 0 {
+	if window := r.getForwardWindow(); len(window) > 0 {
+		since = min(since, window[0].pendingSince)
+	} else if len(r.pool.queue) > 0 {
 		since = min(since, r.pool.queue[0].pendingSince)
 	}
 	switch {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
@@ -30,8 +31,49 @@ func selectPrefix(requests []*pooledRequest, maxCost int, computeCost func(*pool
 	return requests
 }
 
-func (p *requestPool) selectOldest(maxBytes int) []*pooledRequest {
-	return selectPrefix(p.queue, maxBytes, func(request *pooledRequest) int { return len(request.Encoded) })
+func (request *pooledRequest) getSize() int { return len(request.Encoded) }
+
+// getForwardWindow returns the pending requests that this replica has forwarded, in that order.
+func (r *Replica) getForwardWindow() []*pooledRequest { return r.pool.forwarded[r.config.ID.Index] }
+
+func (p *requestPool) addForwarded(forwarder uint8, request *pooledRequest) {
+	request.forwarders |= 1 << forwarder
+	p.forwarded[forwarder] = append(p.forwarded[forwarder], request)
+}
+
+// fillWindow adds the oldest requests to the window of forwarder. Light clients get
+// up to half of the free space, or a flood at the followers would help a censor.
+func (p *requestPool) fillWindow(forwarder uint8) {
+	freeBytes := forwardWindowBytes
+	for _, request := range p.forwarded[forwarder] {
+		freeBytes -= request.getSize()
+	}
+	tryAdd := func(request *pooledRequest, reservedBytes int) bool {
+		if count := len(p.forwarded[forwarder]); !request.forwarders.Contains(forwarder) {
+			if count == maxBlockRequests || count > 0 && request.getSize() > freeBytes-reservedBytes {
+				return false
+			}
+			freeBytes -= request.getSize()
+			p.addForwarded(forwarder, request)
+		}
+		return true
+	}
+	// The oldest request comes first, so that smaller ones cannot starve it.
+	first := slices.IndexFunc(p.queue, func(request *pooledRequest) bool { return !request.forwarders.Contains(forwarder) })
+	if first < 0 || !tryAdd(p.queue[first], 0) {
+		return
+	}
+	reservedBytes := freeBytes / 2
+	for _, request := range p.queue[first:] {
+		if request.isOfLightClient() && !tryAdd(request, reservedBytes) {
+			break
+		}
+	}
+	for _, request := range p.queue[first:] {
+		if !tryAdd(request, 0) {
+			break
+		}
+	}
 }
 
 // forwardRequests sends the leader the requests that have entered the window.
@@ -39,23 +81,21 @@ func (r *Replica) forwardRequests() {
 	if r.core.IsLeader() {
 		return
 	}
-	var added []*pooledRequest
-	for _, request := range r.pool.selectOldest(forwardWindowBytes) {
-		if request.forwardedAt == 0 {
-			added = append(added, request)
-		}
-	}
-	for _, request := range selectShare(r.pool.queue) {
+	r.pool.fillWindow(r.config.ID.Index)
+	window := r.getForwardWindow()
+	for _, request := range selectShare(window) {
 		if !request.isTimed {
 			request.isTimed, request.pendingSince = true, r.now
 		}
 	}
-	r.sendToLeader(added)
+	if first := slices.IndexFunc(window, func(request *pooledRequest) bool { return request.forwardedAt == 0 }); first >= 0 {
+		r.sendToLeader(window[first:])
+	}
 }
 
 // restartForwards hands the window to a new leader.
 func (r *Replica) restartForwards() {
-	for _, request := range r.pool.queue {
+	for _, request := range r.getForwardWindow() {
 		request.forwardedAt = 0
 	}
 	r.forwardRequests()
@@ -63,8 +103,8 @@ func (r *Replica) restartForwards() {
 
 func (r *Replica) maybeRepeatForwards() {
 	r.forwardRequests()
-	if queue := r.pool.queue; !r.core.IsLeader() && len(queue) > 0 && r.now.Sub(queue[0].forwardedAt).Abs() >= repeatInterval {
-		r.sendToLeader(r.pool.selectOldest(repeatBytes))
+	if window := r.getForwardWindow(); !r.core.IsLeader() && len(window) > 0 && r.now.Sub(window[0].forwardedAt).Abs() >= repeatInterval {
+		r.sendToLeader(selectPrefix(window, repeatBytes, (*pooledRequest).getSize))
 	}
 }
 
@@ -104,8 +144,7 @@ func (p *requestPool) recordForwards(arrivals []arrival, requests []ledger.Prepa
 			continue
 		}
 		if request := p.byID[requests[index].ID]; request != nil && !request.forwarders.Contains(entry.forwarder) {
-			request.forwarders |= 1 << entry.forwarder
-			p.forwarded[entry.forwarder] = append(p.forwarded[entry.forwarder], request)
+			p.addForwarded(entry.forwarder, request)
 		}
 	}
 }

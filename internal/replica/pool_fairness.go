@@ -85,8 +85,13 @@ func (p *requestPool) selectLightRequests(selected *selection) {
 		if selected.count >= maxCount || selected.weight >= maxWeight {
 			return
 		}
-		if account := request.session.account; account != nil && account.pendingBytes <= lightClientBytes {
+		if request.isOfLightClient() {
 			selected.addRequest(request)
 		}
 	}
+}
+
+func (request *pooledRequest) isOfLightClient() bool {
+	account := request.session.account
+	return account != nil && account.pendingBytes <= lightClientBytes
 }

@@ -45,7 +45,7 @@ func (r *Replica) measureProgress(inputs *blockInputs) float64 {
 	shareCount := float64(backlogShareCount)
 	if r.hasRequestBacklog() {
 		cost := 0
-		for _, request := range r.pool.selectOldest(forwardWindowBytes) {
+		for _, request := range r.getForwardWindow() {
 			if request.isCommitted {
 				cost += request.computeShareCost()
 			}
@@ -77,7 +77,7 @@ func (r *Replica) recordChannelTurns(deliveries []*proof.Delivery) (newBytes int
 }
 
 func (r *Replica) hasRequestBacklog() bool {
-	return !r.core.IsLeader() && len(r.pool.selectOldest(forwardWindowBytes)) < len(r.pool.queue)
+	return !r.core.IsLeader() && len(r.getForwardWindow()) < len(r.pool.queue)
 }
 
 func (r *Replica) isTimingDeliveries() bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -36,5 +37,25 @@ func TestForwardedBytesAreBounded(t *testing.T) {
 		remove()
 		s.RunFor(10 * time.Second)
 		s.expect(follower.Status().PendingRequests == 0, "expected every request to commit")
+	})
+}
+
+// TestSnapshotRemovesDecidedRequests gives a cut-off follower a request that the others commit.
+func TestSnapshotRemovesDecidedRequests(t *testing.T) {
+	runScenario(t, DefaultOptions(1).WithFrequentSnapshots(), func(s scenario) {
+		s.AwaitReplicas()
+		follower := s.listFollowers(issuer)[0]
+		removePartition := s.Partition(follower)
+		s.submitPadding(1, s.Replicas(issuer)...)
+		for range 30 {
+			s.Issue(issuer, 20)
+			s.RunFor(100 * time.Millisecond)
+		}
+		s.expect(follower.Status().PendingRequests > 0, "expected a pending request")
+		remove := s.DropPackets(carries[*consensus.FetchResponse])
+		removePartition()
+		s.RunUntil(time.Minute, func() bool { return follower.Status().Height > 0 })
+		s.expect(follower.Status().PendingRequests == 0, "a request that the snapshot has decided is still pending")
+		remove()
 	})
 }

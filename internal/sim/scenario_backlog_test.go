@@ -8,6 +8,8 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/byzantine"
 	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -40,6 +42,7 @@ func TestBacklogs(t *testing.T) {
 	runWithLeader(t, "crawling_leader/channel", 2, byzantine.Crawl, func(s scenario) {
 		s.expectDrain(20*time.Second, 1, s.submitBaskets(40))
 	})
+	runWithLeader(t, "flooded_followers", 1, 0, runFloodedFollowers)
 	runWithLeader(t, "honest_leader/requests", 1, 0, runRequestBacklog)
 	runWithLeader(t, "honest_leader/channels", 4, 0, func(s scenario) {
 		remove := s.Partition(s.Replicas(issuer)...)
@@ -132,6 +135,21 @@ func runPaddingLeader(s scenario) {
 	proposedBytes := s.countBytes(func(p *Packet) bool { return p.To == s.Nodes[2] && carries[*consensus.Proposal](p) })
 	s.expectDrain(5*time.Second, 1, s.submitIssue(issuer, 1).IsSaved)
 	s.expect(*proposedBytes > 4<<20, "the leader proposed only %d bytes of padding", *proposedBytes)
+}
+
+// runFloodedFollowers sends a light client's request only to followers that another client has flooded.
+func runFloodedFollowers(s scenario) {
+	s.LimitBandwidth(linkBytesPerSecond/2, matchAll)
+	s.submitPadding(16<<20, s.Nodes[1:]...)
+	s.RunFor(100 * time.Millisecond)
+	request := message.Request{Kind: message.RequestRead, Deadline: s.Now().Add(requestLifetime), ReceiptIDs: make([]receipt.ID, 1)}
+	batch, id := &api.RequestBatch{Submits: []*api.Submit{{Request: request.AppendTo(nil)}}}, request.ComputeID(s.Manifest.Network)
+	ApplyToNodes(s.Nodes[1:], func(node *Node) {
+		node.enqueue(func(now receipt.Timestamp) {
+			node.machine.HandleClientRequests(now, replica.Client{ID: 2, Key: Owner(0)}, batch)
+		})
+	})
+	s.expectDrain(time.Second, 0, func() bool { return s.hasEvent(issuer, id) })
 }
 
 // runRequestBacklog gives each follower requests that reach the leader behind its own backlog.
