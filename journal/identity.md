@@ -27,6 +27,7 @@ forgotten unit would have deleted the archive. Validation now checks the value a
 prepares. Inverting the flag would not help an operator who repeats the installation commands. Now a certificate during the first start begins recovery.
 The cost: a replica that is really new but starts after the first block needs all three peers once. The simulator found that at once, by wiping a second
 disk in that window, which halts the ledger until a rebuild. Still unprotected: a disk recreated while two peers, or one and a liar, report no block.
+`first-start.md` has the rule that replaced this one.
 
 ## Devnet processes
 

@@ -60,4 +60,4 @@ its report could then hold a lock that no other replica accepts.
   now synced at once.
 - The censorship timer took a backlog for censorship. On 12 machines, a ledger that was draining 15 s of input in full blocks
   changed view 8 times in 50 s. Blocks of 512 KiB or more now postpone that timer, by at most 30 s, which is therefore how much
-  longer a leader that pads its blocks can censor.
+  longer a leader that pads its blocks can censor. `censorship-and-slow-links.md` has what replaced this.

@@ -1,0 +1,54 @@
+# Censorship, pace and slow links
+
+All figures are simulated time from `TestBacklogs`, one seed each, unless they say otherwise.
+
+## Problem
+
+An honest leader that drained a backlog lost its view to the censorship timer (`several-machines.md`). The first fix let large
+blocks postpone the timer by 30 s, so a liar censored for 34 s by padding. A liar could also commit one forward window per
+timeout, 512 KiB in 4 s, and never time out.
+
+## Options for censorship
+
+| Option | Verdict |
+|---|---|
+| Time out when newer inputs commit ahead of an old one | Not built. Clients send to the leader first, so a follower does not know the age of most inputs, and a liar can date its padding freely. |
+| The leader announces each input's position in its queue | Not built. A liar announces the longest queue allowed. |
+| The leader puts each follower's oldest requests into every block | Chosen. Then the right order is one that a follower knows, and no backlog is an excuse. |
+
+The leader also timed its own pool, and so resigned over its own backlog. It no longer does.
+
+A liar can imitate an honest leader with slow links and full blocks, so no rule can demand more than that leader achieves. A fixed
+rate would replace honest leaders on an overloaded machine. The allowance therefore includes the follower's own processing time,
+and doubles when a leader misses it.
+
+## Each change by itself
+
+| Change | Scenario | Without | With |
+|---|---|---|---|
+| No postponement by large blocks | padding leader | 34 s (the earlier scripted test) | replaced; saved after 4.4 s |
+| Followers' shares | honest leader, 30 MiB, 0.5 s syncs | 21.7 s, one view change | 18.1 s, none |
+| Pace | crawling leader, 8 MiB of requests | 50.9 s, never replaced | 4.5 s |
+| Pace | crawling leader, 20,000 receipts on one channel | 57.1 s, never replaced | 7.7 s |
+| Light clients overtake in the forward window | one request behind 16 MiB at the followers | 7.1 s | 0.25 s |
+| Window on forwarded deliveries | 45,000 receipts on three channels, 2.5 MB/s | see below | 4.4 s, no view change |
+| A probe before repeating a large proposal | 1 MB at 1.25 MB/s | 2.8 s, one view change | 0.7 s, none |
+| One fetch in flight per peer, from the first missing height | 8 s behind, load of 40% of 10 MB/s | 5.75 s | 4.15 s |
+| Next fetch before execution, from a follower, with a timeout by size | the same | 4.15 s, 73 MB fetched | 3.35 s, 37 MB |
+
+The 5.75 s is from an earlier form of the scenario, with other requests of the same total size.
+
+## What limited bandwidth showed
+
+- **A ledger never recovered from a channel backlog**: 17 views and no commit in 2 minutes. Each view change made every follower
+  forward all its queued deliveries, ahead of its report. Forwarding only 512 KiB at a view change, together with the probes, gave
+  8.5 s and two view changes, because a follower still forwarded every arriving delivery. A window for both removed them.
+- **Catch-up fell further behind at 2 MB/s**: 100 MB fetched to commit 8 MB in 8 s. A 4 MiB response took longer than the retry
+  timer, so requests piled up on all three links. It now takes 4.25 s. On such a link all three peers may still send the same
+  blocks (25 MB for 10 MB). A timeout that adapts to the response time would avoid that, but a liar could stretch it.
+
+## Found by reading
+
+- A queued delivery with a new acknowledgement was timed from its arrival, although it had to wait for all earlier batches.
+- A follower kept timing requests of blocks that a snapshot had skipped.
+- The first pace rule reset its sum when the follower was behind. A leader can leave each follower behind in turn.
