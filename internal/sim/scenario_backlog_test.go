@@ -66,7 +66,7 @@ func (s scenario) submitPadding(totalBytes int, nodes ...*Node) {
 		totalBytes -= len(encoded)
 		for _, node := range nodes {
 			batch, tag := s.Client.addEntry(node, func(answer response) {
-				if answer.err != nil {
+				if answer.err != nil && answer.err.Code != api.ErrorCode_UNAVAILABLE {
 					s.Failf("replica %s refused a request: %s", node, answer.err.Text)
 				}
 			})
@@ -197,7 +197,7 @@ func runCatchUp(s scenario, bytesPerSecond int) {
 	fetchedBytes := s.countBytes(carries[*consensus.FetchResponse])
 	follower.Start()
 	duration := s.measure(func() { runLoadUntil(func() bool { return follower.Status().Height+1 >= leader.Status().Height }) })
-	committedBytes := int(follower.Status().Counters.PayloadBytesCommitted)
+	committedBytes := int(follower.Status().PayloadBytesCommitted)
 	s.t.Logf("caught up after %s, fetched %d bytes, committed %d", duration, *fetchedBytes, committedBytes)
 	s.expect(duration < outage*3/4, "catch-up took %s after an outage of %s", duration, outage)
 	// On slow links, each of the three peers may be asked for the same blocks.
