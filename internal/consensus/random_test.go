@@ -15,7 +15,15 @@ var scheduleCount = flag.Int("schedules", 300, "number of seeds for TestRandomSc
 // a second process with a replica's key or the repeated loss of a disk.
 func TestRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), nil) })
+	}
+}
+
+// TestRandomSchedulesWithRecreatedDisk replaces each lost disk by that of a new
+// replica. The odd seeds have no liar, so the replica must never sign twice.
+func TestRandomSchedulesWithRecreatedDisk(t *testing.T) {
+	for seed := 1; seed < *scheduleCount/2; seed += 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), []logRecord{{state: GenesisState()}}) })
 	}
 }
 
@@ -23,13 +31,15 @@ type schedule struct {
 	*cluster
 	random *rand.Rand
 	faulty *node
+	// newDisk is the content of a disk that replaces a lost one.
+	newDisk []logRecord
 	// blockedKinds is a bit set of message kinds for each pair of nodes.
 	blockedKinds map[[2]*node]uint32
 }
 
-func runRandomSchedule(t *testing.T, seed uint64) {
+func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord) {
 	s := &schedule{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
-	s.faulty = s.pickNode()
+	s.faulty, s.newDisk = s.pickNode(), newDisk
 	if seed%2 == 0 {
 		s.faulty.isLiar = true
 		s.nodes = append(s.nodes, &node{cluster: s.cluster, index: s.faulty.index, log: s.faulty.log.clone(), isLiar: true})
@@ -84,7 +94,7 @@ func (s *schedule) injectFault() {
 			n.cutPower(0)
 		}
 	case 3:
-		s.faulty.core, s.faulty.log = nil, &memoryLog{}
+		s.faulty.core, s.faulty.log = nil, &memoryLog{records: slices.Clone(s.newDisk)}
 		if s.faulty.isLiar {
 			s.faulty.log = n.log.clone()
 		}
