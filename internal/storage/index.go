@@ -25,59 +25,83 @@ func computeFingerprint(key uint64) uint32 { return uint32(key * 0x9e3779b97f4a7
 // copy of the struct is a consistent view. Lookups scan it, which keeps hashing
 // and sorting off the commit path.
 type memoryIndex struct {
-	locations       []commitLocation
-	fingerprints    []uint32
-	fingerprintEnds []int // per commit, the end of its part of fingerprints
+	locations    []commitLocation
+	fingerprints [][]uint32 // by commit, so that growth copies none
 }
 
-func (m *memoryIndex) addCommit(location commitLocation, fingerprints []byte) {
-	for ; len(fingerprints) >= fingerprintBytes; fingerprints = fingerprints[fingerprintBytes:] {
-		m.fingerprints = append(m.fingerprints, binary.BigEndian.Uint32(fingerprints))
+func (m *memoryIndex) addCommit(location commitLocation, encoded []byte) {
+	fingerprints := make([]uint32, len(encoded)/fingerprintBytes)
+	for index := range fingerprints {
+		fingerprints[index] = binary.BigEndian.Uint32(encoded[index*fingerprintBytes:])
 	}
-	m.locations = append(m.locations, location)
-	m.fingerprintEnds = append(m.fingerprintEnds, len(m.fingerprints))
+	m.locations, m.fingerprints = append(m.locations, location), append(m.fingerprints, fingerprints)
 }
 
 // findPositions returns the ascending positions of the commits with fingerprint.
 func (m *memoryIndex) findPositions(fingerprint uint32) []int {
 	var positions []int
-	start := 0
-	for position, end := range m.fingerprintEnds {
-		if slices.Contains(m.fingerprints[start:end], fingerprint) {
+	for position, fingerprints := range m.fingerprints {
+		if slices.Contains(fingerprints, fingerprint) {
 			positions = append(positions, position)
 		}
-		start = end
 	}
 	return positions
 }
 
+// radixOffsets holds a count for each value of a byte, and then its next output index.
+type radixOffsets [256]uint32
+
+func (o *radixOffsets) convertCountsToStarts() {
+	var start uint32
+	for digit := range o {
+		o[digit], start = start, start+o[digit]
+	}
+}
+
 // sortPostings returns the distinct values of fingerprint<<16 | position in
-// ascending order, by a radix sort on the fingerprint.
+// ascending order. It partitions them by the fingerprint's high byte, so that the
+// other passes of the radix sort stay in the processor's cache.
 func (m *memoryIndex) sortPostings() []uint64 {
-	postings := make([]uint64, 0, len(m.fingerprints))
-	for position, end := range m.fingerprintEnds {
-		for _, fingerprint := range m.fingerprints[len(postings):end] {
-			postings = append(postings, uint64(fingerprint)<<16|uint64(position))
+	var offsets radixOffsets
+	postingCount := 0
+	for _, fingerprints := range m.fingerprints {
+		postingCount += len(fingerprints)
+		for _, fingerprint := range fingerprints {
+			offsets[fingerprint>>24]++
 		}
 	}
-	const digitBits, digitMask = 11, 1<<11 - 1
-	sorted := make([]uint64, len(postings))
-	for shift := 16; shift < 48; shift += digitBits {
-		var starts [digitMask + 2]int32
-		for _, posting := range postings {
-			starts[posting>>shift&digitMask+1]++
+	postings, scratch := make([]uint64, postingCount), make([]uint64, slices.Max(offsets[:]))
+	offsets.convertCountsToStarts()
+	for position, fingerprints := range m.fingerprints {
+		for _, fingerprint := range fingerprints {
+			postings[offsets[fingerprint>>24]] = uint64(fingerprint)<<16 | uint64(position)
+			offsets[fingerprint>>24]++
 		}
-		for digit := range digitMask {
-			starts[digit+1] += starts[digit]
-		}
-		for _, posting := range postings {
-			digit := posting >> shift & digitMask
-			sorted[starts[digit]] = posting
-			starts[digit]++
-		}
-		postings, sorted = sorted, postings
+	}
+	var start uint32
+	for _, end := range &offsets {
+		partition, sorted := postings[start:end], scratch[:end-start]
+		sortByByte(sorted, partition, 16)
+		sortByByte(partition, sorted, 24)
+		sortByByte(sorted, partition, 32)
+		copy(partition, sorted)
+		start = end
 	}
 	return slices.Compact(postings)
+}
+
+// sortByByte is a stable counting sort on the 8 bits from shift.
+func sortByByte(destination, source []uint64, shift uint8) {
+	var offsets radixOffsets
+	for _, posting := range source {
+		offsets[uint8(posting>>shift)]++
+	}
+	offsets.convertCountsToStarts()
+	for _, posting := range source {
+		digit := uint8(posting >> shift)
+		destination[offsets[digit]] = posting
+		offsets[digit]++
+	}
 }
 
 // fileIndex is the part of an immutable index file that stays in memory.
