@@ -185,7 +185,6 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...arc
 	if err := publishSegment(s.directory, created, output); err != nil {
 		return errors.Join(err, output.file.Close())
 	}
-	s.rolloverSize = created.sizeBytes + s.options.SegmentBytes
 	previous := s.output
 	s.mutex.Lock()
 	if s.active != nil && s.active.commitCount > 0 {
@@ -195,6 +194,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...arc
 		output.buffer = append(previous.buffer[:0], output.buffer...)
 	}
 	s.active, s.output, s.pendingBlocks, s.mayHaveTask = created, output, pendingBlocks, true
+	s.rolloverSize = created.sizeBytes + s.computeSegmentBytes()
 	s.mutex.Unlock()
 	if previous == nil {
 		return nil

@@ -39,7 +39,7 @@ func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
 	defer s.mutex.Unlock()
 	above, firstHeight := s.findContiguousSuffix()
 	firstHeight = max(firstHeight, s.prunedHeight)
-	if s.options.RetentionBytes > 0 && s.sumSegmentBytes()+s.options.SegmentBytes > s.options.RetentionBytes {
+	if s.options.RetentionBytes > 0 && s.sumSegmentBytes()+s.computeSegmentBytes() > s.options.RetentionBytes {
 		firstHeight = max(firstHeight, min(s.pruneLimit, s.snapshotHeight))
 	}
 	return firstHeight, above.firstHeight - 1, firstHeight < above.firstHeight

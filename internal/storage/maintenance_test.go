@@ -12,3 +12,12 @@ func TestPinnedSegmentIsPrunedOnlyPastTheBound(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentsGrowWithAPinnedLog(t *testing.T) {
+	for logBytes, expected := range map[int64]int64{0: minDefaultSegmentBytes, 256 << 20: 16 << 20, 4 << 30: defaultSegmentBytes} {
+		s := &Store{options: Options{RetentionBytes: 8 << 20}, active: &segment{sizeBytes: logBytes}}
+		if actual := s.computeSegmentBytes(); actual != expected {
+			t.Errorf("with a log of %d bytes, the segment size is %d, expected %d", logBytes, actual, expected)
+		}
+	}
+}

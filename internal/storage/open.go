@@ -110,7 +110,7 @@ func (s *Store) loadSegments(heights []uint64, position syncedPosition) error {
 	if s.pendingBlocks = scan.pendingBlocks; s.damage == "" {
 		s.state = scan.state
 	}
-	s.rolloverSize = s.options.SegmentBytes
+	s.rolloverSize = s.computeSegmentBytes()
 	file, err := s.directory.Open(s.active.logName(), ModeWrite|ModeDirect)
 	if err != nil {
 		return err

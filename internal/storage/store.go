@@ -25,7 +25,7 @@ const (
 // Options configures a Store. The zero value keeps the whole archive.
 type Options struct {
 	// SegmentBytes is the size at which a segment is closed. Zero selects 32 MiB,
-	// or less for a small RetentionBytes.
+	// or less while RetentionBytes and the log are both small.
 	SegmentBytes int64
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
@@ -35,14 +35,6 @@ type Options struct {
 	Identity string
 	// BufferedIO opens no file with ModeDirect. Formats and syncs are the same.
 	BufferedIO bool
-}
-
-func (o Options) applyDefaults() Options {
-	if o.SegmentBytes == 0 && o.RetentionBytes > 0 {
-		o.SegmentBytes = min(max(o.RetentionBytes/8, minDefaultSegmentBytes), defaultSegmentBytes)
-	}
-	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
-	return o
 }
 
 // Store is an open data directory. One goroutine, the writer, calls its methods;
@@ -100,9 +92,19 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return &Store{
-		directory: directory, options: options.applyDefaults(), lock: lock, mayHaveTask: true,
+		directory: directory, options: options, lock: lock, mayHaveTask: true,
 		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
+}
+
+// computeSegmentBytes requires the mutex. Small segments let pruning approach the
+// retention size. A log that is pinned far above it gains nothing from them, and
+// each rollover costs the writer a file creation and three syncs.
+func (s *Store) computeSegmentBytes() int64 {
+	if s.options.SegmentBytes == 0 && s.options.RetentionBytes > 0 {
+		return min(max(s.options.RetentionBytes/8, s.sumSegmentBytes()/16, minDefaultSegmentBytes), defaultSegmentBytes)
+	}
+	return min(cmp.Or(s.options.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
 }
 
 // Create initializes the directory of a new ledger with its first consensus
