@@ -25,8 +25,7 @@ type snapshotWriter struct {
 	output   *appender
 	snapshot archive.Snapshot
 	// chunkEnds has the encoded end offset of each chunk.
-	chunkEnds  []byte
-	compressed []byte
+	chunkEnds []byte
 }
 
 func (s *Store) newSnapshotWriter(entry archive.Entry, epochChain []byte, name string, file File) *snapshotWriter {
@@ -91,9 +90,11 @@ func (w *snapshotWriter) AppendChunk(chunk []byte) error {
 	if len(chunk) == 0 || uint64(len(chunk)) > limit {
 		return fmt.Errorf("%s: chunk %d has %d bytes, limit is %d", w.name, count, len(chunk), limit)
 	}
-	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], chunk)
-	w.output.appendBytes(binary.BigEndian.AppendUint32(nil, uint32(len(w.compressed))))
-	w.output.appendBytes(w.compressed)
+	w.output.reserveBytes(chunkPrefixBytes + s2.MaxEncodedLen(len(chunk)))
+	buffer := w.output.buffer
+	compressedSize := len(s2.Encode(buffer[len(buffer)+chunkPrefixBytes:cap(buffer)], chunk))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(compressedSize))
+	w.output.buffer = buffer[:len(buffer)+compressedSize]
 	w.describeChunk(len(chunk), sha256.Sum256(chunk), w.output.size())
 	return w.output.flushBuffer()
 }

@@ -33,6 +33,7 @@ var ErrSnapshotReleased = errors.New("snapshot is already released")
 // any goroutine while the store changes.
 type Snapshot struct {
 	isConsumed  atomic.Bool
+	sizeBytes   int64
 	header      []byte
 	captures    [][]pageCapture // by slab
 	memory      *arena
@@ -45,7 +46,7 @@ type Snapshot struct {
 // transaction may be open. The caller must call WriteChunks or Release.
 func (s *Store) Snapshot() *Snapshot {
 	s.requireTransaction("Snapshot", false)
-	snapshot := &Snapshot{memory: s.memory, namespace: s.namespace}
+	snapshot := &Snapshot{sizeBytes: s.SizeBytes(), memory: s.memory, namespace: s.namespace}
 	s.memory.addReference()
 	snapshot.scanSpilled, snapshot.releaseView = s.overflow.NewView()
 	header := codec.AppendCount([]byte{snapshotFormatVersion}, len(s.tables))
@@ -90,7 +91,7 @@ func (s *Snapshot) WriteChunks(write func(chunk []byte) error) error {
 		return ErrSnapshotReleased
 	}
 	defer s.releaseResources()
-	output := chunkWriter{write: write}
+	output := chunkWriter{write: write, buffer: make([]byte, 0, min(s.sizeBytes, ChunkSize+2*maxPageSize))}
 	output.writeFrame(frameHeader, func(buffer []byte) []byte { return append(buffer, s.header...) })
 	for _, captures := range s.captures {
 		for index := 0; index < len(captures) && output.err == nil; index++ {
