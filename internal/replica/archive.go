@@ -1,11 +1,24 @@
 package replica
 
 import (
+	"errors"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/archive"
 	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
 // The functions of this file read committed blocks, and are safe on any thread.
+
+// classifyArchiveError returns the code for a failed read. An auditor skips pruned
+// blocks for good, but retries after damage or an I/O error.
+func classifyArchiveError(err error) api.ErrorCode {
+	if errors.Is(err, archive.ErrPruned) {
+		return api.ErrorCode_PRUNED
+	}
+	return api.ErrorCode_UNAVAILABLE
+}
 
 func readBlock(store Store, height uint64) (*consensus.Block, error) {
 	encoded, _, err := store.ReadBlock(height)

@@ -92,7 +92,7 @@ func fillPage(page *auditfeed.Page, heights auditfeed.HeightRange, readItem func
 func (r *Replica) answerFromArchive(q query, page auditfeed.Page, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) {
 	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
 		err := fillPage(&page, heights, readItem)
-		return page.Encode(), api.ErrorCode_PRUNED, err
+		return page.Encode(), classifyArchiveError(err), err
 	})
 }
 
