@@ -25,6 +25,8 @@ type keyCache struct {
 	mutex         sync.Mutex
 	narrow, wide  tableCache
 	usesSinceAged int
+	// unbuilt holds the admitted wide tables that wait for others to share a vector with.
+	unbuilt []itemKey
 }
 
 // tableCache holds the tables of one shape, outside the Go heap.
@@ -86,13 +88,28 @@ func (c *keyCache) unpinKeys(items []Item, keys []itemKey, valid []bool) (promot
 				copy(admitted.entries, key.entries)
 			}
 		} else if key.cached.useCount++; key.shape == narrowShape && key.cached.useCount >= minWideUseCount {
-			if admitted := c.wide.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: key.cached.useCount, pinCount: 1}); admitted.cached != nil {
-				promoted, key.cached.useCount = append(promoted, admitted), 0
-			}
+			promoted = append(promoted, c.promoteKey(key.cached)...)
 		}
 	}
 	if c.usesSinceAged += len(items); c.usesSinceAged >= agingInterval {
 		c.halveCounts()
+	}
+	return promoted
+}
+
+// promoteKey returns the unbuilt tables once they fill a vector, or once one of their
+// keys qualifies for a second time.
+func (c *keyCache) promoteKey(key *cachedKey) (promoted []itemKey) {
+	_, isAdmitted := c.wide.indexesByKey[key.publicKey]
+	if !isAdmitted {
+		admitted := c.wide.maybeAdmitKey(cachedKey{publicKey: key.publicKey, useCount: key.useCount, pinCount: 1})
+		if admitted.cached == nil {
+			return nil
+		}
+		c.unbuilt = append(c.unbuilt, admitted)
+	}
+	if key.useCount = 0; isAdmitted || len(c.unbuilt) == maxLaneCount {
+		promoted, c.unbuilt = c.unbuilt, nil
 	}
 	return promoted
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // cachingRepetitions is enough verifications of a key for any verifier to cache it.
-const cachingRepetitions = 40
+const cachingRepetitions = 72
 
 func hashNumber(number uint64) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(nil, number))

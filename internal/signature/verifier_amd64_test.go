@@ -84,3 +84,15 @@ func TestComparisonRejectsLanesThatFailedDecoding(t *testing.T) {
 		}
 	}
 }
+
+func TestWideTablesAreBuiltTogether(t *testing.T) {
+	verifier := &vectorVerifier{requireBackends(t)[0], newKeyCache(maxLaneCount, maxLaneCount)}
+	for number := range uint64(maxLaneCount) {
+		for range minWideUseCount + 1 {
+			checkVerdicts(t, verifier, []Item{signItem(number, 0)}, func(Item) bool { return true })
+		}
+		if isBuilt, expected := verifier.keys.wide.keys[0].isBuilt, number == maxLaneCount-1; isBuilt != expected {
+			t.Fatalf("after key %d: isBuilt of the first wide table is %t, expected %t", number, isBuilt, expected)
+		}
+	}
+}
