@@ -164,3 +164,17 @@ func TestTokenIsPrivateStableAndLong(t *testing.T) {
 		t.Fatal("an empty token was accepted")
 	}
 }
+
+// The first release's gateway wrote the fixture for this request. A new field in
+// an operation must not change the fingerprint of a request that lacks it.
+func TestRetryUsesIdempotencyFileOfFirstRelease(t *testing.T) {
+	const expectedID = "00066489195f437dd28feff86bd2f063374a696bbe1c96a5820c01861cfc3901"
+	g := &gateway{requests: requestStore{directory: "testdata/requests-v1"}}
+	requireNoError(t, g.requests.network.UnmarshalText([]byte("bb68fd07795dfbf372b2f2b4f649e617")))
+	request := httptest.NewRequest(http.MethodPost, "/v1/transfer", nil)
+	request.Header.Set("Idempotency-Key", "trade-1")
+	signed, err := g.buildOnce(request, &wallet.Transfer{Receipts: []string{"7238515b7e00930eccbf4226dcd30d31"}, ToLedger: "1"})
+	if requireNoError(t, err); signed.ID.String() != expectedID || len(signed.InputStates) != 1 {
+		t.Fatalf("request is %v with %d input states, expected %s with 1", signed.ID, len(signed.InputStates), expectedID)
+	}
+}
