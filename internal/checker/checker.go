@@ -144,10 +144,9 @@ func (c *Checker) AddRecord(record *history.Record) {
 // CheckPromises returns the verdict on all added records. Call it once. It
 // fails for a history without receipts, which would pass vacuously.
 func (c *Checker) CheckPromises() (*Result, error) {
-	if len(c.chains) == 0 {
+	if c.linkOrders(); len(c.chains) == 0 {
 		return nil, fmt.Errorf("%w: it mentions no receipt", history.ErrInvalidHistory)
 	}
-	c.linkOrders()
 	for _, chain := range c.chains {
 		if c.resolveChain(chain); chain.isConsistent {
 			c.checkReads(chain)

@@ -179,6 +179,14 @@ func TestInvalidHistoryIsAnError(t *testing.T) {
 	}
 }
 
+func TestHistoryWithoutReadsIsChecked(t *testing.T) {
+	valid := newValidHistory()
+	result, err := checkEncoded(encodeRecords(t, namedRecords{"issue": valid["issue"], "transfer": valid["transfer"]}))
+	if err != nil || result.SavedOrderCount != 2 {
+		t.Fatalf("result is %+v with error %v, expected 2 saved orders", result, err)
+	}
+}
+
 func FuzzCheckPromises(f *testing.F) {
 	f.Add(encodeRecords(f, newValidHistory()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
