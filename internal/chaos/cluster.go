@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/byzantine"
 	"github.com/tevora-clearing/tessera/internal/consensus"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -30,7 +28,9 @@ type Cluster struct {
 	*devnet.Network
 	dishonest label.Set
 
-	mutex           sync.Mutex
+	mutex sync.Mutex
+	// common holds the conditions of every replica, to which the active faults add.
+	common          conditions
 	active          []*activeFault
 	processes       []*process
 	unexpectedExits []string
@@ -57,6 +57,10 @@ type process struct {
 // dishonest ledgers follow the protocol until they commit a byzantine.Lie. The
 // executable must pass its arguments to Main.
 func StartCluster(ctx context.Context, directory string, options devnet.Options, dishonest ...label.LedgerID) (*Cluster, error) {
+	return startClusterWithConditions(ctx, directory, options, conditions{}, dishonest...)
+}
+
+func startClusterWithConditions(ctx context.Context, directory string, options devnet.Options, common conditions, dishonest ...label.LedgerID) (*Cluster, error) {
 	network, err := devnet.Create(directory, options)
 	if err != nil {
 		return nil, err
@@ -64,7 +68,7 @@ func StartCluster(ctx context.Context, directory string, options devnet.Options,
 	network.ReplicaArguments, network.AuditorArguments = []string{replicaCommandName}, []string{auditCommandName}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	cluster := &Cluster{Network: network, dishonest: label.NewSet(dishonest...)}
+	cluster := &Cluster{Network: network, dishonest: label.NewSet(dishonest...), common: common}
 	for _, id := range network.ListReplicas() {
 		cluster.processes = append(cluster.processes, &process{id: id})
 	}
@@ -159,7 +163,7 @@ func (c *Cluster) hasHaltedOnOwnFork(id proof.ReplicaID) bool {
 func (c *Cluster) reconcileProcesses() error {
 	var group errgroup.Group
 	for _, current := range c.processes {
-		var required processState
+		required := processState{conditions: c.common}
 		required.IsDishonest = c.dishonest.Contains(current.id.Ledger)
 		for _, fault := range c.active {
 			fault.applyTo(current.id, &required)
@@ -178,8 +182,7 @@ func (c *Cluster) reconcileProcess(current *process, required processState) erro
 		}
 	}
 	if !reflect.DeepEqual(previous.conditions, required.conditions) {
-		content, err := json.Marshal(required.conditions)
-		if err = errors.Join(err, identity.ReplaceFile(getConditionsPath(c.ConfigPath(current.id)), content, 0o600)); err != nil {
+		if err := writeJSONFile(getConditionsPath(c.ConfigPath(current.id)), required.conditions); err != nil {
 			return err
 		}
 		c.signalIfRunning(current.id, reloadSignal)

@@ -72,7 +72,7 @@ func (o *demoOutage) findHeight(ctx context.Context) (height uint64) {
 // listFaults also splits a partitioned ledger in half. A Partition does not
 // affect clients, so with a quorum the ledger would commit an auditor's evidence.
 func (o *demoOutage) listFaults() []Fault {
-	faults := []Fault{{Kind: o.kind, Target: Selector(fmt.Sprint(o.ledger))}}
+	faults := []Fault{{Kind: o.kind, Target: selectLedger(o.ledger)}}
 	if o.kind == Partition {
 		faults = append(faults, Fault{Kind: Partition, Target: Selector(fmt.Sprintf("%[1]d/0,%[1]d/1", o.ledger))})
 	}

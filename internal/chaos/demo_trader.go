@@ -46,15 +46,12 @@ func newDemoTrader(directory string) (*demoTrader, error) {
 	}, nil
 }
 
-func (t *demoTrader) submitRequest(ctx context.Context, request *client.Request) (states []receipt.State, err error) {
+func (t *demoTrader) submitRequest(ctx context.Context, request *client.Request) ([]receipt.State, error) {
 	outcome, err := t.client.Submit(ctx, request)
 	if err != nil || outcome.Status != client.Saved {
 		return nil, errors.Join(fmt.Errorf("%v request %v is %v, reason %v", request.Kind, request.ID, outcome.Status, outcome.Reason), err, outcome.Cause)
 	}
-	for index := range outcome.Receipts {
-		states = append(states, outcome.Receipts[index].State)
-	}
-	return states, nil
+	return listStates(outcome.Receipts), nil
 }
 
 func (t *demoTrader) issueReceipts(ctx context.Context, issuer label.LedgerID, prefix string, count int) ([]receipt.State, error) {

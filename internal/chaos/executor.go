@@ -20,6 +20,8 @@ const (
 	// recoveryTimeout is how long a replica may take to become ready.
 	recoveryTimeout      = 2 * time.Minute
 	recoveryPollInterval = 200 * time.Millisecond
+	// filePollInterval is the period at which a Cluster reads the files that its replicas write.
+	filePollInterval = 10 * time.Millisecond
 )
 
 // executor runs a schedule against a cluster.
@@ -127,4 +129,20 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 	case <-time.After(time.Until(deadline)):
 	}
 	return context.Cause(ctx)
+}
+
+// pollUntilSuccess calls check until it returns nil. Once ctx ends, it returns the last error from before that.
+func pollUntilSuccess(ctx context.Context, interval time.Duration, check func() error) (lastError error) {
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || lastError == nil {
+			lastError = err
+		}
+		if err := sleepUntil(ctx, time.Now().Add(interval)); err != nil {
+			return fmt.Errorf("%w: %w", err, lastError)
+		}
+	}
 }

@@ -1,15 +1,12 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/byzantine"
@@ -24,74 +21,33 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// reloadSignal tells a replica to read its conditions. Unlike SIGUSR1, it does
-// not kill a process that has yet to install its handler.
-const reloadSignal = syscall.SIGWINCH
-
-// conditions are the faults in force inside one replica process.
-type conditions struct {
-	// Links is keyed by the getLinkKey of the receiver.
-	Links                 map[int]linkConditions `json:"links,omitempty"`
-	ReceiveBytesPerSecond int                    `json:"receive_bytes_per_second,omitempty"`
-	SyncDelay             time.Duration          `json:"sync_delay_ns,omitempty"`
-	IsDiskFull            bool                   `json:"disk_full,omitempty"`
-	ClockOffset           time.Duration          `json:"clock_offset_ns,omitempty"`
-	// IsDishonest and Behavior take effect when the process starts.
-	IsDishonest bool               `json:"dishonest,omitempty"`
-	Behavior    byzantine.Behavior `json:"behavior,omitempty"`
-}
-
-type linkConditions struct {
-	LossPercent int           `json:"loss_percent,omitempty"`
-	Delay       time.Duration `json:"delay_ns,omitempty"`
-}
-
-func getLinkKey(id proof.ReplicaID) int { return int(id.Ledger)*proof.ReplicaCount + int(id.Index) }
-
-func getConditionsPath(configPath string) string {
-	return filepath.Join(filepath.Dir(configPath), "conditions.json")
-}
-
-// conditionsFile holds the last contents of the file through which a Cluster sets a replica's conditions.
-type conditionsFile struct {
-	atomic.Pointer[conditions]
-	path string
-}
-
-func (c *conditionsFile) reloadFile() error {
-	loaded := new(conditions)
-	content, err := os.ReadFile(c.path)
-	if err == nil {
-		err = json.Unmarshal(content, loaded)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	c.Store(loaded)
-	return nil
-}
-
 // runReplica runs the production server on a network, disk and clock that follow the conditions file.
-func runReplica(ctx context.Context, configPath string) error {
+func runReplica(parent context.Context, configPath string) error {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, reloadSignal)
-	current := &conditionsFile{path: getConditionsPath(configPath)}
 	config, err := server.LoadConfig(configPath)
-	if err = errors.Join(err, current.reloadFile()); err != nil {
+	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchErrors := make(chan error, 1)
-	go func() {
-		watchErrors <- watchConditions(ctx, reloads, current)
-		cancel()
-	}()
+	genesis, err := identity.ReadManifestFile(config.GenesisFile)
+	if err != nil {
+		return err
+	}
+	ctx, stopReplica := context.WithCancelCause(parent)
+	defer stopReplica(nil)
+	current := &conditionsFile{path: getConditionsPath(configPath), trackers: &trackerSlot{
+		ledger: label.LedgerID(config.Ledger), network: genesis.Network, path: getObservationPath(configPath), stopReplica: stopReplica,
+	}}
+	if err := current.reloadFile(); err != nil {
+		return err
+	}
+	go func() { stopReplica(current.watchFile(ctx, reloads)) }()
 	networkDirectory := filepath.Dir(config.GenesisFile)
 	err = server.Run(ctx, config, server.Dependencies{
 		FS:    faultyFS{FS: storage.NewDirectoryFS(config.DataDirectory), conditions: current},
 		Clock: func() time.Time { return time.Now().Add(current.Load().ClockOffset) },
 		NewReplica: func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (server.Machine, error) {
+			config.Options.ParkedStepMemoryBytes = cmp.Or(current.Load().ParkedStepMemoryBytes, config.Options.ParkedStepMemoryBytes)
 			if host = newFaultyHost(ctx, host, current); current.Load().IsDishonest {
 				signers, err := loadLedgerSigners(networkDirectory, config.ID.Ledger)
 				if err != nil {
@@ -103,8 +59,10 @@ func runReplica(ctx context.Context, configPath string) error {
 			return throttledMachine{Machine: machine, conditions: current}, err
 		},
 	})
-	cancel()
-	return errors.Join(err, <-watchErrors)
+	if parent.Err() != nil {
+		return err
+	}
+	return errors.Join(err, context.Cause(ctx))
 }
 
 func loadLedgerSigners(networkDirectory string, ledger label.LedgerID) (signers [proof.ReplicaCount]signature.Signer, err error) {
@@ -127,19 +85,8 @@ func newMachine(current *conditionsFile, config replica.Config, host replica.Hos
 	if behavior := current.Load().Behavior; behavior != 0 {
 		return byzantine.NewReplica(config, host, store, now, behavior)
 	}
-	return replica.New(config, host, store, now)
-}
-
-// watchConditions reloads the conditions on each signal until ctx ends.
-func watchConditions(ctx context.Context, reloads <-chan os.Signal, current *conditionsFile) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-reloads:
-			if err := current.reloadFile(); err != nil {
-				return err
-			}
-		}
+	if current.Load().IsDishonest {
+		return replica.New(config, host, store, now)
 	}
+	return newTrackedReplica(current.trackers, config, host, store, now)
 }

@@ -17,6 +17,8 @@ import (
 // are resolved when the fault starts.
 type Selector string
 
+func selectLedger(ledger label.LedgerID) Selector { return Selector(fmt.Sprint(ledger)) }
+
 type selectorTerm struct {
 	ledgers label.Set
 	replica string
