@@ -82,8 +82,7 @@ type Node struct {
 
 // NewNode returns the Node of a starting replica. The first Advance probes all peers.
 func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now receipt.Timestamp) *Node {
-	n := &Node{id: id, keyring: keyring, host: host, options: options, now: now, nextRound: now, version: uint64(now)}
-	n.probeEnd = now.Add(options.ProbeTimeout)
+	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now)}
 	for index := range uint8(proof.ReplicaCount) {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}

@@ -44,6 +44,9 @@ type readiness struct {
 // setTime detects clock steps, which make earlier comparisons meaningless.
 func (n *Node) setTime(now receipt.Timestamp) {
 	switch elapsed := now.Sub(n.now); {
+	case n.now == 0:
+		// The time given to NewNode precedes the replay of the log, which can outlast ProbeTimeout.
+		n.probeEnd = now.Add(n.options.ProbeTimeout)
 	case elapsed > maxClockLead:
 		n.readiness = readiness{isClockSuspect: true}
 	case elapsed < -n.options.Interval:

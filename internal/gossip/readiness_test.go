@@ -1,10 +1,13 @@
 package gossip
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/prooftest"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // All clocks step forward, and the first isolatedCount replicas of ledger 0 reach no other ledger.
@@ -33,5 +36,13 @@ func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
 				t.Fatalf("CheckReady returned %v, expected ready to be %t", err, test.expectedReady)
 			}
 		})
+	}
+}
+
+func TestSlowStartStillWaitsForOtherLedgers(t *testing.T) {
+	const createdAt = receipt.Timestamp(1e15)
+	node := NewNode(proof.ReplicaID{}, prooftest.NewKeyring(3), nil, DefaultOptions(), createdAt)
+	if err := node.CheckReady(createdAt.Add(10 * time.Second)); !errors.Is(err, ErrWaitingForLedgers) {
+		t.Fatalf("error is %v, expected %v", err, ErrWaitingForLedgers)
 	}
 }
