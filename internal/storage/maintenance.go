@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// maxPinnedBytes is how far SetPruneLimit can take the log beyond twice the
-// retention size. Without a bound, one receipt that is never confirmed would
-// let a dishonest ledger fill the disk.
+// maxPinnedBytes is how far SetPruneLimit and SetLeasedHeight can take the log
+// beyond twice the retention size. Without a bound, a liar could fill the disk
+// with one receipt that is never confirmed, or one lease that never ends.
 const maxPinnedBytes = 4 << 30
 
 // SetPruneLimit protects the blocks from height on, and those from time on, from
@@ -20,8 +20,8 @@ func (s *Store) SetPruneLimit(height uint64, time int64) {
 	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, s.mayHaveTask || s.options.RetentionBytes > 0
 }
 
-// SetLeasedHeight protects height and all higher ones for a peer that is catching
-// up, but only until the log has twice the retention size. It is concurrent.
+// SetLeasedHeight protects height and all higher ones for a peer that fetches a
+// snapshot, up to maxPinnedBytes. It is concurrent.
 func (s *Store) SetLeasedHeight(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -96,10 +96,8 @@ func (s *Store) isPrunable(oldest *segment) bool {
 	switch {
 	case limitBytes == 0 || oldest.endHeight() > s.snapshotHeight:
 		return false
-	case oldest.endHeight() > s.pruneLimit || oldest.lastTime >= s.pruneLimitTime:
+	case oldest.endHeight() > min(s.pruneLimit, s.leasedHeight) || oldest.lastTime >= s.pruneLimitTime:
 		limitBytes = 2*limitBytes + maxPinnedBytes
-	case oldest.endHeight() > s.leasedHeight:
-		limitBytes *= 2
 	}
 	return s.sumSegmentBytes() > limitBytes
 }

@@ -5,10 +5,12 @@ import "testing"
 func TestPinnedSegmentIsPrunedOnlyPastTheBound(t *testing.T) {
 	const retentionBytes = 1 << 20
 	pinned := &segment{firstHeight: 1, commitCount: 9, sizeBytes: maxPinnedBytes}
-	s := &Store{options: Options{RetentionBytes: retentionBytes}, closedSegments: []*segment{pinned}, pruneLimit: 5, snapshotHeight: 10}
-	for activeBytes, expected := range map[int64]bool{2 * retentionBytes: false, 2*retentionBytes + 1: true} {
-		if s.active = (&segment{firstHeight: 10, sizeBytes: activeBytes}); s.isPrunable(pinned) != expected {
-			t.Errorf("with %d more bytes, isPrunable is %t, expected %t", activeBytes, !expected, expected)
+	for pin, s := range map[string]*Store{"prune limit": {pruneLimit: 5, leasedHeight: 10}, "lease": {pruneLimit: 10, leasedHeight: 5}} {
+		s.options.RetentionBytes, s.closedSegments, s.snapshotHeight, s.pruneLimitTime = retentionBytes, []*segment{pinned}, 10, 1
+		for activeBytes, expected := range map[int64]bool{2 * retentionBytes: false, 2*retentionBytes + 1: true} {
+			if s.active = (&segment{firstHeight: 10, sizeBytes: activeBytes}); s.isPrunable(pinned) != expected {
+				t.Errorf("with a %s and %d more bytes, isPrunable is %t, expected %t", pin, activeBytes, !expected, expected)
+			}
 		}
 	}
 }

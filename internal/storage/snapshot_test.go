@@ -113,11 +113,10 @@ func TestPruningRespectsEveryLimit(t *testing.T) {
 	requireFirstHeight(50, 60)
 	store.SetLeasedHeight(60)
 	requireNoError(t, writeSnapshot(store, 200))
-	for _, factor := range []int64{2, 1} {
-		requireFirstHeight(100, 200)
-		if size := store.ArchiveBytes(); size > factor*smallRetention.RetentionBytes || size <= (factor-1)*smallRetention.RetentionBytes {
-			t.Fatalf("archive has %d bytes, expected close to %d times the retention size", size, factor)
-		}
-		store.SetLeasedHeight(math.MaxUint64)
+	requireFirstHeight(50, 60)
+	store.SetLeasedHeight(math.MaxUint64)
+	requireFirstHeight(100, 200)
+	if size := store.ArchiveBytes(); size > smallRetention.RetentionBytes {
+		t.Fatalf("archive has %d bytes, expected at most the retention size of %d", size, smallRetention.RetentionBytes)
 	}
 }
