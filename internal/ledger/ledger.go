@@ -72,7 +72,6 @@ type Ledger struct {
 	readySteps   []byte
 	received     preparedMessage
 	order        message.Request
-	lookahead    lookahead
 }
 
 // New declares the ledger's tables in store and returns the ledger.
@@ -89,10 +88,11 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.block, l.output = block, output
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
-	l.startLookahead(batches, requests)
 	messageCount := l.applyBatches(batches)
 	for index := range requests {
-		l.advanceLookahead()
+		if index%prefetchWindow == 0 {
+			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
+		}
 		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
 			l.handleRequest(request)
 			l.drainLocalWork()
@@ -101,15 +101,18 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.fireTimers(messageCount + len(requests))
 	l.flushChannels()
 	l.flushPinChanges()
-	l.output, l.lookahead = nil, lookahead{}
+	l.output = nil
 }
 
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
+	var next messagePosition
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
 		for index := range batch.Encoded {
-			l.advanceLookahead()
+			if messageCount%prefetchWindow == 0 {
+				next = l.prefetchMessages(batches, next)
+			}
 			messageCount++
 			switch summary := batch.getSummary(index); {
 			case summary.isMalformed:

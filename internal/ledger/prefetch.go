@@ -6,55 +6,33 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// prefetchDistance is how many inputs before its use a record is prefetched. Each
-// input has at least one key, so the prefetch completes in time.
-const prefetchDistance = table.PrefetchDepth + 2
+// prefetchWindow is the number of inputs whose records are prefetched together.
+const prefetchWindow = 64
 
-// lookahead runs ahead of execution through a block's messages and then its requests.
-type lookahead struct {
-	batches  []PreparedBatch
-	index    int // in batches[0]
-	requests []PreparedRequest
-	// settledOrders delays the order ID of each Settle by prefetchDistance
-	// inputs, until its open export, which names its receipts, has arrived.
-	settledOrders [prefetchDistance]*receipt.Digest
-	ringIndex     int
-	// overrunCount is the number of steps after the last input.
-	overrunCount int
-}
+// messagePosition locates a message in a block's batches.
+type messagePosition struct{ batchIndex, index int }
 
-func (l *Ledger) startLookahead(batches []PreparedBatch, requests []PreparedRequest) {
-	l.lookahead = lookahead{batches: batches, requests: requests}
-	for range 2 * prefetchDistance {
-		l.advanceLookahead()
-	}
-}
-
-// advanceLookahead prefetches for one more input.
-func (l *Ledger) advanceLookahead() {
-	a := &l.lookahead
-	a.ringIndex = (a.ringIndex + 1) % prefetchDistance
-	settledOrder := &a.settledOrders[a.ringIndex]
-	if *settledOrder != nil {
-		l.prefetchExportedReceipts(*settledOrder)
-		*settledOrder = nil
-	}
-	for len(a.batches) > 0 && a.index == len(a.batches[0].Encoded) {
-		a.batches, a.index = a.batches[1:], 0
-	}
-	switch {
-	case len(a.batches) > 0:
-		*settledOrder = l.prefetchMessage(&a.batches[0], a.index)
-		a.index++
-	case len(a.requests) > 0:
-		l.prefetchRequest(&a.requests[0])
-		a.requests = a.requests[1:]
-	default:
-		if a.overrunCount == 0 || a.overrunCount == prefetchDistance {
-			l.store.FinishPrefetches()
+// prefetchMessages prefetches for the window that starts at position, and returns its end.
+func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosition) messagePosition {
+	settledOrders := make([]*receipt.Digest, 0, prefetchWindow)
+	for count := 0; count < prefetchWindow && position.batchIndex < len(batches); {
+		batch := &batches[position.batchIndex]
+		if position.index == len(batch.Encoded) {
+			position = messagePosition{batchIndex: position.batchIndex + 1}
+			continue
 		}
-		a.overrunCount++
+		if orderID := l.prefetchMessage(batch, position.index); orderID != nil {
+			settledOrders = append(settledOrders, orderID)
+		}
+		count, position.index = count+1, position.index+1
 	}
+	l.store.FinishPrefetches()
+	// Only the open exports name these receipts.
+	for _, orderID := range settledOrders {
+		l.prefetchExportedReceipts(orderID)
+	}
+	l.store.FinishPrefetches()
+	return position
 }
 
 // prefetchMessage returns the order ID of a message that closes an open export, or nil.
@@ -85,13 +63,18 @@ func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder 
 	return nil
 }
 
-func (l *Ledger) prefetchRequest(request *PreparedRequest) {
-	table.PrefetchBytes(request.Encoded)
-	l.requestDecisions.Prefetch(request.ID[:])
-	l.prefetchRecord(request.firstInputID[:])
-	// Only the record tells whether this ledger is an issuer.
-	l.registry.Prefetch(request.firstStepDigests[0][:])
-	l.registry.Prefetch(request.firstStepDigests[1][:])
+func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
+	for index := range requests {
+		request := &requests[index]
+		table.PrefetchBytes(request.Encoded)
+		l.requestDecisions.Prefetch(request.ID[:])
+		l.openExports.Prefetch(request.ID[:])
+		l.prefetchRecord(request.firstInputID[:])
+		// Only the record tells whether this ledger is an issuer.
+		l.registry.Prefetch(request.firstStepDigests[0][:])
+		l.registry.Prefetch(request.firstStepDigests[1][:])
+	}
+	l.store.FinishPrefetches()
 }
 
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {

@@ -3,82 +3,74 @@ package table
 import "unsafe"
 
 const (
-	// prefetchStageGap is the number of calls of Prefetch between two loads of one lookup.
-	prefetchStageGap = 6
-	// PrefetchDepth is the number of later calls of Prefetch after which a prefetch is complete.
-	PrefetchDepth = 3 * prefetchStageGap
-	// prefetchRingSize is the next power of two.
-	prefetchRingSize = 32
+	// maxQueuedPrefetches keeps what one batch of a table loads within a core's cache.
+	maxQueuedPrefetches = 256
 	// maxPrefetchedBytes limits the prefetch of one range. The processor detects longer sequential reads.
 	maxPrefetchedBytes = 512
 )
 
-// prefetchPipeline holds the lookups in progress. A lookup is four dependent loads:
-// segment, bucket, page and slot. Each is requested once the one before has had time
-// to arrive, so that the caller's work overlaps all the cache and TLB misses.
-type prefetchPipeline struct {
-	lookups   [prefetchRingSize]pendingLookup
-	callCount uint
-}
-
-type pendingLookup struct {
-	// entry has the hash and, after the bucket is read, the location. It is 0 if no load remains.
-	entry   indexEntry
-	tableID uint32
-}
-
-func (p *prefetchPipeline) getLookup(age uint) *pendingLookup {
-	return &p.lookups[(p.callCount-age)%prefetchRingSize]
-}
-
-// Prefetch starts to load what Get, Put and Delete need for key into the processor's
-// cache. It changes no result. Later calls, on any table of the store, continue it.
+// Prefetch queues key for FinishPrefetches. It changes no result.
 func (t *Table) Prefetch(key []byte) {
-	if t.residentCount > 0 {
-		probe := makeIndexEntry(t.hashKey(key), 0)
-		prefetchValue(t.index.getSegment(probe))
-		t.store.advancePrefetches(pendingLookup{probe, t.id})
+	if t.residentCount == 0 {
+		return
 	}
+	if len(t.queuedProbes) == 0 {
+		t.store.prefetchedTables = append(t.store.prefetchedTables, t)
+	} else if len(t.queuedProbes) == maxQueuedPrefetches {
+		t.prefetchBuckets()
+		t.prefetchPages()
+		t.prefetchSlots()
+	}
+	t.queuedProbes = append(t.queuedProbes, makeIndexEntry(t.hashKey(key), 0))
 }
 
-// FinishPrefetches issues the remaining loads of all calls of Prefetch.
+// FinishPrefetches loads into the processor's cache what Get, Put and Delete need for
+// the queued keys. A lookup is a chain of dependent cache misses: bucket, page and
+// slot. Requesting each for all keys in turn makes the misses of different keys overlap.
 func (s *Store) FinishPrefetches() {
-	for range PrefetchDepth {
-		s.advancePrefetches(pendingLookup{})
+	for _, t := range s.prefetchedTables {
+		t.prefetchBuckets()
+	}
+	for _, t := range s.prefetchedTables {
+		t.prefetchPages()
+	}
+	for _, t := range s.prefetchedTables {
+		t.prefetchSlots()
+	}
+	s.prefetchedTables = s.prefetchedTables[:0]
+}
+
+func (t *Table) prefetchBuckets() {
+	for _, probe := range t.queuedProbes {
+		t.index.prefetchBuckets(probe)
 	}
 }
 
-// advancePrefetches relies on segments and pages never being freed before the contents are replaced.
-func (s *Store) advancePrefetches(started pendingLookup) {
-	p := &s.prefetches
-	p.callCount++
-	*p.getLookup(0) = started
-	if lookup := p.getLookup(prefetchStageGap); lookup.entry != 0 {
-		s.tables[lookup.tableID].index.prefetchBuckets(lookup.entry)
+// prefetchPages replaces the probes by the entries with their hashes in the first two buckets.
+func (t *Table) prefetchPages() {
+	entries := t.queuedProbes[:0]
+	for _, probe := range t.queuedProbes {
+		target := t.index.getSegment(probe)
+		first := target.getBucket(probe, 0)
+		entry := first.findEntry(probe)
+		if entry == 0 && first.hasOverflowed() {
+			entry = target.getBucket(probe, 1).findEntry(probe)
+		}
+		if entry != 0 {
+			class, index := t.splitLocation(entry.getLocation())
+			prefetchValue(t.slabs[class].getPage(index))
+			entries = append(entries, entry)
+		}
 	}
-	if lookup := p.getLookup(2 * prefetchStageGap); lookup.entry != 0 {
-		lookup.entry = s.tables[lookup.tableID].prefetchPage(lookup.entry)
-	}
-	if lookup := p.getLookup(3 * prefetchStageGap); lookup.entry != 0 {
-		t := s.tables[lookup.tableID]
-		class, index := t.splitLocation(lookup.entry.getLocation())
+	t.queuedProbes = entries
+}
+
+func (t *Table) prefetchSlots() {
+	for _, entry := range t.queuedProbes {
+		class, index := t.splitLocation(entry.getLocation())
 		t.slabs[class].prefetchSlot(index)
 	}
-}
-
-// prefetchPage returns the entry with probe's hash in the first two buckets, or 0.
-func (t *Table) prefetchPage(probe indexEntry) indexEntry {
-	target := t.index.getSegment(probe)
-	first := target.getBucket(probe, 0)
-	entry := first.findEntry(probe)
-	if entry == 0 && first.hasOverflowed() {
-		entry = target.getBucket(probe, 1).findEntry(probe)
-	}
-	if entry != 0 {
-		class, index := t.splitLocation(entry.getLocation())
-		prefetchValue(t.slabs[class].getPage(index))
-	}
-	return entry
+	t.queuedProbes = t.queuedProbes[:0]
 }
 
 func (s *slab) prefetchSlot(index uint32) {

@@ -1,15 +1,16 @@
 #include "textflag.h"
 
 // func prefetchRange(start unsafe.Pointer, size uintptr)
+// The iteration count does not depend on the alignment of start, so that it is predictable.
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX
 	ADDQ AX, BX
-	ANDQ $-64, AX
 
 loop:
 	PREFETCHT0 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JCS        loop
+	PREFETCHT0 -1(BX)
 	RET

@@ -34,7 +34,8 @@ type Store struct {
 	seed       maphash.Seed
 	generation uint64
 	err        error
-	prefetches prefetchPipeline
+	// prefetchedTables holds the tables that have queuedProbes.
+	prefetchedTables []*Table
 
 	overflow      Overflow
 	namespace     uint32 // prefix of the current contents' keys in overflow
@@ -128,7 +129,7 @@ func (s *Store) replaceContents(replacements []contents, memory *arena) {
 		t.contents = replacements[index]
 	}
 	s.memory.dropReference()
-	s.memory, s.prefetches = memory, prefetchPipeline{}
+	s.memory, s.prefetchedTables = memory, nil
 	s.generation++
 }
 

@@ -24,6 +24,8 @@ type contents struct {
 	slabs       []slab // by size class
 	index       hashIndex
 	spillFilter bloomFilter
+	// queuedProbes holds the hashes of the keys to prefetch.
+	queuedProbes []indexEntry
 }
 
 type counters struct {
