@@ -42,7 +42,7 @@ func (x *hashIndex) insertEntry(entry indexEntry, memory *arena) {
 		x.directory = []*segment{{buckets: make([]bucket, 1)}}
 	}
 	target := x.getSegment(entry)
-	for target.count*100 >= len(target.buckets)*bucketEntryCount*maxLoadPercent {
+	for target.isFull() {
 		x.growSegment(target, entry, memory)
 		target = x.getSegment(entry)
 	}

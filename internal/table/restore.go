@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 )
@@ -28,7 +27,7 @@ type Restorer struct {
 	schemas   []schema
 	tables    []contents
 	memory    *arena // nil after Install or Abort
-	seed      maphash.Seed
+	hasher    keyHasher
 	overflow  Overflow
 	namespace uint32
 
@@ -47,7 +46,7 @@ func (s *Store) NewRestorer() *Restorer {
 	s.lastNamespace++
 	r := &Restorer{
 		tables: make([]contents, len(s.tables)), memory: newArena(), RunParallel: runSerially,
-		seed: s.seed, overflow: s.overflow, namespace: s.lastNamespace,
+		hasher: s.hasher, overflow: s.overflow, namespace: s.lastNamespace,
 	}
 	for _, t := range s.tables {
 		r.schemas = append(r.schemas, t.schema)
@@ -216,7 +215,7 @@ func (r *Restorer) decodeSpilled(reader *codec.Reader) {
 		reader.Failf("table %s: spilled key %x is out of order", layout.name, key)
 	}
 	r.lastSpilledKey = overflowKey
-	r.tables[id].countSpilled(maphash.Bytes(r.seed, key), len(key)+valueSize)
+	r.tables[id].countSpilled(r.hasher.hashKey(key), len(key)+valueSize)
 }
 
 func (r *Restorer) finishTable(layout *schema, target *contents, builder *indexBuilder) error {

@@ -3,7 +3,6 @@ package table
 import (
 	"cmp"
 	"fmt"
-	"hash/maphash"
 )
 
 const (
@@ -89,7 +88,7 @@ func (b *indexBuilder) partitionSlots(class, start int, partitions *[indexTaskCo
 		if size := b.layout.getRecordSize(slot); slot[0] != tagLive || size > len(slot) {
 			return fmt.Errorf("slot %d of %d bytes has tag %d and record size %d", index, len(slot), slot[0], size)
 		}
-		entry := makeIndexEntry(maphash.Bytes(b.restorer.seed, b.layout.getKey(slot)), b.layout.makeLocation(class, uint32(index)))
+		entry := makeIndexEntry(b.restorer.hasher.hashKey(b.layout.getKey(slot)), b.layout.makeLocation(class, uint32(index)))
 		partition := entry >> (64 - b.partitionBits)
 		partitions[partition] = append(partitions[partition], entry)
 	}

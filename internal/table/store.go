@@ -9,7 +9,6 @@ package table
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -31,7 +30,7 @@ type Options struct {
 type Store struct {
 	tables     []*Table
 	memory     *arena
-	seed       maphash.Seed
+	hasher     keyHasher
 	generation uint64
 	err        error
 	// prefetchedTables holds the tables that have queuedProbes.
@@ -55,7 +54,7 @@ func NewStore(options Options) *Store {
 	if options.Overflow == nil {
 		options.Overflow = &memoryOverflow{}
 	}
-	return &Store{memory: newArena(), seed: maphash.MakeSeed(), overflow: options.Overflow}
+	return &Store{memory: newArena(), hasher: newKeyHasher(), overflow: options.Overflow}
 }
 
 // Begin opens a transaction. Every write needs one.

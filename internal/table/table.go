@@ -1,10 +1,8 @@
 package table
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 )
 
 // Table maps keys of one size to values.
@@ -60,6 +58,9 @@ func (t *Table) Len() int { return t.residentCount + t.spilledCount }
 // Get returns the value of key. The caller must not modify it. It is valid until
 // the next write to this table, Commit, Rollback, Install or Close.
 func (t *Table) Get(key []byte) ([]byte, bool) {
+	if t.Len() == 0 && len(key) == t.keySize {
+		return nil, false
+	}
 	keyHash := t.hashKey(key)
 	if _, slot := t.findSlot(&t.schema, keyHash, key); slot != nil {
 		return t.getValue(slot), true
@@ -146,7 +147,7 @@ func (t *Table) hashKey(key []byte) uint64 {
 	if len(key) != t.keySize {
 		panic(fmt.Sprintf("table %s: key has %d bytes, expected %d", t.name, len(key), t.keySize))
 	}
-	return maphash.Bytes(t.store.seed, key)
+	return t.store.hasher.hashKey(key)
 }
 
 // findSlot returns the slot that holds key, or nil.
@@ -161,7 +162,7 @@ func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (locatio
 		for matches := current.matchTag(probe); matches != 0; matches &= matches - 1 {
 			if entry := current.entries[matches.getFirstIndex()]; entry.getHash() == probe.getHash() {
 				class, index := layout.splitLocation(entry.getLocation())
-				if slot := c.slabs[class].getSlot(index); bytes.Equal(layout.getKey(slot), key) {
+				if slot := c.slabs[class].getSlot(index); areKeysEqual(key, layout.getKey(slot)) {
 					return entry.getLocation(), slot
 				}
 			}
