@@ -35,7 +35,9 @@ type segment struct {
 	depth   uint8 // how many high bits its entries share
 }
 
-func (x *hashIndex) getSegment(entry indexEntry) *segment { return x.directory[entry>>(64-x.depth)] }
+func (x *hashIndex) getSegment(entry indexEntry) *segment {
+	return x.directory[uint64(entry.getHash())<<(x.depth&63)>>32]
+}
 
 func (x *hashIndex) insertEntry(entry indexEntry, memory *arena) {
 	if x.directory == nil {

@@ -47,11 +47,12 @@ type schema struct {
 type location uint32
 
 func (s *schema) makeLocation(class int, slot uint32) location {
-	return location(slot<<s.classBits | uint32(class))
+	return location(slot<<(s.classBits&31) | uint32(class))
 }
 
 func (s *schema) splitLocation(at location) (class int, slot uint32) {
-	return int(at & (1<<s.classBits - 1)), uint32(at) >> s.classBits
+	classBits := s.classBits & 31 // the mask removes the shifts' range checks
+	return int(at & (1<<classBits - 1)), uint32(at) >> classBits
 }
 
 // getMaxSlotCount returns the limit of slots in one size class.

@@ -11,17 +11,13 @@ const maxPageSize = 64 << 10
 // slab is an array of equally sized slots, in pages, with a free list. Records
 // never move within a slab.
 type slab struct {
-	slabState
+	slotCount   uint32 // live and free
+	liveCount   uint32
+	freeLink    uint32 // 1 + index of the first free slot, or 0
 	slotSize    int
 	pageBits    uint8  // log2 of the slots per page
 	spillCursor uint32 // the next slot to consider for spilling
 	pages       []page
-}
-
-type slabState struct {
-	slotCount uint32 // live and free
-	liveCount uint32
-	freeLink  uint32 // 1 + index of the first free slot, or 0
 }
 
 type page struct {
@@ -73,13 +69,57 @@ func (s *slab) appendPage(firstPageSize int, memory *arena) []byte {
 	return data
 }
 
-// overwriteSlot sets the first size bytes of a slot to data and zero padding.
-func (s *slab) overwriteSlot(index uint32, data []byte, size int) {
+// fillSlot writes record to the first free slot, or else to a new one, and returns its index.
+func (s *slab) fillSlot(record []byte, memory *arena) uint32 {
+	index := s.freeLink - 1
+	if s.freeLink == 0 {
+		index = s.slotCount
+		s.reserveSlot(index, memory)
+		s.slotCount++
+	} else if s.freeLink = getFreeLink(s.getSlot(index)); s.freeLink != 0 {
+		s.prefetchSlot(s.freeLink - 1) // for the next insertion
+	}
+	s.liveCount++
+	s.overwriteSlot(index, record, freeHeaderSize)
+	return index
+}
+
+// freeSlot erases a record of up to size bytes and makes its slot the first free one.
+func (s *slab) freeSlot(index uint32, size int) {
+	target, slot := s.beginOverwrite(index, max(size, freeHeaderSize))
+	clear(slot)
+	binary.BigEndian.PutUint32(slot[1:], s.freeLink)
+	target.endOverwrite()
+	s.freeLink = index + 1
+	s.liveCount--
+}
+
+func (s *slab) removeLastSlot() {
+	s.slotCount--
+	s.liveCount--
+	s.overwriteSlot(s.slotCount, nil, s.slotSize)
+}
+
+// overwriteSlot replaces the first oldSize bytes of a slot by data and zero padding.
+func (s *slab) overwriteSlot(index uint32, data []byte, oldSize int) {
+	target, slot := s.beginOverwrite(index, max(oldSize, len(data)))
+	if copy(slot, data); len(slot) > len(data) {
+		clear(slot[len(data):])
+	}
+	target.endOverwrite()
+}
+
+// beginOverwrite returns the first size bytes of a slot, which the caller may change until endOverwrite.
+func (s *slab) beginOverwrite(index uint32, size int) (*page, []byte) {
 	target, offset := s.getPage(index), s.getOffset(index)
 	if target.captures != nil {
 		target.lockCaptures(offset, size)
-		defer target.unlockCaptures()
 	}
-	destination := target.data[offset : offset+size]
-	clear(destination[copy(destination, data):])
+	return target, target.data[offset : offset+size]
+}
+
+func (p *page) endOverwrite() {
+	if p.captures != nil {
+		p.unlockCaptures()
+	}
 }

@@ -81,7 +81,7 @@ func (t *Table) spillRecords(batch *overflowBatch) {
 		keyHash := t.hashKey(key)
 		batch.addPut(t.store.namespace, t.id, key, value)
 		t.countSpilled(keyHash, len(key)+len(value))
-		t.removeRecord(keyHash, t.makeLocation(class, index))
+		t.removeRecord(makeIndexEntry(keyHash, t.makeLocation(class, index)), slot)
 	}
 }
 

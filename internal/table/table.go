@@ -1,7 +1,6 @@
 package table
 
 import (
-	"encoding/binary"
 	"fmt"
 )
 
@@ -79,20 +78,25 @@ func (t *Table) Put(key, value []byte) {
 	t.beginWrite()
 	s.hashWrite(t.id, operationPut, key, value)
 	// The arguments may alias the slot, so the record is assembled elsewhere.
-	s.slotBuffer = t.appendRecord(s.slotBuffer[:0], key, value)
+	record := t.appendRecord(s.slotBuffer[:0], key, value)
+	if cap(record) > cap(s.slotBuffer) {
+		s.slotBuffer = record
+	}
 	class := t.getClass(len(value))
 
 	at, slot := t.findSlot(&t.schema, keyHash, key)
-	switch oldClass, _ := t.splitLocation(at); {
+	switch oldClass, index := t.splitLocation(at); {
 	case slot == nil:
 		t.deleteSpilled(keyHash, key)
 	case oldClass == class:
-		t.writeSlot(at, s.slotBuffer, t.getRecordSize(slot))
+		oldSize := t.getRecordSize(slot)
+		s.undo.saveChange(t, changeUpdated, makeIndexEntry(keyHash, at), slot[:oldSize])
+		t.slabs[class].overwriteSlot(index, record, oldSize)
 		return
 	default:
-		t.removeRecord(keyHash, at)
+		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
-	t.insertRecord(keyHash, class, s.slotBuffer)
+	t.insertRecord(keyHash, class, record)
 }
 
 // Delete removes key and reports whether it was present.
@@ -105,7 +109,7 @@ func (t *Table) Delete(key []byte) bool {
 	}
 	t.store.hashWrite(t.id, operationDelete, key, nil)
 	if slot != nil {
-		t.removeRecord(keyHash, at)
+		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
 	return true
 }
@@ -176,64 +180,33 @@ func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (locatio
 
 func (t *Table) beginWrite() {
 	if !t.isWritten {
-		t.store.requireTransaction("write", true)
 		t.store.undo.saveCounters(t)
 	}
-}
-
-// writeSlot replaces the first oldSize bytes of a slot by data and zero padding.
-// It must precede the update of the slab's state, which it saves too.
-func (t *Table) writeSlot(at location, data []byte, oldSize int) {
-	class, index := t.splitLocation(at)
-	target := &t.slabs[class]
-	size := max(oldSize, len(data))
-	t.store.undo.saveSlot(t.id, at, target.slabState, target.getSlot(index)[:size])
-	target.overwriteSlot(index, data, size)
 }
 
 func (t *Table) insertRecord(keyHash uint64, class int, record []byte) {
 	for len(t.slabs) <= class {
 		t.slabs = append(t.slabs, newSlab(t.getSlotSize(len(t.slabs))))
 	}
-	target := &t.slabs[class]
-	state := target.slabState
-	index := state.slotCount
-	if state.freeLink != 0 {
-		index = state.freeLink - 1
-		state.freeLink = getFreeLink(target.getSlot(index))
-	} else {
-		if index == t.getMaxSlotCount() {
-			panic(fmt.Sprintf("table %s: size class %d is at its limit of %d records", t.name, class, index))
+	target, kind := &t.slabs[class], changeReused
+	if target.freeLink == 0 {
+		if kind = changeAppended; target.slotCount == t.getMaxSlotCount() {
+			panic(fmt.Sprintf("table %s: size class %d is at its limit of %d records", t.name, class, target.slotCount))
 		}
-		target.reserveSlot(index, t.store.memory)
-		state.slotCount++
 	}
-	state.liveCount++
-	at := t.makeLocation(class, index)
-	t.writeSlot(at, record, freeHeaderSize)
-	if target.slabState = state; state.freeLink != 0 {
-		target.prefetchSlot(state.freeLink - 1) // for the next insertion
-	}
+	entry := makeIndexEntry(keyHash, t.makeLocation(class, target.fillSlot(record, t.store.memory)))
+	t.store.undo.saveChange(t, kind, entry, nil)
+	t.index.insertEntry(entry, t.store.memory)
 	t.residentCount++
 	t.residentBytes += int64(target.slotSize)
-
-	entry := makeIndexEntry(keyHash, at)
-	t.index.insertEntry(entry, t.store.memory)
-	t.store.undo.noteIndexChange(entry, true)
 }
 
-func (t *Table) removeRecord(keyHash uint64, at location) {
-	class, index := t.splitLocation(at)
-	target := &t.slabs[class]
-	header := [freeHeaderSize]byte{tagFree}
-	binary.BigEndian.PutUint32(header[1:], target.freeLink)
-	t.writeSlot(at, header[:], t.getRecordSize(target.getSlot(index)))
-	target.freeLink = index + 1
-	target.liveCount--
-	t.residentCount--
-	t.residentBytes -= int64(target.slotSize)
-
-	entry := makeIndexEntry(keyHash, at)
+func (t *Table) removeRecord(entry indexEntry, slot []byte) {
+	class, index := t.splitLocation(entry.getLocation())
+	size := t.getRecordSize(slot)
+	t.store.undo.saveChange(t, changeRemoved, entry, slot[:size])
+	t.slabs[class].freeSlot(index, size)
 	t.index.removeEntry(entry)
-	t.store.undo.noteIndexChange(entry, false)
+	t.residentCount--
+	t.residentBytes -= int64(len(slot))
 }

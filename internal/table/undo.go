@@ -1,16 +1,20 @@
 package table
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 // maxRetainedUndoBytes bounds the undo buffer that is kept between transactions.
 // It exceeds what a full block needs, so that an overloaded replica does not regrow it for each.
 const maxRetainedUndoBytes = 64 << 20
 
-// undoLog holds what the open transaction overwrote.
+// undoLog holds what the open transaction changed. Each change has an inverse that
+// also restores the free list, provided that later changes are reverted first.
 type undoLog struct {
-	tables []savedCounters
-	slots  []savedSlot
-	data   []byte // the old bytes of slots, concatenated
+	tables  []savedCounters
+	changes []slotChange
+	data    []byte // the records that were updated or removed, concatenated
 }
 
 type savedCounters struct {
@@ -18,43 +22,53 @@ type savedCounters struct {
 	counters counters
 }
 
-type savedSlot struct {
-	entry      indexEntry // 0 if the index did not change
-	tableID    uint32
-	at         location
-	size       uint32
-	state      slabState
-	isInserted bool
+type changeKind uint16
+
+const (
+	changeAppended changeKind = iota // inserted after the slab's last slot
+	changeReused                     // inserted into a free slot
+	changeUpdated
+	changeRemoved
+)
+
+type slotChange struct {
+	entry   indexEntry
+	oldSize uint32 // in undoLog.data
+	tableID uint16
+	kind    changeKind
 }
 
 func (u *undoLog) saveCounters(t *Table) {
+	t.store.requireTransaction("write", true)
 	t.isWritten = true
 	u.tables = append(u.tables, savedCounters{t, t.counters})
 }
 
-func (u *undoLog) saveSlot(tableID uint32, at location, state slabState, data []byte) {
-	u.slots = append(u.slots, savedSlot{tableID: tableID, at: at, size: uint32(len(data)), state: state})
-	u.data = append(u.data, data...)
-}
-
-// noteIndexChange records that the last saved slot entered or left the index.
-func (u *undoLog) noteIndexChange(entry indexEntry, isInserted bool) {
-	last := &u.slots[len(u.slots)-1]
-	last.entry, last.isInserted = entry, isInserted
+func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRecord []byte) {
+	u.changes = append(u.changes, slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind})
+	if len(oldRecord) > 0 {
+		u.data = append(u.data, oldRecord...)
+	}
 }
 
 func (u *undoLog) revertEntries(tables []*Table, memory *arena) {
-	end := len(u.data)
-	for _, saved := range slices.Backward(u.slots) {
-		t, size := tables[saved.tableID], int(saved.size)
-		class, index := t.splitLocation(saved.at)
-		t.slabs[class].overwriteSlot(index, u.data[end-size:end], size)
-		t.slabs[class].slabState = saved.state
-		end -= size
-		if saved.isInserted {
-			t.index.removeEntry(saved.entry)
-		} else if saved.entry != 0 {
-			t.index.insertEntry(saved.entry, memory)
+	data := u.data
+	for _, change := range slices.Backward(u.changes) {
+		t, oldRecord := tables[change.tableID], data[len(data)-int(change.oldSize):]
+		data = data[:len(data)-len(oldRecord)]
+		class, index := t.splitLocation(change.entry.getLocation())
+		switch target := &t.slabs[class]; change.kind {
+		case changeAppended:
+			target.removeLastSlot()
+			t.index.removeEntry(change.entry)
+		case changeReused:
+			target.freeSlot(index, target.slotSize)
+			t.index.removeEntry(change.entry)
+		case changeUpdated:
+			target.overwriteSlot(index, oldRecord, target.slotSize)
+		case changeRemoved:
+			target.fillSlot(oldRecord, memory)
+			t.index.insertEntry(change.entry, memory)
 		}
 	}
 	for _, saved := range u.tables {
@@ -68,8 +82,8 @@ func (u *undoLog) discardEntries() {
 		saved.table.isWritten = false
 		saved.table.shadowedKeys = nil
 	}
-	u.tables, u.slots, u.data = u.tables[:0], u.slots[:0], u.data[:0]
-	if cap(u.data) > maxRetainedUndoBytes {
-		u.slots, u.data = nil, nil
+	u.tables, u.changes, u.data = u.tables[:0], u.changes[:0], u.data[:0]
+	if cap(u.data)+cap(u.changes)*int(unsafe.Sizeof(slotChange{})) > maxRetainedUndoBytes {
+		u.changes, u.data = nil, nil
 	}
 }
