@@ -69,7 +69,7 @@ func (r *Replica) handleSettlementsQuery(q query) {
 		}
 		heights, err := findSettlementHeights(r.store, orders)
 		if err != nil {
-			return nil, api.ErrorCode_PRUNED, err
+			return nil, classifyArchiveError(err), err
 		}
 		body, err := json.Marshal(heights)
 		return body, api.ErrorCode_INTERNAL, err
