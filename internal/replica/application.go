@@ -16,6 +16,7 @@ func (a application) Send(to uint8, frame []byte) { a.sendToReplica(to, frame) }
 // BuildPayload implements consensus.Application.
 func (a application) BuildPayload(receipt.Timestamp) []byte {
 	inputs := &blockInputs{requests: a.pool.selectRequests(), deliveries: a.endpoint.SelectDeliveries(maxBlockDeliveryBytes)}
+	inputs.deliveries = a.detection.backpressure.LimitDeliveries(a.endpoint, inputs.deliveries)
 	payload := Payload{Requests: make([][]byte, len(inputs.requests)), Deliveries: make([][]byte, len(inputs.deliveries))}
 	for index := range inputs.requests {
 		payload.Requests[index] = inputs.requests[index].Encoded

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/channel"
 	"github.com/tevora-clearing/tessera/internal/gossip"
 	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/internal/resolver"
@@ -49,6 +50,9 @@ type detection struct {
 	claims   claimCache
 	upgrade  rulesUpgrade
 
+	backpressure channel.Backpressure
+	quotas       deliveryQuotas
+
 	// faulty is the committed set. accusations holds verified evidence against other ledgers.
 	faulty      label.Set
 	accusations map[label.LedgerID]proof.Accusation
@@ -63,7 +67,7 @@ func (r *Replica) startDetection() {
 	r.detection = detection{
 		gossip:   gossip.NewNode(r.config.ID, r.config.Keyring, host, options.Gossip, r.now),
 		resolver: resolver.New(r.config.ID, archive, host, options.Resolver),
-		archive:  archive, faulty: r.ledger.FaultyLedgers(),
+		archive:  archive, faulty: r.ledger.FaultyLedgers(), quotas: deliveryQuotas{},
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 	}
 	heights := r.endpoint.ListHeadBlocks()

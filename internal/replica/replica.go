@@ -172,6 +172,7 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 		return
 	}
 	switch kind, body := frame[0], frame[1:]; {
+	case kind == FrameDelivery && !r.admitDelivery(from, len(body)):
 	case kind == FrameDelivery:
 		if err := r.endpoint.HandleDelivery(now, from, body); err != nil {
 			r.logger.Debug("dropped a delivery", "from", from, "error", err)
