@@ -17,6 +17,13 @@ func (table *taskTable) linkTask(next *task) {
 	}
 }
 
+// continuesChain reports whether next and its predecessor have one receipt, so that
+// next only replaces that task when it starts.
+func (table *taskTable) continuesChain(next *task) bool {
+	id := next.records[0].lastTaskID.Load()
+	return len(next.records) == 1 && id != 0 && len(table.tasks[id-1].records) == 1 && table.tasks[id-1].issues == nil
+}
+
 func (t *task) addSuccessor(next *task) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

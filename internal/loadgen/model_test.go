@@ -91,3 +91,26 @@ func FuzzCombine(f *testing.F) {
 		}
 	})
 }
+
+func TestCheckTombstoneCatchesWrongAnswers(t *testing.T) {
+	const controller, otherLedger = 1, 2
+	for name, test := range map[string]struct {
+		status    recordStatus
+		consumer  label.LedgerID
+		view      message.ReceiptView
+		isCorrect bool
+	}{
+		"consumed":            {recordConsumed, otherLedger, message.ReceiptView{Status: message.StatusConsumed, MovedTo: otherLedger}, true},
+		"Settle is in flight": {recordConsumed, otherLedger, message.ReceiptView{Status: message.StatusOutgoing, MovedTo: otherLedger}, true},
+		"redeemed":            {recordRedeemed, controller, message.ReceiptView{Status: message.StatusRedeemed}, true},
+		"outgoing locally":    {recordConsumed, controller, message.ReceiptView{Status: message.StatusOutgoing, MovedTo: controller}, false},
+		"still active":        {recordRedeemed, controller, message.ReceiptView{Status: message.StatusActive}, false},
+		"wrong consumer":      {recordConsumed, otherLedger, message.ReceiptView{Status: message.StatusConsumed}, false},
+		"wrong version":       {recordRedeemed, controller, message.ReceiptView{Status: message.StatusRedeemed, State: receipt.State{Version: 1}}, false},
+	} {
+		expected := expectation{state: receipt.State{Controller: controller}, status: test.status, consumer: test.consumer}
+		if err := expected.checkTombstone(&test.view); (err == nil) != test.isCorrect {
+			t.Errorf("%s: error is %v", name, err)
+		}
+	}
+}

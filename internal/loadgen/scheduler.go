@@ -17,7 +17,7 @@ import (
 const (
 	// maxWeight limits the total weight of the unfinished tasks.
 	maxWeight = 1 << 18
-	// A set-up line other than an issue weighs setupReceiptWeight per receipt, and
+	// A set-up order that continues no chain weighs setupReceiptWeight per receipt, and
 	// at least setupOrderWeight. All other lines weigh 1.
 	setupOrderWeight   = 16
 	setupReceiptWeight = 4
@@ -113,7 +113,7 @@ func (r *runner) admitTask(next *task) {
 		r.waitForWeight(0)
 		r.hasTimedTask = true
 	}
-	if !r.hasTimedTask {
+	if !r.hasTimedTask && !r.taskTable.continuesChain(next) {
 		next.weight = max(setupOrderWeight, setupReceiptWeight*int64(len(next.records)))
 	}
 	totalWeight := r.weight.Add(next.weight)
