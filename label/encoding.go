@@ -10,7 +10,8 @@ import (
 // AppendTo appends the canonical encoding of l.
 func (l *Label) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(l.Entries))
-	for _, entry := range l.Entries {
+	for index := range l.Entries {
+		entry := &l.Entries[index]
 		buffer = entry.From.AppendTo(append(buffer, byte(entry.Ledger)))
 	}
 	return l.DisputedBy.AppendTo(l.Removed.AppendTo(buffer))

@@ -121,11 +121,10 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 func (m *Message) Decode(reader *codec.Reader) { m.decode(reader, true) }
 
 func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
-	*m = Message{
-		Kind:   Kind(reader.ReadUint8()),
-		Order:  receipt.PartialOrder{Order: receipt.Order{Items: m.Order.Items[:0]}},
-		States: m.States[:0], Labels: m.Labels[:0], Signatures: m.Signatures[:0],
-	}
+	// A literal with these fields would be built on the stack and then copied.
+	items, states, labels, signatures := m.Order.Items[:0], m.States[:0], m.Labels[:0], m.Signatures[:0]
+	*m = Message{}
+	m.Kind, m.Order.Items, m.States, m.Labels, m.Signatures = Kind(reader.ReadUint8()), items, states, labels, signatures
 	if m.Kind.IsStatement() && hashesStates {
 		m.States = m.Order.DecodeWithStates(reader, m.States)
 	} else if m.Kind.IsStatement() {

@@ -220,10 +220,9 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 
 // Decode reads r from reader, reusing r's slices. It does not call Validate.
 func (r *Request) Decode(reader *codec.Reader) {
-	*r = Request{
-		Kind: RequestKind(reader.ReadUint8()), Order: receipt.Order{Items: r.Order.Items[:0]},
-		Signatures: r.Signatures[:0], Warrants: r.Warrants[:0], ReceiptIDs: r.ReceiptIDs[:0],
-	}
+	items, signatures, warrants, receiptIDs := r.Order.Items[:0], r.Signatures[:0], r.Warrants[:0], r.ReceiptIDs[:0]
+	*r = Request{}
+	r.Kind, r.Order.Items, r.Signatures, r.Warrants, r.ReceiptIDs = RequestKind(reader.ReadUint8()), items, signatures, warrants, receiptIDs
 	switch {
 	case r.Kind == 0 || r.Kind >= requestKindCount:
 		reader.Failf("request kind is %d, expected 1 to %d", r.Kind, requestKindCount-1)

@@ -165,7 +165,7 @@ func (o *Order) HasItemType(itemType ItemType) bool {
 }
 
 func (o *Order) allowsFastMode() bool {
-	return !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
+	return o.IsSingleTransfer() || !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
 }
 
 // DefaultMode returns ModeFast for transfers by one owner, and otherwise ModeConfirmed.

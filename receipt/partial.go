@@ -116,16 +116,16 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 // DecodeWithStates reads the output of AppendWithStates into p and returns the
 // states, reusing the memory of states. Each returned state matches its input.
 func (p *PartialOrder) DecodeWithStates(reader *codec.Reader, states []State) []State {
-	return p.decodeWithStates(reader, states, (*State).Digest)
+	return p.decodeWithStates(reader, states, true)
 }
 
 // DecodeWithUnhashedStates is DecodeWithStates for a caller that already has the
 // order ID. It leaves the digests of the states' inputs zero.
 func (p *PartialOrder) DecodeWithUnhashedStates(reader *codec.Reader, states []State) []State {
-	return p.decodeWithStates(reader, states, func(*State) Digest { return Digest{} })
+	return p.decodeWithStates(reader, states, false)
 }
 
-func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, computeDigest func(*State) Digest) []State {
+func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, hashesStates bool) []State {
 	states = states[:0]
 	p.Header.Decode(reader)
 	p.Items = codec.Resize(p.Items, reader.ReadCount("item", MaxInputs))
@@ -140,7 +140,12 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, co
 			states = codec.Resize(states, len(states)+1)
 			state := &states[len(states)-1]
 			state.Decode(reader)
-			item.Inputs[index] = Input{Source: state.Controller, ID: state.ID, Digest: computeDigest(state), Owner: state.Owner}
+			input := &item.Inputs[index]
+			input.Source, input.Digest = state.Controller, Digest{}
+			input.ID = state.ID
+			if input.Owner = state.Owner; hashesStates {
+				input.Digest = state.Digest()
+			}
 		}
 	}
 	p.decodeProof(reader)

@@ -36,6 +36,12 @@ func sum256Portable(data []byte, prefix byte, prefixSize int) (digest [32]byte) 
 	return digest
 }
 
+func sum256Serially(digests [][32]byte, prefix byte, messages [][]byte) {
+	for index, message := range messages {
+		digests[index] = Sum256Prefixed(prefix, message)
+	}
+}
+
 func sum512Serially(digests [][64]byte, messages [][96]byte, size int) {
 	for index := range messages {
 		digests[index] = sha512.Sum512(messages[index][:size])

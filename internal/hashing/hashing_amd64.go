@@ -3,6 +3,7 @@ package hashing
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
 	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
@@ -90,6 +91,10 @@ type messageBatch struct {
 }
 
 func sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
+	if hasAVX512 && len(messages) < minSum256Lanes {
+		sum256Serially(digests, prefix, messages)
+		return
+	}
 	for start := 0; start < len(messages); start += maxSortedMessages {
 		batch := messageBatch{digests: digests[start:], messages: messages[start:min(start+maxSortedMessages, len(messages))], prefix: prefix}
 		var storage [maxSortedMessages]uint8
@@ -102,13 +107,19 @@ func sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
 // sortMessages returns the indexes by descending block count, so that the messages of
 // one group have similar sizes. The sort is stable.
 func (b *messageBatch) sortMessages(indexes *[maxSortedMessages]uint8) []uint8 {
-	var positions [maxAssemblyBlocks + 2]uint8
-	var maxCount, position uint8
+	minCount, maxCount := uint8(math.MaxUint8), uint8(0)
 	for index, message := range b.messages {
 		count := uint8(min(countBlocks(1+len(message)), maxAssemblyBlocks+1))
-		b.blockCounts[index], maxCount = count, max(maxCount, count)
+		b.blockCounts[index], indexes[index], minCount, maxCount = count, uint8(index), min(minCount, count), max(maxCount, count)
+	}
+	if minCount == maxCount {
+		return indexes[:len(b.messages)]
+	}
+	var positions [maxAssemblyBlocks + 2]uint8
+	for _, count := range b.blockCounts[:len(b.messages)] {
 		positions[count]++
 	}
+	var position uint8
 	for count := maxCount; count > 0; count-- {
 		positions[count], position = position, position+positions[count]
 	}

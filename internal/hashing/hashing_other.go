@@ -7,9 +7,7 @@ func sum256(data []byte, prefix byte, prefixSize int) [32]byte {
 }
 
 func sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
-	for index, message := range messages {
-		digests[index] = Sum256Prefixed(prefix, message)
-	}
+	sum256Serially(digests, prefix, messages)
 }
 
 func sum512Batch(digests [][64]byte, messages [][96]byte, size int) {
