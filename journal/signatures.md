@@ -7,7 +7,9 @@ with curve25519-voi's batch verifier, the eight alone take over half of the 320 
 are often small (1-3 votes), where the batch equation gains little, and one invalid signature makes the
 library check its whole batch again.
 
-## Design
+The current design is in [Signed multi-combs](#signed-multi-combs). The sections before it record the first design.
+
+## First design
 
 Each of the eight AVX-512 IFMA lanes checks one signature's own cofactored equation. The starting design
 assumed a random linear combination. Without one there is no randomness, no second pass, and no effect of
@@ -26,8 +28,7 @@ an invalid signature on its neighbours.
 - **The generator tracks limb bounds** and fails if an addition could overflow or an IFMA operand could
   exceed 52 bits. Random signatures would never find such a bug.
 
-`GODEBUG=cpu.avx512ifma=off` selects the portable verifier (last section), as does any processor without
-IFMA. "Library" below is curve25519-voi's own batch verifier, in batches of at most 64.
+"Library" below is curve25519-voi's own batch verifier, in batches of at most 64.
 
 ## Measurements
 
@@ -64,7 +65,7 @@ signature the lanes alone gain nothing, and the tables gain a factor of four.
 - A planted bug that ignores failed point decoding survived every verdict test, because a point off the
   curve almost never satisfies the equation. Decoding now has its own differential fuzz test.
 
-## Processors without AVX-512
+## First attempts without AVX-512
 
 One type of 32-core machine has only AVX2 and ADX, and verification dominated there. Three designs were
 built. The figures are µs per signature on the Zen 5 machine with AVX-512 disabled: the 5th percentile of
@@ -87,5 +88,58 @@ Both comb ports were expected to reach 7-9 µs. Eight field multiplications take
 with ADX, against 13 ns with IFMA, and at that price the batch equation's fewer additions matter more
 than the tables. The ADX port halves the cost of votes, but a network of 4 ledgers at 2,000 transfers per
 second did not gain: its replicas used 12.7, 14.1 and 13.9 s of user time, against 10.3, 14.0 and 11.6 s
-without it. Both ports are in `experiments/signature-backends`. Without IFMA, verification stays about
+without it. Both ports are in `experiments/signature-backends`. Without IFMA, verification stayed about
 three times as expensive.
+
+## Signed multi-combs
+
+In profiles of 160 replicas, verification took 58 µs per transfer with IFMA (57,000 transfers/s) and 247 µs without it
+(30,000/s). With IFMA, a third of that went to the keys without a table.
+
+- **A signed multi-comb** replaces rows of signed windows. For the same memory, a cached signature takes 58 additions
+  instead of 91.
+- **R is not decoded.** The verifier computes s·B − k·A, with one inversion for up to 256 signatures, and compares encodings.
+  Only a vector with a mismatch decodes R and checks the cofactored equation, so the verdicts are still those of ZIP-215.
+- **Every key gets a table.** Building a 768-byte comb and using it costs about the same as a windowed multiplication, so the
+  windowed code is gone and the table is kept. The next signature of that key takes 63 doublings instead of 252. Busy keys get
+  a 24 KiB comb, built eight keys at a time. A process holds at most 18 MiB of tables, up from 14 MiB.
+- **AVX2 runs the same Go code** and the same generated formulas on four lanes, in radix 2^25.5. Its multiplication is a
+  subroutine, to keep the code small.
+- **Signing** uses a 6 KiB comb of affine points with constant-time selection, and hashes in lanes.
+
+`GODEBUG=cpu.avx512f=off` selects AVX2, and `cpu.avx2=off` the merged-key verifier that other processors use.
+
+µs per signature on the shared Zen 5 machine, three runs. The four implementations took turns on each batch in one process; a
+figure is the mean of the fastest 90% of calls, after 30,000 signatures of warm-up. The first run preceded grouped builds.
+
+| Keys, batch | IFMA, first design | IFMA, multi-comb | Merged keys (library) | AVX2, multi-comb |
+|---|---|---|---|---|
+| Replicas, 2 | 8.3, 7.6, 6.7 | 7.0, 6.2, 5.6 | 37, 34, 29 | 12.2, 10.9, 9.7 |
+| Replicas, 30 | 4.4, 3.6, 3.1 | 3.0, 2.5, 2.2 | 23, 20, 16 | 7.9, 6.2, 5.5 |
+| Owners, 20 | 6.2, 4.1, 4.6 | 5.2, 3.4, 3.9 | 21, 15, 16 | 12.1, 8.3, 8.9 |
+| Owners, 200 | 5.3, 3.3, 3.5 | 4.0, 2.2, 2.4 | 16, 10, 11 | 11.2, 6.7, 7.3 |
+| New keys, all invalid, 1 | 58, 47, 40 | 64, 54, 48 | 51, 42, 36 | 131, 108, 94 |
+| New keys, all invalid, 50 | 9.5, 6.9, 6.9 | 10.4, 8.0, 8.1 | 120, 93, 91 | 37, 27, 27 |
+| Signing, 1 | 9.8, 9.6, 10.2 | 8.5, 8.4, 8.8 | 11.8, 11.6, 12.2 | 14.1, 13.9, 14.7 |
+| Signing, 40 | 4.2, 3.3, 3.4 | 3.0, 2.3, 2.4 | 14.4, 11.9, 12.2 | 6.6, 5.3, 5.5 |
+
+The first three changes were built together and not measured separately. With them, the replicas' verification took 43 µs per
+transfer at 75,000/s with IFMA, of which 6 µs built wide tables. AVX2 loses where it cannot fill its lanes: on a single new key,
+and on a single signing.
+
+**Grouped builds, alone.** Mean CPU time from an empty cache, with 80% owner and 20% replica signatures, IFMA, three runs:
+
+| Batch, signatures | First design | One key per build | Up to eight |
+|---|---|---|---|
+| 8, 20,000 | 6.7, 7.7, 6.6 | 6.6, 8.1, 6.8 | 6.0, 6.7, 6.0 |
+| 30, 60,000 | 6.5, 4.8, 5.2 | 5.5, 4.3, 5.3 | 5.1, 4.1, 4.3 |
+| 200, 300,000 | 4.0, 3.5, 3.8 | 3.0, 2.8, 3.5 | 2.9, 2.5, 2.8 |
+
+### Wrong guesses
+
+- Counting multiplications predicted half the time with IFMA; the gain is 10-30%. A vector takes as long as its slowest lane, so
+  one new or rare key sets the price of a small batch. Selecting entries and looking up keys are another 14% of the profile.
+- A narrow table of two blocks (1.5 KiB, 31 doublings) should have helped small batches. In one run, the times relative to
+  one key per build were 0.93, 0.91 and 0.94, against 0.92, 0.92 and 0.95 with one block.
+- The shared inversion is a hazard. A spare lane with z = 0 would zero that lane in every vector, and a signature with R = 0
+  would then match. Spare lanes hold points on the curve, and a test and a planted bug cover this.
