@@ -42,6 +42,20 @@ func (b *Backpressure) LimitDeliveries(e *Endpoint, selected []*proof.Delivery) 
 	return selected
 }
 
+func (e *Endpoint) isSlowPeer(peer *peerState) bool {
+	return peer.sentBytes-peer.acknowledgedBytes > backpressureBytes && e.certified.Header.Time.Sub(peer.waitingSince) < backpressureTimeout
+}
+
+// HasSlowPeer reports whether Backpressure may limit the next block. It is equal on all replicas at one height.
+func (e *Endpoint) HasSlowPeer() bool {
+	for index := range e.peers {
+		if e.isSlowPeer(&e.peers[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkOutboxes reports whether the previous block added half of dominantBytes to a slow peer's outbox.
 func (b *Backpressure) checkOutboxes(e *Endpoint) (isFilling bool) {
 	for index := range e.peers {
@@ -49,8 +63,7 @@ func (b *Backpressure) checkOutboxes(e *Endpoint) (isFilling bool) {
 		if index == len(b.sentBytes) {
 			b.sentBytes = append(b.sentBytes, peer.sentBytes)
 		}
-		isSlow := peer.sentBytes-peer.acknowledgedBytes > backpressureBytes && e.certified.Header.Time.Sub(peer.waitingSince) < backpressureTimeout
-		if isSlow && b.dominantBytes > 0 && index != int(b.dominantSender) && peer.sentBytes-b.sentBytes[index] > uint64(b.dominantBytes/2) {
+		if e.isSlowPeer(peer) && b.dominantBytes > 0 && index != int(b.dominantSender) && peer.sentBytes-b.sentBytes[index] > uint64(b.dominantBytes/2) {
 			isFilling = true
 		}
 		b.sentBytes[index] = peer.sentBytes

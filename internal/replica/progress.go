@@ -86,7 +86,7 @@ func (r *Replica) isTimingDeliveries() bool {
 }
 
 func (r *Replica) hasDeliveryBacklog() bool {
-	if !r.isTimingDeliveries() {
+	if !r.isTimingDeliveries() || r.endpoint.HasSlowPeer() {
 		return false
 	}
 	pendingBytes := 0
