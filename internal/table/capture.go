@@ -5,8 +5,13 @@ import (
 	"sync"
 )
 
-// patchTrailerSize is the size of the offset and length after a patch's bytes.
-const patchTrailerSize = 8
+const (
+	// patchTrailerSize is the size of the offset and length after a patch's bytes.
+	patchTrailerSize = 8
+	// A page is copied once its patches exceed its size divided by patchLimitDivisor.
+	// Growing them further costs more than the copy (journal/snapshots.md).
+	patchLimitDivisor = 8
+)
 
 // pageCapture is a page as one snapshot sees it: the live page plus the old bytes
 // of each later write. Copy-on-write of whole pages would copy nearly all of a
@@ -54,7 +59,7 @@ func (p *page) addCapture(capture *pageCapture, size int) {
 func (c *pageCapture) saveRange(offset, size int) {
 	switch {
 	case c.isDetached || offset >= len(c.data):
-	case len(c.patches)+size > len(c.data)/2:
+	case len(c.patches)+size > len(c.data)/patchLimitDivisor:
 		// A private copy bounds the memory that a frequently written page needs.
 		c.data, c.patches, c.isDetached = c.appendOriginal(nil), nil, true
 	default:
