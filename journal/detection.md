@@ -28,14 +28,19 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
 - Ordering authors by their last turn was not fair enough. The flood test failed because the budget was empty whenever the scan passed
   the other author's step. Half of the burst is now reserved.
 - Not solved: a scan visits 20,000 parked steps a second, so a flood of a million delays the resolver by up to 50 s. The auditors are
-  not affected by it.
+  not affected by it, nor is a recent second spend ([parked-step-flood.md](parked-step-flood.md)).
 
 ## Auditor
 
 - Sending all statements to two auditors would repeat the replicas' decoding and hashing. Replicas instead emit claims of about 18 or 33
   bytes from the statements that execution has decoded, and proofs are fetched only on a conflict.
 - A table of recent (ID, version) pairs would cover about a minute at peak. A 64-bit window of versions per receipt does not grow with the rate.
-  Suspecting every version below the window was wrong: a fast receipt can outrun one ledger's feed. Missing versions are now counted.
+  Suspecting every version below the window was wrong: a fast receipt can outrun one ledger's feed. Counting the missing versions
+  was wrong too: one gap, which any same-ledger transfer leaves, hid every second export below the window.
+- Bitmaps that leave the window now go to a second table of 4 million entries. An evicted bitmap counts as full, so eviction causes a
+  needless investigation and not a miss. A list of gaps was the alternative; a backfill makes one for almost every version.
+- Not solved: a dishonest issuer's copy at a version that the real receipt has not reached is no evidence, and looks like the
+  export that follows a `Return`. Telling them apart needs the order ID in each claim. Only `reconcile` shows it.
 - Following one replica lets it hide a claim; the union of two lets one invent claims and flood the investigations. A block counts
   when two replicas agree on it.
 - A start 256 blocks in the past missed a double spend across a restart (`TestRestartedAuditorFindsIssuerDoubleSpend`). A checkpoint

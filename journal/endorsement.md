@@ -31,7 +31,7 @@ mechanism, failed 28,695 of 30,000, mostly because idle channels kept decisions 
   the order could have settled.
 - **Disputes are postponed.** With a plain 3 s timer, an issuer that restarts disputes every step that was parked when it stopped. It now
   waits again if the timer fired over 1 s late or a channel is still delivering older batches. A liar can fake the latter, so the limit
-  is 20 postponements.
+  is 20 postponements. That was not enough; see [disputes.md](disputes.md).
 - **Forwarded evidence is stored, not applied.** Verifying it needs key epochs, which replicas learn at different times. A replica
   verifies it and submits it as a request, which costs one more block.
 - **One memory limit covers all parked steps**, instead of a quota per author. The oldest spill first, and honest steps are rarely old.
