@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -86,8 +87,8 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 func findOpenDestinations(events []Event, id receipt.ID) (destinations label.Set) {
 	isConsumed := map[message.ReceiptVersion]bool{}
 	for index := range events {
-		for _, version := range listConsumedVersions(&events[index].Details) {
-			isConsumed[version] = true
+		for _, version := range listing.AppendConsumedVersions(nil, events[index].Ledger, &events[index].Details) {
+			isConsumed[version.ReceiptVersion] = true
 		}
 	}
 	for index := range events {
@@ -208,9 +209,9 @@ func sortCausally(events []Event) []Event {
 			for _, version := range events[index].Details.Versions {
 				visit(producers[version]...)
 			}
-			for _, version := range listConsumedVersions(&events[index].Details) {
-				visit(producers[version]...)
-				visit(annotations[version]...)
+			for _, version := range listing.AppendConsumedVersions(nil, events[index].Ledger, &events[index].Details) {
+				visit(producers[version.ReceiptVersion]...)
+				visit(annotations[version.ReceiptVersion]...)
 			}
 			sorted = append(sorted, events[index])
 		}
@@ -219,21 +220,6 @@ func sortCausally(events []Event) []Event {
 		visit(index)
 	}
 	return sorted
-}
-
-// listConsumedVersions returns the versions that event consumes, starting with its Inputs.
-func listConsumedVersions(event *message.Event) (versions []message.ReceiptVersion) {
-	for _, input := range event.Inputs {
-		versions = append(versions, input.ReceiptVersion)
-	}
-	for _, view := range event.Receipts {
-		if event.Kind == message.EventRestored {
-			versions = append(versions, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version - 1})
-		} else if !view.Status.IsLive() {
-			versions = append(versions, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version})
-		}
-	}
-	return versions
 }
 
 // GetWarrant returns the number and attributes of the warrant that state's ID

@@ -149,9 +149,6 @@ func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger tim
 	if !replica.canQueue() {
 		return false
 	}
-	if replica.queued == nil {
-		replica.queued = make(api.EncodedRequests, 0, replica.lastBatchBytes*5/4)
-	}
 	if replica.queued.AppendEntry(entry); len(replica.queued) >= fullBatchBytes {
 		linger = min(linger, s.pacer.minLinger)
 	}
@@ -175,7 +172,7 @@ func (s *session) flush() {
 	s.flushTimer, s.flushedAt = nil, s.now
 	s.pacer.expireEstimates(s.now)
 	for _, replica := range s.streams {
-		if replica.queued != nil {
+		if len(replica.queued) > 0 {
 			select {
 			case replica.flushed <- struct{}{}:
 			default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,22 +22,35 @@ import (
 // flowControlWindowBytes is fixed, which spares the pings of gRPC's bandwidth estimator.
 const flowControlWindowBytes = 16 << 20
 
+// A stream keeps its buffers for the next batch unless they exceed these sizes.
+const (
+	maxReusedBytes   = 512 << 10
+	maxReusedEntries = 1 << 14
+)
+
 // stream is the connection to one replica. Its session's lock guards it.
 type stream struct {
 	id proof.ReplicaID
 	// err is why the last connection failed. It is nil while the stream is open
 	// and during the first attempt to open it.
-	err            error
-	queued         api.EncodedRequests
-	lastBatchBytes int
-	flushed        chan struct{} // signals that queued is due
-	view           uint64        // as claimed by the replica
-	decidedAt      time.Duration // when the replica last reported a decision
+	err       error
+	queued    api.EncodedRequests
+	flushed   chan struct{} // signals that queued is due
+	view      uint64        // as claimed by the replica
+	decidedAt time.Duration // when the replica last reported a decision
 	// latestAcceptedStart is the start time of the last request that the replica accepted.
 	latestAcceptedStart time.Duration
 }
 
 func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQueuedBytes }
+
+// takeBatch empties the queue. gRPC keeps the result for an unknown time, so it is not reused.
+func (r *stream) takeBatch() (batch api.EncodedRequests) {
+	if batch, r.queued = r.queued, nil; cap(batch) <= maxReusedBytes {
+		batch, r.queued = slices.Clone(batch), batch[:0]
+	}
+	return batch
+}
 
 // maintainStream reconnects to replica until the client is closed.
 func (s *session) maintainStream(replica *stream) {
@@ -90,7 +104,7 @@ func (s *session) sendBatches(ctx context.Context, replica *stream, exchange ser
 	var batch api.EncodedRequests
 	batch.AppendEntry(s.newRefreshQuery())
 	for {
-		if batch != nil {
+		if len(batch) > 0 {
 			if err := exchange.SendMsg(batch); err != nil {
 				return err
 			}
@@ -101,7 +115,7 @@ func (s *session) sendBatches(ctx context.Context, replica *stream, exchange ser
 		case <-replica.flushed:
 		}
 		s.mutex.Lock()
-		batch, replica.queued, replica.lastBatchBytes = replica.queued, nil, len(replica.queued)
+		batch = replica.takeBatch()
 		s.mutex.Unlock()
 	}
 }
@@ -116,6 +130,10 @@ func (s *session) receiveBatches(replica *stream, exchange service.Replica_Excha
 			s.handleConnectionState(replica, nil)
 		}
 		s.handleResponses(replica, batch)
+		if len(batch.Headers)+len(batch.Outcomes)+len(batch.AcceptedTags)+len(batch.NotFound)+
+			len(batch.Reads)+len(batch.Queries)+len(batch.Errors) > maxReusedEntries {
+			batch = new(api.ResponseBatch)
+		}
 		batch.ResetVT() // It keeps the entries for reuse, but not the bytes that they refer to.
 	}
 }

@@ -39,12 +39,13 @@ const outcomeChunkSize = 64
 
 // outcomeVerifier is the scratch space for the outcomes of one response batch.
 type outcomeVerifier struct {
-	headers map[uint64]verifiedHeader
-	results [outcomeChunkSize]outcomeResult
-	events  [outcomeChunkSize][]byte
-	leaves  [outcomeChunkSize]proof.Hash
-	paths   merkle.PathVerifier
-	event   message.Event
+	headers   map[uint64]verifiedHeader
+	results   [outcomeChunkSize]outcomeResult
+	events    [outcomeChunkSize][]byte
+	leaves    [outcomeChunkSize]proof.Hash
+	paths     merkle.PathVerifier
+	event     message.Event
+	callbacks [outcomeChunkSize]finishedCall
 }
 
 var verifierPool = sync.Pool{New: func() any { return &outcomeVerifier{headers: map[uint64]verifiedHeader{}} }}
@@ -61,6 +62,7 @@ func (s *session) handleOutcomes(replica *stream, batch *api.ResponseBatch) {
 	for responses := range slices.Chunk(batch.Outcomes, outcomeChunkSize) {
 		results := v.verifyOutcomes(responses)
 		s.lock()
+		s.callbacks = v.callbacks[:0]
 		for _, response := range responses {
 			if t := s.trackers.findTracker(response.Tag); t != nil {
 				t.prefetch()
