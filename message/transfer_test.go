@@ -63,8 +63,12 @@ func BenchmarkParse(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				for range 20 {
-					if !parse(source, export) || !parse(source, export) || !parse(destination, settle) {
+				for index := range 60 {
+					author, encoded := source, export
+					if index%3 == 2 {
+						author, encoded = destination, settle
+					}
+					if !parse(author, encoded) {
 						b.Fatal("a valid statement was rejected")
 					}
 				}
