@@ -139,8 +139,9 @@ func (e *Endpoint) verifyEach(deliveries []*proof.Delivery) []error {
 
 func verifyBatch(keyring *proof.Keyring, deliveries []*proof.Delivery, errs []error) {
 	items := make([]signature.Item, 0, len(deliveries)*proof.QuorumSize)
+	proof.VerifyInclusions(deliveries, errs)
 	for index, delivery := range deliveries {
-		if errs[index] = delivery.VerifyInclusion(); errs[index] == nil {
+		if errs[index] == nil {
 			items, errs[index] = keyring.AppendCertificateItems(items, &delivery.Certified)
 		}
 	}

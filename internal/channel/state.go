@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/internal/merkle"
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -32,14 +31,7 @@ type State struct {
 	changedPeers label.Set
 	openBatches  []openBatch // By peer.
 	record       []byte
-	messages     [][]byte
-}
-
-// openBatch collects the messages of the current block to one peer.
-type openBatch struct {
-	messages []byte
-	count    int
-	isUrgent bool
+	hashers      []proof.BatchHasher // By hashing task.
 }
 
 // NewState declares the channel tables of ledger self in store. countLedgers
@@ -127,51 +119,6 @@ func (s *State) Unresponsive() (peers label.Set) {
 		}
 	}
 	return peers
-}
-
-// Send copies an encoded message into the channel to another ledger. An urgent
-// message, one that a client waits for, is not held.
-func (s *State) Send(to label.LedgerID, encoded []byte, urgent bool) {
-	s.ensurePeer(to)
-	s.changedPeers.Add(to)
-	batch := &s.openBatches[to]
-	if len(batch.messages)+len(encoded) > s.options.BatchBytes || batch.count == proof.MaxBatchMessages {
-		s.closeBatch(to)
-	}
-	batch.messages = codec.AppendBytes(batch.messages, encoded)
-	batch.count++
-	batch.isUrgent = batch.isUrgent || urgent
-}
-
-func (s *State) closeBatch(to label.LedgerID) {
-	peer, open := &s.peers[to], &s.openBatches[to]
-	if open.count == 0 {
-		return
-	}
-	if peer.acknowledgedCount == peer.sentCount {
-		peer.waitingSince = s.time
-	}
-	s.messages = s.messages[:0]
-	for reader := codec.NewReader(open.messages); reader.Len() > 0; {
-		s.messages = append(s.messages, reader.ReadBytes())
-	}
-	digest := (&proof.Batch{Time: s.time, Messages: s.messages}).ComputeDigest(peer.sentCount)
-	peer.sentCount++
-	peer.sentBytes += uint64(len(open.messages))
-	if open.isUrgent {
-		peer.urgentCount = peer.sentCount
-	}
-
-	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: digest, before: peer.sent}
-	s.record = proof.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, open.count)
-	s.record = append(s.record, open.messages...)
-	key := makeOutboxKey(to, peer.sentCount)
-	s.outbox.Put(key[:], s.record)
-
-	if peer.sent.addBatch(peer.sentCount, digest); countUpdatedLevels(peer.sentCount) > 1 {
-		peer.upperLevels = peer.sent.foldLevels(1)
-	}
-	*open = openBatch{messages: open.messages[:0]}
 }
 
 // FinishBlock stores the block's batches and returns Header.ChannelsRoot.

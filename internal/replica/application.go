@@ -38,9 +38,6 @@ func (a application) CheckBlock(block *consensus.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := a.checkInputs(inputs); err != nil {
-		return err
-	}
 	a.inputs = inputs
 	return nil
 }

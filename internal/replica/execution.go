@@ -55,12 +55,11 @@ func (r *Replica) executeBlock(block *consensus.Block) proof.Header {
 		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: r.channels.Unresponsive(), RulesVersion: r.inputs.rulesVersion}
 		r.executor.ExecuteBlock(context, r.inputs.requests, batches, r.executed)
 	})
-	header.ChannelsRoot = r.channels.FinishBlock()
-	r.recordBlockSize(block)
-
-	r.halt(events.buildTree())
-	header.EventsRoot = events.tree.Root()
 	var err error
+	r.runBlockTasks(block.Payload, append([]func(){func() { err = events.buildTree() }}, r.channels.ListHashingTasks()...)...)
+	r.halt(err)
+	header.EventsRoot, header.ChannelsRoot = events.tree.Root(), r.channels.FinishBlock()
+	r.recordBlockSize(block)
 	header.WritesDigest, err = r.tables.WriteDigest()
 	r.halt(err)
 	return header

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/ledger"
@@ -10,6 +11,8 @@ import (
 const (
 	// parallelChunkSize is the number of requests or messages that is worth a thread's wake-up.
 	parallelChunkSize = 256
+	// parallelPayloadBytes is the size from which a block's independent tasks are worth one.
+	parallelPayloadBytes = 256 << 10
 	// receiptViewWeight estimates the event bytes that one receipt ID or warrant of a request causes.
 	receiptViewWeight = 256
 )
@@ -44,8 +47,19 @@ func weighRequest(request *ledger.PreparedRequest) int {
 	return len(request.Encoded) + receiptViewWeight*(len(body.ReceiptIDs)+len(body.Warrants))
 }
 
-// decodeInputs decodes payload and, with verify, checks its request signatures.
-// A payload that does not decode yields empty inputs and an error.
+// runBlockTasks runs independent tasks, in parallel if their block's payload is large.
+func (r *Replica) runBlockTasks(payload []byte, tasks ...func()) {
+	if len(payload) >= parallelPayloadBytes {
+		r.host.RunParallel(len(tasks), func(index int) { tasks[index]() })
+		return
+	}
+	for _, task := range tasks {
+		task()
+	}
+}
+
+// decodeInputs decodes payload and, with verify, reports why no honest leader would
+// have proposed it. A payload that does not decode yields empty inputs and an error.
 func (r *Replica) decodeInputs(encoded []byte, verify bool) (*blockInputs, error) {
 	inputs := &blockInputs{payload: encoded}
 	payload, err := ParsePayload(encoded)
@@ -56,24 +70,29 @@ func (r *Replica) decodeInputs(encoded []byte, verify bool) (*blockInputs, error
 		return inputs, err
 	}
 	inputs.rulesVersion = payload.RulesVersion
-	inputs.requests = r.prepareRequests(payload.Requests, verify)
-	return inputs, nil
+	if !verify {
+		inputs.requests = r.prepareRequests(payload.Requests, false)
+		return inputs, nil
+	}
+	r.runBlockTasks(encoded,
+		func() { inputs.requests = r.prepareRequests(payload.Requests, true) },
+		func() { err = r.endpoint.VerifyDeliveries(inputs.deliveries) })
+	return inputs, cmp.Or(checkRequests(inputs.requests), err)
 }
 
-// checkInputs reports why no honest leader would have proposed inputs.
-func (r *Replica) checkInputs(inputs *blockInputs) error {
+func checkRequests(requests []ledger.PreparedRequest) error {
 	weight := 0
-	for index := range inputs.requests {
-		request := &inputs.requests[index]
+	for index := range requests {
+		request := &requests[index]
 		if request.Err != nil {
 			return fmt.Errorf("request %d: %w", index, request.Err)
 		}
 		weight += weighRequest(request)
 	}
-	if weight > maxBlockRequestWeight && len(inputs.requests) > 1 {
+	if weight > maxBlockRequestWeight && len(requests) > 1 {
 		return fmt.Errorf("request weight is %d, limit is %d", weight, maxBlockRequestWeight)
 	}
-	return r.endpoint.VerifyDeliveries(inputs.deliveries)
+	return nil
 }
 
 func (r *Replica) prepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest {
