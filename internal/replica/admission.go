@@ -57,7 +57,11 @@ func (r *Replica) getAdmissionTime() receipt.Timestamp {
 }
 
 func (r *Replica) maybeAdmitArrivals() {
-	if r.now >= r.getAdmissionTime() {
+	// A leader that only waits for votes verifies the next block's inputs meanwhile.
+	if r.core.IsLeader() && r.executed != nil && r.now >= r.pacer.nextProposalAt && len(r.pool.arrivals) >= parallelChunkSize {
+		r.admitArrivals()
+		r.endpoint.SelectDeliveries(maxBlockDeliveryBytes)
+	} else if r.now >= r.getAdmissionTime() {
 		r.admitArrivals()
 	}
 }

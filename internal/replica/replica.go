@@ -196,7 +196,6 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 	if r.now = now; r.err != nil {
 		return receipt.Never, r.err
 	}
-	r.maybeAdmitArrivals()
 	r.core.SuspendPrepares(r.checkDetectionReady())
 	if r.halt(r.core.Tick(now)); r.err != nil {
 		return receipt.Never, r.err
@@ -207,6 +206,7 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 	r.serveDeferredReads()
 	r.flushResponses()
 
+	r.maybeAdmitArrivals()
 	next = min(next, r.advanceSnapshots(), r.advanceDetection(), r.maybeSweep(), r.maybePropose(), r.advanceStorage())
 	r.startLookups()
 	r.flushResponses()
