@@ -19,11 +19,7 @@ func (l *Ledger) handleConfirm(confirm *preparedMessage) {
 	isLive := l.loadRecord(confirm.ReceiptID, holder)
 	switch {
 	case isLive && confirm.isAwaitedBy(holder):
-		holder.setPendingIssuers(holder.pendingIssuers.Subtract(label.NewSet(confirm.Author)))
-		if holder.isConfirmed() && !holder.isOutgoing {
-			l.unpinHeight(holder.pinnedHeight)
-		}
-		l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
+		l.confirmRecord(holder, confirm.Author)
 		l.storeRecord(holder)
 	case isLive && holder.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(holder):
 		holder.outgoing.returnConfirmedBy.Add(confirm.Author)
@@ -31,6 +27,15 @@ func (l *Ledger) handleConfirm(confirm *preparedMessage) {
 	case l.block.Time <= confirm.OrderID.Deadline() && !hasKey(l.orderDecisions, confirm.OrderID[:]):
 		l.storeEarlyConfirm(confirm)
 	}
+}
+
+// confirmRecord applies an issuer's awaited confirmation to holder, which the caller stores.
+func (l *Ledger) confirmRecord(holder *record, issuer label.LedgerID) {
+	holder.setPendingIssuers(holder.pendingIssuers.Subtract(label.NewSet(issuer)))
+	if holder.isConfirmed() && !holder.isOutgoing {
+		l.unpinHeight(holder.pinnedHeight)
+	}
+	l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
 }
 
 func computeReturnedDigest(exported *record) receipt.Digest {

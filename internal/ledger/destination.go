@@ -31,8 +31,12 @@ type heldExport struct {
 // Export or Decline. The channel's clock never goes back, so an order whose
 // decision was pruned cannot be reopened.
 func (l *Ledger) isAdmissible(received *preparedMessage) bool {
-	clock, deadline := l.channelStates[received.Author].clock, received.OrderID.Deadline()
-	return received.isForDestination && clock <= deadline && deadline.Add(-message.MaxLifetime) <= clock
+	return received.isForDestination && l.isWithinChannelClock(received.Author, &received.OrderID)
+}
+
+func (l *Ledger) isWithinChannelClock(source label.LedgerID, orderID *receipt.OrderID) bool {
+	clock, deadline := l.channelStates[source].clock, orderID.Deadline()
+	return clock <= deadline && deadline.Add(-message.MaxLifetime) <= clock
 }
 
 func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
@@ -127,16 +131,24 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	}
 }
 
-// checkExport returns the reason for refusal that one source's Export gives by itself.
-func (l *Ledger) checkExport(export *preparedMessage) message.Reason {
-	switch {
-	case l.block.Time > export.OrderID.Deadline():
+// checkArrival returns why this block refuses every Export of an order from source.
+func (l *Ledger) checkArrival(source label.LedgerID, orderID *receipt.OrderID) message.Reason {
+	switch deadline := orderID.Deadline(); {
+	case l.block.Time > deadline:
 		return message.ReasonExpired
-	case l.block.Time.Add(2*message.MaxLifetime) < export.OrderID.Deadline():
+	case l.block.Time.Add(2*message.MaxLifetime) < deadline:
 		// This bounds the part of the archive that must lack a settlement for the order to have expired.
 		return message.ReasonClockSkew
-	case l.faulty.Contains(export.Author):
+	case l.faulty.Contains(source):
 		return message.ReasonSourceFaulty
+	}
+	return message.ReasonNone
+}
+
+// checkExport returns the reason for refusal that one source's Export gives by itself.
+func (l *Ledger) checkExport(export *preparedMessage) message.Reason {
+	if reason := l.checkArrival(export.Author, &export.OrderID); reason != message.ReasonNone {
+		return reason
 	}
 	// The source and the issuers count whether or not the sender put them in a label.
 	ledgers := export.issuers.Union(label.NewSet(export.Author, l.id))
@@ -148,10 +160,14 @@ func (l *Ledger) checkExport(export *preparedMessage) message.Reason {
 		sent := &export.Labels[index]
 		ledgers, removed, disputedBy = ledgers.Union(sent.Ledgers()), removed.Union(sent.Removed), disputedBy.Union(sent.DisputedBy)
 	}
+	return l.checkReceivedLabel(&export.Order.Header, ledgers, removed, disputedBy)
+}
+
+func (l *Ledger) checkReceivedLabel(header *receipt.OrderHeader, ledgers, removed, disputedBy label.Set) message.Reason {
 	if !ledgers.Union(removed).IsSubsetOf(l.knownLedgers) {
 		return message.ReasonUnknownLedger
 	}
-	return l.checkLabel(&export.Order.Header, ledgers, disputedBy)
+	return l.checkLabel(header, ledgers, disputedBy)
 }
 
 // refuseOrder returns every held Export. The waitingOrder record stays while

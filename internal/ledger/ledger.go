@@ -61,6 +61,7 @@ type Ledger struct {
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record       record
+	fastRecord   [1]record // its state has only the fields that readEncodedState sets
 	recordBuffer []byte
 	valueBuffer  []byte
 	encodeBuffer []byte
@@ -79,7 +80,7 @@ func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger
 	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, verifier}, tables: declareTables(&config, store)}
 }
 
-// ExecuteBlock applies the batches, then the requests, then the due timers.
+// ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
 // The caller has opened a transaction on the store. A request for which
 // CheckRequest fails is dropped without an event. The arguments are not
 // modified, so they can be executed again after a rollback.
@@ -120,11 +121,9 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 					l.recordInvalidStatement(batch.Sender)
 				}
 			case summary.needsDecoding():
-				batch.reloadStatement(index, &l.received.Statement)
-				l.assignRoles(&l.received, batch.Encoded[index])
-				l.handleMessage(&l.received, batch.SenderHeight)
+				l.handleMessage(l.reloadMessage(batch, index), batch.SenderHeight)
 			default:
-				l.handleSummary(batch.Sender, summary, batch.getDigests(summary))
+				l.handleSummary(batch, index)
 			}
 			l.drainLocalWork()
 		}
@@ -132,12 +131,21 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 	return messageCount
 }
 
+func (l *Ledger) reloadMessage(batch *PreparedBatch, index int) *preparedMessage {
+	batch.reloadStatement(index, &l.received.Statement)
+	l.assignRoles(&l.received, batch.Encoded[index])
+	return &l.received
+}
+
 func (l *Ledger) handleRequest(prepared *PreparedRequest) {
+	if prepared.body == orderBody && l.maybeExportTransfer(prepared) {
+		return
+	}
 	id, request := prepared.ID, prepared.body
 	switch request.Kind {
 	case message.RequestOrder:
 		checkStoredValue("order", l.order.Parse(prepared.Encoded))
-		l.handleOrder(id, &l.order, &prepared.firstStepDigests)
+		l.handleOrder(id, &l.order)
 	case message.RequestIssue:
 		l.handleIssue(id, request)
 	case message.RequestRedeem:

@@ -75,7 +75,7 @@ type node struct {
 type route struct{ from, to label.LedgerID }
 
 // network joins ledgers by FIFO queues, without consensus. It executes every
-// block twice, with a rollback in between, and checks soundness after each.
+// block twice, without the fast path and after a rollback with it, and checks soundness after each.
 type network struct {
 	t         testing.TB
 	now       receipt.Timestamp
@@ -129,7 +129,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	target := n.nodes[id]
 	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
 	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
-	execute := func() *blockOutput {
+	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
 		output := new(blockOutput)
 		target.store.Begin()
 		target.ExecuteBlock(block, requests, batches, output)
@@ -138,12 +138,12 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.requireNoError(err)
 		return output
 	}
-	reverted := execute()
+	reverted := execute(ledger.CopyForGeneralHandlers(requests, batches))
 	target.store.Rollback()
-	output := execute()
+	output := execute(requests, batches)
 	n.requireNoError(target.store.Commit())
 	if !reflect.DeepEqual(reverted, output) {
-		n.t.Fatalf("ledger %d, height %d: the block has different effects after a rollback", id, target.height)
+		n.t.Fatalf("ledger %d, height %d: the block has different effects on the fast path or after a rollback", id, target.height)
 	}
 	n.onBlock(output)
 	for _, sent := range output.messages {

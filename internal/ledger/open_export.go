@@ -16,12 +16,12 @@ const (
 	openInputSize        = idSize + tombstoneSize
 )
 
-func (l *Ledger) openExport(orderID receipt.OrderID, order *receipt.Order, inputs []record) {
+func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
 	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
 	for index := range inputs {
 		input := &inputs[index]
-		retired := tombstone{status: message.StatusConsumed, movedTo: order.Header.Destination, version: input.state.Version}
-		if order.Items[input.outgoing.position.Item].Type == receipt.Transfer {
+		retired := tombstone{status: message.StatusConsumed, movedTo: destination, version: input.state.Version}
+		if items[input.outgoing.position.Item].Type == receipt.Transfer {
 			retired.status = message.StatusMoved
 		}
 		if value = retired.appendTo(append(value, input.state.ID[:]...)); !input.isConfirmed() {
@@ -29,7 +29,7 @@ func (l *Ledger) openExport(orderID receipt.OrderID, order *receipt.Order, input
 			l.unpinHeight(input.pinnedHeight)
 		}
 	}
-	value[0], l.valueBuffer = byte(order.Header.Destination), value
+	value[0], l.valueBuffer = byte(destination), value
 	binary.BigEndian.PutUint64(value[1:], pinnedHeight)
 	l.openExports.Put(orderID[:], value)
 	l.pinHeight(pinnedHeight)

@@ -39,7 +39,7 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder *receipt.Digest) {
 	summary := batch.getSummary(index)
 	digests := batch.getDigests(summary)
-	if summary.needsDecoding() {
+	if summary.needsDecoding() || summary.isForDestination {
 		table.PrefetchBytes(batch.Encoded[index])
 	}
 	for digestIndex := 1; summary.isForIssuer && digestIndex < len(digests); digestIndex++ {

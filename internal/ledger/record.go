@@ -66,33 +66,45 @@ func (l *Ledger) loadRecord(id receipt.ID, destination *record) bool {
 }
 
 func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
-	flags := head[0]
+	reader := codec.NewReader(l.joinRecord(&id, head))
+	destination.state.Decode(&reader)
+	destination.decodeAfterState(&reader, head[0])
+}
+
+// joinRecord returns the whole encoding of a record, in l.recordBuffer.
+func (l *Ledger) joinRecord(id *receipt.ID, head []byte) []byte {
 	l.recordBuffer = append(append(l.recordBuffer[:0], id[:]...), head[1:]...)
-	if flags&flagHasTail != 0 {
+	if head[0]&flagHasTail != 0 {
 		tail, _ := l.receiptTails.Get(id[:])
 		l.recordBuffer = append(l.recordBuffer, tail...)
 	}
-	reader := codec.NewReader(l.recordBuffer)
-	destination.state.Decode(&reader)
-	destination.label.Decode(&reader)
-	if destination.pendingIssuers = (label.Set{}); flags&flagUnconfirmed != 0 {
-		destination.pendingIssuers.Decode(&reader)
-		reader.ReadInto(destination.transit[:])
-		destination.pinnedHeight = reader.ReadUvarint()
+	return l.recordBuffer
+}
+
+func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
+	r.label.Decode(reader)
+	if r.pendingIssuers = (label.Set{}); flags&flagUnconfirmed != 0 {
+		r.pendingIssuers.Decode(reader)
+		reader.ReadInto(r.transit[:])
+		r.pinnedHeight = reader.ReadUvarint()
 	}
-	if destination.isOutgoing = flags&flagOutgoing != 0; destination.isOutgoing {
-		outgoing := &destination.outgoing
+	if r.isOutgoing = flags&flagOutgoing != 0; r.isOutgoing {
+		outgoing := &r.outgoing
 		reader.ReadInto(outgoing.orderID[:])
 		outgoing.destination = label.LedgerID(reader.ReadUint8())
 		outgoing.position = receipt.Position{Item: int(reader.ReadUvarint()), Index: int(reader.ReadUvarint())}
-		outgoing.returnConfirmedBy.Decode(&reader)
+		outgoing.returnConfirmedBy.Decode(reader)
 	}
 	checkStoredValue("receipt", reader.Err())
 }
 
 func (l *Ledger) storeRecord(source *record) {
+	l.storeEncodedRecord(source.label.AppendTo(source.state.AppendTo(l.recordBuffer[:0])), source)
+}
+
+// storeEncodedRecord is storeRecord for a buffer that has the state and label of source.
+func (l *Ledger) storeEncodedRecord(buffer []byte, source *record) {
 	var head [recordHeadSize]byte
-	buffer := source.label.AppendTo(source.state.AppendTo(l.recordBuffer[:0]))
 	if !source.isConfirmed() {
 		head[0] |= flagUnconfirmed
 		buffer = binary.AppendUvarint(append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...), source.pinnedHeight)

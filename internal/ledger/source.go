@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -20,7 +21,7 @@ type exportBuffers struct {
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
-func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request, firstStepDigests *[2]receipt.Digest) {
+func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) {
 	order := &request.Order
 	if order.InputCount() > 1 {
 		l.prefetchInputs(order)
@@ -31,18 +32,13 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request, 
 		return
 	}
 	states, labels := l.export.states[:0], l.export.labels[:0]
-	l.versions = l.versions[:0]
 	for index := range l.export.records {
 		input := &l.export.records[index]
 		l.storeRecord(input)
 		states, labels = append(states, input.state), append(labels, input.label)
-		l.versions = append(l.versions, message.ReceiptVersion{ID: input.state.ID, Version: input.state.Version})
 	}
 	l.export.states, l.export.labels = states, labels
-	l.openExport(orderID, order, l.export.records)
-	l.decideRequest(&orderID, DecisionExported, message.ReasonNone)
-	l.scheduleTick(destination, orderID.Deadline())
-	l.emitEvent(&message.Event{Kind: message.EventExported, ID: orderID, Ledger: destination, Versions: l.versions})
+	l.recordExport(&orderID, destination, order.Items, l.export.records)
 
 	export := message.Message{
 		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
@@ -53,21 +49,26 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request, 
 	issuers := collectIssuers(states)
 	issuers.Remove(destination)
 	if issuers.Contains(l.id) {
-		l.registerOwnExport(&export, firstStepDigests)
+		l.registerOwnExport(&export)
 		issuers.Remove(l.id)
 	}
 	l.sendToIssuers(&export, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
 }
 
-// registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
-func (l *Ledger) registerOwnExport(export *message.Message, firstStepDigests *[2]receipt.Digest) {
-	if state, header := &export.States[0], &export.Order.Header; isSingleTransfer(&export.Order.Order) {
-		summary := messageSummary{
-			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
-		}
-		l.registerSingleTransfer(l.id, export.OrderID, &summary, firstStepDigests)
-		return
+// recordExport opens and decides an order whose inputs are stored as OUTGOING.
+func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
+	l.openExport(orderID, destination, items, inputs)
+	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
+	l.scheduleTick(destination, orderID.Deadline())
+	l.versions = codec.Resize(l.versions, len(inputs))
+	for index := range inputs {
+		l.versions[index].ID, l.versions[index].Version = inputs[index].state.ID, inputs[index].state.Version
 	}
+	l.emitEvent(&message.Event{Kind: message.EventExported, ID: *orderID, Ledger: destination, Versions: l.versions})
+}
+
+// registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
+func (l *Ledger) registerOwnExport(export *message.Message) {
 	own := &l.export.ownStatement
 	own.Author, own.Message = l.id, *export
 	own.ComputeSteps()
@@ -77,12 +78,8 @@ func (l *Ledger) registerOwnExport(export *message.Message, firstStepDigests *[2
 // loadOrderInputs fills l.export.records with this source's inputs as they
 // would be after the export, or returns why the order is rejected.
 func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) message.Reason {
-	destination := order.Header.Destination
-	if l.faulty.Contains(destination) {
-		return message.ReasonDestinationFaulty
-	}
-	if l.block.Unresponsive.Contains(destination) {
-		return message.ReasonDestinationUnresponsive
+	if reason := l.checkDestination(order.Header.Destination); reason != message.ReasonNone {
+		return reason
 	}
 	l.export.records = l.export.records[:0]
 	entryCount := 0
@@ -95,17 +92,32 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		if reason := l.loadActiveInput(input, loaded); reason != message.ReasonNone {
 			return reason
 		}
-		loaded.label.AddEdge(l.id, destination)
-		if reason := l.checkLabel(&order.Header, loaded.label.Ledgers(), loaded.label.DisputedBy); reason != message.ReasonNone {
+		if reason := l.markOutgoing(loaded, &orderID, &order.Header, position); reason != message.ReasonNone {
 			return reason
 		}
 		if entryCount += loaded.label.Size(); entryCount > maxExportLabelEntries {
 			return message.ReasonLabelsTooLarge
 		}
-		loaded.isOutgoing = true
-		loaded.outgoing = outgoingInput{orderID: orderID, destination: destination, position: position}
 	}
 	return message.ReasonNone
+}
+
+func (l *Ledger) checkDestination(destination label.LedgerID) message.Reason {
+	switch {
+	case l.faulty.Contains(destination):
+		return message.ReasonDestinationFaulty
+	case l.block.Unresponsive.Contains(destination):
+		return message.ReasonDestinationUnresponsive
+	}
+	return message.ReasonNone
+}
+
+// markOutgoing makes input the order's OUTGOING input at position, and checks its label.
+func (l *Ledger) markOutgoing(input *record, orderID *receipt.OrderID, header *receipt.OrderHeader, position receipt.Position) message.Reason {
+	input.label.AddEdge(l.id, header.Destination)
+	input.isOutgoing = true
+	input.outgoing = outgoingInput{orderID: *orderID, destination: header.Destination, position: position}
+	return l.checkLabel(header, input.label.Ledgers(), input.label.DisputedBy)
 }
 
 func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) message.Reason {

@@ -6,35 +6,37 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// isSingleTransfer reports whether order moves one receipt and does nothing else.
-func isSingleTransfer(order *receipt.Order) bool {
-	return len(order.Items) == 1 && order.Items[0].Type == receipt.Transfer
-}
-
-// needsDecoding reports whether execution needs more of a well-formed message than its
-// summary. Of a transfer's five messages, only the Export at the destination does.
+// needsDecoding reports whether a well-formed message needs handleMessage. None of a transfer's five messages does.
 func (s *messageSummary) needsDecoding() bool {
-	return s.kind != message.KindConfirm && s.kind != message.KindSettleNotice && (!s.isSingleTransfer || s.isForDestination)
+	return s.kind != message.KindConfirm && s.kind != message.KindSettleNotice && !s.isSingleTransfer
 }
 
 // handleSummary is handleMessage for a message that needs no decoding.
-func (l *Ledger) handleSummary(author label.LedgerID, summary *messageSummary, digests []receipt.Digest) {
-	orderID := receipt.OrderID(digests[0])
-	if summary.kind == message.KindConfirm {
-		confirm := &l.received
-		confirm.Author, confirm.OrderID, confirm.ReceiptID, confirm.Transit = author, orderID, summary.receiptID, digests[1]
-		l.handleConfirm(confirm)
-	}
+func (l *Ledger) handleSummary(batch *PreparedBatch, index int) {
+	summary := batch.getSummary(index)
+	digests := batch.getDigests(summary)
+	orderID := (*receipt.OrderID)(&digests[0])
 	if summary.isForIssuer {
-		if author != l.id {
-			l.output.AddIndexKey(message.IndexKeyOfOrder(orderID))
-			l.output.AddIndexKey(message.IndexKeyOfReceipt(summary.receiptID))
+		l.indexTransfer(orderID, &summary.receiptID)
+		l.registerSingleTransfer(batch.Sender, *orderID, summary, (*[2]receipt.Digest)(digests[1:]))
+	}
+	switch {
+	case summary.kind == message.KindConfirm:
+		confirm := &l.received
+		confirm.Author, confirm.OrderID, confirm.ReceiptID, confirm.Transit = batch.Sender, *orderID, summary.receiptID, digests[1]
+		if !l.maybeConfirmTransfer(confirm) {
+			l.handleConfirm(confirm)
 		}
-		l.registerSingleTransfer(author, orderID, summary, (*[2]receipt.Digest)(digests[1:]))
+	case summary.isForSource:
+		l.handleSettle(batch.Sender, *orderID)
+	case summary.isForDestination && !l.maybeSettleTransfer(batch, batch.Encoded[index], orderID, &digests[2]):
+		l.handleExport(l.reloadMessage(batch, index), batch.SenderHeight)
 	}
-	if summary.isForSource {
-		l.handleSettle(author, orderID)
-	}
+}
+
+func (l *Ledger) indexTransfer(orderID *receipt.OrderID, receiptID *receipt.ID) {
+	l.output.AddIndexKey(message.IndexKeyOfOrder(*orderID))
+	l.output.AddIndexKey(message.IndexKeyOfReceipt(*receiptID))
 }
 
 // registerSingleTransfer is registerStatement for the valid Export or Settle of a
