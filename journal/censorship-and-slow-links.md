@@ -52,3 +52,9 @@ The 5.75 s is from an earlier form of the scenario, with other requests of the s
 - A queued delivery with a new acknowledgement was timed from its arrival, although it had to wait for all earlier batches.
 - A follower kept timing requests of blocks that a snapshot had skipped.
 - The first pace rule reset its sum when the follower was behind. A leader can leave each follower behind in turn.
+
+## What the postponement had hidden
+
+On 32 cores near saturation, honest leaders were replaced in 4 of 6 runs, while followers held 1 to 12 requests. A follower pooled
+the retry of a merge whose request was committed but whose settlement was only executed. No block would have that request again.
+The defect was older, and full blocks had postponed its timeout. Admission now compares the height of the request itself.

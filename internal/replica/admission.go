@@ -106,8 +106,7 @@ func (r *Replica) admitRequest(entry *arrival, request *ledger.PreparedRequest) 
 		needsBlock = true
 	case errors.Is(err, ledger.ErrAlreadyDecided):
 		// The decision of an uncommitted block can still be reverted.
-		height, _ := r.ledger.FindDecision(request.ID)
-		needsBlock = height > r.committed.Header.Height
+		needsBlock = r.ledger.FindRequestHeight(request.ID) > r.committed.Header.Height
 	case entry.isForwarded:
 		// The follower's clock may differ. A block that drops the request stops its timer.
 		needsBlock = r.core.IsLeader()

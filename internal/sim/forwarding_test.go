@@ -59,3 +59,23 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 		remove()
 	})
 }
+
+// TestRetryDuringSettlementIsNotPooled retries a merge at a ledger that has
+// committed it as a source, while that ledger settles it as the destination.
+func TestRetryDuringSettlementIsNotPooled(t *testing.T) {
+	runScenario(t, DefaultOptions(1), func(s scenario) {
+		inputs := []receipt.State{s.issueReceipt(issuer), s.issueReceipt(source)}
+		call := s.Client.Submit(s.NewOrder(issuer, time.Minute, receipt.NewMerge(inputs, Owner(0))), inputs)
+		for end := s.elapsed + 2*time.Second; s.elapsed < end && !call.IsDone(); s.RunFor(time.Millisecond) {
+			for _, follower := range s.listFollowers(issuer) {
+				batch, tag := s.Client.addEntry(follower, func(response) {})
+				batch.Submits = append(batch.Submits, &api.Submit{Tag: tag, Request: call.encoded})
+			}
+		}
+		s.expectSaved(call)
+		s.RunFor(5 * time.Second)
+		for _, node := range s.Replicas(issuer) {
+			s.expect(node.Status().PendingRequests == 0 && node.Status().View == 0, "expected view 0 and no pending request")
+		}
+	})
+}
