@@ -143,3 +143,6 @@ and on a single signing.
   one key per build were 0.93, 0.91 and 0.94, against 0.92, 0.92 and 0.95 with one block.
 - The shared inversion is a hazard. A spare lane with z = 0 would zero that lane in every vector, and a signature with R = 0
   would then match. Spare lanes hold points on the curve, and a test and a planted bug cover this.
+- Grouped builds did not show on 32 cores: in a 20-second run at 82,000/s, verification still took 43 µs per transfer, 8 µs of it
+  for wide tables. Over half of that was in the code that first writes their memory, so we attribute it to page faults.
+  Admitting a key after 128 signatures instead of 32 gained 2-8% on the shortest run above and lost 4-5% on the longest; 32 stayed.
