@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -75,6 +77,20 @@ func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
 		l.registry.Prefetch(request.firstStepDigests[1][:])
 	}
 	l.store.FinishPrefetches()
+}
+
+// PrefetchViews speeds up the reads of the concatenated receipt IDs that follow it.
+func (l *Ledger) PrefetchViews(ids []byte) {
+	for id := range slices.Chunk(ids, idSize) {
+		l.receipts.Prefetch(id)
+	}
+	l.store.FinishPrefetches()
+}
+
+// PrefetchDecision speeds up a later CheckRequest or FindDecision for id.
+func (l *Ledger) PrefetchDecision(id *receipt.OrderID) {
+	l.requestDecisions.PrefetchAbsent(id[:])
+	l.orderDecisions.PrefetchAbsent(id[:])
 }
 
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {

@@ -24,6 +24,13 @@ func (t *Table) Prefetch(key []byte) {
 	t.queuedProbes = append(t.queuedProbes, makeIndexEntry(t.hashKey(key), 0))
 }
 
+// PrefetchAbsent is a cheaper Prefetch for a key that is probably absent. It needs no FinishPrefetches.
+func (t *Table) PrefetchAbsent(key []byte) {
+	if t.residentCount > 0 {
+		t.index.prefetchBuckets(makeIndexEntry(t.hashKey(key), 0))
+	}
+}
+
 // FinishPrefetches loads into the processor's cache what Get, Put and Delete need for
 // the queued keys. A lookup is a chain of dependent cache misses: bucket, page and
 // slot. Requesting each for all keys in turn makes the misses of different keys overlap.
@@ -58,7 +65,7 @@ func (t *Table) prefetchPages() {
 		}
 		if entry != 0 {
 			class, index := t.splitLocation(entry.getLocation())
-			prefetchValue(t.slabs[class].getPage(index))
+			PrefetchValue(t.slabs[class].getPage(index))
 			entries = append(entries, entry)
 		}
 	}
@@ -76,7 +83,7 @@ func (t *Table) prefetchSlots() {
 func (s *slab) prefetchSlot(index uint32) {
 	PrefetchBytes(s.getSlot(index))
 	if capture := s.getPage(index).captures; capture != nil {
-		prefetchValue(capture)
+		PrefetchValue(capture)
 	}
 }
 
@@ -85,7 +92,8 @@ func PrefetchBytes(data []byte) {
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxPrefetchedBytes)))
 }
 
-func prefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+// PrefetchValue starts to load value into the processor's cache.
+func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
 // prefetchBuckets loads the first bucket of probe and the cache line after it.
 func (x *hashIndex) prefetchBuckets(probe indexEntry) {
