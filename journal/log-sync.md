@@ -25,6 +25,9 @@ Chosen, against the starting design: direct appends with no preallocation.
   2.6% of 32 cores in a profile of 40 ledgers, so the gain is under 1%. It was not built.
 - Direct writes also keep the log out of the page cache. Reads are direct too, with a 64 KiB read-ahead for replay.
 
+The `buffered_io` setting selects the first row. It exists for file systems that mishandle direct I/O, and for power-loss tests:
+a platform that keeps unsynced direct writes cannot expose a missing sync.
+
 Not measured: a journaling file system, where an append also commits the journal. Recycling should gain more there.
 
 ## Torn tail or damage
@@ -44,3 +47,13 @@ The starting design suggested an `sstable` with a Bloom filter per segment. The 
 fingerprint and a position, radix-sorted in the background. The commit path only appends fingerprints to a slice. There is no
 filter, whose memory would grow with the archive; the price is one page read per segment for a lookup without a time bound.
 The `sstable` variant was not measured.
+
+Indexing was 0.9% of the replicas' CPU time at 75,000 transfers/s. Each commit now has its own slice, and the sort first
+partitions by the high byte. For 60 segments of 400,000 keys (`BenchmarkIndexSegment`), CPU time fell from 0.67, 0.91 and 0.77 s to
+0.52, 0.61 and 0.38 s, and allocation from 17.2 to 7.3 MB per segment.
+
+## Segment size
+
+A retention size of 32 MiB gave segments of 4 MiB, even where snapshots pinned hundreds of MiB. Opening files was then 0.6% of the
+replicas' CPU time, against 0.1% in a run with 32 MiB segments, and each rollover syncs three times on the event loop. A segment
+now grows to a sixteenth of the actual log. The gain was not measured alone.
