@@ -126,7 +126,8 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 		s.maybeSendFirstReport()
 		return
 	}
-	reports.unverified = reports.unverified.Union(claimed.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount())))
+	known := claimed.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
+	reports.unverified, s.needsRefresh = reports.unverified.Union(known), s.needsRefresh || known != claimed
 	if reports.claimants.add(replica); !reports.isVerifying {
 		reports.isVerifying = true
 		go s.verifyFaultReports()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -18,7 +19,17 @@ func (n *fakeNetwork) setAccusationScript(signer Signer, isAccused *atomic.Bool)
 	declaration := proof.Declaration{Network: n.client.Network(), Ledger: sourceLedger, Reason: "test"}
 	declaration.Sign(signer)
 	n.setScript(fakeScript{
-		exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
+		exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
+			for _, submit := range batch.Submits {
+				read, err := message.ParseRequest(submit.Request)
+				if err != nil {
+					return err
+				}
+				n.addOutcomes(response, replica.Ledger, []uint64{submit.Tag}, message.Event{
+					Kind: message.EventReadResult, ID: read.ComputeID(n.client.Network()),
+					Receipts: []message.ReceiptView{*n.newView(read.ReceiptIDs[0], 0, sourceLedger)},
+				})
+			}
 			if replica.Ledger != sourceLedger && isAccused.Load() {
 				response.FaultyLedgers = []byte{byte(sourceLedger)}
 			}
@@ -71,5 +82,18 @@ func TestReadHasTaintThatIsReportedLater(t *testing.T) {
 	}
 	if !isAccused.Load() {
 		t.Fatal("receipt is tainted before the accusation")
+	}
+}
+
+func TestFaultyControllerCannotExportCleanProof(t *testing.T) {
+	t.Parallel()
+	for _, expected := range []error{nil, ErrDishonestLedger} {
+		network := startFakeNetwork(t)
+		var isAccused atomic.Bool
+		isAccused.Store(expected != nil)
+		network.setAccusationScript(network.authority, &isAccused)
+		if _, err := network.client.ExportProof(newContext(t, hangTimeout), sourceLedger, receipt.ID{1}); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
 	}
 }

@@ -30,8 +30,13 @@ type ProvenReceipt struct {
 }
 
 // ExportProof makes ledger certify its current view of id, and returns a file
-// that VerifyProof checks offline.
+// that VerifyProof checks offline. It returns ErrDishonestLedger if ledger is
+// known to be faulty and omits that taint.
 func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id receipt.ID) ([]byte, error) {
+	views, err := c.Read(ctx, ledger, id)
+	if err != nil {
+		return nil, err
+	}
 	outcome, err := c.Submit(ctx, c.newReadRequest(ledger, []receipt.ID{id}))
 	switch {
 	case err != nil:
@@ -40,6 +45,8 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 		return nil, newTimeoutError(ctx, ledger, outcome.Cause)
 	case outcome.Status == Refused:
 		return nil, fmt.Errorf("%w: ledger %d did not certify the read: %s", ErrUnavailable, ledger, outcome.Reason.Describe())
+	case views[0].TaintedBy.Contains(ledger) && (len(outcome.Receipts) != 1 || !outcome.Receipts[0].TaintedBy.Contains(ledger)):
+		return nil, fmt.Errorf("%w: ledger %d is faulty, but certifies receipt %v without that taint", ErrDishonestLedger, ledger, id)
 	}
 	eventProof := outcome.Proof()
 	file := proofFile{Format: proofFileFormat, EpochChain: c.keyring.EncodeEpochChain(ledger), EventProof: eventProof.AppendTo(nil)}
