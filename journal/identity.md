@@ -20,6 +20,12 @@ reliably: in TLS 1.3 the client has finished its handshake before the alert arri
 **Revocation is a list of keys in the manifest.** A separate revocation list would need its own signature, version and distribution. The manifest has
 all three. A replica saves what it has learned beside its log, because its configured manifest file can be older.
 
+**`manifest publish` compares digests.** It took the refusal `stale_version` to mean that the ledger had the manifest. An authority that restores an
+old profile signs a second manifest of a used version, so its revocation was reported as adopted and had no effect.
+
+**Key files are not encrypted.** Replicas and gateways start unattended, so a passphrase would be stored beside the key. Keys have mode 0600 in
+directories of mode 0700, and no replica backup holds one. Owners with a hardware module implement `client.Signer`.
+
 **Small sizes are refused.** A test of configuration variants found that the TOML decoder assigns `retention_size = 500` without calling the parser, so a
 forgotten unit would have deleted the archive. Validation now checks the value after decoding.
 

@@ -58,11 +58,41 @@ parallel. Alternating runs: 14.5, 14.5 and 13.4 s before, and 5.6, 6.1 and 9.2 s
 At 300 transfers/s, p99 was 406, 389 and 463 ms alone, and 672, 680 and 623 ms while that listing ran. Settlement did not stall. The
 machine had no idle core, so the run cannot separate the replicas' scans from the listing process's own CPU use.
 
+## One listing for holdings and exposure
+
+Each command had its own code to correct a scan with events. Reading them side by side showed that each lacked a check of the other:
+
+| Command | Wrong answer |
+|---|---|
+| `exposure`, and `reconcile` too | Any ledger's `Settled` event removed its inputs, so a liar could hide an honest ledger's receipt by inventing a settlement. |
+| `exposure` | An input that had settled before the scan was listed beside the merge's output. One replica could withhold the last page forever. |
+| `holdings` | It kept the highest version of an ID, so a planted fake hid the real receipt. |
+
+`internal/listing` now serves both. `reconcile` keeps its own cut, because it needs exact heights from one replica.
+
+The profile of `exposure` of 1 million receipts had 12.9 s of samples: 2.9 s for the table (4.1 s for JSON), 2.6 s of garbage collection,
+2.4 s to scan into two maps of all receipts, 2.1 s to compare them, and 2.0 s to sort and sum. Replicas now end a page at a multiple of
+8,192 table slots, so the client compares two pages byte for byte and needs a map only where they differ. Three ranges are in flight.
+The queries' encodings are unchanged, so old clients and old replicas still work with new ones.
+
+The command's CPU seconds, in alternating runs on 8 cores at a load average of 70 to 80:
+
+| Command | Before | Output in chunks, with goccy/go-json | Also the shared listing |
+|---|---|---|---|
+| `exposure` | 7.9; 8.5; 9.6 | 9.8; 8.8; 10.2 | 3.6; 4.4; 4.8 |
+| `exposure --json` | 11.3; 11.3; 8.9 | 6.9; 7.1; 6.9 | 3.4; 3.1; 2.9 |
+| `holdings --json` | 6.2; 6.5; 7.6 | 5.4; 6.3; 7.0 | 6.6; 7.6; 7.7 |
+
+So `holdings` uses no less CPU; its scan and its sort only run concurrently now. About a quarter of its time is in functions that first touch
+a view, which is scattered in memory once sorted by ID. A loop that prefetches each chunk gained nothing: 7.1; 7.1; 6.4 s against 7.0; 6.9; 6.6 s.
+Sending views instead of IDs would save its quorum reads, but changes the query for released clients, and was not tried.
+
 ## Idempotency
 
 Deriving the order from the key cannot work: a retry would read the receipt's new state and sign a second, valid order. The gateway
 therefore syncs the signed request to a file named by the key's hash, with an atomic link that decides between concurrent retries,
-before it sends anything. Keys never expire, because an expired key could act twice.
+before it sends anything. Keys never expire, because an expired key could act twice. A retry that finds the file also syncs its directory,
+since the creator may not have yet.
 
 ## The feed
 
