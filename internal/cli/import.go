@@ -54,7 +54,7 @@ func newImportCommand(env *environment) *cobra.Command {
 	flags.BoolVar(&c.skipComparison, "skip-comparison", false, "do not compare already issued rows with the issued warrants")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
 	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")
-	_ = command.MarkFlagRequired("ledger") // The flag exists.
+	markFlagsRequired(command, "ledger")
 	return command
 }
 

@@ -49,10 +49,6 @@ func newManifestCommand(env *environment) *cobra.Command {
 	return command
 }
 
-func (env *environment) getProfile() identity.Profile {
-	return identity.Profile{Directory: env.directory}
-}
-
 func (env *environment) createManifest(_ *cobra.Command, paths []string) error {
 	profile := env.getProfile()
 	if _, err := os.Stat(profile.ManifestPath()); err == nil {

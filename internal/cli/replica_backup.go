@@ -89,7 +89,7 @@ func newRebuildCommand(env *environment) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			if len(intactPaths) != 2 || len(lostPaths) != 2 {
-				return newUsageError("got %d --intact and %d --lost, expected 2 of each", len(intactPaths), len(lostPaths))
+				return newUsageError("--intact is given %d times and --lost %d times, expected 2 of each", len(intactPaths), len(lostPaths))
 			}
 			disks, identity, err := loadLedgerDisks(slices.Concat(intactPaths, lostPaths))
 			if err != nil {

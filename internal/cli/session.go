@@ -29,6 +29,10 @@ type session struct {
 	wallet  *wallet.Wallet
 }
 
+func (env *environment) getProfile() identity.Profile {
+	return identity.Profile{Directory: env.directory}
+}
+
 func (env *environment) openSession() (*session, error) {
 	connection, err := client.Open(env.directory)
 	if err != nil {

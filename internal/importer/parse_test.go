@@ -65,7 +65,7 @@ func TestVariantsGiveTheSameWarrants(t *testing.T) {
 			options.Encoding = name
 		}
 		if actual, err := parseText(text, options); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("%s: got %+v and error %v, expected %+v", name, actual, err, expected)
+			t.Errorf("%s: result is %+v with error %v, expected %+v", name, actual, err, expected)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func TestOptionsResolveAmbiguityAndRounding(t *testing.T) {
 	for mark, expected := range map[byte]uint64{'.': 1250, ',': 1_250_000} {
 		file, err := parseText(header+"W1,tin,A,1.250,g,bob\nW2,gold,A,400,ozt,bob", Options{DecimalMark: mark, RoundDown: true})
 		if err != nil || file.Warrants[0].Quantity != expected || file.Warrants[1].Quantity != 12_441_390 || file.RoundedCount != 1 {
-			t.Errorf("decimal mark %q: got %+v and error %v", mark, file, err)
+			t.Errorf("decimal mark %q: result is %+v with error %v", mark, file, err)
 		}
 	}
 }
