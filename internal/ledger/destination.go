@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
@@ -25,6 +24,12 @@ type waitingOrder struct {
 type heldExport struct {
 	*preparedMessage
 	sourceHeight uint64
+}
+
+func makeHeldExportKey(orderID *receipt.OrderID, source label.LedgerID) *[orderIDSize + 1]byte {
+	key := &[orderIDSize + 1]byte{orderIDSize: byte(source)}
+	copy(key[:], orderID[:])
+	return key
 }
 
 // isAdmissible reports whether this ledger, as the destination, considers an
@@ -73,7 +78,7 @@ func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
 	}
 	waiting.exported.Add(export.Author)
 	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], sourceHeight), export.encoded...)
-	l.heldExports.Put(append(orderID[:], byte(export.Author)), l.valueBuffer)
+	l.heldExports.Put(makeHeldExportKey(&orderID, export.Author)[:], l.valueBuffer)
 	l.indexStatement(export)
 	if reason != message.ReasonNone {
 		l.refuseOrder(orderID, &waiting, reason)
@@ -198,11 +203,26 @@ func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
 func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []heldExport {
 	exports := make([]heldExport, 0, sources.Len())
 	for source := range sources.All() {
-		if value, found := l.heldExports.Get(append(orderID[:], byte(source))); found {
-			exports = append(exports, heldExport{l.parseOwnMessage(source, bytes.Clone(value[8:])), binary.BigEndian.Uint64(value)})
+		l.heldExports.Prefetch(makeHeldExportKey(&orderID, source)[:])
+	}
+	l.store.FinishPrefetches()
+	for source := range sources.All() {
+		if value, found := l.heldExports.Get(makeHeldExportKey(&orderID, source)[:]); found {
+			exports = append(exports, heldExport{l.parseHeldExport(source, orderID, value[8:]), binary.BigEndian.Uint64(value)})
 		}
 	}
 	return exports
+}
+
+// parseHeldExport is parseOwnMessage without hashing and validating the order again, which each source's Export repeats.
+func (l *Ledger) parseHeldExport(source label.LedgerID, orderID receipt.OrderID, encoded []byte) *preparedMessage {
+	export, reader := messagePool.Get().(*preparedMessage), codec.NewReader(encoded)
+	export.Decode(&reader)
+	checkStoredValue("held Export", reader.Finish())
+	export.Author, export.OrderID = source, orderID
+	export.ComputeSteps()
+	l.assignRoles(export, nil)
+	return export
 }
 
 func releaseHeldExports(exports []heldExport) {
@@ -216,7 +236,7 @@ func (l *Ledger) deleteHeldExports(orderID receipt.OrderID, waiting *waitingOrde
 		l.unpinHeight(waiting.firstHeight)
 	}
 	for source := range waiting.exported.All() {
-		l.heldExports.Delete(append(orderID[:], byte(source)))
+		l.heldExports.Delete(makeHeldExportKey(&orderID, source)[:])
 	}
 }
 

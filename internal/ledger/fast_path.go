@@ -100,6 +100,11 @@ func (l *Ledger) maybeSettleTransfer(batch *PreparedBatch, encoded []byte, order
 	}
 	dropped := l.maybeEndorseRecord(output)
 	outputState := appendTransferredState(l.recordBuffer[:0], state, terms, l.id, orderID)
+	var registered [1]receipt.Digest
+	if issuer == l.id {
+		registered[0] = receipt.HashEncodedState(outputState)
+		l.prefetchRegistry(registered[:])
+	}
 	stateAndLabel := output.label.AppendTo(outputState)
 	l.storeEncodedRecord(stateAndLabel, output)
 
@@ -110,7 +115,7 @@ func (l *Ledger) maybeSettleTransfer(batch *PreparedBatch, encoded []byte, order
 	l.emitEndorsement(output, dropped)
 	if issuer == l.id {
 		l.registry.Delete(transit[:])
-		l.registerDigests([]receipt.Digest{receipt.HashEncodedState(outputState)})
+		l.registerDigests(registered[:])
 		l.retryReadySteps()
 	} else {
 		l.encodeBuffer = appendStatement(l.encodeBuffer[:0], message.KindSettle, terms, state)

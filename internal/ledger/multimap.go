@@ -46,7 +46,7 @@ func (m multimap) clearFlag(key [digestSize]byte) (wasSet bool) {
 func (m multimap) prefetchKey(key *receipt.Digest) {
 	var recordKey [digestSize + multimapIndexSize]byte
 	copy(recordKey[:], key[:])
-	m.records.Prefetch(recordKey[:])
+	m.records.PrefetchAbsent(recordKey[:])
 }
 
 func (m multimap) appendValue(key [digestSize]byte, value []byte) {

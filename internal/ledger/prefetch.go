@@ -44,11 +44,11 @@ func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder 
 	if summary.needsDecoding() || summary.isForDestination {
 		table.PrefetchBytes(batch.Encoded[index])
 	}
-	for digestIndex := 1; summary.isForIssuer && digestIndex < len(digests); digestIndex++ {
-		l.registry.Prefetch(digests[digestIndex][:])
-	}
 	if summary.isForIssuer {
-		l.stepWaiters.prefetchKey(&digests[len(digests)-1])
+		l.prefetchRegistry(digests[1:])
+	}
+	if summary.isForIssuer && summary.kind == message.KindExport {
+		l.prefetchExportSlot(&summary.receiptID)
 	}
 	switch {
 	case summary.kind == message.KindConfirm:
@@ -57,9 +57,9 @@ func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder 
 		l.openExports.Prefetch(digests[0][:])
 		return &digests[0]
 	case summary.isForDestination:
-		l.waitingOrders.Prefetch(digests[0][:])
-		l.orderDecisions.Prefetch(digests[0][:])
-		l.prefetchReceiptID(summary.receiptID[:])
+		l.waitingOrders.PrefetchAbsent(digests[0][:])
+		l.orderDecisions.PrefetchAbsent(digests[0][:])
+		l.prefetchArrival(&summary.receiptID)
 		l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
 	}
 	return nil
@@ -69,12 +69,12 @@ func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
 	for index := range requests {
 		request := &requests[index]
 		table.PrefetchBytes(request.Encoded)
-		l.requestDecisions.Prefetch(request.ID[:])
-		l.openExports.Prefetch(request.ID[:])
+		l.requestDecisions.PrefetchAbsent(request.ID[:])
+		l.openExports.PrefetchAbsent(request.ID[:])
 		l.prefetchRecord(request.firstInputID[:])
 		// Only the record tells whether this ledger is an issuer.
-		l.registry.Prefetch(request.firstStepDigests[0][:])
-		l.registry.Prefetch(request.firstStepDigests[1][:])
+		l.prefetchRegistry(request.firstStepDigests[:])
+		l.prefetchExportSlot(&request.firstInputID)
 	}
 	l.store.FinishPrefetches()
 }
@@ -96,7 +96,8 @@ func (l *Ledger) PrefetchDecision(id *receipt.OrderID) {
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {
 	value, _ := l.openExports.Get(orderID[:])
 	for offset := openExportPrefixSize; offset < len(value); offset += openInputSize {
-		l.prefetchReceiptID(value[offset : offset+idSize])
+		l.prefetchRecord(value[offset : offset+idSize])
+		l.tombstones.PrefetchAbsent(value[offset : offset+idSize])
 	}
 }
 
@@ -105,9 +106,30 @@ func (l *Ledger) prefetchRecord(id []byte) {
 	l.receiptTails.Prefetch(id)
 }
 
-func (l *Ledger) prefetchReceiptID(id []byte) {
-	l.prefetchRecord(id)
-	l.tombstones.Prefetch(id)
+// prefetchArrival is for a receipt that is probably not live here.
+func (l *Ledger) prefetchArrival(id *receipt.ID) {
+	l.receipts.PrefetchAbsent(id[:])
+	l.receiptTails.PrefetchAbsent(id[:])
+	l.tombstones.Prefetch(id[:])
+}
+
+// prefetchRegistry takes the digests of a statement, of which the last is a produced one.
+func (l *Ledger) prefetchRegistry(digests []receipt.Digest) {
+	for index := range digests {
+		if index < len(digests)-1 {
+			l.registry.Prefetch(digests[index][:])
+		} else {
+			l.registry.PrefetchAbsent(digests[index][:])
+			l.stepWaiters.prefetchKey(&digests[index])
+		}
+	}
+}
+
+func (l *Ledger) prefetchExportSlot(id *receipt.ID) {
+	if l.secondSpends.exports != nil {
+		slot, _ := l.secondSpends.findSlot(&message.ReceiptVersion{ID: *id})
+		table.PrefetchValue(slot)
+	}
 }
 
 func (l *Ledger) prefetchEarlyConfirms(orderID *receipt.OrderID, transit *receipt.Digest) {
@@ -118,12 +140,12 @@ func (l *Ledger) prefetchEarlyConfirms(orderID *receipt.OrderID, transit *receip
 // prefetchSettlement covers an order with several receipts, of which a summary names only the first.
 func (l *Ledger) prefetchSettlement(s *settlement) {
 	for index := range s.states {
-		l.prefetchReceiptID(s.states[index].ID[:])
+		l.prefetchArrival(&s.states[index].ID)
 		l.prefetchEarlyConfirms(&s.orderID, &s.inputs[index].step.Produced[0])
 	}
 	for index := range s.outputs {
 		if output := &s.outputs[index]; output.Version == 0 {
-			l.prefetchReceiptID(output.ID[:])
+			l.prefetchArrival(&output.ID)
 		}
 	}
 	l.store.FinishPrefetches()
@@ -141,9 +163,9 @@ func (l *Ledger) prefetchInputs(order *receipt.Order) {
 
 func (l *Ledger) prefetchIssuedStates(states []issuedState) {
 	for index := range states {
-		l.prefetchReceiptID(states[index].state.ID[:])
-		l.registry.Prefetch(states[index].digest[:])
-		l.warrants.Prefetch(states[index].warrantHash[:warrantKeySize])
+		l.prefetchArrival(&states[index].state.ID)
+		l.registry.PrefetchAbsent(states[index].digest[:])
+		l.warrants.PrefetchAbsent(states[index].warrantHash[:warrantKeySize])
 	}
 	l.store.FinishPrefetches()
 }

@@ -190,8 +190,8 @@ func (l *Ledger) registerDigests(digests []receipt.Digest) {
 }
 
 func (l *Ledger) notifyHolder(step *registryStep, kind message.Kind, transit receipt.Digest, urgent bool) {
-	notice := message.Message{Kind: kind, OrderID: step.orderID, Transit: transit}
+	notice := &message.Message{Kind: kind, OrderID: step.orderID, Transit: transit}
 	for _, notice.ReceiptID = range step.receiptIDs {
-		l.sendMessage(step.holder, &notice, urgent)
+		l.sendMessage(step.holder, notice, urgent)
 	}
 }

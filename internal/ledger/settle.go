@@ -167,11 +167,11 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight ui
 		l.registerOwnSettlement(s)
 		issuers.Remove(l.id)
 	}
-	settle := message.Message{Kind: message.KindSettle, OrderID: s.orderID, Order: receipt.PartialOrder{Order: *s.order}, States: s.states}
-	l.sendToIssuers(&settle, issuers, false)
+	settle := &message.Message{Kind: message.KindSettle, OrderID: s.orderID, Order: receipt.PartialOrder{Order: *s.order}, States: s.states}
+	l.sendToIssuers(settle, issuers, false)
 	settle.Kind = message.KindSettleNotice
 	for source := range sources.Subtract(issuers).All() {
-		l.sendMessage(source, &settle, false)
+		l.sendMessage(source, settle, false)
 	}
 }
 

@@ -40,19 +40,19 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) 
 	l.export.states, l.export.labels = states, labels
 	l.recordExport(&orderID, destination, order.Items, l.export.records)
 
-	export := message.Message{
+	export := &message.Message{
 		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
 		States: states, Labels: labels, Signatures: request.Signatures,
 	}
-	l.sendMessage(destination, &export, true)
+	l.sendMessage(destination, export, true)
 	export.Labels = nil
 	issuers := collectIssuers(states)
 	issuers.Remove(destination)
 	if issuers.Contains(l.id) {
-		l.registerOwnExport(&export)
+		l.registerOwnExport(export)
 		issuers.Remove(l.id)
 	}
-	l.sendToIssuers(&export, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
+	l.sendToIssuers(export, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
 }
 
 // recordExport opens and decides an order whose inputs are stored as OUTGOING.

@@ -42,10 +42,12 @@ func (l *Ledger) indexTransfer(orderID *receipt.OrderID, receiptID *receipt.ID) 
 // registerSingleTransfer is registerStatement for the valid Export or Settle of a
 // single transfer of this issuer's backing, which replaces digests[0] by digests[1].
 func (l *Ledger) registerSingleTransfer(author label.LedgerID, orderID receipt.OrderID, summary *messageSummary, digests *[2]receipt.Digest) {
-	step, input := &l.step, message.ReceiptVersion{ID: summary.receiptID, Version: summary.version}
+	step := &l.step
 	step.kind, step.author, step.holder, step.orderID = summary.kind, author, summary.destination, orderID
-	step.consumed = append(step.consumed[:0], consumedDigest{digests[0], input, summary.source})
-	step.produced, step.receiptIDs = append(step.produced[:0], digests[1]), append(step.receiptIDs[:0], input.ID)
+	step.consumed = extendSlice(step.consumed[:0])
+	consumed := &step.consumed[0]
+	consumed.digest, consumed.state.ID, consumed.state.Version, consumed.source = digests[0], summary.receiptID, summary.version, summary.source
+	step.produced, step.receiptIDs = append(step.produced[:0], digests[1]), append(step.receiptIDs[:0], summary.receiptID)
 	l.setStepContext(summary.mode)
 	l.registerStep()
 }
