@@ -37,3 +37,7 @@ they searched, and the SDK compares it with the height that it had verified when
 `parked_step_flood` with 300,000 invented receipts, at 100 transfers/s, passed: every answer was right and the honest
 receipt was confirmed. But honest transfers had p99 16 s over that 40 s run, 382 orders expired, and the 16 replicas, the liar's
 included, peaked at 4,609 MiB. The machine was busy with other work, and the cause was not profiled.
+
+The schedule `parked_step_flood` in the tests stays below the quota of 64 MiB. `TestParkedStepFloodPastQuota` lowers the quota to
+256 KiB instead of raising the flood: 20,000 steps, with a peak of 1,258 MiB over 16 replicas. With the default quota it fails,
+because nothing spills.
