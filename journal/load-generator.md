@@ -37,5 +37,32 @@ To speed up the set-up, the model's mutex was taken once per operation instead o
 limited the generator to under 100,000/s. The dependency order already gives each task exclusive use of its records, so
 the lock now covers only the lookup.
 
-Not done: pooling requests and tasks. Marking and allocation were 11.6% and 8.9% of the process at 69,000/s, but the SDK may
-still read a request after its callback, so reuse needs a change to that contract.
+## Reuse, and no locks on the model
+
+The profile was flat: maps, locks and fresh allocations, each a cache miss. Now only the goroutine that reads the trace looks numbers up, a
+record holds the ID of its last task, and tasks and requests are reused. That needed an SDK that keeps no reference to a request.
+
+CPU of the timed part for 48,000 scheduled transfers on 2 ledgers, three alternating runs on a busy 8-core machine:
+
+| Version | CPU, s |
+|---|---|
+| Before | 2.39; 2.52; 2.93 |
+| [SDK with fewer cache misses](sdk.md#cache-misses), alone | 1.94; 2.35; 2.33 |
+| Plus the generator's changes | 1.92; 1.95; 1.71 |
+| Plus retry budget, linger and reused send queues | 1.55; 1.91; 2.06 |
+| Plus prefetch instructions for tasks and calls; not kept | 1.76; 2.04; 2.13 |
+
+On 32 cores with 40 ledgers, one profile each: 44 µs per transfer before, at 75,000/s, and 31.5 µs with the first two changes and the retry
+budget, at 80,000/s with a backlog. Signing is 4 µs of that. The goroutine that reads the trace takes 2.1 µs per line, which allows about
+470,000 lines/s.
+
+## Other workloads
+
+`scripts/generate_mixed_trace.py` produced baskets, merges and splits of up to 16, mostly reads, 200-hop receipts and bursts. On 6 ledgers
+each ran with no failed operation and the script's digest. Two changes came from such traces:
+
+- A read of a consumed or redeemed receipt was rejected. It now checks the tombstone.
+- A set-up that lists each receipt's hops together had few receipts in flight, because the window counted lines. A line that continues a
+  chain now weighs a sixteenth. For 1,000 receipts of 100 hops the set-up took 87 s before and 33 s after, one run each on an overloaded machine.
+
+Not done: a smaller record for receipts that never move. It would save under 1 GiB of a run's 29 GiB.

@@ -39,6 +39,52 @@ Six ledgers, 12,000 transfers offered at 2,000/s, alternating runs on an overloa
 The cost is read latency. These changes were measured only together, and this run did not reach the collapse that they address.
 Replacing the table of open calls by a ring was not built: its lookups were 4% of the generator's profile.
 
+## Retries still multiplied the load
+
+A 32-core run that fell behind at 70,000/s showed what the budget did not cover. An outcome that was 3 s late, a disconnected leader and a
+fifth `OVERLOADED` each sent the order to all replicas, and followers verify such orders one by one. The read estimate was never sampled,
+so a slow or distant ledger also got every read four times and, after 1 s, as a request. Now every broadcast needs the budget, and an
+order without it goes to one more replica after an error or after 10 s. `TestBacklogDoesNotMultiplyLoad` counts the messages per order,
+for 20,000 orders in simulated time:
+
+| Case | Before | After |
+|---|---|---|
+| The source has accepted and the destination is slow, 9 s | 4.00 | 1.13 |
+| The same, or a false acceptance, 11 s | 4.00 | 2.10 |
+| Silent ledger, 9 s | 4.12 | 1.14 |
+| Leader down, 2 s | 3.00 | 1.02 |
+| All replicas overloaded, 12 s | 34.32 | 11.75 |
+
+The cost: beyond the budget, a leader that falsely claims acceptance delays an order by 10 s instead of 3 s. The read estimate samples the
+second answer, because the third could be a liar's.
+
+The linger no longer counts the round trip to distant sites, is twice as long for a client with many calls in flight, and is cut short by
+a batch of 64 KiB. This was not measured alone.
+
+## Cache misses
+
+At 75,000/s on 32 cores, completing one transfer followed about twenty pointers to objects that had been written 200 ms earlier. Trackers
+now live in pages, entries are encoded when queued, expected outputs are computed at submission, and a Merkle path is hashed only up to
+where it joins the previous one. [load-generator.md](load-generator.md) has the gain.
+
+The replicas' side of client traffic was about 13 µs per transfer in that profile: 7.5 in gRPC and its system calls, 2.7 in serving reads
+and the rest in watches. Two designs were not built. Omitting shared path hashes on the wire should save about 1 µs, but needs a
+negotiated format. Replacing gRPC by the replicas' framing would not remove the system calls, which are most of its cost.
+
+## A controller that hides its taint
+
+`Read` and `holdings` returned the controller's `tainted_by`, so a receipt at a ledger that all others knew to be faulty looked clean.
+
+| Option | Why not, or why |
+|---|---|
+| Ask all ledgers on each read, as `show` does | 120 queries per read. |
+| Poll all ledgers once a second | An occasional reader waits for a poll on each read, and longer if a ledger is down. |
+| **Replicas report their faulty set in every response, and push a change** | No cost while the set is empty. Only a client's first read waits. |
+
+The client verifies the evidence, so one replica's report suffices and a false one has no effect. A read still succeeds if no other ledger
+is reachable, because a receipt must stay readable while unrelated ledgers are down; `AddTaint` and `show` report that case. The change
+would have let the fault tests pass as soon as any one ledger had the evidence, so they now call `ReadClaims`.
+
 ## Outcomes
 
 - **An order ID does not name its destination.** Watching all ledgers for the ID would let any dishonest ledger certify a false `Settled`.
@@ -49,6 +95,7 @@ Replacing the table of open calls by a ring was not built: its lookups were 4% o
   records, when it builds an order, a height that it has already seen certified, and replicas report where their search started. The same
   fault run then had no failed operation and no violation. Recording it
   at first submission was rejected, because another party may have submitted the order earlier. A client that has verified no header of that
-  ledger, such as a new command-line process, still gets `ErrPruned`.
+  ledger, such as a new command-line process, still gets `ErrPruned`. That is an error and not a wrong answer, and it needs a retention size
+  or archives that are being rebuilt, so it stays.
 - **Finding the controller.** Taking the highest version would let a dishonest ledger hide a receipt behind an invented tombstone. An
   `ACTIVE` record wins; two untainted ones are an error.
