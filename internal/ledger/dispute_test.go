@@ -55,3 +55,17 @@ func TestDisputesOfAFloodSpanBlocks(t *testing.T) {
 	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
 	n.requireNoError(n.checker.CheckDetection(n.honest))
 }
+
+func TestDisputeReachesEndOfLongChain(t *testing.T) {
+	const issuer, liar, victim, transferCount = 0, 1, 2, 1100
+	n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
+	invented := byzantine.InventState(liar, issuer, receipt.PublicKey{2}, 0)
+	n.forgeExport(liar, victim, []receipt.State{invented})
+	for range transferCount {
+		_, request := n.buildOrder(victim, []receipt.State{n.nodes[victim].ReadReceipt(invented.ID).State})
+		n.requireNoError(n.submitRequest(victim, request, false))
+		n.deliverMessages()
+	}
+	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
+	n.requireNoError(n.checker.CheckDetection(n.honest))
+}
