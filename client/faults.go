@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ func (c *Client) completeTaint(call *readCall) {
 			case <-c.faults.initialized:
 				c.completeTaint(call)
 			case <-call.ctx.Done():
-				call.runCallback(ErrTaintUnverified)
+				call.runCallback(fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, call.ctx.Err()))
 			}
 		}()
 	}
