@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"sync"
 
 	"github.com/shopspring/decimal"
 	"github.com/spf13/cobra"
@@ -47,28 +48,36 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 }
 
 func (d *describer) writeHoldings(output io.Writer, views []*message.ReceiptView) error {
+	const milligramsPerTonneExponent = 9
+	totals := kindTotals{quantities: map[string]*big.Int{}}
 	err := writeChunks(output, views, "\n", func(text *bytes.Buffer, chunk []*message.ReceiptView) error {
 		d.writeReceiptTable(text, chunk)
+		totals.addViews(chunk) // They are in the CPU's cache now.
 		return nil
 	})
-	writeKindTotals(output, views)
+	fmt.Fprintf(output, "\nReceipts: %d\n", len(views))
+	for _, kind := range slices.Sorted(maps.Keys(totals.quantities)) {
+		fmt.Fprintf(output, "%s: %v t\n", escapeText(kind), decimal.NewFromBigInt(totals.quantities[kind], -milligramsPerTonneExponent))
+	}
 	return err
 }
 
-func writeKindTotals(output io.Writer, views []*message.ReceiptView) {
-	const milligramsPerTonneExponent = 9
-	totals := map[string]*big.Int{}
+// kindTotals sums milligrams by kind. addViews is safe for concurrent use.
+type kindTotals struct {
+	mutex      sync.Mutex
+	quantities map[string]*big.Int
+}
+
+func (t *kindTotals) addViews(views []*message.ReceiptView) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	var quantity big.Int
 	for _, view := range views {
-		total := totals[view.State.Kind]
+		total := t.quantities[view.State.Kind]
 		if total == nil {
 			total = new(big.Int)
-			totals[view.State.Kind] = total
+			t.quantities[view.State.Kind] = total
 		}
 		total.Add(total, quantity.SetUint64(view.State.Backing.Total()))
-	}
-	fmt.Fprintf(output, "\nReceipts: %d\n", len(views))
-	for _, kind := range slices.Sorted(maps.Keys(totals)) {
-		fmt.Fprintf(output, "%s: %v t\n", escapeText(kind), decimal.NewFromBigInt(totals[kind], -milligramsPerTonneExponent))
 	}
 }
