@@ -87,6 +87,19 @@ So `holdings` uses no less CPU; its scan and its sort only run concurrently now.
 a view, which is scattered in memory once sorted by ID. A loop that prefetches each chunk gained nothing: 7.1; 7.1; 6.4 s against 7.0; 6.9; 6.6 s.
 Sending views instead of IDs would save its quorum reads, but changes the query for released clients, and was not tried.
 
+Wall seconds, alternating with the first release's client on the same replicas, at a load average of 10 to 13:
+
+| Call | Before | After |
+|---|---|---|
+| `exposure` | 7.1; 8.5; 8.3 | 2.8; 4.0; 2.7 |
+| `exposure --json` | 9.1; 10.3; 9.1 | 2.0; 2.1; 2.1 |
+| First HTTP page of exposure | 4.6; 3.7; 4.3 | 1.2; 1.4; 1.1 |
+| `holdings` | 7.0; 7.1; 6.4 | 5.3; 5.6; 4.3 |
+| `holdings --json` | 5.5; 5.6; 6.4 | 3.2; 3.8; 5.3 |
+| First HTTP page of holdings | 4.3; 4.5; 4.0 | 2.2; 2.4; 2.4 |
+
+Summing each chunk right after it is formatted then took `holdings` from 5.4; 6.3; 5.5 s to 5.0; 6.3; 5.2 s, at a load average of 15.
+
 ## Idempotency
 
 Deriving the order from the key cannot work: a retry would read the receipt's new state and sign a second, valid order. The gateway

@@ -1,0 +1,45 @@
+# Review of the documented caveats
+
+Each warning, limit and safety option in the docs was reread, with one question: does it hide a wrong result, a data loss or a leak under
+default settings? Several defects were not in the caveats themselves, and appeared only when the documented steps were run.
+
+## Fixed
+
+| Caveat or step | What it hid |
+|---|---|
+| `holdings` "lists only the higher version" | A planted fake hid the real receipt. |
+| In `exposure`, an `OUTGOING` receipt "may already have settled" | A merge was counted twice. A liar could also hide receipts from it and from `reconcile`. |
+| A faulty controller "can deny its taint in `Read` and `holdings`" | The SDK now adds the taint that other ledgers prove. |
+| The history of an `OUTGOING` receipt "ends at the export" | It now follows the export, or names the unavailable ledger. |
+| An auditor can miss a version "64 or more behind" | It now tracks every version. |
+| A late first start "counts as a lost disk" | One lost disk then halted the ledger. |
+| "Back up `keys/`" | With an old manifest, `manifest publish` reported a revocation that had no effect. |
+| An idempotency key acts once "also after a crash" | A retry could send an order before its file was durable. No test covers this fix, because the gateway has no simulated disk. |
+| File modes | Proof files, evidence files and `overflow/` were readable by all local users. |
+| The gateway keeps "16 holdings lists" | Their size had no limit. |
+| `--to-owner`, "default: unchanged" | An unset shell variable selected the default, and the sale was `SAVED`. |
+| The steps to replace a replica's key | Run as root, they left a key that the service could not read. |
+| The steps to create a network | They omitted the auditors, without which an issuer's double spend goes unnoticed. |
+
+## Checked and kept
+
+| Caveat | Verdict |
+|---|---|
+| Keys and backups are unencrypted | Files have mode 0600, and created directories 0700. A backup has no key. |
+| Idempotency keys never expire | Expiry would let a key act twice. A full disk fails the request before it is sent. |
+| Gateway TLS | It had never been run. It works, and has a test. |
+| The systemd unit | `systemd-analyze verify` passes, and its command ran as an unprivileged user with a read-only configuration. It has not run under systemd. |
+| `fast` mode can save two copies | It needs a dishonest source, and both labels name it. |
+| A ledger restored from old disks can fork; a recreated disk can sign twice; three wrong clocks expire all orders | Each needs more than one faulty replica. |
+| Pruned history, `PENDING`, `cursor_expired`, incomplete lists | The answer says so. Nothing is pruned by default. |
+| Monitoring has no authentication | It is off by default and shows no receipts. |
+| `--allow-tainted`, `--round-down`, `--skip-comparison`, `--yes` | The default is the safe choice. |
+
+## Open
+
+- A faulty ledger's messages are rate-limited, but their total is not. Before it is proven or declared faulty, there is no quota.
+- While a receipt's controller is down, `show` can return a planted fake. Its label names the liar.
+- `Read` returns the controller's claim of taint, without an error, if no other ledger answers. `show` warns.
+- A copy whose version the real receipt has not reached raises no alarm; only `reconcile` counts it.
+- A dishonest ledger that answers slowly can make `exposure` run until its timeout. `--controller` can leave that ledger out.
+- Operator and authority keys cannot be replaced.
