@@ -70,6 +70,10 @@ Each command had its own code to correct a scan with events. Reading them side b
 
 `internal/listing` now serves both. `reconcile` keeps its own cut, because it needs exact heights from one replica.
 
+Listing every live copy first caused a wrong answer of its own, which an independent check found. An owner's feed lacks the hops of other owners,
+so the cited heights are not a consistent cut: a receipt that was sold and bought back between two ledgers' reads was listed twice among honest
+ledgers. A duplicate now counts only if it survives another round of events.
+
 The profile of `exposure` of 1 million receipts had 12.9 s of samples: 2.9 s for the table (4.1 s for JSON), 2.6 s of garbage collection,
 2.4 s to scan into two maps of all receipts, 2.1 s to compare them, and 2.0 s to sort and sum. Replicas now end a page at a multiple of
 8,192 table slots, so the client compares two pages byte for byte and needs a map only where they differ. Three ranges are in flight.

@@ -57,14 +57,32 @@ func ListReceipts[T any](ctx context.Context, source Source[T], ledgers label.Se
 	l.readStartHeights(ctx)
 	l.runPhase(func(scan *ledgerScan[T]) error { return scan.scanTable(ctx) })
 	l.findSettledExports(ctx)
-	l.readEvents(ctx)
-	l.recordConsumers()
-	l.runPhase(func(scan *ledgerScan[T]) error { return scan.applyChanges(ctx) })
+	values := l.correctScans(ctx)
 	errs := make([]error, label.MaxLedgers)
 	for ledger, scan := range l.scans {
 		errs[ledger] = scan.err
 	}
-	return l.mergeScans(), errs
+	return values, errs
+}
+
+// correctScans applies the events and merges the scans. A receipt can leave the
+// selection and return between the reads of two ledgers' events, so an ID counts
+// as copied only if it is still live twice after one more round.
+func (l *listing[T]) correctScans(ctx context.Context) []T {
+	wasDuplicate := map[HeldVersion]bool{}
+	for roundCount := 1; ; roundCount++ {
+		l.readEvents(ctx)
+		l.recordConsumers()
+		l.runPhase(func(scan *ledgerScan[T]) error { return scan.applyChanges(ctx) })
+		values, duplicates := l.mergeScans()
+		previousCount := len(wasDuplicate)
+		for _, duplicate := range duplicates {
+			wasDuplicate[duplicate] = true
+		}
+		if len(wasDuplicate) == previousCount || roundCount == maxEventRounds {
+			return values
+		}
+	}
 }
 
 // runPhase calls phase concurrently for the scans that have not failed, and waits for all.

@@ -12,8 +12,8 @@ import (
 
 // mergeScans returns the values of all scans, by ID and then by descending version.
 // An ID that is live at two complete ledgers is listed twice: one copy is a
-// dishonest ledger's, and it must not hide the other.
-func (l *listing[T]) mergeScans() []T {
+// dishonest ledger's, and it must not hide the other. duplicates has all but the first of each ID.
+func (l *listing[T]) mergeScans() (values []T, duplicates []HeldVersion) {
 	var complete label.Set
 	for ledger, scan := range l.scans {
 		if scan.err == nil {
@@ -25,13 +25,16 @@ func (l *listing[T]) mergeScans() []T {
 		pages = append(append(pages, scan.pages...), scan.listChangedEntries(complete))
 	}
 	entries := sortEntries(pages)
-	values := make([]T, 0, len(entries))
+	values = make([]T, 0, len(entries))
 	for index := range entries {
 		if current := &entries[index]; index == 0 || !current.isSupersededBy(&entries[index-1], complete) {
 			values = append(values, current.value)
+			if index > 0 && current.ID == entries[index-1].ID {
+				duplicates = append(duplicates, current.HeldVersion)
+			}
 		}
 	}
-	return values
+	return values, duplicates
 }
 
 // sortEntries distributes the entries of pages by the first byte of their IDs,
