@@ -27,7 +27,7 @@ func (a application) BuildPayload(receipt.Timestamp) []byte {
 	payload.RulesVersion = a.selectRulesVersion()
 	inputs.payload, inputs.rulesVersion = payload.Encode(), payload.RulesVersion
 	a.inputs = inputs
-	isFull := len(inputs.requests) < len(a.pool.queue) || len(inputs.payload) > maxBlockDeliveryBytes/2 || a.ledgerTimer <= a.committed.Header.Time
+	isFull := len(inputs.requests) < len(a.pool.queue) || len(inputs.payload) > maxBlockDeliveryBytes*7/8 || a.ledgerTimer <= a.committed.Header.Time
 	a.pacer.recordProposal(a.now, isFull, &a.config.Options)
 	return inputs.payload
 }
