@@ -77,6 +77,9 @@ func (r *Replica) admitArrivals() {
 		encoded[index] = arrivals[index].encoded
 	}
 	requests, pooled := r.prepareRequests(encoded, true), make([]pooledRequest, len(arrivals))
+	for index := range requests {
+		r.ledger.PrefetchDecision(&requests[index].ID)
+	}
 	for index := range arrivals {
 		entry := &arrivals[index]
 		if !r.admitRequest(entry, &requests[index]) {

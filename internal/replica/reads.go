@@ -81,6 +81,7 @@ func (r *Replica) serveRead(to replyAddress, ids []byte) {
 	const typicalViewBytes = 128
 	views := make([][]byte, 0, len(ids)/receiptIDBytes)
 	buffer := make([]byte, 0, cap(views)*typicalViewBytes)
+	r.ledger.PrefetchViews(ids)
 	for id := range slices.Chunk(ids, receiptIDBytes) {
 		start := len(buffer)
 		buffer = r.ledger.AppendReceiptView(buffer, receipt.ID(id))

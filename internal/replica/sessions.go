@@ -124,6 +124,11 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client Client, bat
 		r.handleSubmit(replyAddress{s, submit.Tag}, submit.Request)
 	}
 	for _, entry := range batch.Watches {
+		if len(entry.OrderId) == len(receipt.OrderID{}) {
+			r.ledger.PrefetchDecision((*receipt.OrderID)(entry.OrderId))
+		}
+	}
+	for _, entry := range batch.Watches {
 		r.handleWatch(replyAddress{s, entry.Tag}, entry.OrderId)
 	}
 	for _, read := range batch.Reads {

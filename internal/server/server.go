@@ -38,6 +38,11 @@ const heapBallastBytes = 8 << 20
 // hugeHeapBytes is the part of the Go heap that may use huge pages.
 const hugeHeapBytes = 512 << 20
 
+// allocationSampleBytes makes the heap profile cheap. Go's default rate costs 1% of CPU here.
+const allocationSampleBytes = 16 << 20
+
+func init() { runtime.MemProfileRate = allocationSampleBytes }
+
 // Machine is what the server calls on a *replica.Replica, one call at a time.
 type Machine interface {
 	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
