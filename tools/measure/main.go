@@ -64,7 +64,7 @@ func measureRun(ctx context.Context) (err error) {
 	defer func() {
 		err = errors.Join(err, devnet.newCommand(context.Background(), "devnet down").Run(), os.RemoveAll(directory))
 	}()
-	trace, err := generateTrace(ctx, devnet, filepath.Join(directory, "trace.jsonl"))
+	trace, err := generateTrace(ctx, devnet)
 	if err != nil {
 		return fmt.Errorf("generate the trace: %w", err)
 	}
@@ -79,18 +79,20 @@ func (n network) startReplicas(ctx context.Context) error {
 	return n.newCommand(ctx, "devnet up --detach --ledgers "+strconv.Itoa(*ledgerCount)+" "+*devnetFlags).Run()
 }
 
-func generateTrace(ctx context.Context, devnet network, path string) (*os.File, error) {
-	output, err := os.Create(path)
+// generateTrace returns a deleted file of TMPDIR, which need not be on the devnet's disk.
+func generateTrace(ctx context.Context, devnet network) (*os.File, error) {
+	output, err := os.CreateTemp("", "tessera-trace-")
 	if err != nil {
 		return nil, err
 	}
+	defer os.Remove(output.Name())
 	command := devnet.newCommand(ctx, fmt.Sprintf("bench generate --ledgers %d --receipts %d --rate %d --seconds %d --seed %d %s",
 		*ledgerCount, *receiptCount, *rate, *seconds, *seed, *generateFlags))
 	command.Stdout = output
 	if err := errors.Join(command.Run(), output.Close()); err != nil {
 		return nil, err
 	}
-	return os.Open(path)
+	return os.Open(output.Name())
 }
 
 func replayTrace(ctx context.Context, devnet network, trace *os.File) error {
