@@ -1,8 +1,8 @@
 package main
 
 import (
+	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -11,67 +11,75 @@ import (
 
 // checkFinalState checks the calls that follow the last fault and the last order.
 func (c *checker) checkFinalState(calls []call) {
-	holdings := map[receipt.PublicKey]map[receipt.ID]uint64{}
+	live := map[receipt.ID]message.ReceiptView{}
 	for index := range calls {
 		recorded := &calls[index]
-		if !slices.Contains([]callKind{callFinalRead, callHoldings, callHistory}, recorded.Kind) ||
-			!c.require(recorded.Error == "", ruleProgress, recorded, "%s", recorded.Error) {
+		if !recorded.IsFinal || recorded.Kind == callFeed || !c.require(recorded.Error == "" && recorded.Unavailable.IsEmpty(), ruleProgress, recorded,
+			"unavailable ledgers are %v, error: %s", recorded.Unavailable, recorded.Error) {
 			continue
 		}
 		switch recorded.Kind {
-		case callHistory:
-			c.checkHistory(recorded)
-		case callHoldings:
-			listed := map[receipt.ID]uint64{}
-			for _, view := range recorded.Views {
-				listed[view.State.ID] = view.State.Version
-			}
-			c.require(maps.Equal(listed, holdings[recorded.Owner]), ruleListing, recorded,
-				"the %d listed receipts differ from the %d of the final reads", len(listed), len(holdings[recorded.Owner]))
-		default:
+		case callClaims:
 			for _, view := range recorded.Views {
 				c.require(!isUnresolved(view), ruleProgress, recorded, "receipt %v is still OUTGOING, unconfirmed or disputed", view.State.ID)
-				if owner := view.State.Owner; view.Status.IsLive() {
-					if holdings[owner] == nil {
-						holdings[owner] = map[receipt.ID]uint64{}
-					}
-					holdings[owner][view.State.ID] = view.State.Version
+				if view.Status.IsLive() {
+					live[view.State.ID] = view
 				}
 			}
+		case callHistory:
+			c.checkEndorsements(recorded, live[recorded.ReceiptID].Label.Removed)
+		case callHoldings, callExposure:
+			c.checkFinalListing(recorded, live)
+		case callReconcile:
+			c.checkFinalBalances(recorded, live)
+		default:
 		}
 	}
 	c.require(len(c.outputs) > 0, ruleProgress, &call{Kind: callSubmit}, "no order was saved")
 	for id, outputs := range c.outputs {
 		last := outputs[len(outputs)-1]
-		_, isLive := holdings[last.Owner][id]
-		c.require(isLive || last.consumer != nil, ruleSingleControl, last.producer.call, "receipt %v has no controller at the end", id)
+		view, isLive := live[id]
+		c.require(isLive && last.matchesState(&view.State) || last.consumer != nil, ruleSingleControl, last.producer.call,
+			"receipt %v has no controller at the end", id)
 	}
 }
 
-// checkHistory requires every saved order of the receipt, in order, and an
-// endorsement at the controller for each removed ledger.
-func (c *checker) checkHistory(recorded *call) {
-	if recorded.IsPruned {
-		return
+func (c *checker) checkFinalListing(recorded *call, live map[receipt.ID]message.ReceiptView) {
+	listed, expected := map[receipt.ID]uint64{}, map[receipt.ID]uint64{}
+	for _, view := range recorded.Views {
+		listed[view.State.ID] = view.State.Version
 	}
-	view := &recorded.Views[0]
+	for id, view := range live {
+		if recorded.Kind == callHoldings && view.State.Owner == recorded.Owner || recorded.Kind == callExposure && view.Label.Ledgers().Contains(recorded.Ledger) {
+			expected[id] = view.State.Version
+		}
+	}
+	c.require(maps.Equal(listed, expected), ruleListing, recorded, "the %d listed receipts differ from the %d of the final reads", len(listed), len(expected))
+}
+
+func (c *checker) checkFinalBalances(recorded *call, live map[receipt.ID]message.ReceiptView) {
+	expected, listed := map[label.LedgerID]uint64{}, map[label.LedgerID]string{}
+	for _, view := range live {
+		addBacking(expected, view.State.Backing)
+	}
+	for _, reported := range recorded.Balances {
+		if reported.Kind == recordedKind {
+			listed[reported.Issuer] = reported.Outstanding
+		}
+	}
+	for issuer, quantity := range expected {
+		c.require(listed[issuer] == fmt.Sprint(quantity), ruleReconcile, recorded, "issuer %d has %q outstanding, expected %d", issuer, listed[issuer], quantity)
+	}
+}
+
+// checkEndorsements requires that the controller's history records each removed ledger.
+func (c *checker) checkEndorsements(history *call, removed label.Set) {
 	var endorsed label.Set
-	var listed, expected []uint64
-	for _, event := range recorded.Events {
-		kind := event.Details.Kind
-		if event.Ledger == recorded.Ledger && (kind == message.EventEndorsed || kind == message.EventSettled) {
-			endorsed = endorsed.Union(event.Details.Ledgers)
-		}
-		for _, produced := range event.Details.Receipts {
-			if produced.State.ID == view.State.ID && (kind == message.EventIssued || kind == message.EventSettled) {
-				listed = append(listed, produced.State.Version)
-			}
+	for _, listed := range history.Events {
+		if listed.Ledger == history.Ledger {
+			endorsed = endorsed.Union(listed.Endorsed)
 		}
 	}
-	for _, produced := range c.outputs[view.State.ID] {
-		expected = append(expected, produced.Version)
-	}
-	c.require(slices.Equal(listed, expected), ruleListing, recorded, "receipt %v has versions %v, expected %v", view.State.ID, listed, expected)
-	c.require(view.Label.Removed.IsSubsetOf(endorsed), ruleCompleteLabel, recorded,
-		"receipt %v has removed ledgers %v, but its controller recorded endorsements of %v", view.State.ID, view.Label.Removed, endorsed)
+	c.require(history.IsPruned || removed.IsSubsetOf(endorsed), ruleCompleteLabel, history,
+		"receipt %v has removed ledgers %v, but its controller recorded endorsements of %v", history.ReceiptID, removed, endorsed)
 }

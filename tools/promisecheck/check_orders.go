@@ -1,15 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -25,6 +26,14 @@ const (
 	ruleFinalOutcome  rule = "final_outcome"
 	ruleTaint         rule = "taint"
 	ruleListing       rule = "listing"
+	ruleHistory       rule = "history"
+	ruleFeed          rule = "feed"
+	ruleReconcile     rule = "reconcile"
+	ruleNoDispute     rule = "no_dispute"
+	ruleOrderTerms    rule = "order_terms"
+	ruleUniqueWarrant rule = "unique_warrant"
+	ruleIdempotency   rule = "idempotency"
+	ruleInterface     rule = "interface"
 )
 
 type violation struct {
@@ -44,8 +53,8 @@ type output struct {
 	receipt.State
 	producer, consumer *decision
 	consumedVersion    uint64
-	// parents are the inputs of its item.
-	parents []*output
+	// parents are the inputs of its item, and children the outputs of the item that consumed it.
+	parents, children []*output
 	// controllers held it or an ancestor. reached adds the destinations of refused orders.
 	controllers, reached label.Set
 }
@@ -57,34 +66,55 @@ type checker struct {
 	// outputs are in ascending order of version.
 	outputs map[receipt.ID][]*output
 	// unsaved holds the orders on each receipt that were not saved.
-	unsaved    map[receipt.ID][]*decision
+	unsaved map[receipt.ID][]*decision
+	// detectedAt holds a time by which an honest ledger had committed the evidence.
+	detectedAt map[label.LedgerID]time.Duration
 	violations []violation
 }
 
-// checkCalls requires that the dishonest ledgers follow the protocol for the
-// recorded receipts, and that they were detected before the final reads.
+// checkCalls requires that the one dishonest ledger, if any, follows the protocol
+// for the recorded receipts, and that it was detected before the final reads.
 func checkCalls(calls []call, dishonest label.Set) []violation {
 	c := &checker{
 		dishonest: dishonest, decisions: map[receipt.OrderID]*decision{},
-		outputs: map[receipt.ID][]*output{}, unsaved: map[receipt.ID][]*decision{},
+		outputs: map[receipt.ID][]*output{}, unsaved: map[receipt.ID][]*decision{}, detectedAt: map[label.LedgerID]time.Duration{},
 	}
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.End, b.End) })
+	c.resolveIdempotencyKeys(calls)
+	c.collectEvidence(calls)
 	c.collectDecisions(calls)
 	c.collectOutputs()
+	isIssued := map[string]bool{}
 	for _, decided := range c.decisions {
 		if decided.Status == client.Saved {
 			c.linkInputs(decided)
 			c.checkConservation(decided)
+			c.checkTerms(decided)
+			c.require(decided.Warrant == "" || !isIssued[decided.Warrant], ruleUniqueWarrant, decided.call, "warrant %s is issued twice", decided.Warrant)
+			isIssued[decided.Warrant] = true
+		}
+	}
+	for index := range calls {
+		recorded := &calls[index]
+		switch c.checkCode(recorded); recorded.Kind {
+		case callHoldings, callExposure:
+			c.checkListing(recorded)
+		case callHistory:
+			c.checkHistory(recorded)
+		case callReconcile:
+			c.checkBalances(recorded)
+		default:
 		}
 	}
 	c.checkReads(calls)
+	c.checkFeeds(calls)
 	c.checkFinalState(calls)
 	return c.violations
 }
 
 func (c *checker) require(condition bool, broken rule, recorded *call, format string, arguments ...any) bool {
 	if !condition {
-		prefix := fmt.Sprintf("%s call at ledger %d with start %d: ", recorded.Kind, recorded.Ledger, recorded.Start)
+		prefix := fmt.Sprintf("%s at ledger %d with start %d: ", recorded.formatName(), recorded.Ledger, recorded.Start)
 		c.violations = append(c.violations, violation{broken, prefix + fmt.Sprintf(format, arguments...)})
 	}
 	return condition
@@ -94,7 +124,8 @@ func (c *checker) collectDecisions(calls []call) {
 	lastCalls := map[callKind]map[receipt.OrderID]*call{callSubmit: {}, callStatus: {}}
 	for index := range calls {
 		recorded := &calls[index]
-		if lastCalls[recorded.Kind] == nil {
+		if lastCalls[recorded.Kind] == nil ||
+			!c.require(recorded.OrderID != receipt.OrderID{}, ruleProgress, recorded, "key %s never got an order: %s", recorded.IdempotencyKey, recorded.Error) {
 			continue
 		}
 		lastCalls[recorded.Kind][recorded.OrderID] = recorded
@@ -103,17 +134,28 @@ func (c *checker) collectDecisions(calls []call) {
 		if decided.Status == client.Pending {
 			decided.call = recorded
 		}
-		c.require(recorded.Status == client.Pending || recorded.Status == decided.Status && reflect.DeepEqual(recorded.Views, decided.Views),
+		c.require(recorded.Status == client.Pending || recorded.Status == decided.Status && slices.EqualFunc(recorded.Views, decided.Views, c.areViewsEqual),
 			ruleFinalOutcome, recorded, "order %v is %v, and differs from the earlier %v", recorded.OrderID, recorded.Status, decided.Status)
 	}
 	for id, last := range lastCalls[callSubmit] {
-		c.require(last.Status != client.Pending || last.IsPruned && c.decisions[id].Status != client.Pending, ruleProgress, last,
+		c.require(last.Status != client.Pending || last.IsPruned && (c.decisions[id].Status != client.Pending || last.IdempotencyKey != ""), ruleProgress, last,
 			"order %v is still PENDING: %s", id, last.Error)
 	}
 	for id, last := range lastCalls[callStatus] {
 		c.require(last.Status != client.Pending || last.IsPruned, ruleProgress, last,
 			"order %v is PENDING, expected %v %s: %s", id, c.decisions[id].Status, c.decisions[id].Reason, last.Error)
 	}
+}
+
+// areViewsEqual compares the origins only if both views have one, because JSON omits it.
+// A repeated outcome also shows the taint that the client has learned of meanwhile.
+func (c *checker) areViewsEqual(a, b message.ReceiptView) bool {
+	liars := a.Label.Ledgers().Intersect(c.dishonest)
+	a.TaintedBy, b.TaintedBy = a.TaintedBy.Subtract(liars), b.TaintedBy.Subtract(liars)
+	if unset := (receipt.State{}).Origin; a.State.Origin == unset || b.State.Origin == unset {
+		a.State.Origin = b.State.Origin
+	}
+	return bytes.Equal(a.AppendTo(nil), b.AppendTo(nil))
 }
 
 func (c *checker) collectOutputs() {
@@ -147,8 +189,15 @@ func (o *output) matchesState(state *receipt.State) bool {
 	return o != nil && o.Controller == state.Controller && o.Owner == state.Owner && o.Kind == state.Kind && slices.Equal(o.Backing, state.Backing)
 }
 
+func (o *output) isConsumedBefore(at time.Duration) bool {
+	return o.consumer != nil && o.consumer.End < at
+}
+
 func (c *checker) linkInputs(decided *decision) {
 	for _, input := range decided.Inputs {
+		if decided.IdempotencyKey != "" && len(decided.Views) == 1 {
+			input.Version = decided.Views[0].State.Version - 1
+		}
 		parent := c.findOutput(&input)
 		if !c.require(parent.matchesState(&input) && parent.consumer == nil, ruleSingleControl, decided.call,
 			"order %v consumed %+v, which no saved order produced or another one consumed", decided.OrderID, input) {
@@ -159,7 +208,7 @@ func (c *checker) linkInputs(decided *decision) {
 			// An order of this workload is either transfers, or one merge or split.
 			if view.Status.IsLive() && (view.State.ID == input.ID || view.State.Version == 0) {
 				child := c.findOutput(&view.State)
-				child.parents = append(child.parents, parent)
+				child.parents, parent.children = append(child.parents, parent), append(parent.children, child)
 			}
 		}
 	}
@@ -184,6 +233,17 @@ func (c *checker) checkConservation(decided *decision) {
 	}
 	c.require(len(consumed) == 0 || maps.Equal(consumed, produced), ruleAtomicity, decided.call,
 		"order %v produced %v, expected %v", decided.OrderID, produced, consumed)
+}
+
+func (c *checker) checkTerms(decided *decision) {
+	for _, view := range decided.Views {
+		if view.Status.IsLive() {
+			c.require(view.Confirmed || !decided.IsConfirmedMode, ruleOrderTerms, decided.call,
+				"order %v in confirmed mode saved the unconfirmed receipt %v", decided.OrderID, view.State.ID)
+			c.require(decided.Trusted.IsEmpty() || view.Label.Ledgers().IsSubsetOf(decided.Trusted), ruleOrderTerms, decided.call,
+				"order %v saved label %v, and trusts only %v", decided.OrderID, view.Label, decided.Trusted)
+		}
+	}
 }
 
 func addBacking(totals map[label.LedgerID]uint64, backing receipt.Backing) {

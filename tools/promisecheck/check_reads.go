@@ -34,10 +34,14 @@ func (c *checker) checkReads(calls []call) {
 		c.require(!recorded.IsDuplicate, ruleSingleControl, recorded, "%s", recorded.Error)
 		// A repeated outcome shows the past, and listings have their own check.
 		decided := c.decisions[recorded.OrderID]
-		if recorded.Kind == callHoldings || recorded.Kind == callHistory || decided != nil && decided.call != recorded {
+		if recorded.Kind == callHoldings || recorded.Kind == callExposure || decided != nil && decided.call != recorded {
 			continue
 		}
 		for _, view := range recorded.Views {
+			if recorded.Kind == callFind && recorded.Interface != viaSDK && !view.Status.IsLive() {
+				c.checkView(recorded, &view) // JSON does not name the ledger of a tombstone.
+				continue
+			}
 			key, rank := ledgerReceipt{recorded.Ledger, view.State.ID}, computeRank(&view)
 			earlier := observed[key]
 			count := sort.Search(len(earlier), func(index int) bool { return earlier[index].at >= recorded.Start })
@@ -89,6 +93,15 @@ func (c *checker) computeAncestry(o *output) {
 	}
 }
 
+// getReachedLedgers returns the ledgers that a label of o can name. It needs computeAncestry.
+func (o *output) getReachedLedgers(status message.Status) label.Set {
+	reached := o.reached
+	if status == message.StatusOutgoing && o.consumer != nil {
+		reached.Add(o.consumer.Ledger)
+	}
+	return reached
+}
+
 func (c *checker) checkLabel(recorded *call, view *message.ReceiptView, origin *output) {
 	c.computeAncestry(origin)
 	id, graph := view.State.ID, view.Label.Ledgers()
@@ -102,20 +115,16 @@ func (c *checker) checkLabel(recorded *call, view *message.ReceiptView, origin *
 	}
 	c.require(required.IsSubsetOf(graph) && origin.controllers.IsSubsetOf(named), ruleCompleteLabel, recorded,
 		"receipt %v has label %v, expected %v in the graph and %v in the graph or removed", id, view.Label, required, origin.controllers)
-	reached := origin.reached
-	if view.Status == message.StatusOutgoing && origin.consumer != nil {
-		reached.Add(origin.consumer.Ledger)
-	}
+	reached := origin.getReachedLedgers(view.Status)
 	c.require(len(view.Label.Entries) == graph.Len() && named.IsSubsetOf(reached), ruleBoundedLabel, recorded,
 		"receipt %v has label %v, expected at most one entry for each of %v", id, view.Label, reached)
 	for version := origin.Version; version < view.State.Version; version++ {
 		c.require(slices.ContainsFunc(c.unsaved[id], func(refused *decision) bool {
 			return named.Contains(refused.Ledger) &&
-				slices.ContainsFunc(refused.Inputs, func(input receipt.State) bool { return input.ID == id && input.Version == version })
+				slices.ContainsFunc(refused.Inputs, func(input receipt.State) bool {
+					return input.ID == id && (input.Version == version || refused.IdempotencyKey != "" && input.Version < version)
+				})
 		}), ruleCompleteLabel, recorded, "receipt %v has label %v, without a ledger that could have returned version %d", id, view.Label, version)
 	}
-	expected := graph.Intersect(c.dishonest)
-	isDetected := recorded.Kind == callFinalRead && !c.dishonest.Contains(recorded.Ledger)
-	c.require(view.TaintedBy == expected || !isDetected && view.TaintedBy.IsSubsetOf(expected), ruleTaint, recorded,
-		"receipt %v is tainted by %v, expected %v", id, view.TaintedBy, expected)
+	c.checkTaint(recorded, view, origin)
 }

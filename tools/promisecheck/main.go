@@ -1,7 +1,7 @@
-// Command promisecheck records SDK calls on real replica processes under faults
-// and checks them against docs/guarantees.md. It shares the fault injection with
-// tessera-chaos, whose run supplies background load, but neither its client
-// workload nor its checker.
+// Command promisecheck records calls of the SDK, the command line and the gateway
+// on real replica processes under faults, and checks them against
+// docs/guarantees.md. It shares the fault injection with tessera-chaos, whose run
+// supplies background load, but neither its client workload nor its checker.
 package main
 
 import (
@@ -19,13 +19,14 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/chaos"
+	"github.com/tevora-clearing/tessera/internal/cli"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/loadgen"
 	"github.com/tevora-clearing/tessera/internal/trace"
 	"github.com/tevora-clearing/tessera/label"
 )
 
-const maxPrintedViolations = 20
+const maxPrintedViolationsPerRule = 10
 
 type options struct {
 	network        devnet.Options
@@ -33,24 +34,32 @@ type options struct {
 	workerCount    int
 	schedulePath   string
 	hasDoubleSpend bool
+	hasLateStart   bool
+	keepsRecord    bool
 }
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	exitIfChildProcess(ctx)
 	violations, err := runCheck(ctx, parseOptions(os.Args[1:]))
-	for _, found := range violations[:min(len(violations), maxPrintedViolations)] {
-		fmt.Printf("%s: %s\n", found.rule, found.text)
+	violationCounts := map[rule]int{}
+	for _, found := range violations {
+		if violationCounts[found.rule]++; violationCounts[found.rule] <= maxPrintedViolationsPerRule {
+			fmt.Printf("%s: %s\n", found.rule, found.text)
+		}
 	}
 	if err != nil || len(violations) > 0 {
-		log.Fatalf("FAILED: %d violations, error: %v", len(violations), err)
+		log.Fatalf("FAILED: violations by rule: %v, error: %v", violationCounts, err)
 	}
 	fmt.Println("PASSED both checks")
 }
 
-// exitIfChildProcess runs a replica or an auditor, which a chaos.Cluster starts
-// as a subcommand of this executable.
+// exitIfChildProcess runs a replica, an auditor or a tessera command, each of
+// which is a subcommand of this executable.
 func exitIfChildProcess(ctx context.Context) {
+	if len(os.Args) > 1 && os.Args[1] == tesseraSubcommand {
+		os.Exit(cli.Run(ctx, os.Args[2:], os.Stdin, os.Stdout, os.Stderr))
+	}
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(chaos.Main(ctx, os.Args[1:], os.Stdout, os.Stderr))
 	}
@@ -69,6 +78,8 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.IntVar(&parsed.workerCount, "workers", 32, "concurrent recorded clients")
 	flags.StringVar(&parsed.schedulePath, "schedule", "", "fault schedule without dishonest ledgers (default: random faults)")
 	flags.BoolVar(&parsed.hasDoubleSpend, "double-spend", false, "the last ledger spends a receipt twice in the middle of the run")
+	flags.BoolVar(&parsed.hasLateStart, "late-start", false, "before the faults, one replica of each ledger first starts late, and another gets a recreated disk")
+	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
 }
@@ -120,7 +131,7 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 	err = errors.Join(err, cluster.Stop(), writeCalls(filepath.Join(directory, "calls.jsonl"), calls))
 	printCallCounts(calls)
 	violations := checkCalls(calls, label.NewSet(dishonest...))
-	if err != nil || len(violations) > 0 {
+	if err != nil || len(violations) > 0 || o.keepsRecord {
 		return violations, err
 	}
 	return nil, os.RemoveAll(directory)
@@ -131,22 +142,39 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	if err := trace.Generate(&background, o.background); err != nil {
 		return nil, err
 	}
+	finishFirstStart := func() error { return nil }
+	if o.hasLateStart {
+		var err error
+		if finishFirstStart, err = delayFirstStart(ctx, cluster); err != nil {
+			return nil, err
+		}
+	}
 	r, err := openRecorder(ctx, cluster.Directory)
 	if err != nil {
 		return nil, err
 	}
 	defer r.closeClients()
-	stopWorkers := startWorkers(r, o.workerCount, o.background.Seed)
-	result, err := cluster.RunTrace(ctx, &background, faults,
-		loadgen.Options{Deadline: 5 * time.Second, StallTimeout: loadgen.DefaultStallTimeout, Progress: os.Stderr})
-	if err == nil {
-		if result.WriteText(os.Stdout); !result.Passed {
-			err = errors.New("the background run failed")
-		}
+	var loops loopGroup
+	r.startWorkers(&loops, o.workerCount, o.background.Seed)
+	r.startObservers(&loops)
+	if err = finishFirstStart(); err == nil {
+		err = runBackgroundLoad(ctx, cluster, &background, faults)
 	}
 	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
 	defer timer.Stop()
-	err = errors.Join(err, stopWorkers())
+	err = errors.Join(err, loops.stopLoops())
 	r.recordFinalState()
 	return r.calls, err
+}
+
+func runBackgroundLoad(ctx context.Context, cluster *chaos.Cluster, background *bytes.Buffer, faults []chaos.Fault) error {
+	result, err := cluster.RunTrace(ctx, background, faults,
+		loadgen.Options{Deadline: 5 * time.Second, StallTimeout: loadgen.DefaultStallTimeout, Progress: os.Stderr})
+	if err != nil {
+		return err
+	}
+	if result.WriteText(os.Stdout); !result.Passed {
+		return errors.New("the background run failed")
+	}
+	return nil
 }

@@ -3,15 +3,9 @@ package main
 import (
 	"context"
 	"os"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/planted"
-	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestMain(m *testing.M) {
@@ -20,11 +14,19 @@ func TestMain(m *testing.M) {
 }
 
 func TestShortRun(t *testing.T) {
+	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl")
+}
+
+func TestLateStartAndDoubleSpend(t *testing.T) {
+	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull)
+}
+
+func requirePassingRun(t *testing.T, arguments ...string) {
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
 	t.Setenv("TMPDIR", t.TempDir())
-	violations, err := runCheck(t.Context(), parseOptions([]string{"-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl"}))
+	violations, err := runCheck(t.Context(), parseOptions(arguments))
 	if err != nil {
 		t.Error(err)
 	}
@@ -41,7 +43,7 @@ func TestPlantedBugs(t *testing.T) {
 	arguments := []string{"-run", "^TestShortRun$", "."}
 	planted.Run(t, []planted.Bug{
 		{
-			Name: "timeout_reported_as_refusal", File: "../../client/tracker.go",
+			Name: "timeout_reported_as_refusal", File: "../../client/retry.go",
 			Old: "Outcome{Cause: s.explainDelay(t.lastError)}", New: "Outcome{Status: Refused}",
 			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",
 		},
@@ -55,87 +57,21 @@ func TestPlantedBugs(t *testing.T) {
 			Old: "joined.Join(s.inputs[index].label)", New: "",
 			TestArguments: arguments, ExpectedOutput: "violation of complete_label",
 		},
+		{
+			Name: "listing_ignores_events", File: "../../internal/listing/listing.go", Old: "\tl.readEvents(ctx)\n", New: "",
+			TestArguments: arguments, ExpectedOutput: "violation of listing",
+		},
+		{
+			Name: "history_omits_sources", File: "../../client/history.go", Old: "addToFrontier(input.Source, input.ID)", New: "_ = input",
+			TestArguments: arguments, ExpectedOutput: "violation of history",
+		},
+		{
+			Name: "feed_repeats_a_block", File: "../../client/feed.go", Old: "FromHeight: seenHeight + 1", New: "FromHeight: max(seenHeight, 1)",
+			TestArguments: arguments, ExpectedOutput: "violation of feed",
+		},
+		{
+			Name: "gateway_ignores_idempotency_key", File: "../../internal/gateway/orders.go", Old: "len(keys) == 0", New: "len(keys) < 2",
+			TestArguments: arguments, ExpectedOutput: "violation of idempotency",
+		},
 	})
-}
-
-// Indexes of the calls of buildValidRecord.
-const (
-	issueIndex = iota
-	transferIndex
-	statusIndex
-	sourceReadIndex
-	destinationReadIndex
-	holdingsIndex
-)
-
-// buildValidRecord issues a receipt at ledger 0 and moves it to ledger 1.
-func buildValidRecord() []call {
-	issued := receipt.State{ID: receipt.ID{1}, Backing: receipt.Backing{{Issuer: 0, Quantity: 5}}}
-	buildMovedViews := func() []message.ReceiptView {
-		moved := message.ReceiptView{Status: message.StatusActive, State: issued.Clone(), Confirmed: true}
-		moved.State.Version, moved.State.Controller = 1, 1
-		moved.Label.AddEdge(0, 1)
-		return []message.ReceiptView{moved}
-	}
-	calls := []call{
-		issueIndex: {
-			Kind: callSubmit, OrderID: receipt.OrderID{1}, Status: client.Saved,
-			Views: []message.ReceiptView{{Status: message.StatusActive, State: issued, Label: label.New(0), Confirmed: true}},
-		},
-		transferIndex: {
-			Kind: callSubmit, Ledger: 1, OrderID: receipt.OrderID{2}, Inputs: []receipt.State{issued}, Status: client.Saved, Views: buildMovedViews(),
-		},
-		statusIndex:          {Kind: callStatus, Ledger: 1, OrderID: receipt.OrderID{2}, Status: client.Saved, Views: buildMovedViews()},
-		sourceReadIndex:      {Kind: callFinalRead, Views: []message.ReceiptView{{Status: message.StatusMoved, State: receipt.State{ID: issued.ID}}}},
-		destinationReadIndex: {Kind: callFinalRead, Ledger: 1, Views: buildMovedViews()},
-		holdingsIndex:        {Kind: callHoldings, Views: buildMovedViews()},
-	}
-	for index := range calls {
-		calls[index].Start, calls[index].End = time.Duration(2*index), time.Duration(2*index+1)
-	}
-	return calls
-}
-
-func TestEachRuleCatchesAnAlteredRecord(t *testing.T) {
-	if violations := checkCalls(buildValidRecord(), label.Set{}); len(violations) > 0 {
-		t.Fatalf("the valid record has violations %v", violations)
-	}
-	for expected, alterRecord := range map[rule]func([]call){
-		ruleSingleControl: func(calls []call) { calls[sourceReadIndex].Views = calls[issueIndex].Views },
-		ruleCompleteLabel: func(calls []call) { calls[destinationReadIndex].Views[0].Label = label.New(1) },
-		ruleBoundedLabel:  func(calls []call) { calls[destinationReadIndex].Views[0].Label.AddLedger(2) },
-		ruleFreshRead:     func(calls []call) { calls[sourceReadIndex].Views[0].Status = message.StatusUnknown },
-		ruleAtomicity:     func(calls []call) { calls[transferIndex].Views[0].State.Backing[0].Quantity++ },
-		ruleProgress:      func(calls []call) { calls[destinationReadIndex].Views[0].Confirmed = false },
-		ruleFinalOutcome:  func(calls []call) { calls[statusIndex].Status = client.Refused },
-		ruleTaint:         func(calls []call) { calls[destinationReadIndex].Views[0].TaintedBy.Add(0) },
-		ruleListing:       func(calls []call) { calls[holdingsIndex].Views = nil },
-	} {
-		calls := buildValidRecord()
-		alterRecord(calls)
-		if violations := checkCalls(calls, label.Set{}); !slices.ContainsFunc(violations, func(found violation) bool { return found.rule == expected }) {
-			t.Errorf("violations are %v, expected one of %s", violations, expected)
-		}
-	}
-}
-
-func TestSwapMustExchangeOwners(t *testing.T) {
-	inputs := []receipt.State{{Owner: receipt.PublicKey{1}}, {Owner: receipt.PublicKey{2}}}
-	swap := call{IsSwap: true, Inputs: inputs, Views: []message.ReceiptView{{State: inputs[1], Confirmed: true}, {State: inputs[1], Confirmed: true}}}
-	var c checker
-	if c.checkConservation(&decision{call: &swap}); len(c.violations) != 1 {
-		t.Errorf("violations are %v, expected one for the second output's owner", c.violations)
-	}
-}
-
-func TestEndorsementMustReduceLabel(t *testing.T) {
-	view := buildValidRecord()[transferIndex].Views[0]
-	view.Label.AddEdge(2, 1)
-	origin := output{State: view.State, controllers: label.NewRangeSet(3), reached: label.NewRangeSet(3)}
-	for expectedCount, kind := range []callKind{callRead, callEndorse} {
-		var c checker
-		if c.checkLabel(&call{Kind: kind}, &view, &origin); len(c.violations) != expectedCount {
-			t.Errorf("%s call has violations %v, expected %d", kind, c.violations, expectedCount)
-		}
-	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -20,36 +21,116 @@ type callKind string
 const (
 	callSubmit    callKind = "submit"
 	callStatus    callKind = "status" // by order ID alone, as 'order status' asks
+	callKeyReuse  callKind = "key_reuse"
 	callRead      callKind = "read"
+	callClaims    callKind = "claims"  // a read with only the controller's claim of the taint
 	callFind      callKind = "find"    // on all ledgers, as 'show' asks
 	callEndorse   callKind = "endorse" // checked as a read, because it changes no state
-	callFinalRead callKind = "final_read"
+	callProof     callKind = "proof"
 	callHoldings  callKind = "holdings"
+	callExposure  callKind = "exposure"
 	callHistory   callKind = "history"
+	callFeed      callKind = "feed"
+	callEvidence  callKind = "evidence"
+	callReconcile callKind = "reconcile"
 )
 
-// call is one SDK call and its result. Start and End are on one monotonic clock.
+type clientInterface string
+
+const (
+	viaSDK     clientInterface = ""
+	viaCLI     clientInterface = "cli"
+	viaGateway clientInterface = "gateway"
+)
+
+var allInterfaces = []clientInterface{viaSDK, viaCLI, viaGateway}
+
+// call is one client call and its result. Start and End are on one monotonic clock.
 type call struct {
 	Kind       callKind
+	Interface  clientInterface `json:",omitzero"`
 	Start, End time.Duration
-	// Ledger is the one that was read, or an order's destination.
+	// IsFinal reports that the last fault and the last order ended before the call.
+	IsFinal bool `json:",omitzero"`
+	// Ledger is the one that was read, an order's destination, or the subject of an exposure.
 	Ledger  label.LedgerID
 	OrderID receipt.OrderID `json:",omitzero"`
-	Inputs  []receipt.State `json:",omitempty"`
-	// Owner is that of a request's outputs, or of the holdings.
+	// ReceiptID is the subject of a history.
+	ReceiptID receipt.ID      `json:",omitzero"`
+	Inputs    []receipt.State `json:",omitempty"`
+	// Owner is that of a request's outputs, or of the holdings or the feed.
 	Owner        receipt.PublicKey `json:",omitzero"`
 	IsRedemption bool              `json:",omitzero"`
 	// IsSwap reports that the two inputs exchange their owners. Owner then does not apply.
-	IsSwap bool `json:",omitzero"`
+	IsSwap          bool      `json:",omitzero"`
+	IsConfirmedMode bool      `json:",omitzero"`
+	AllowsTainted   bool      `json:",omitzero"`
+	Trusted         label.Set `json:",omitzero"`
+	Warrant         string    `json:",omitzero"`
+	// With an IdempotencyKey the gateway reads the input, whose version may exceed that in Inputs.
+	IdempotencyKey string `json:",omitzero"`
 
-	Status client.Status         `json:",omitzero"`
-	Reason string                `json:",omitzero"`
-	Views  []message.ReceiptView `json:",omitempty"`
-	Events []client.Event        `json:",omitempty"`
+	// Code is the exit code or the HTTP status. A gateway that did not answer leaves it zero.
+	Code        int                   `json:",omitzero"`
+	Status      client.Status         `json:",omitzero"`
+	Reason      string                `json:",omitzero"`
+	Views       []message.ReceiptView `json:",omitempty"`
+	Events      []event               `json:",omitempty"`
+	Balances    []balance             `json:",omitempty"`
+	Incidents   []incident            `json:",omitempty"`
+	Unavailable label.Set             `json:",omitzero"`
+	HasMore     bool                  `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.
-	IsPruned    bool   `json:",omitzero"`
-	IsDuplicate bool   `json:",omitzero"`
-	Error       string `json:",omitzero"`
+	IsPruned    bool `json:",omitzero"`
+	IsDuplicate bool `json:",omitzero"`
+	// IsInvalidAnswer reports a malformed response, or the client's claim that a ledger broke the protocol.
+	IsInvalidAnswer bool   `json:",omitzero"`
+	Error           string `json:",omitzero"`
+
+	nextCursor   string
+	outputStates []receipt.State
+}
+
+// event is the part of a client.Event that the rules examine.
+type event struct {
+	Kind    message.EventKind
+	Ledger  label.LedgerID
+	Created []message.ReceiptVersion `json:",omitempty"`
+	// Endorsed holds the ledgers that the event dropped, or whose removal it adopted.
+	Endorsed label.Set `json:",omitzero"`
+}
+
+type balance struct {
+	Issuer                        label.LedgerID
+	Kind, Outstanding, Difference string
+}
+
+func (b balance) hasDifference() bool { return b.Difference != "0" }
+
+type incident struct {
+	Accused     label.LedgerID
+	CommittedBy label.Set `json:"committed_by"`
+}
+
+func (c *call) addEvents(events ...client.Event) {
+	for _, source := range events {
+		added := event{Kind: source.Details.Kind, Ledger: source.Ledger, Endorsed: source.Details.Ledgers}
+		for _, view := range source.Details.Receipts {
+			added.Created = append(added.Created, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version})
+		}
+		if slices.Contains([]message.EventKind{message.EventIssued, message.EventSettled, message.EventEndorsed, message.EventDisputed}, added.Kind) {
+			c.Events = append(c.Events, added)
+		}
+	}
+}
+
+// isComplete reports whether the answer claims to omit nothing.
+func (c *call) isComplete() bool {
+	return c.Error == "" && c.Unavailable.IsEmpty() && !c.IsPruned && !c.HasMore
+}
+
+func (c *call) formatName() string {
+	return fmt.Sprint(c.Kind, " via ", cmp.Or(c.Interface, "sdk"))
 }
 
 func writeCalls(path string, calls []call) error {
@@ -66,15 +147,17 @@ func writeCalls(path string, calls []call) error {
 func printCallCounts(calls []call) {
 	counts := map[string]int{}
 	for _, recorded := range calls {
-		name := string(recorded.Kind)
+		name := recorded.formatName()
 		if recorded.Kind == callSubmit || recorded.Kind == callStatus || recorded.Kind == callEndorse {
-			name += fmt.Sprintf(" %v %s", recorded.Status, recorded.Reason)
+			name += " " + recorded.Status.String()
 		}
 		switch {
 		case recorded.IsPruned:
 			name += " (pruned)"
 		case recorded.Error != "":
 			name += " (error)"
+		case !recorded.Unavailable.IsEmpty():
+			name += " (incomplete)"
 		case slices.ContainsFunc(recorded.Views, func(view message.ReceiptView) bool { return !view.TaintedBy.IsEmpty() }):
 			name += " (tainted)"
 		}

@@ -2,38 +2,38 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"maps"
-	"slices"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
-	ownerCount  = 3
-	callTimeout = 3 * time.Second
-	retryDelay  = 100 * time.Millisecond
-	// finalPhaseTimeout, plus twice the duration of the load, bounds the calls after the last fault.
-	finalPhaseTimeout = 5 * time.Minute
-	finalCallTimeout  = 30 * time.Second
-	finalConcurrency  = 64
+	ownerCount = 3
+	// recordedKind distinguishes the recorded receipts from those of the background load and of the lies.
+	recordedKind = "tin/recorded"
+	callTimeout  = 3 * time.Second
+	retryDelay   = 100 * time.Millisecond
 )
+
+var errMalformedResponse = errors.New("malformed response")
 
 // order is a signed request, and the fields that all calls about it share.
 type order struct {
 	request *client.Request
 	terms   call
+	// body replaces request if a gateway builds the order.
+	body []byte
 }
 
-// recorder makes SDK calls and records them. It is safe for concurrent use.
+// recorder makes client calls and records them. It is safe for concurrent use.
 type recorder struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -43,6 +43,12 @@ type recorder struct {
 	operators      []client.Signer
 	owners         []client.Signer
 	start          time.Time
+	// The gateways and the commands share profileDirectory.
+	profileDirectory string
+	gateways         [2]*gateway
+	feeds            [ownerCount]feedReader
+	// isFinalPhase changes only while no call is in progress.
+	isFinalPhase bool
 
 	mutex  sync.Mutex
 	calls  []call
@@ -50,7 +56,7 @@ type recorder struct {
 }
 
 func openRecorder(ctx context.Context, directory string) (_ *recorder, err error) {
-	r := &recorder{start: time.Now()}
+	r := &recorder{start: time.Now(), profileDirectory: directory, gateways: [...]*gateway{newGateway(directory), newGateway(directory)}}
 	config, err := client.LoadConfig(directory)
 	if err != nil {
 		return nil, err
@@ -63,8 +69,8 @@ func openRecorder(ctx context.Context, directory string) (_ *recorder, err error
 		}
 		r.operators = append(r.operators, operator)
 	}
-	for range ownerCount {
-		_, key, err := ed25519.GenerateKey(nil)
+	for ownerIndex := range ownerCount {
+		key, err := identity.Profile{Directory: directory}.CreateKey(formatOwnerName(ownerIndex))
 		if err != nil {
 			return nil, err
 		}
@@ -78,11 +84,33 @@ func openRecorder(ctx context.Context, directory string) (_ *recorder, err error
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
+	for _, stopped := range r.gateways {
+		if err := stopped.restartProcess(r.ctx); err != nil {
+			r.closeClients()
+			return nil, err
+		}
+	}
 	return r, nil
+}
+
+func formatOwnerName(ownerIndex int) string { return fmt.Sprint("recorded-owner-", ownerIndex) }
+
+// drawWeightedInterface selects the command line least often, because each of its calls starts a process.
+func drawWeightedInterface() clientInterface {
+	switch percentile := rand.IntN(100); {
+	case percentile < 3:
+		return viaCLI
+	case percentile < 30:
+		return viaGateway
+	}
+	return viaSDK
 }
 
 func (r *recorder) closeClients() {
 	r.cancel()
+	for _, running := range r.gateways {
+		running.killProcess()
+	}
 	r.writer.Close()
 	r.reader.Close()
 }
@@ -90,12 +118,13 @@ func (r *recorder) closeClients() {
 func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(context.Context, *call) error) call {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	recorded.Start = time.Since(r.start)
+	recorded.Start, recorded.IsFinal = time.Since(r.start), r.isFinalPhase
 	err := invoke(ctx, &recorded)
 	recorded.End = time.Since(r.start)
 	if err != nil {
 		recorded.Error = err.Error()
 		recorded.IsPruned, recorded.IsDuplicate = errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrDuplicateReceipt)
+		recorded.IsInvalidAnswer = errors.Is(err, client.ErrDishonestLedger) || errors.Is(err, errMalformedResponse)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -103,48 +132,109 @@ func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(
 	return recorded
 }
 
-// requestOutcome makes a call of kind callSubmit or callStatus.
-func (r *recorder) requestOutcome(kind callKind, signed order, timeout time.Duration) call {
-	signed.terms.Kind = kind
-	return r.recordCall(signed.terms, timeout, func(ctx context.Context, recorded *call) (err error) {
-		var outcome client.Outcome
-		if kind == callSubmit {
-			outcome, err = r.writer.Submit(ctx, signed.request)
-		} else {
-			outcome, err = r.reader.GetOutcome(ctx, signed.request.ID)
-		}
-		recorded.Status, recorded.Reason, recorded.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
-		return err
+func (c *call) setOutcome(outcome client.Outcome, err error) error {
+	c.Status, c.Reason, c.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
+	return err
+}
+
+// submitOrder draws the interface for each attempt, so the attempts of one order use several.
+func (r *recorder) submitOrder(signed order, timeout time.Duration) call {
+	terms := signed.terms
+	if terms.Kind = callSubmit; signed.request == nil {
+		return r.postTransfer(terms, signed.body, timeout)
+	}
+	file, err := client.EncodeOrderFile(r.writer.Network(), signed.request)
+	if err == nil && signed.request.Kind == message.RequestOrder { // An issuance or a redemption has no file.
+		terms.Interface = drawWeightedInterface()
+	}
+	return r.recordQuery(terms, timeout, query{
+		arguments: []string{"order", "submit"}, path: "/orders/submit", body: file,
+		callSDK: func(ctx context.Context, recorded *call) error {
+			return recorded.setOutcome(r.writer.Submit(ctx, signed.request))
+		},
+	})
+}
+
+func (r *recorder) requestStatus(via clientInterface, signed order, timeout time.Duration) call {
+	terms, id := signed.terms, signed.terms.OrderID
+	terms.Kind, terms.Interface = callStatus, via
+	return r.recordQuery(terms, timeout, query{
+		arguments: []string{"order", "status", id.String()}, path: "/orders/" + id.String(),
+		callSDK: func(ctx context.Context, recorded *call) error {
+			return recorded.setOutcome(r.reader.GetOutcome(ctx, id))
+		},
 	})
 }
 
 // submitUntilFinal abandons the first attempt after firstTimeout.
 func (r *recorder) submitUntilFinal(signed order, firstTimeout time.Duration) call {
-	r.mutex.Lock()
-	r.orders = append(r.orders, signed)
-	r.mutex.Unlock()
-	result := r.requestOutcome(callSubmit, signed, firstTimeout)
-	for result.Status == client.Pending && !result.IsPruned && r.ctx.Err() == nil {
+	result := r.submitOrder(signed, firstTimeout)
+	for result.Status == client.Pending && r.ctx.Err() == nil {
+		// Only the client that built a request can prove its expiry from a short archive.
+		if result.IsPruned && (result.Interface == viaSDK || signed.request == nil) {
+			break
+		}
 		time.Sleep(retryDelay)
-		result = r.requestOutcome(callSubmit, signed, callTimeout)
+		result = r.submitOrder(signed, callTimeout)
 	}
+	signed.terms.OrderID = result.OrderID
+	// JSON omits a state's origin, which the next order needs.
+	verified := result
+	for result.Status == client.Saved && (verified.Interface != viaSDK || verified.Status == client.Pending && !verified.IsPruned) && r.ctx.Err() == nil {
+		verified = r.requestStatus(viaSDK, signed, callTimeout)
+	}
+	for _, view := range verified.Views {
+		result.outputStates = append(result.outputStates, view.State)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.orders = append(r.orders, signed)
 	return result
 }
 
-func (r *recorder) readReceipts(kind callKind, timeout time.Duration, ledger label.LedgerID, ids ...receipt.ID) []message.ReceiptView {
-	return r.recordCall(call{Kind: kind, Ledger: ledger}, timeout, func(ctx context.Context, recorded *call) (err error) {
+func (r *recorder) readClaims(timeout time.Duration, ledger label.LedgerID, ids ...receipt.ID) []message.ReceiptView {
+	return r.recordCall(call{Kind: callClaims, Ledger: ledger}, timeout, func(ctx context.Context, recorded *call) (err error) {
 		recorded.Views, err = r.reader.ReadClaims(ctx, ledger, ids...)
 		return err
 	}).Views
 }
 
+// readReceipt requires that ledger has controlled id, because 'show' fails for an unknown one.
+func (r *recorder) readReceipt(ledger label.LedgerID, id receipt.ID) {
+	r.recordQuery(call{Kind: callRead, Interface: drawWeightedInterface(), Ledger: ledger}, callTimeout, query{
+		arguments: []string{"show", id.String(), "--ledger", fmt.Sprint(ledger)}, path: "/receipts/" + id.String(), ledger: fmt.Sprint(ledger),
+		callSDK: func(ctx context.Context, recorded *call) (err error) {
+			recorded.Views, err = r.reader.Read(ctx, ledger, id)
+			return err
+		},
+	})
+}
+
 func (r *recorder) findReceipt(id receipt.ID) {
-	r.recordCall(call{Kind: callFind}, callTimeout, func(ctx context.Context, recorded *call) error {
-		found, err := r.reader.FindReceipts(ctx, id)
-		if err == nil {
-			recorded.Ledger, recorded.Views = found[0].Ledger, []message.ReceiptView{found[0].ReceiptView}
+	r.recordQuery(call{Kind: callFind, Interface: drawWeightedInterface()}, callTimeout, query{
+		arguments: []string{"show", id.String()}, path: "/receipts/" + id.String(),
+		callSDK: func(ctx context.Context, recorded *call) error {
+			found, err := r.reader.FindReceipts(ctx, id)
+			if err == nil {
+				recorded.Ledger, recorded.Views = found[0].Ledger, []message.ReceiptView{found[0].ReceiptView}
+			}
+			return err
+		},
+	})
+}
+
+func (r *recorder) proveReceipt(ledger label.LedgerID, id receipt.ID) {
+	r.recordCall(call{Kind: callProof, Ledger: ledger}, callTimeout, func(ctx context.Context, recorded *call) error {
+		file, err := r.reader.ExportProof(ctx, ledger, id)
+		if err != nil {
+			return err
 		}
-		return err
+		proven, err := client.VerifyProof(r.writer.Manifest(), file)
+		if err != nil {
+			return errors.Join(errMalformedResponse, err)
+		}
+		recorded.Views = []message.ReceiptView{proven.ReceiptView}
+		return nil
 	})
 }
 
@@ -152,65 +242,6 @@ func (r *recorder) endorseReceipt(ledger label.LedgerID, id receipt.ID) {
 	r.recordCall(call{Kind: callEndorse, Ledger: ledger}, callTimeout, func(ctx context.Context, recorded *call) error {
 		request := r.writer.BuildEndorse(ledger, []receipt.ID{id}, client.Options{Lifetime: maxLifetime})
 		request.SignAsOperator(r.operators[ledger])
-		outcome, err := r.writer.Submit(ctx, request)
-		recorded.Status, recorded.Reason, recorded.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
-		return err
-	})
-}
-
-// recordFinalState runs after the workers. It asks for every outcome again, and
-// reads every receipt at every ledger, the holdings and the histories.
-func (r *recorder) recordFinalState() {
-	time.Sleep(maxLifetime)
-	var group errgroup.Group
-	group.SetLimit(finalConcurrency)
-	for _, signed := range r.orders {
-		group.Go(func() error {
-			r.requestOutcome(callSubmit, signed, finalCallTimeout)
-			r.requestOutcome(callStatus, signed, finalCallTimeout)
-			return nil
-		})
-	}
-	_ = group.Wait() // The errors are in the record.
-	isKnown := map[receipt.ID]bool{}
-	for _, recorded := range r.calls {
-		for _, view := range recorded.Views {
-			isKnown[view.State.ID] = true
-		}
-	}
-	ids, ledgers := slices.Collect(maps.Keys(isKnown)), label.NewRangeSet(r.ledgerCount)
-	deadline := time.Now().Add(finalCallTimeout)
-	for ledger := range ledgers.All() {
-		for slices.ContainsFunc(r.readReceipts(callRead, callTimeout, ledger, ids...), isUnresolved) && time.Now().Before(deadline) {
-			time.Sleep(time.Second)
-		}
-		for _, view := range r.readReceipts(callFinalRead, finalCallTimeout, ledger, ids...) {
-			if view.Status.IsLive() {
-				group.Go(func() error { r.readHistory(ledger, view); return nil })
-			}
-		}
-	}
-	_ = group.Wait()
-	for _, owner := range r.owners {
-		r.recordCall(call{Kind: callHoldings, Owner: owner.PublicKey()}, finalCallTimeout, func(ctx context.Context, recorded *call) error {
-			views, _, err := r.reader.ListHoldings(ctx, client.Owner{PublicKey: owner.PublicKey(), Signer: owner}, ledgers)
-			for _, view := range views {
-				recorded.Views = append(recorded.Views, *view)
-			}
-			return err
-		})
-	}
-}
-
-func isUnresolved(view message.ReceiptView) bool {
-	return view.Status == message.StatusOutgoing || view.Status == message.StatusActive && (!view.Confirmed || !view.Label.DisputedBy.IsEmpty())
-}
-
-func (r *recorder) readHistory(ledger label.LedgerID, view message.ReceiptView) {
-	terms := call{Kind: callHistory, Ledger: ledger, Views: []message.ReceiptView{view}}
-	r.recordCall(terms, finalPhaseTimeout, func(ctx context.Context, recorded *call) error {
-		history, err := r.reader.GetHistory(ctx, ledger, view.State.ID)
-		recorded.Events, recorded.IsPruned = history.Events, !history.Pruned.IsEmpty()
-		return err
+		return recorded.setOutcome(r.writer.Submit(ctx, request))
 	})
 }

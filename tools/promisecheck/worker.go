@@ -19,9 +19,10 @@ import (
 const (
 	minWorkerReceipts, maxWorkerReceipts = 4, 8
 	// Lifetimes up to maxRacingLifetime end around the time of the settlement.
-	maxRacingLifetime = 400 * time.Millisecond
-	maxLifetime       = 4 * time.Second
-	maxStepDelay      = 300 * time.Millisecond
+	maxRacingLifetime     = 400 * time.Millisecond
+	maxLifetime           = 4 * time.Second
+	maxStepDelay          = 300 * time.Millisecond
+	repeatedTransferCount = 12
 )
 
 // worker trades receipts of its own.
@@ -32,26 +33,49 @@ type worker struct {
 	states []receipt.State
 }
 
-func startWorkers(r *recorder, workerCount int, seed uint64) (stopWorkers func() error) {
-	var group errgroup.Group
-	var isStopped atomic.Bool
+// loopGroup repeats functions concurrently until stopLoops.
+type loopGroup struct {
+	group     errgroup.Group
+	isStopped atomic.Bool
+}
+
+// startLoop calls step after each random delay up to maxDelay, until step fails.
+func (l *loopGroup) startLoop(maxDelay time.Duration, step func() error) {
+	l.group.Go(func() error {
+		for time.Sleep(rand.N(maxDelay)); !l.isStopped.Load(); time.Sleep(rand.N(maxDelay)) {
+			if err := step(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (l *loopGroup) stopLoops() error {
+	l.isStopped.Store(true)
+	return l.group.Wait()
+}
+
+func (r *recorder) startWorkers(loops *loopGroup, workerCount int, seed uint64) {
 	for index := range workerCount {
 		w := &worker{recorder: r, random: rand.New(rand.NewPCG(seed, uint64(index)))}
-		group.Go(func() (err error) {
-			for err == nil && !isStopped.Load() {
-				if time.Sleep(w.drawDuration(maxStepDelay)); len(w.states) < minWorkerReceipts {
-					w.issueReceipt()
-				} else {
-					err = w.tradeReceipts()
-				}
-			}
-			return err
-		})
+		loops.startLoop(maxStepDelay, w.runStep)
 	}
-	return func() error {
-		isStopped.Store(true)
-		return group.Wait()
+}
+
+func (w *worker) runStep() error {
+	if len(w.states) < minWorkerReceipts {
+		w.issueReceipt()
+		return nil
 	}
+	w.random.Shuffle(len(w.states), func(a, b int) { w.states[a], w.states[b] = w.states[b], w.states[a] })
+	switch w.random.IntN(20) {
+	case 0, 1:
+		return w.transferWithKey()
+	case 2:
+		return w.transferRepeatedly()
+	}
+	return w.tradeReceipts()
 }
 
 func (w *worker) drawLedger() label.LedgerID { return label.LedgerID(w.random.IntN(w.ledgerCount)) }
@@ -70,12 +94,40 @@ func (w *worker) drawLifetime() time.Duration {
 	return maxLifetime
 }
 
+// issueReceipt submits two requests for one warrant number at once.
 func (w *worker) issueReceipt() {
 	issuer := w.drawLedger()
-	warrant := message.Warrant{Number: cryptorand.Text(), Kind: "tin/A", Quantity: 25 * receipt.Tonne, Owner: w.drawOwner()}
-	request := w.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Lifetime: w.drawLifetime()})
-	request.SignAsOperator(w.operators[issuer])
-	w.applyResult(w.submitUntilFinal(order{request, call{Ledger: issuer, OrderID: request.ID, Owner: warrant.Owner}}, callTimeout))
+	warrant := message.Warrant{Number: cryptorand.Text(), Kind: recordedKind, Quantity: 25 * receipt.Tonne, Owner: w.drawOwner()}
+	var results [2]call
+	var group sync.WaitGroup
+	for index := range results {
+		request := w.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Reference: cryptorand.Text(), Lifetime: w.drawLifetime()})
+		request.SignAsOperator(w.operators[issuer])
+		terms := call{Ledger: issuer, OrderID: request.ID, Owner: warrant.Owner, Warrant: warrant.Number}
+		group.Go(func() { results[index] = w.submitUntilFinal(order{request: request, terms: terms}, callTimeout) })
+	}
+	group.Wait()
+	for _, result := range results {
+		w.applyResult(result)
+	}
+}
+
+// transferRepeatedly moves one receipt without a delay, so that it makes several hops during one listing or search.
+func (w *worker) transferRepeatedly() error {
+	state := w.states[0]
+	for range repeatedTransferCount {
+		terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{state}, AllowsTainted: true}
+		request, err := w.writer.BuildTransfer(terms.Inputs, terms.Ledger, terms.Owner, client.Options{Lifetime: maxLifetime, AllowTainted: true})
+		if err != nil {
+			return err
+		}
+		result := w.submitUntilFinal(w.signOrder(request, terms), callTimeout)
+		if w.applyResult(result); len(result.outputStates) == 0 {
+			break
+		}
+		state = result.outputStates[0]
+	}
+	return nil
 }
 
 // drawOrder returns an order that spends the first of w.states, and possibly the next two.
@@ -85,6 +137,10 @@ func (w *worker) drawOrder() (_ order, err error) {
 	options := client.Options{
 		Reference: cryptorand.Text(), Lifetime: w.drawLifetime(), Confirmed: w.random.IntN(4) == 0, AllowTainted: w.random.IntN(2) == 0,
 	}
+	if w.random.IntN(8) == 0 {
+		options.Trusted = label.NewRangeSet(w.ledgerCount).Subtract(label.NewSet(w.drawLedger()))
+	}
+	terms.IsConfirmedMode, terms.AllowsTainted, terms.Trusted = options.Confirmed, options.AllowTainted, options.Trusted
 	var request *client.Request
 	switch choice, canSplit := w.random.IntN(12), len(w.states) < maxWorkerReceipts; {
 	case choice == 0 && first.Backing.Issuers() == label.NewSet(first.Controller):
@@ -113,18 +169,21 @@ func (w *worker) drawOrder() (_ order, err error) {
 	if err != nil {
 		return order{}, err
 	}
+	return w.signOrder(request, terms), nil
+}
+
+func (w *worker) signOrder(request *client.Request, terms call) order {
 	for _, owner := range w.owners {
 		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
 			request.Sign(owner)
 		}
 	}
 	terms.OrderID = request.ID
-	return order{request, terms}, nil
+	return order{request: request, terms: terms}
 }
 
 // tradeReceipts submits one order, or two that conflict, and reads their inputs meanwhile.
 func (w *worker) tradeReceipts() error {
-	w.random.Shuffle(len(w.states), func(a, b int) { w.states[a], w.states[b] = w.states[b], w.states[a] })
 	results := make([]call, 1+w.random.IntN(4)/3)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -140,20 +199,24 @@ func (w *worker) tradeReceipts() error {
 			for _, output := range results[index].Views {
 				ids = append(ids, output.State.ID)
 			}
-			w.readReceipts(callRead, callTimeout, signed.terms.Ledger, ids...)
+			w.readClaims(callTimeout, signed.terms.Ledger, ids...)
 		})
-		choice := w.random.IntN(9)
+		choice := w.random.IntN(12)
 		group.Go(func() {
 			switch time.Sleep(readDelay); choice {
 			case 0:
 				w.findReceipt(first.ID)
 			case 1:
-				w.requestOutcome(callStatus, signed, callTimeout)
+				w.requestStatus(drawWeightedInterface(), signed, callTimeout)
 			case 2:
 				w.endorseReceipt(signed.terms.Ledger, first.ID)
+			case 3:
+				w.proveReceipt(first.Controller, first.ID)
+			case 4:
+				w.readHistory(call{Interface: drawWeightedInterface(), Ledger: first.Controller, ReceiptID: first.ID}, callTimeout)
 			default:
-				w.readReceipts(callRead, callTimeout, signed.terms.Ledger, first.ID)
-				w.readReceipts(callRead, callTimeout, first.Controller, first.ID)
+				w.readClaims(callTimeout, signed.terms.Ledger, first.ID)
+				w.readReceipt(first.Controller, first.ID)
 			}
 		})
 	}
@@ -172,7 +235,7 @@ func (w *worker) removeState(id receipt.ID) (found bool) {
 
 func (w *worker) applyResult(result call) {
 	for _, input := range result.Inputs {
-		views := w.readReceipts(callRead, callTimeout, input.Controller, input.ID)
+		views := w.readClaims(callTimeout, input.Controller, input.ID)
 		if result.Status == client.Saved {
 			w.removeState(input.ID)
 		} else if len(views) == 1 && views[0].Status == message.StatusActive && w.removeState(input.ID) {
@@ -180,8 +243,6 @@ func (w *worker) applyResult(result call) {
 		}
 	}
 	if result.Status == client.Saved && !result.IsRedemption {
-		for _, output := range result.Views {
-			w.states = append(w.states, output.State)
-		}
+		w.states = append(w.states, result.outputStates...)
 	}
 }
