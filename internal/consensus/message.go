@@ -184,7 +184,8 @@ type Status struct {
 	Recovering bool
 	// Highest is the highest certificate that the sender has seen, if any.
 	Highest *proof.CertifiedHeader
-	// Unjoined is that of the sender's synced State.
+	// Unjoined is that of the sender's synced State. It is encoded with its
+	// complement, since the receiver turns a cleared bit into a permanent record.
 	Unjoined proof.SignerSet
 }
 
@@ -193,7 +194,11 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 	for _, field := range [...]uint64{s.RequestedView, s.CommittedHeight, s.Challenge, s.Response} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return appendTrailingSet(appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest), s.Unjoined, 0)
+	buffer = appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest)
+	if s.Unjoined == 0 {
+		return buffer
+	}
+	return append(buffer, byte(s.Unjoined), ^byte(s.Unjoined))
 }
 
 // Decode reads s from reader.
@@ -201,7 +206,11 @@ func (s *Status) Decode(reader *codec.Reader) {
 	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Recovering, s.Highest = reader.ReadBool(), decodeOptional[proof.CertifiedHeader](reader)
-	s.Unjoined = readTrailingSet(reader, 0)
+	if s.Unjoined = readTrailingSet(reader, 0); s.Unjoined != 0 {
+		if complement := reader.ReadUint8(); complement != ^byte(s.Unjoined) {
+			reader.Failf("complement of the unjoined replicas is %#b, expected %#b", complement, ^byte(s.Unjoined))
+		}
+	}
 }
 
 // NonceRequest asks for a block that contains the nonce of replica Origin.
