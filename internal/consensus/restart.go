@@ -85,8 +85,10 @@ func (c *Core) beginRecovery() {
 // finishRecovery syncs the blocks, the certificate, its view and the cleared state at once.
 func (c *Core) finishRecovery() {
 	c.counters.RecoveriesCompleted++
-	// The three peers have signed that certificate, so all have joined.
-	c.state.Recovering, c.state.Unused, c.state.Unjoined = false, false, 0
+	c.state.Recovering = false
+	c.markJoined()
+	// The signers are the three peers, unless a second process has used this replica's key.
+	c.state.Unjoined &^= c.committed.Certificate.Signers
 	c.enterView(max(c.state.View, c.committed.Certificate.View))
 	c.broadcastStatus()
 }
