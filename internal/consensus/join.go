@@ -70,10 +70,10 @@ func (c *Core) markJoined() {
 	c.state.Unjoined &^= 1 << c.index
 }
 
-// needsNonce also holds for a new disk with one recorder: if that peer is
-// honest, only a block with the nonce lets the replica join.
+// needsNonce also holds for a new disk that one peer can block, by a record or by
+// silence. A block with the nonce lets the replica join without that peer's denial.
 func (c *Core) needsNonce() bool {
-	return c.state.Recovering || c.state.Unused && c.start.join.recorders != 0
+	return c.state.Recovering || c.state.Unused && (c.start.join.recorders != 0 || c.highest != nil)
 }
 
 func (c *Core) describeJoin() string {
