@@ -62,13 +62,15 @@ type Endpoint struct {
 	pendingSince receipt.Timestamp
 	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
 	isForwardDue bool
-	cursors      []cursor // Reused by each selection.
+	// maxForwardBytes is the size of that window.
+	maxForwardBytes int
+	cursors         []cursor // Reused by each selection.
 }
 
 // NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
 // HandleCommit brings it to the last committed block.
 func NewEndpoint(config Config) *Endpoint {
-	return &Endpoint{config: config, options: config.State.options, nextDue: receipt.Never, pendingSince: receipt.Never}
+	return &Endpoint{config: config, options: config.State.options, nextDue: receipt.Never, pendingSince: receipt.Never, maxForwardBytes: forwardWindowBytes}
 }
 
 func (e *Endpoint) getPeer(id label.LedgerID) *peerState {

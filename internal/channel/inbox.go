@@ -156,13 +156,16 @@ func (e *Endpoint) forwardToLeader() {
 		return
 	}
 	leader := proof.ReplicaID{Ledger: e.config.ID.Ledger, Index: proof.LeaderIndex(e.view)}
-	for _, selected := range e.selectEntries(forwardWindowBytes) {
+	for _, selected := range e.selectEntries(e.maxForwardBytes) {
 		if !selected.isSentToLeader {
 			selected.isSentToLeader = true
 			e.config.Send(leader, append([]byte{e.config.FrameKind}, selected.Encoded...))
 		}
 	}
 }
+
+// LimitForwards caps the window of forwarded deliveries at maxBytes.
+func (e *Endpoint) LimitForwards(maxBytes int) { e.maxForwardBytes = min(maxBytes, forwardWindowBytes) }
 
 // SetView tells e the replica's consensus view. In a new view, a follower
 // forwards its window again.

@@ -41,6 +41,8 @@ type Core struct {
 	executedHeader proof.Header
 	// unsyncedBytes counts blocks committed without a vote since the last sync.
 	unsyncedBytes int
+	// congestionWindow is in bytes.
+	congestionWindow int
 
 	round    round
 	peers    [proof.ReplicaCount]peer
@@ -92,6 +94,8 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 		state: disk.State, lock: disk.Lock, lockedBlock: disk.LockedBlock,
 		timers: timers{now: now},
 		start:  startState{seed: config.Seed, view: disk.State.View},
+
+		congestionWindow: unlimitedBytes,
 	}
 	if config.Committed.Header.Height > 0 {
 		c.committed, c.committedHash = &config.Committed, config.Committed.Header.Hash()

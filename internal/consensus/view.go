@@ -93,6 +93,7 @@ func (c *Core) enterView(view uint64) {
 	c.syncState()
 	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
 	c.pace.hasBacklog, c.pace.excess = false, 0
+	c.maybeBeginSlowStart()
 	c.startRound()
 	if c.lock == nil {
 		// Nobody need propose this block again, and it would keep reads waiting.

@@ -15,7 +15,9 @@ func (a application) Send(to uint8, frame []byte) { a.sendToReplica(to, frame) }
 
 // BuildPayload implements consensus.Application.
 func (a application) BuildPayload(receipt.Timestamp) []byte {
-	inputs := &blockInputs{requests: a.pool.selectRequests(), deliveries: a.endpoint.SelectDeliveries(maxBlockDeliveryBytes)}
+	maxBytes := a.core.CongestionWindow()
+	requests, requestBytes := a.pool.selectRequests(maxBytes)
+	inputs := &blockInputs{requests: requests, deliveries: a.endpoint.SelectDeliveries(min(maxBytes-requestBytes, maxBlockDeliveryBytes))}
 	inputs.deliveries = a.detection.backpressure.LimitDeliveries(a.endpoint, inputs.deliveries)
 	payload := Payload{Requests: make([][]byte, len(inputs.requests)), Deliveries: make([][]byte, len(inputs.deliveries))}
 	for index := range inputs.requests {
@@ -28,7 +30,7 @@ func (a application) BuildPayload(receipt.Timestamp) []byte {
 	inputs.payload, inputs.rulesVersion = payload.Encode(), payload.RulesVersion
 	a.inputs = inputs
 	isFull := len(inputs.requests) < len(a.pool.queue) || len(inputs.payload) > maxBlockDeliveryBytes*7/8 || a.ledgerTimer <= a.committed.Header.Time
-	a.pacer.recordProposal(a.now, isFull, &a.config.Options)
+	a.pacer.recordProposal(a.now, isFull || len(inputs.payload) > maxBytes/2, &a.config.Options)
 	return inputs.payload
 }
 

@@ -16,6 +16,8 @@ const (
 	// repeatBytes of them are forwarded again after repeatInterval, in case a frame was lost.
 	repeatBytes    = 64 << 10
 	repeatInterval = 500 * time.Millisecond
+	// repeatsPerWindow scales repeatBytes down with a smaller congestion window.
+	repeatsPerWindow = forwardWindowBytes / repeatBytes
 	// forwardReserveBytes holds one follower's window even if clients have used
 	// up Options.MaxPendingBytes, since the follower would take a drop for censorship.
 	forwardReserveBytes = forwardWindowBytes + maxBlockRequests*entryOverheadBytes
@@ -82,7 +84,7 @@ func (r *Replica) forwardRequests() {
 		return
 	}
 	r.pool.fillWindow(r.config.ID.Index)
-	window := r.getForwardWindow()
+	window := selectPrefix(r.getForwardWindow(), r.core.CongestionWindow(), (*pooledRequest).getSize)
 	for _, request := range selectShare(window) {
 		if !request.isTimed {
 			request.isTimed, request.pendingSince = true, r.now
@@ -104,7 +106,7 @@ func (r *Replica) restartForwards() {
 func (r *Replica) maybeRepeatForwards() {
 	r.forwardRequests()
 	if window := r.getForwardWindow(); !r.core.IsLeader() && len(window) > 0 && r.now.Sub(window[0].forwardedAt).Abs() >= repeatInterval {
-		r.sendToLeader(selectPrefix(window, repeatBytes, (*pooledRequest).getSize))
+		r.sendToLeader(selectPrefix(window, min(repeatBytes, r.core.CongestionWindow()/repeatsPerWindow), (*pooledRequest).getSize))
 	}
 }
 

@@ -29,18 +29,18 @@ func selectShare(requests []*pooledRequest) []*pooledRequest {
 }
 
 // selection marks the requests of one block.
-type selection struct{ count, weight int }
+type selection struct{ count, weight, bytes, maxBytes int }
 
 // addRequest reports false if request does not fit.
 func (s *selection) addRequest(request *pooledRequest) bool {
 	if request.isSelected {
 		return true
 	}
-	weight := s.weight + weighRequest(&request.PreparedRequest)
-	if s.count > 0 && (s.count >= maxBlockRequests || weight > maxBlockRequestWeight) {
+	weight, bytes := s.weight+weighRequest(&request.PreparedRequest), s.bytes+request.getSize()
+	if s.count > 0 && (s.count >= maxBlockRequests || weight > maxBlockRequestWeight || bytes > s.maxBytes) {
 		return false
 	}
-	request.isSelected, s.count, s.weight = true, s.count+1, weight
+	request.isSelected, s.count, s.weight, s.bytes = true, s.count+1, weight, bytes
 	return true
 }
 
@@ -48,11 +48,11 @@ func (s *selection) addRequest(request *pooledRequest) bool {
 // They stay in the pool until a block with them commits. With a backlog, the
 // followers' shares come first, so that no honest leader looks like a censor, and
 // then light clients, so that a client over the sustainable rate delays only itself.
-func (p *requestPool) selectRequests() []ledger.PreparedRequest {
+func (p *requestPool) selectRequests(maxBytes int) (requests []ledger.PreparedRequest, byteCount int) {
 	if len(p.queue) == 0 {
-		return nil
+		return nil, 0
 	}
-	var selected selection
+	selected := selection{maxBytes: maxBytes}
 	selected.addRequest(p.queue[0])
 	// One request can exceed a share, so the followers take turns to be first.
 	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
@@ -69,13 +69,13 @@ func (p *requestPool) selectRequests() []ledger.PreparedRequest {
 			break
 		}
 	}
-	requests := make([]ledger.PreparedRequest, 0, selected.count)
+	requests = make([]ledger.PreparedRequest, 0, selected.count)
 	for index := 0; len(requests) < selected.count; index++ {
 		if request := p.queue[index]; request.isSelected {
 			requests, request.isSelected = append(requests, request.PreparedRequest), false
 		}
 	}
-	return requests
+	return requests, selected.bytes
 }
 
 // selectLightRequests gives light clients up to half of the block.

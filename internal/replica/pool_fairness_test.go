@@ -22,7 +22,7 @@ func TestLightClientOvertakesBacklog(t *testing.T) {
 	}
 	request.ID = lightID
 	pool.queue = append(pool.queue, &pooledRequest{PreparedRequest: request, session: &session{account: new(account)}})
-	selected := pool.selectRequests()
+	selected, _ := pool.selectRequests(maxBlockRequestWeight)
 	if index := slices.IndexFunc(selected, func(request ledger.PreparedRequest) bool { return request.ID == lightID }); index < 0 || len(selected) != maxBlockRequests {
 		t.Errorf("the light client's request has index %d of %d, expected it in a full block", index, len(selected))
 	}

@@ -216,6 +216,7 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 // followView hands pending input to the leader of a new view.
 func (r *Replica) followView() {
 	view := r.core.View()
+	r.endpoint.LimitForwards(r.core.CongestionWindow())
 	r.endpoint.SetView(r.now, view)
 	if view != r.view {
 		r.view = view

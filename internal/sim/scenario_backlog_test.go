@@ -53,6 +53,20 @@ func TestBacklogs(t *testing.T) {
 		s.expectDrain(20*time.Second, 0, isDrained)
 	})
 	runWithLeader(t, "large_proposal_on_slow_link", 1, 0, runLargeProposal)
+	// A full block, or a forward window, takes longer on these links than the longest view.
+	runWithLeader(t, "congested_links/requests", 1, 0, func(s scenario) {
+		s.LimitBandwidth(50_000, matchAll)
+		s.submitPadding(1<<20, s.Nodes...)
+		s.expectSlowDrain(s.hasEmptyPools)
+	})
+	runWithLeader(t, "congested_links/channels", 4, 0, func(s scenario) {
+		remove := s.DropPackets(func(p *Packet) bool { return carries[*consensus.Proposal](p) && p.To.ID.Ledger == issuer })
+		isDrained := s.submitBaskets(3)
+		s.RunFor(10 * time.Second)
+		s.LimitBandwidth(150_000, func(p *Packet) bool { return p.Frame != nil && p.From.ID.Ledger == issuer && p.To.ID.Ledger == issuer })
+		remove()
+		s.expectSlowDrain(isDrained)
+	})
 	for _, bytesPerSecond := range []int{linkBytesPerSecond, linkBytesPerSecond / 5} {
 		runWithLeader(t, fmt.Sprint("catch_up/", bytesPerSecond), 1, 0, func(s scenario) { runCatchUp(s, bytesPerSecond) })
 	}
@@ -118,6 +132,17 @@ func (s scenario) expectDrain(timeout time.Duration, expectedView uint64, isDrai
 	s.t.Logf("drained after %s in view %d", duration, view)
 	s.expect(duration <= timeout && view == expectedView,
 		"the backlog drained after %s in view %d, expected at most %s and view %d", duration, view, timeout, expectedView)
+}
+
+// expectSlowDrain expects that ledger 0 drains its backlog, in any view.
+func (s scenario) expectSlowDrain(isDrained func() bool) {
+	s.t.Helper()
+	s.RunFor(100 * time.Millisecond)
+	duration := s.measure(func() { s.RunUntil(LivenessTimeout, isDrained) })
+	status := s.FindLeader(issuer).Status()
+	s.t.Logf("committed %d bytes in %s, until view %d", status.PayloadBytesCommitted, duration, status.View)
+	// A pool also becomes empty when its requests expire.
+	s.expect(isDrained() && status.PayloadBytesCommitted >= 1<<20, "expected a backlog of at least 1 MiB to commit")
 }
 
 // countBytes sums the packets that match from now on.
