@@ -70,11 +70,19 @@ func (c *Core) findBlock(hash proof.Hash) *Block {
 }
 
 func (c *Core) executeBlock(block *Block) {
-	if c.executed == nil || c.executed.Hash() != block.Hash() {
-		c.measureWork()
-		c.RevertExecution()
+	if c.beginExecution(block) {
 		c.executed, c.executedHeader = block, c.application.ExecuteBlock(block)
 	}
+}
+
+// beginExecution reverts any other block, and reports false if block is already executed.
+func (c *Core) beginExecution(block *Block) bool {
+	if c.executed != nil && c.executed.Hash() == block.Hash() {
+		return false
+	}
+	c.measureWork()
+	c.RevertExecution()
+	return true
 }
 
 // RevertExecution reverts the uncommitted block, if one is executed. The Core

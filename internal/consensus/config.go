@@ -58,6 +58,8 @@ type Application interface {
 	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
 	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.
 	DecodeAhead(blocks []*Block, commitNext func() bool)
+	// RunParallel calls first and second, possibly concurrently, and waits for both.
+	RunParallel(first, second func())
 	// RevertBlock undoes the last ExecuteBlock.
 	RevertBlock()
 	// CommitBlock makes the last ExecuteBlock final and appends the commit to
@@ -83,6 +85,9 @@ type Options struct {
 	StatusInterval time.Duration
 	// ClockTolerance bounds the distance of a block's time from a follower's clock.
 	ClockTolerance time.Duration
+	// LargeBlockBytes is the payload size from which a sync takes longer than a round
+	// trip. Execution overlaps the longer of the two (journal/speed.md).
+	LargeBlockBytes int
 }
 
 // DefaultOptions returns the production timing.
@@ -95,6 +100,7 @@ func (o Options) withDefaults() Options {
 		CensorshipTimeout: cmp.Or(o.CensorshipTimeout, 3*time.Second),
 		StatusInterval:    cmp.Or(o.StatusInterval, 2*time.Second),
 		ClockTolerance:    cmp.Or(o.ClockTolerance, 5*time.Second),
+		LargeBlockBytes:   cmp.Or(o.LargeBlockBytes, 256<<10),
 	}
 }
 

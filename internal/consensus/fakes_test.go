@@ -159,3 +159,8 @@ func (a *listApplication) OldestPendingTime() (receipt.Timestamp, bool) {
 	}
 	return a.pending[0].since, true
 }
+
+func (a *listApplication) RunParallel(first, second func()) {
+	first()
+	second()
+}

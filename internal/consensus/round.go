@@ -168,8 +168,12 @@ func (c *Core) syncParent() {
 func (c *Core) prepareBlock(block *Block) {
 	c.signShare(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
 	c.sendMessage(c.Leader(), &Prepare{c.getOwnShare(&c.round.prepares)})
-	c.executeBlock(block)
+	if !c.isLarge(block) {
+		c.executeBlock(block)
+	}
 }
+
+func (c *Core) isLarge(block *Block) bool { return len(block.Payload) >= c.options.LargeBlockBytes }
 
 func (c *Core) maybeBroadcastLock() {
 	if c.round.lockFrame != nil {
@@ -178,7 +182,7 @@ func (c *Core) maybeBroadcastLock() {
 	if prepares, found := c.collectQuorum(&c.round.prepares); found {
 		lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares}
 		c.round.lockFrame = c.broadcastMessage(lock)
-		c.syncLock(lock, c.round.block)
+		c.acceptLock(lock, c.round.block)
 	}
 }
 
@@ -205,9 +209,19 @@ func (c *Core) maybeAcceptLock() {
 	}
 	if block := c.findBlock(lock.BlockHash); block != nil {
 		if leader.lock = nil; c.verifyLock(lock) {
-			c.syncLock(lock, block)
+			c.acceptLock(lock, block)
 		}
 	}
+}
+
+func (c *Core) acceptLock(lock *Lock, block *Block) {
+	if !c.isLarge(block) || !c.beginExecution(block) {
+		c.syncLock(lock, block)
+		return
+	}
+	// Both only read block, which has cached its hash and its encoding.
+	c.application.RunParallel(func() { c.executedHeader = c.application.ExecuteBlock(block) }, func() { c.syncLock(lock, block) })
+	c.executed = block
 }
 
 // syncLock is the block's one sync. It also covers the parent's certificate.

@@ -57,8 +57,8 @@ func (r *Replica) getAdmissionTime() receipt.Timestamp {
 }
 
 func (r *Replica) maybeAdmitArrivals() {
-	// A leader that only waits for votes verifies the next block's inputs meanwhile.
-	if r.core.IsLeader() && r.executed != nil && r.now >= r.pacer.nextProposalAt && len(r.pool.arrivals) >= parallelChunkSize {
+	// A leader that waits for its followers verifies the next block's inputs meanwhile.
+	if r.core.IsLeader() && r.inputs != nil && r.now >= r.pacer.nextProposalAt && len(r.pool.arrivals) >= parallelChunkSize {
 		r.admitArrivals()
 		r.endpoint.SelectDeliveries(maxBlockDeliveryBytes)
 	} else if r.now >= r.getAdmissionTime() {

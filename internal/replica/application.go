@@ -47,6 +47,9 @@ func (a application) CheckBlock(block *consensus.Block) error {
 // ExecuteBlock implements consensus.Application.
 func (a application) ExecuteBlock(block *consensus.Block) proof.Header { return a.executeBlock(block) }
 
+// RunParallel implements consensus.Application.
+func (a application) RunParallel(first, second func()) { a.runTasks(first, second) }
+
 // RevertBlock implements consensus.Application.
 func (a application) RevertBlock() { a.revertBlock() }
 

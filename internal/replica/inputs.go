@@ -47,10 +47,14 @@ func weighRequest(request *ledger.PreparedRequest) int {
 	return len(request.Encoded) + receiptViewWeight*(len(body.ReceiptIDs)+len(body.Warrants))
 }
 
+func (r *Replica) runTasks(tasks ...func()) {
+	r.host.RunParallel(len(tasks), func(index int) { tasks[index]() })
+}
+
 // runBlockTasks runs independent tasks, in parallel if their block's payload is large.
 func (r *Replica) runBlockTasks(payload []byte, tasks ...func()) {
 	if len(payload) >= parallelPayloadBytes {
-		r.host.RunParallel(len(tasks), func(index int) { tasks[index]() })
+		r.runTasks(tasks...)
 		return
 	}
 	for _, task := range tasks {

@@ -98,6 +98,9 @@ func enableRecovery(targets []target) {
 func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	options := DefaultOptions(seed)
+	if seed >= FirstLargeBlockSeed {
+		options.Replica.Consensus.LargeBlockBytes = 1
+	}
 	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
 	if random.IntN(4) > 0 {
 		options = options.WithFrequentSnapshots()
@@ -149,3 +152,6 @@ func (t target) injectFault(onHealed func()) {
 		onHealed()
 	})
 }
+
+// FirstLargeBlockSeed starts the seeds in which replicas treat every block as a large one.
+const FirstLargeBlockSeed = 1_000_000_000

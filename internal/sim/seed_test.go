@@ -12,11 +12,12 @@ import (
 )
 
 var (
-	firstSeed         = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount         = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
-	slowLinkSeedCount = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
-	maxFailureCount   = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
-	printsTrace       = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+	firstSeed           = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount           = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
+	slowLinkSeedCount   = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
+	largeBlockSeedCount = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds")
+	maxFailureCount     = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	printsTrace         = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 )
 
 // fullCoverageSeedCount is the size from which a run must reach every counted branch.
@@ -30,6 +31,10 @@ func TestMain(m *testing.M) {
 func TestSeeds(t *testing.T) { testSeeds(t, RunSeed, *seedCount) }
 
 func TestSlowLinkSeeds(t *testing.T) { testSeeds(t, RunSlowLinkSeed, *slowLinkSeedCount) }
+
+func TestLargeBlockSeeds(t *testing.T) {
+	testSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return RunSeed(FirstLargeBlockSeed+seed, trace) }, *largeBlockSeedCount)
+}
 
 func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
 	if *printsTrace {
