@@ -59,7 +59,11 @@ func (r *Replica) maybePropose() receipt.Timestamp {
 	if wait := r.pacer.nextProposalAt.Sub(r.now); wait > 0 && wait <= r.config.Options.MaxBlockInterval {
 		return r.pacer.nextProposalAt
 	}
-	if r.admitArrivals(); r.getOldestPendingTime() != receipt.Never {
+	// A late block leaves the newest requests for the time when the followers check it.
+	if isLate := r.committedAt >= r.pacer.nextProposalAt; !isLate || len(r.pool.queue) < parallelChunkSize {
+		r.admitArrivals()
+	}
+	if r.getOldestPendingTime() != receipt.Never {
 		r.core.Propose(r.now)
 	}
 	return next

@@ -206,8 +206,8 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 	r.serveDeferredReads()
 	r.flushResponses()
 
-	r.maybeAdmitArrivals()
 	next = min(next, r.advanceSnapshots(), r.advanceDetection(), r.maybeSweep(), r.maybePropose(), r.advanceStorage())
+	r.maybeAdmitArrivals()
 	r.startLookups()
 	r.flushResponses()
 	return min(next, r.getAdmissionTime(), r.core.NextTimer()), r.err

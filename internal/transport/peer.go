@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// maxInlineFrameBytes bounds a frame that the caller of Send encrypts and
 	// writes itself, which saves a thread wake-up (journal/transport.md).
 	maxInlineFrameBytes = 2 * flushIntervalBytes
+	// A process with at least spareThreadCount threads leaves frames of several records to them.
+	spareThreadCount = 4
 	// queuedFrameOverheadBytes makes the byte limit bound the frame count too.
 	queuedFrameOverheadBytes = 64
 
@@ -61,7 +64,7 @@ func (p *peer) sendFrame(frame []byte) {
 	switch {
 	case p.queueBytes >= p.maxQueueBytes || len(frame) > MaxFrameBytes:
 		p.transport.Counters.DroppedFrames.Add(1)
-	case p.newest != nil && !p.isWriting && len(frame) <= maxInlineFrameBytes:
+	case p.newest != nil && !p.isWriting && shouldWriteInline(frame):
 		if isComplete := p.newest.tryWriteFrame(frame); !isComplete {
 			p.isWriting = true
 			go p.writeQueue(p.newest)
@@ -71,6 +74,10 @@ func (p *peer) sendFrame(frame []byte) {
 		p.queueBytes += len(frame) + queuedFrameOverheadBytes
 		p.startSending()
 	}
+}
+
+func shouldWriteInline(frame []byte) bool {
+	return len(frame) <= tlsRecordBytes || (len(frame) <= maxInlineFrameBytes && runtime.GOMAXPROCS(0) < spareThreadCount)
 }
 
 // startSending starts the goroutine that the queue needs. The caller holds mutex.
