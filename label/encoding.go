@@ -12,9 +12,9 @@ func (l *Label) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(l.Entries))
 	for index := range l.Entries {
 		entry := &l.Entries[index]
-		buffer = entry.From.AppendTo(append(buffer, byte(entry.Ledger)))
+		buffer = entry.From.appendBitmap(append(buffer, byte(entry.Ledger)))
 	}
-	return l.DisputedBy.AppendTo(l.Removed.AppendTo(buffer))
+	return l.DisputedBy.appendBitmap(l.Removed.appendBitmap(buffer))
 }
 
 // Decode reads the canonical encoding into l and checks the invariants of Label.
@@ -26,11 +26,11 @@ func (l *Label) Decode(reader *codec.Reader) {
 		entry := &l.Entries[index]
 		entry.Ledger = LedgerID(reader.ReadUint8())
 		entry.From.Decode(reader)
-		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From.Contains(entry.Ledger) {
+		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From[entry.Ledger/64]>>(entry.Ledger%64)&1 != 0 {
 			reader.Failf("label entry for ledger %d is out of order or has a self-edge", entry.Ledger)
 		}
 		ledgers.Add(entry.Ledger)
-		predecessors = predecessors.Union(entry.From)
+		predecessors.addAll(&entry.From)
 	}
 	l.Removed.Decode(reader)
 	l.DisputedBy.Decode(reader)

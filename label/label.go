@@ -122,7 +122,8 @@ func (l *Label) Endorse(issuers Set, controller LedgerID) (dropped Set) {
 	retained.Add(controller)
 	issuers.Remove(controller)
 	dropped = l.Ledgers().Subtract(retained)
-	l.Removed = l.Removed.Union(dropped).Subtract(retained)
+	l.Removed.addAll(&dropped)
+	l.Removed.removeAll(&retained)
 	l.Entries = l.Entries[:0]
 	for ledger := range retained.All() {
 		entry := Entry{Ledger: ledger}
@@ -142,7 +143,9 @@ func (l *Label) insertEntry(start int, ledger LedgerID) int {
 		index++
 	}
 	if index == len(l.Entries) || l.Entries[index].Ledger != ledger {
-		l.Entries = slices.Insert(l.Entries, index, Entry{Ledger: ledger})
+		l.Entries = append(l.Entries, Entry{})
+		copy(l.Entries[index+1:], l.Entries[index:])
+		l.Entries[index].Ledger, l.Entries[index].From = ledger, Set{}
 		l.Removed.Remove(ledger)
 	}
 	return index

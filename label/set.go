@@ -51,6 +51,15 @@ func (s *Set) Add(ledger LedgerID) { s[ledger/64] |= 1 << (ledger % 64) }
 // Remove deletes ledger.
 func (s *Set) Remove(ledger LedgerID) { s[ledger/64] &^= 1 << (ledger % 64) }
 
+// addAll and removeAll work in place. The processor stalls on the copy of a set whose words were just written.
+func (s *Set) addAll(other *Set) {
+	s[0], s[1], s[2], s[3] = s[0]|other[0], s[1]|other[1], s[2]|other[2], s[3]|other[3]
+}
+
+func (s *Set) removeAll(other *Set) {
+	s[0], s[1], s[2], s[3] = s[0]&^other[0], s[1]&^other[1], s[2]&^other[2], s[3]&^other[3]
+}
+
 // Contains reports whether ledger is a member.
 func (s Set) Contains(ledger LedgerID) bool { return s[ledger/64]>>(ledger%64)&1 != 0 }
 
@@ -132,10 +141,12 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 
 // AppendTo appends the canonical encoding: a size byte and a little-endian
 // bitmap without trailing zero bytes.
-func (s Set) AppendTo(buffer []byte) []byte {
+func (s Set) AppendTo(buffer []byte) []byte { return s.appendBitmap(buffer) }
+
+func (s *Set) appendBitmap(buffer []byte) []byte {
 	fullWords, lastWord := 0, s[0]
 	if s[1]|s[2]|s[3] != 0 {
-		for index, word := range &s {
+		for index, word := range s {
 			if word != 0 {
 				fullWords, lastWord = index, word
 			}
