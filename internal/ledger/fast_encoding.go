@@ -38,7 +38,7 @@ func readTransferTerms(reader *codec.Reader, header *receipt.OrderHeader) []byte
 }
 
 // readEncodedState returns the next state's encoding, or nil unless it has one issuer.
-// It sets only the ID, Version and Backing of partial.
+// It sets only the ID, Version, Backing and Controller of partial.
 func readEncodedState(reader *codec.Reader, partial *receipt.State) []byte {
 	start := reader.Offset()
 	partial.ID = receipt.ID(reader.ReadFixed(idSize))
@@ -47,7 +47,7 @@ func readEncodedState(reader *codec.Reader, partial *receipt.State) []byte {
 	if partial.Backing.Decode(reader); len(partial.Backing) != 1 {
 		return nil
 	}
-	reader.ReadFixed(stateSuffixSize)
+	partial.Controller = label.LedgerID(reader.ReadFixed(stateSuffixSize)[ownerSize])
 	return reader.SliceFrom(start)
 }
 

@@ -78,8 +78,7 @@ func (l *Ledger) maybeSettleTransfer(batch *PreparedBatch, encoded []byte, order
 	issuer := output.state.Backing[0].Issuer
 	skipToExportLabel(&reader)
 	output.label.Decode(&reader)
-	output.label.AddLedger(issuer)
-	output.label.AddEdge(source, l.id)
+	l.addInputLedgers(&output.label, &output.state)
 	ledgers, adopted := output.label.Ledgers(), output.label.Removed
 	isConfirmed := issuer == l.id || l.getEarlyConfirms(orderID, transit).Contains(issuer)
 	if ledgers.Intersects(l.faulty) || l.checkReceivedLabel(&header, ledgers, adopted, output.label.DisputedBy) != message.ReasonNone ||
@@ -129,9 +128,8 @@ func (l *Ledger) maybeSettleTransfer(batch *PreparedBatch, encoded []byte, order
 
 // isNewTransfer reports whether an Export of input is timely, and no record of its order or receipt prevents its settlement.
 func (l *Ledger) isNewTransfer(source label.LedgerID, orderID *receipt.OrderID, input *receipt.State) bool {
-	retired, hasTombstone := l.getTombstone(input.ID)
 	return l.isWithinChannelClock(source, orderID) && l.checkArrival(source, orderID) == message.ReasonNone &&
-		input.Version <= receipt.MaxInputVersion && (!hasTombstone || retired.version < input.Version) &&
+		input.Version <= receipt.MaxInputVersion && !l.isSpentHere(input) &&
 		!hasKey(l.waitingOrders, orderID[:]) && !hasKey(l.orderDecisions, orderID[:]) && !hasKey(l.receipts, input.ID[:])
 }
 

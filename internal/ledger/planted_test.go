@@ -86,3 +86,34 @@ func TestPlantedBugs(t *testing.T) {
 		},
 	}...))
 }
+
+// TestPlantedFastPathBugs removes each condition of the fast path, and expects
+// the comparison with the general handlers to fail.
+func TestPlantedFastPathBugs(t *testing.T) {
+	var bugs []planted.Bug
+	for _, bug := range []struct{ name, file, old, new string }{
+		{"same_ledger", "fast_path.go", " || destination == l.id", ""},
+		{"destination", "fast_path.go", " || l.checkDestination(destination) != message.ReasonNone", ""},
+		{"outgoing", "fast_path.go", " || input.isOutgoing", ""},
+		{"input_owner", "fast_encoding.go", "*(*receipt.PublicKey)(input[1+idSize+digestSize:]) == *(*receipt.PublicKey)(suffix)", "true"},
+		{"input_digest", "fast_encoding.go", "*(*receipt.Digest)(input[1+idSize:]) == receipt.HashEncodedState(state)", "true"},
+		{"source_label", "fast_path.go", "receipt.Position{}) != message.ReasonNone", "receipt.Position{}) == 255"},
+		{"taint", "fast_path.go", "ledgers.Intersects(l.faulty) || ", ""},
+		{"received_label", "fast_path.go", "output.label.DisputedBy) != message.ReasonNone", "output.label.DisputedBy) == 255"},
+		{"own_registry", "fast_path.go", "!hasKey(l.registry, transit[:])", "false"},
+		{"confirmation", "fast_path.go", "!isConfirmed &&", "false &&"},
+		{"channel_clock", "fast_path.go", "l.isWithinChannelClock(source, orderID) && ", ""},
+		{"arrival", "fast_path.go", "l.checkArrival(source, orderID) == message.ReasonNone", "true"},
+		{"version_limit", "fast_path.go", "input.Version <= receipt.MaxInputVersion && ", ""},
+		{"tombstone", "fast_path.go", " && !l.isSpentHere(input)", ""},
+		{"decision", "fast_path.go", "!hasKey(l.orderDecisions, orderID[:]) && ", ""},
+		{"live_receipt", "fast_path.go", " && !hasKey(l.receipts, input.ID[:])", ""},
+		{"awaited_confirm", "fast_path.go", " || !confirm.isAwaitedBy(holder)", ""},
+	} {
+		bugs = append(bugs, planted.Bug{
+			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, ExpectedOutput: "different effects on the fast path",
+			TestArguments: []string{".", "-failfast", "-run", "TestScripts|TestRandomSchedules"},
+		})
+	}
+	planted.Run(t, bugs)
+}

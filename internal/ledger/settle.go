@@ -104,7 +104,7 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 				return true, false
 			}
 			isBlocked, blockingOrder = true, l.record.outgoing.orderID
-		} else if retired, found := l.getTombstone(state.ID); found && retired.version >= state.Version {
+		} else if l.isSpentHere(state) {
 			return true, false
 		}
 	}
@@ -118,6 +118,12 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 		l.blockedOrders.appendValue(blockingOrder, s.orderID[:])
 	}
 	return false, isBlocked
+}
+
+// isSpentHere reports whether this ledger has consumed the version of state, or a later one.
+func (l *Ledger) isSpentHere(state *receipt.State) bool {
+	retired, found := l.getTombstone(state.ID)
+	return found && retired.version >= state.Version
 }
 
 // needsConfirmation reports whether an order's destination waits for all
@@ -175,6 +181,12 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight ui
 	}
 }
 
+// addInputLedgers adds an input's issuers and source, whether or not the sender put them in its label.
+func (l *Ledger) addInputLedgers(joined *label.Label, state *receipt.State) {
+	joined.AddLedgers(state.Backing.Issuers())
+	joined.AddEdge(state.Controller, l.id)
+}
+
 // settleItem appends the next item's outputs to s.records and its inputs to
 // s.eventInputs, and updates the inputs' tombstones.
 func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
@@ -187,8 +199,7 @@ func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
 	for index := firstInput; index < firstInput+len(item.Inputs); index++ {
 		state := &s.states[index]
 		joined.Join(s.inputs[index].label)
-		joined.AddLedgers(state.Backing.Issuers())
-		joined.AddEdge(state.Controller, l.id)
+		l.addInputLedgers(joined, state)
 		s.eventInputs = append(s.eventInputs, message.SettledInput{
 			ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version},
 			OwnerPrefix:    [12]byte(state.Owner[:]), Source: state.Controller,

@@ -9,7 +9,7 @@ import (
 func TestPlantedBugs(t *testing.T) {
 	bugs := []planted.Bug{
 		{
-			Name: "snapshot_sees_later_writes", File: "slab.go", Old: "if target.captures != nil {", New: "if false {",
+			Name: "snapshot_sees_later_writes", File: "slab.go", Old: "if target.captures != nil {", New: "if target.captures = nil; false {",
 			ExpectedOutput: "snapshot differs",
 		},
 		{
