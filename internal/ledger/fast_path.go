@@ -102,7 +102,7 @@ func (l *Ledger) maybeSettleTransfer(batch *PreparedBatch, encoded []byte, order
 	var registered [1]receipt.Digest
 	if issuer == l.id {
 		registered[0] = receipt.HashEncodedState(outputState)
-		l.prefetchRegistry(registered[:])
+		l.registry.PrefetchAbsentNow(registered[0][:])
 	}
 	stateAndLabel := output.label.AppendTo(outputState)
 	l.storeEncodedRecord(stateAndLabel, output)

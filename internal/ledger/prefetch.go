@@ -89,8 +89,8 @@ func (l *Ledger) PrefetchViews(ids []byte) {
 
 // PrefetchDecision speeds up a later CheckRequest or FindDecision for id.
 func (l *Ledger) PrefetchDecision(id *receipt.OrderID) {
-	l.requestDecisions.PrefetchAbsent(id[:])
-	l.orderDecisions.PrefetchAbsent(id[:])
+	l.requestDecisions.PrefetchAbsentNow(id[:])
+	l.orderDecisions.PrefetchAbsentNow(id[:])
 }
 
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {

@@ -9,30 +9,41 @@ const (
 	maxPrefetchedBytes = 512
 )
 
-// Prefetch queues key for FinishPrefetches. It changes no result.
-func (t *Table) Prefetch(key []byte) {
-	if t.residentCount == 0 {
-		return
-	}
-	if len(t.queuedProbes) == 0 {
-		t.store.prefetchedTables = append(t.store.prefetchedTables, t)
-	} else if len(t.queuedProbes) == maxQueuedPrefetches {
-		t.prefetchBuckets()
-		t.prefetchPages()
-		t.prefetchSlots()
-	}
-	t.queuedProbes = append(t.queuedProbes, makeIndexEntry(t.hashKey(key), 0))
-}
+// prefetchQueue holds the hashes of a table's keys to prefetch.
+type prefetchQueue struct{ probes, absentProbes []indexEntry }
 
-// PrefetchAbsent is a cheaper Prefetch for a key that is probably absent. It needs no FinishPrefetches.
-func (t *Table) PrefetchAbsent(key []byte) {
+// Prefetch queues key for FinishPrefetches. It changes no result.
+func (t *Table) Prefetch(key []byte) { t.queuePrefetch(key, &t.queued.probes) }
+
+// PrefetchAbsent is a cheaper Prefetch for a key that is probably absent.
+func (t *Table) PrefetchAbsent(key []byte) { t.queuePrefetch(key, &t.queued.absentProbes) }
+
+// PrefetchAbsentNow is PrefetchAbsent for a single key. It needs no FinishPrefetches.
+func (t *Table) PrefetchAbsentNow(key []byte) {
 	if t.residentCount > 0 {
 		t.index.prefetchBuckets(makeIndexEntry(t.hashKey(key), 0))
 	}
 }
 
+func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
+	if t.residentCount == 0 {
+		return
+	}
+	switch len(t.queued.probes) + len(t.queued.absentProbes) {
+	case 0:
+		t.store.prefetchedTables = append(t.store.prefetchedTables, t)
+	case maxQueuedPrefetches:
+		t.prefetchBuckets()
+		t.prefetchPages()
+		t.prefetchSlots()
+	}
+	probe := makeIndexEntry(t.hashKey(key), 0)
+	PrefetchValue(t.index.getSegment(probe))
+	*probes = append(*probes, probe)
+}
+
 // FinishPrefetches loads into the processor's cache what Get, Put and Delete need for
-// the queued keys. A lookup is a chain of dependent cache misses: bucket, page and
+// the queued keys. A lookup is a chain of dependent cache misses: segment, bucket, page and
 // slot. Requesting each for all keys in turn makes the misses of different keys overlap.
 func (s *Store) FinishPrefetches() {
 	for _, t := range s.prefetchedTables {
@@ -48,15 +59,19 @@ func (s *Store) FinishPrefetches() {
 }
 
 func (t *Table) prefetchBuckets() {
-	for _, probe := range t.queuedProbes {
+	for _, probe := range t.queued.probes {
 		t.index.prefetchBuckets(probe)
 	}
+	for _, probe := range t.queued.absentProbes {
+		t.index.prefetchBuckets(probe)
+	}
+	t.queued.absentProbes = t.queued.absentProbes[:0]
 }
 
 // prefetchPages replaces the probes by the entries with their hashes in the first two buckets.
 func (t *Table) prefetchPages() {
-	entries := t.queuedProbes[:0]
-	for _, probe := range t.queuedProbes {
+	entries := t.queued.probes[:0]
+	for _, probe := range t.queued.probes {
 		target := t.index.getSegment(probe)
 		first := target.getBucket(probe, 0)
 		entry := first.findEntry(probe)
@@ -69,15 +84,15 @@ func (t *Table) prefetchPages() {
 			entries = append(entries, entry)
 		}
 	}
-	t.queuedProbes = entries
+	t.queued.probes = entries
 }
 
 func (t *Table) prefetchSlots() {
-	for _, entry := range t.queuedProbes {
+	for _, entry := range t.queued.probes {
 		class, index := t.splitLocation(entry.getLocation())
 		t.slabs[class].prefetchSlot(index)
 	}
-	t.queuedProbes = t.queuedProbes[:0]
+	t.queued.probes = t.queued.probes[:0]
 }
 
 func (s *slab) prefetchSlot(index uint32) {

@@ -33,7 +33,7 @@ type Store struct {
 	hasher     keyHasher
 	generation uint64
 	err        error
-	// prefetchedTables holds the tables that have queuedProbes.
+	// prefetchedTables holds the tables that have queued prefetches.
 	prefetchedTables []*Table
 
 	overflow      Overflow

@@ -21,8 +21,7 @@ type contents struct {
 	slabs       []slab // by size class
 	index       hashIndex
 	spillFilter bloomFilter
-	// queuedProbes holds the hashes of the keys to prefetch.
-	queuedProbes []indexEntry
+	queued      prefetchQueue
 }
 
 type counters struct {
