@@ -27,11 +27,13 @@ type hashIndex struct {
 	directory []*segment
 	depth     uint8 // log2 of len(directory)
 	scratch   []bucket
+	// spareSegments makes segments adjacent in memory, so that they share TLB entries.
+	spareSegments []segment
 }
 
 type segment struct {
 	buckets []bucket
-	count   int
+	count   int32
 	depth   uint8 // how many high bits its entries share
 }
 
@@ -59,14 +61,20 @@ func (x *hashIndex) reserveEntries(count int, memory *arena) {
 	if x.depth > 0 {
 		x.directory = make([]*segment, 1<<x.depth)
 		for position := range x.directory {
-			x.directory[position] = newSegment(x.depth, memory)
+			x.directory[position] = x.newSegment(x.depth, memory)
 		}
 	}
 }
 
-func newSegment(depth uint8, memory *arena) *segment {
+func (x *hashIndex) newSegment(depth uint8, memory *arena) *segment {
 	data := memory.allocateBytes(maxSegmentBuckets * int(unsafe.Sizeof(bucket{})))
-	return &segment{buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&data[0])), maxSegmentBuckets), depth: depth}
+	if len(x.spareSegments) == 0 {
+		x.spareSegments = make([]segment, (len(x.directory)+1)/2)
+	}
+	created := &x.spareSegments[0]
+	x.spareSegments = x.spareSegments[1:]
+	*created = segment{buckets: unsafe.Slice((*bucket)(unsafe.Pointer(&data[0])), maxSegmentBuckets), depth: depth}
+	return created
 }
 
 // growSegment doubles or splits full, the segment that member belongs to.
@@ -103,7 +111,7 @@ func (x *hashIndex) addSibling(full *segment, member indexEntry, memory *arena) 
 	width := 1 << (x.depth - full.depth)
 	start := int(member>>(64-full.depth)) * width
 	full.depth++
-	sibling := newSegment(full.depth, memory)
+	sibling := x.newSegment(full.depth, memory)
 	for position := start + width/2; position < start+width; position++ {
 		x.directory[position] = sibling
 	}
