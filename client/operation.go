@@ -13,6 +13,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// inlineStorageBytes fits the output and the request of a transfer of one receipt.
+const inlineStorageBytes = 328
+
 // operation is one wait for the outcome of a request. It has one tracker at
 // each ledger involved, and the first final answer completes it. It copies what
 // it needs of the request, which has left the CPU's cache when the outcome arrives.
@@ -26,8 +29,8 @@ type operation struct {
 	// expectedOutputs holds the encoded output states. It is empty if they are unknown.
 	expectedOutputs []byte
 	encoded         []byte // nil if the operation only watches
-	// storage backs expectedOutputs and encoded for a transfer of one receipt.
-	storage [328]byte
+	// storage backs expectedOutputs and encoded, unless they exceed it.
+	storage [inlineStorageBytes]byte
 
 	ctx                                   context.Context
 	priorDeciderHeight, priorSourceHeight uint64

@@ -26,6 +26,7 @@ func (l *Label) Decode(reader *codec.Reader) {
 		entry := &l.Entries[index]
 		entry.Ledger = LedgerID(reader.ReadUint8())
 		entry.From.Decode(reader)
+		// Set.Contains would copy the set that was just written; see addAll.
 		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From[entry.Ledger/64]>>(entry.Ledger%64)&1 != 0 {
 			reader.Failf("label entry for ledger %d is out of order or has a self-edge", entry.Ledger)
 		}
