@@ -14,7 +14,7 @@ Hashing and signature checks need no state, so they run in a parallel stage. The
 - Timers with the same rounded due time share one record per block, so setting one costs no table operation.
 - An issuer that is also the source or the destination updates its registry directly.
 
-`go test ./internal/ledger -run '^$' -bench Transfer`, summed over source, destination and issuer: 1,092 logged bytes, 9 index keys and
+The first benchmark had three warm ledgers. Summed over source, destination and issuer, it counted 1,092 logged bytes, 9 index keys and
 0.05 allocations per transfer. Record, registry entry and warrant take 155 bytes per receipt, without the hash indexes.
 
 ## Measurements
@@ -53,7 +53,71 @@ these two changes, and 18.5% at 49,000 (121 µs) after. That also includes faste
 - **Execution never needs an input's digest.** The Merkle proof for an issuer's part of a basket does. Every script passed; the random
   schedules failed at seed 0 with a receipt that was never confirmed.
 
+## From 20 to 12 µs per transfer
+
+On 32 cores, execution was the largest cost of a transfer and also the busiest ledger's serial limit. Replay must reproduce certified
+headers, so no event, message, write digest or snapshot page could change. `TestWorkloadResultsMatchFirstRelease` and
+`TestScheduleResultsMatchFirstRelease` pin them. That fixes the 20 table writes of a transfer; only their cost was open.
+
+`go test ./internal/ledger -run '^$' -bench Workload` runs one replica of each of 40 ledgers on the shape of the standard workload, with
+baskets added, and evicts the private caches before each block. It gave 21 µs per transfer, or 84 µs for four replicas, where the
+cluster took 90 µs.
+
+One binary's runs differed by up to 25% on the shared machine. So for these tables all versions ran as processes on one core and took
+turns after every two rounds of blocks. A cell has the three consecutive thirds of one such run, in µs of thread CPU per transfer.
+Each row adds one change to the row above it.
+
+| Change, at 1 million receipts | All ledgers | Mean | Busiest ledger |
+|---|---|---|---|
+| First release | 18.5, 21.6, 19.5 | 19.85 | 4.17 |
+| Index buckets of one cache line, instead of linear probing | 17.4, 20.8, 18.4 | 18.88 | 4.07 |
+| Prefetch instructions in a software pipeline, for more tables | 18.2, 20.8, 18.4 | 19.10 | 4.07 |
+| Four of the five messages execute from their summaries, without decoding | 17.3, 19.0, 16.4 | 17.54 | 3.76 |
+| Unrelated changes, among them the second-spend filter and inlined codec reads | 17.7, 19.9, 16.8 | 18.16 | 3.80 |
+| Prefetches in batches of 64 inputs, instead of the pipeline | 15.7, 18.2, 15.3 | 16.39 | 3.37 |
+| Short keys hashed and compared inline | 15.0, 18.1, 15.1 | 16.07 | 3.34 |
+| The undo log holds inverse operations | 14.5, 17.2, 14.3 | 15.35 | 3.14 |
+| Unrelated changes, among them cheaper decoders | 13.7, 16.7, 13.7 | 14.70 | 2.96 |
+| Fast path: a single transfer executes on its encodings | 11.9, 14.2, 12.0 | 12.70 | 2.56 |
+| Only the bucket of an absent key is prefetched; fewer struct copies; held Exports are not hashed again (together) | 11.2, 13.2, 11.8 | 12.06 | 2.35 |
+
+Later changes, each against its predecessor in the same run:
+
+| Change | Receipts | All ledgers | Busiest ledger | Kept |
+|---|---|---|---|---|
+| A label's sets are updated in place | 1 M | 10.12 to 9.80 | 1.98 to 1.92 | yes |
+| Absent keys are queued too, and index segments prefetched | 6 M | 8.88 to 8.63 | 1.79 to 1.70 | yes |
+| Index segments are adjacent in memory | 6 M | 8.63 to 8.44 | 1.70 to 1.67 | yes |
+| `label.Set` as a struct, which stays in registers | 1 M | 12.06 to 11.54 | 2.35 to 2.24 | no: it breaks programs that index the public type |
+| Index load limit of 65% instead of 80%, with the busiest registry near the limit | 5.1 M | 8.15 to 7.99 | 1.71 to 1.60 | no: it needs about a quarter more index memory |
+| One copy less of each written record | 1 M | 10.17 to 10.12 | 1.97 to 1.98 | no |
+| Prefetching the undo log's and the slabs' next bytes, with a cache of the last timer batch | 1 M | 10.12 to 10.07 | 1.98 to 1.97 | no |
+| Prefetching four buckets instead of two | 5.1 M | 8.15 to 8.24 | 1.71 to 1.70 | no |
+| Prefetching an order's registry keys only at its issuer | 6 M | 8.44 to 8.49 | 1.67 to 1.70 | no |
+| No prefetching of keys | 1 M | 10.12 to 13.99 | 1.98 to 3.04 | no |
+
+`experiments/ledger-execution` has three of the losing designs. At 6 million receipts, the first release took 15.0, 14.8 and 14.7 µs and
+the final code 9.4, 8.8 and 9.0 µs: 39% less, where the aim was half. The busiest ledger's part fell from 3.33 to 1.78 µs, or by 47%.
+
+The fast path is a second implementation of three steps. It calls the general handlers' checks, and leaves every other outcome to those
+handlers. The scripts and random schedules execute each block both ways and compare all effects. `TestPlantedFastPathBugs` removes 17 of
+its conditions in turn. One of those survived at first, which led to the script `repeated_export`.
+
+### Wrong guesses
+
+- **Execution is mostly cache misses.** After the first three changes, which were aimed at misses and decoding, 88% of the cost remained and the
+  profile was flat. A `Get` of a cached record took 27 ns and a `Put` 61 ns. Instruction counts matter as much as misses.
+- **Prefetches must overlap execution.** A dependent random load took 246 ns, but a prefetch in a short loop only 8 ns. The pipeline
+  that hid those 8 ns cost 38 ns per key.
+- **Assigning a struct literal is free.** The compiler builds a large one in a temporary and copies it with 16-byte loads, which stall on the
+  narrower stores just before them. The same holds for each copy of a `label.Set`.
+- **The index's directory stays in the cache.** It did in the benchmark. At 20 million receipts on 32 cores, finding the bucket's address
+  was 12% of the busiest ledger's execution.
+
 ## What is left
 
-No function dominates. On the busiest ledger, table operations and their prefetching are about half of the serial stage. The
-next gain would need fewer messages per transfer, and each of the five carries a fact that its receiver cannot get elsewhere.
+Table operations and their prefetching are over half of the serial stage. Fewer writes would need a new version of the execution rules.
+
+A second thread was not built. The registry, the only part with few dependencies on the rest, was 23% of the busiest ledger's execution on
+32 cores, its prefetching included. That bounds the gain at 1.3x. Much of it would be lost again: the write digest and each channel need one order of
+all effects, and an issuer that is the destination reads its registry while it settles.

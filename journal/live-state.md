@@ -35,6 +35,8 @@ holds only what is rarely read: records past a table's memory limit.
 - **Free list, not swap-with-last.** Records never move, so a paged scan sees each one once. The cost is
   that a table keeps its peak size, in memory and in snapshots.
 - **Extendible hashing.** The index grows by 64 KiB segments, so no insertion rehashes a whole table.
+  A segment has buckets of one cache line; [ledger-speed.md](ledger-speed.md) has their gain and that of
+  the current `Prefetch`, which replaced the one measured below.
 - **Snapshots save old bytes, not pages.** The plan was page copy-on-write. Random writes would touch
   nearly all 64 KiB pages of a large table within a second, and copy them on the event loop. A write now
   appends the bytes that it replaces to the page's patch list, until the snapshot has read that page.

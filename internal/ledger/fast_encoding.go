@@ -23,7 +23,8 @@ const (
 	transferItemPrefix = "\x01" + string(rune(receipt.Transfer)) + "\x01"
 	ownerSize          = len(receipt.PublicKey{})
 	stateSuffixSize    = ownerSize + 1 + len(receipt.Origin{})
-	viewFlagConfirmed  = 0x10
+	// viewFlagConfirmed is a bit of the first byte of an encoded message.ReceiptView.
+	viewFlagConfirmed = 0x10
 )
 
 // readTransferTerms decodes header and returns the encoded terms, or nil unless the order is a single transfer.
@@ -51,7 +52,8 @@ func readEncodedState(reader *codec.Reader, partial *receipt.State) []byte {
 	return reader.SliceFrom(start)
 }
 
-// skipToExportLabel moves reader from the end of an Export's state to its label.
+// skipToExportLabel moves reader from the end of an Export's state to its label. One byte each
+// precedes the signature (omitted item count, signer) and follows it (end of the list, label count).
 func skipToExportLabel(reader *codec.Reader) {
 	reader.ReadFixed(2 + len(receipt.Signature{}) + 2)
 }

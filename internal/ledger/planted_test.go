@@ -87,8 +87,9 @@ func TestPlantedBugs(t *testing.T) {
 	}...))
 }
 
-// TestPlantedFastPathBugs removes each condition of the fast path, and expects
-// the comparison with the general handlers to fail.
+// TestPlantedFastPathBugs removes one condition of the fast path, and expects
+// the comparison with the general handlers to fail. The test for a waiting order is
+// not listed: in every known case, another condition also excludes such an order.
 func TestPlantedFastPathBugs(t *testing.T) {
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, file, old, new string }{
