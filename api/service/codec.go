@@ -21,11 +21,14 @@ func (Codec) Marshal(value any) ([]byte, error) {
 	return generated.MarshalVT()
 }
 
-// Unmarshal decodes data into value, a message of package api.
+// Unmarshal decodes data into value, a batch of package api, unless it exceeds the entry limit.
 func (Codec) Unmarshal(data []byte, value any) error {
 	generated, ok := value.(interface{ UnmarshalVTUnsafe([]byte) error })
 	if !ok {
 		return fmt.Errorf("cannot unmarshal %T: expected a message of package api", value)
+	}
+	if err := checkEntryCount(data, value); err != nil {
+		return err
 	}
 	return generated.UnmarshalVTUnsafe(data)
 }

@@ -18,6 +18,8 @@ const (
 	entryOverheadBytes = 512
 	// responseFlushBytes is the size at which a response batch leaves before the end of Advance.
 	responseFlushBytes = 4 << 20
+	// minResponseEntryBytes keeps a batch of small entries below api.MaxResponseBatchEntries.
+	minResponseEntryBytes = 8 * responseFlushBytes / api.MaxResponseBatchEntries
 )
 
 // Role is what a client's certificate permits.
@@ -177,7 +179,7 @@ func (r *Replica) getResponse(s *session, size int) *api.ResponseBatch {
 		s.response = &api.ResponseBatch{}
 		r.sessions.responding = append(r.sessions.responding, s)
 	}
-	s.responseBytes += size
+	s.responseBytes += max(size, minResponseEntryBytes)
 	return s.response
 }
 

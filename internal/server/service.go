@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
@@ -23,7 +21,6 @@ import (
 
 const (
 	maxStreamsPerConnection = 16
-	maxBatchEntries         = 1 << 18
 	// flowControlWindowBytes is fixed, which also turns off gRPC's bandwidth
 	// probes: a ping and two wake-ups for most messages.
 	flowControlWindowBytes = 4 << 20
@@ -44,7 +41,7 @@ type replicaService struct {
 func (s *server) newGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
 		grpc.Creds(completedHandshake{credentials.NewTLS(nil)}),
-		grpc.ForceServerCodec(boundedCodec{}),
+		grpc.ForceServerCodec(service.Codec{}),
 		grpc.MaxRecvMsgSize(api.MaxRequestBatchBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
@@ -97,23 +94,6 @@ func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id repli
 		}
 		s.loop.submitFrom(&quota, batch.SizeVT(), func(now receipt.Timestamp) { s.machine.HandleClientRequests(now, client, batch) })
 	}
-}
-
-// boundedCodec counts a batch's entries before it decodes them. An empty entry
-// is two bytes on the wire, but about a hundred in memory.
-type boundedCodec struct{ service.Codec }
-
-func (c boundedCodec) Unmarshal(data []byte, value any) error {
-	for entryCount, rest := 1, data; len(rest) > 0; entryCount++ {
-		_, _, size := protowire.ConsumeField(rest)
-		if size < 0 {
-			return fmt.Errorf("entry %d: %w", entryCount, protowire.ParseError(size))
-		}
-		if rest = rest[size:]; entryCount > maxBatchEntries {
-			return fmt.Errorf("the batch has over %d entries", maxBatchEntries)
-		}
-	}
-	return c.Codec.Unmarshal(data, value)
 }
 
 func newAuthenticationError(cause error) error {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,15 +43,6 @@ func TestStreamLimitIsPerCertificate(t *testing.T) {
 	for _, key := range []receipt.PublicKey{{}, {1}} {
 		if _, _, err := table.addStream(&identity.Client{PublicKey: key}); err != nil {
 			t.Errorf("key %s: error is %v, expected none", key, err)
-		}
-	}
-}
-
-func TestBatchEntryCountIsBounded(t *testing.T) {
-	for _, entryCount := range []int{maxBatchEntries, maxBatchEntries + 1} {
-		encoded, _ := (&api.RequestBatch{Reads: slices.Repeat([]*api.Read{{}}, entryCount)}).MarshalVT()
-		if err := (boundedCodec{}).Unmarshal(encoded, new(api.RequestBatch)); (err == nil) != (entryCount == maxBatchEntries) {
-			t.Errorf("%d entries: error is %v, expected one only above %d", entryCount, err, maxBatchEntries)
 		}
 	}
 }
