@@ -2,6 +2,7 @@ package auditfeed
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/big"
 
 	"github.com/tevora-clearing/tessera/internal/codec"
@@ -82,6 +83,9 @@ func ParsePage(encoded []byte) (Page, error) {
 	reader := codec.NewReader(encoded)
 	page := Page{Height: reader.ReadUvarint(), Cursor: reader.ReadUvarint(), IsLast: reader.ReadBool()}
 	for reader.Len() > 0 {
+		if len(page.Items) == ScanRangeSize {
+			return Page{}, fmt.Errorf("the page has over %d items", ScanRangeSize)
+		}
 		page.Items = append(page.Items, reader.ReadBytes())
 	}
 	return page, reader.Err()

@@ -35,12 +35,13 @@ type Options struct {
 	FirstReplica uint8
 	// HistoryBlocks bounds the blocks before its start that the auditor reads of each ledger.
 	HistoryBlocks uint64
-	// MaxReceipts bounds the receipts whose exported versions are remembered. Those that moved last stay.
+	// MaxReceipts bounds the receipts whose exported versions and locations are
+	// remembered. At least the MaxReceipts/2 most recent ones stay.
 	MaxReceipts int
 }
 
 // DefaultOptions returns the production settings.
-func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 7_000_000} }
+func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 40_000_000} }
 
 type auditor struct {
 	client    *client.Client
@@ -48,14 +49,23 @@ type auditor struct {
 	logger    *slog.Logger
 	tracker   *tracker
 	submitter *submitter
+	locations *locationTable
+	alarms    *alarmSet
+	// scanBudgetMutex serializes the delays of the scanners.
+	scanBudgetMutex sync.Mutex
+	// reportedEvictionCount is the value of evictedCount.
+	reportedEvictionCount uint64
 	// suspects has one queue per author, so that one ledger's flood hides no other's conflict.
 	// Those of the backfill wait in oldSuspects until that queue is empty.
-	suspects, oldSuspects [label.MaxLedgers]chan auditfeed.Claim
+	// conflicts precedes both, and holds the claims of class claimConflicting.
+	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditfeed.Claim
+	hasOverflowed                    [label.MaxLedgers]atomic.Bool
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
 
-	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount prometheus.Counter
+	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
 
+	scanPassCount      *prometheus.CounterVec
 	backfillBlockCount prometheus.Gauge
 }
 
@@ -68,17 +78,23 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 	}
 	a := &auditor{
 		client: connection, options: options, logger: logger, tracker: newTracker(options.MaxReceipts),
-		submitter:     &submitter{submitToAll: submitToAll, logger: logger},
+		submitter: &submitter{submitToAll: submitToAll, logger: logger},
+		locations: newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
 		claimCount:    newCounter("claims_total", "Exports and order outcomes checked."),
 		suspectCount:  newCounter("suspects_total", "Claims that may conflict with an earlier one."),
 		droppedCount:  newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
 		evidenceCount: newCounter("evidence_total", "Ledgers proven dishonest."),
 		alarmCount:    newCounter("alarms_total", "Receipts found live twice without evidence."),
+		evictedCount:  newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
+		scanPassCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "scan_passes_total", Help: "Complete scans of the ledger's live receipts.",
+		}, []string{"ledger"}),
 		backfillBlockCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "backfill_blocks", Help: "Blocks from before the start of the auditor that it has not checked yet.",
 		}),
 	}
 	for author := range a.suspects {
+		a.conflicts[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
 		a.suspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
 		a.oldSuspects[author] = make(chan auditfeed.Claim, maxQueuedSuspects)
 	}
@@ -99,12 +115,24 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 			f := newFollower(a, label.LedgerID(ledgerCount), factory)
 			group.Go(func() { stop(f.followLedger(running)) })
 			group.Go(func() { a.investigateAuthor(running, f.ledger) })
+			group.Go(func() { newScanner(a, f.ledger).scanLedger(running) })
 		}
+		a.reportEvictions()
 	}
 	if group.Wait(); ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(running)
+}
+
+func (a *auditor) reportEvictions() {
+	totalCount := a.tracker.countEvictedReceipts() + a.locations.countEvictedReceipts()
+	if newCount := totalCount - a.reportedEvictionCount; newCount > 0 {
+		a.reportedEvictionCount = totalCount
+		a.evictedCount.Add(float64(newCount))
+		a.logger.Warn("evicted receipts, whose second export can go undetected; raise --max-receipts",
+			"evicted_count", newCount, "max_receipts", a.options.MaxReceipts)
+	}
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) {
@@ -126,10 +154,17 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 	a.claimCount.Add(float64(claimCount))
 	a.suspectCount.Add(float64(len(suspects)))
 	for _, suspect := range suspects {
+		queue := queues[suspect.Author]
+		if suspect.class == claimConflicting {
+			queue = a.conflicts[suspect.Author]
+		}
 		select {
-		case queues[suspect.Author] <- suspect:
+		case queue <- suspect.Claim:
 		default:
 			a.droppedCount.Inc()
+			if !a.hasOverflowed[suspect.Author].Swap(true) {
+				a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", suspect.Author, "limit", maxQueuedSuspects)
+			}
 		}
 	}
 }

@@ -62,11 +62,11 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 func TestLaggingFeedIsNotSuspect(t *testing.T) {
 	versions := newTracker(10).exports
 	for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(500) {
-		if versions.addVersion(1, uint64(1000+offset), false) {
+		if versions.addVersion(1, uint64(1000+offset), 0, false) != claimNew {
 			t.Fatalf("the first export of version %d is suspect", 1000+offset)
 		}
 	}
-	if !versions.addVersion(1, 1001, false) {
+	if versions.addVersion(1, 1001, 0, false) == claimNew {
 		t.Fatal("the second export of an old version is not suspect")
 	}
 }
@@ -76,7 +76,7 @@ func TestEvictedChunkHidesNoSecondExport(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 5000 {
 		version := random.Uint64N(100 * chunkSize)
-		if !versions.addVersion(1, version, random.IntN(2) == 0) && isExported[version] {
+		if versions.addVersion(1, version, 0, random.IntN(2) == 0) == claimNew && isExported[version] {
 			t.Fatalf("the second export of version %d is not suspect", version)
 		}
 		isExported[version] = true

@@ -12,7 +12,28 @@ type versionRange struct {
 	lowestChunk, highestChunk uint64
 	// bitmap is that of highestChunk.
 	bitmap uint64
+	// firstRoute and lastRoute are those of the first and the last new version that was added.
+	firstRoute, lastRoute exportRoute
 }
+
+// exportRoute is 24 bits of an unpredictable hash of an Export's version and author, then its destination.
+type exportRoute uint32
+
+// conflictsWith reports whether one author exported one version to two destinations, and so under two orders.
+func (r exportRoute) conflictsWith(other exportRoute) bool {
+	return r != other && r>>ledgerBits == other>>ledgerBits
+}
+
+// claimClass says how a claim relates to the earlier ones.
+type claimClass uint8
+
+const (
+	claimNew claimClass = iota
+	// claimSuspect may conflict. A ledger can send any number of these without leaving evidence.
+	claimSuspect
+	// claimConflicting is evidence against its author, barring a hash collision.
+	claimConflicting
+)
 
 // exportedVersions is a set of receipt versions, at one bit each. When it has
 // evicted a receipt's old bitmap, it takes all versions in it to be exported.
@@ -23,11 +44,11 @@ type exportedVersions struct {
 
 // addVersion reports whether version of the receipt may have been added before.
 // receiptKey must be unpredictable. isOld is as for recentMap.setValue.
-func (e *exportedVersions) addVersion(receiptKey, version uint64, isOld bool) (mayBeRepeated bool) {
+func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRoute, isOld bool) claimClass {
 	chunk, bit := version/chunkSize, uint64(1)<<(version%chunkSize)
 	known, found := e.receipts.getValue(receiptKey)
 	if !found {
-		known = versionRange{lowestChunk: chunk, highestChunk: chunk}
+		known = versionRange{lowestChunk: chunk, highestChunk: chunk, firstRoute: route}
 	}
 	if chunk > known.highestChunk {
 		e.chunks.setValue(makeChunkKey(receiptKey, known.highestChunk), known.bitmap, isOld)
@@ -38,14 +59,20 @@ func (e *exportedVersions) addVersion(receiptKey, version uint64, isOld bool) (m
 		known.bitmap |= bit
 	} else {
 		key := makeChunkKey(receiptKey, chunk)
-		if bitmap, found = e.chunks.getValue(key); !found && chunk >= known.lowestChunk && e.chunks.hasDropped {
+		if bitmap, found = e.chunks.getValue(key); !found && chunk >= known.lowestChunk && e.chunks.evictedCount > 0 {
 			bitmap = ^uint64(0)
 		}
 		e.chunks.setValue(key, bitmap|bit, isOld)
 		known.lowestChunk = min(known.lowestChunk, chunk)
 	}
+	class := claimSuspect
+	if bitmap&bit == 0 {
+		class, known.lastRoute = claimNew, route
+	} else if route.conflictsWith(known.firstRoute) || route.conflictsWith(known.lastRoute) {
+		class = claimConflicting
+	}
 	e.receipts.setValue(receiptKey, known, isOld)
-	return bitmap&bit != 0
+	return class
 }
 
 func makeChunkKey(receiptKey, chunk uint64) uint64 { return receiptKey + chunk }

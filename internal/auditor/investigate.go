@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/auditfeed"
-	"github.com/tevora-clearing/tessera/internal/incident"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -26,22 +23,27 @@ const (
 // investigateAuthor examines the suspect claims of author until it is proven dishonest.
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
 	var evidence *proof.Evidence
-	for {
-		var claim auditfeed.Claim
-		oldSuspects := a.oldSuspects[author]
-		if len(a.suspects[author]) > 0 {
-			oldSuspects = nil
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case claim = <-a.suspects[author]:
-		case claim = <-oldSuspects:
-		}
+	for claim := a.takeSuspect(ctx, author); ctx.Err() == nil; claim = a.takeSuspect(ctx, author) {
 		if evidence == nil {
 			evidence = a.investigateClaim(ctx, claim)
 		}
 	}
+}
+
+// takeSuspect waits for the queued claim of author that has the highest priority, or until ctx ends.
+func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (claim auditfeed.Claim) {
+	for _, queue := range []chan auditfeed.Claim{a.conflicts[author], a.suspects[author]} {
+		if len(queue) > 0 {
+			return <-queue
+		}
+	}
+	select {
+	case <-ctx.Done():
+	case claim = <-a.conflicts[author]:
+	case claim = <-a.suspects[author]:
+	case claim = <-a.oldSuspects[author]:
+	}
+	return claim
 }
 
 func (a *auditor) investigateClaim(ctx context.Context, claim auditfeed.Claim) *proof.Evidence {
@@ -103,43 +105,11 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (e
 	return nil, slices.Min(answerCounts) > proof.MaxFaultyReplicas
 }
 
-func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) {
-	if a.submitter.submitEvidence(ctx, evidence) {
+func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) (isFirst bool) {
+	if isFirst = a.submitter.submitEvidence(ctx, evidence); isFirst {
 		description, _ := evidence.Explain(a.client.Keyring())
 		a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
 		a.evidenceCount.Inc()
 	}
-}
-
-// checkLiveCopies raises an alarm if id is ACTIVE and untainted at two ledgers.
-// Versions never repeat, so copies that two successive rounds of reads both
-// show were live at the same moment.
-func (a *auditor) checkLiveCopies(ctx context.Context, id receipt.ID) {
-	first := a.readActiveVersions(ctx, id)
-	if len(first) < 2 {
-		return
-	}
-	var controllers label.Set
-	for ledger, version := range a.readActiveVersions(ctx, id) {
-		if earlier, found := first[ledger]; found && earlier == version {
-			controllers.Add(ledger)
-		}
-	}
-	if controllers.Len() > 1 {
-		a.alarmCount.Inc()
-		a.logger.Error("alarm: a receipt is live at several ledgers and no evidence exists", "receipt", id, "controllers", controllers)
-	}
-}
-
-func (a *auditor) readActiveVersions(ctx context.Context, id receipt.ID) map[label.LedgerID]uint64 {
-	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
-	defer cancel()
-	views, errs := incident.CallLedgers(a.client.Keyring().LedgerCount(), func(ledger label.LedgerID) ([]message.ReceiptView, error) { return a.client.Read(ctx, ledger, id) })
-	versions := map[label.LedgerID]uint64{}
-	for ledger := range views {
-		if errs[ledger] == nil && views[ledger][0].Status == message.StatusActive && views[ledger][0].TaintedBy.IsEmpty() {
-			versions[label.LedgerID(ledger)] = views[ledger][0].State.Version
-		}
-	}
-	return versions
+	return isFirst
 }

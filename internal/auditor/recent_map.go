@@ -4,8 +4,8 @@ package auditor
 type recentMap[V any] struct {
 	capacity          int
 	current, previous map[uint64]V
-	// hasDropped is false while every key that was set is still present.
-	hasDropped bool
+	// evictedCount is the number of entries that were evicted, or dropped by setOldValue.
+	evictedCount uint64
 }
 
 func newRecentMap[V any](capacity int) recentMap[V] {
@@ -25,11 +25,22 @@ func (m *recentMap[V]) setValue(key uint64, value V, isOld bool) {
 		m.setOldValue(key, value)
 		return
 	}
+	delete(m.previous, key)
 	if len(m.current) >= m.capacity/2 {
-		m.current, m.previous, m.hasDropped = m.previous, m.current, len(m.previous) > 0
+		m.evictedCount += uint64(len(m.previous))
+		m.current, m.previous = m.previous, m.current
 		clear(m.current)
+		delete(m.previous, key)
 	}
 	m.current[key] = value
+}
+
+// addKey sets key to the zero value.
+func (m *recentMap[V]) addKey(key uint64) (isNew bool) {
+	var zero V
+	_, found := m.getValue(key)
+	m.setValue(key, zero, false)
+	return !found
 }
 
 func (m *recentMap[V]) setOldValue(key uint64, value V) {
@@ -38,6 +49,6 @@ func (m *recentMap[V]) setOldValue(key uint64, value V) {
 	} else if _, found = m.previous[key]; found || len(m.previous) < m.capacity/2 {
 		m.previous[key] = value
 	} else {
-		m.hasDropped = true
+		m.evictedCount++
 	}
 }

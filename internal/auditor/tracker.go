@@ -15,6 +15,12 @@ const (
 	maxTrackedBatches = 1 << 19
 )
 
+// suspect is a claim whose class is not claimNew.
+type suspect struct {
+	auditfeed.Claim
+	class claimClass
+}
+
 // tracker finds the claims that may conflict with an earlier one. It is safe for concurrent use.
 type tracker struct {
 	mutex sync.Mutex
@@ -33,38 +39,47 @@ func newTracker(maxReceipts int) *tracker {
 }
 
 // addBlock adds the claims of one block of receiver. It returns their count and those that may conflict.
-func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (int, []auditfeed.Claim, error) {
+func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
 	return t.addClaims(receiver, block, false)
 }
 
 // addOldBlock is like addBlock, for a block of the backfill.
-func (t *tracker) addOldBlock(receiver label.LedgerID, block []byte) (int, []auditfeed.Claim, error) {
+func (t *tracker) addOldBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
 	return t.addClaims(receiver, block, true)
 }
 
-func (t *tracker) addClaims(receiver label.LedgerID, block []byte, isOld bool) (claimCount int, suspects []auditfeed.Claim, err error) {
+func (t *tracker) addClaims(receiver label.LedgerID, block []byte, isOld bool) (claimCount int, suspects []suspect, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNewBatch := func(encoded []byte) bool {
-		key := maphash.Bytes(t.seed, encoded) + uint64(receiver)
-		_, found := t.batches.getValue(key)
-		t.batches.setValue(key, struct{}{}, false)
-		return !found
+		return t.batches.addKey(maphash.Bytes(t.seed, encoded) + uint64(receiver))
 	}
 	err = auditfeed.VisitClaims(block, isNewBatch, func(claim auditfeed.Claim) {
-		if claimCount++; t.addClaim(&claim, isOld) {
-			suspects = append(suspects, claim)
+		claimCount++
+		if class := t.addClaim(receiver, &claim, isOld); class != claimNew {
+			suspects = append(suspects, suspect{claim, class})
 		}
 	})
 	return claimCount, suspects, err
 }
 
-func (t *tracker) addClaim(claim *auditfeed.Claim, isOld bool) (isSuspect bool) {
+func (t *tracker) countEvictedReceipts() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.exports.receipts.evictedCount
+}
+
+func (t *tracker) addClaim(receiver label.LedgerID, claim *auditfeed.Claim, isOld bool) claimClass {
 	if claim.Kind == message.KindExport {
-		return t.exports.addVersion(maphash.Bytes(t.seed, claim.Subject.Receipt[:]), claim.Subject.Version, isOld)
+		key := maphash.Bytes(t.seed, claim.Subject.Receipt[:])
+		hash := maphash.Comparable(t.seed, [...]uint64{key, claim.Subject.Version, uint64(claim.Author)})
+		return t.exports.addVersion(key, claim.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
 	}
 	key := maphash.Bytes(t.seed, claim.Subject.Order[:]) + uint64(claim.Author)
 	previous, found := t.outcomes.getValue(key)
 	t.outcomes.setValue(key, claim.Kind, isOld)
-	return found && previous != claim.Kind
+	if found && previous != claim.Kind {
+		return claimSuspect
+	}
+	return claimNew
 }

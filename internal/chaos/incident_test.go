@@ -18,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/internal/incident"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // startScript starts three honest ledgers and one that can lie.
@@ -54,7 +55,22 @@ func TestAuditorRaisesAlarmForReceiptThatIsLiveTwice(t *testing.T) {
 	s.transferReceipt(issued, firstBuyer)
 	issued.Controller = s.liar
 	s.forgeTransfer(s.signTransfer(issued, secondBuyer))
-	alarm := regexp.MustCompile("alarm: .*" + issued.ID.String())
+	waitForAlarms(t, cluster, &s, issued.ID)
+}
+
+// The two Exports have different versions, so neither claim is suspect.
+func TestAuditorRaisesAlarmForIssuerCopyAtUnreachedVersion(t *testing.T) {
+	cluster, s := startScript(t)
+	issued := s.issueReceipt(s.liar)
+	s.transferReceipt(issued, firstBuyer)
+	issued.Version += 1000
+	s.forgeTransfer(s.signTransfer(issued, secondBuyer))
+	waitForAlarms(t, cluster, &s, issued.ID)
+}
+
+func waitForAlarms(t *testing.T, cluster *Cluster, s *lieScript, id receipt.ID) {
+	t.Helper()
+	alarm := regexp.MustCompile("alarm: .*" + id.String())
 	for _, auditor := range cluster.ListAuditors() {
 		var content []byte
 		for s.err == nil && !alarm.Match(content) {
