@@ -39,8 +39,16 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
   was wrong too: one gap, which any same-ledger transfer leaves, hid every second export below the window.
 - Bitmaps that leave the window now go to a second table of 4 million entries. An evicted bitmap counts as full, so eviction causes a
   needless investigation and not a miss. A list of gaps was the alternative; a backfill makes one for almost every version.
-- Not solved: a dishonest issuer's copy at a version that the real receipt has not reached is no evidence, and looks like the
-  export that follows a `Return`. Telling them apart needs the order ID in each claim. Only `reconcile` shows it.
+- A dishonest issuer's copy at a version that the real receipt has not reached is no evidence, and looks like the
+  export that follows a `Return`. Telling them apart needs the order ID in each claim. So the auditor also scans live receipts, which
+  depends on no claim. Checking every ID seen at a new ledger would mean reading nearly all of them under load. It checks only an ID whose
+  location changed without a higher version: an honest transfer never does that, and scans that alternate between two copies must.
+  Two rounds of quorum reads precede an alarm, so lag costs only reads. Not solved: a copy that gets a new ID before the scan reaches it.
+- A liar can fill its suspect queue without evidence by repeating one `Export`, and a longer queue does not help at one investigation a
+  second. One version from one author to two destinations is always evidence, so it has its own queue. Recognizing it costs 8 bytes per
+  receipt for the first and last version; the versions between them rely on the ordinary queue and the scan.
+- With 20 million receipts, the heap was 1,538 MiB for exports and 578 MiB for locations, and 4,230 MiB with both generations of both
+  tables allocated. An insertion took 0.9 to 1.3 µs of CPU while the tables grew (one run, on a busy machine).
 - Following one replica lets it hide a claim; the union of two lets one invent claims and flood the investigations. A block counts
   when two replicas agree on it.
 - A start 256 blocks in the past missed a double spend across a restart (`TestRestartedAuditorFindsIssuerDoubleSpend`). A checkpoint
