@@ -1,6 +1,7 @@
 package consensus
 
 // largeFrameBytes is the size from which a repeated frame can congest a link.
+// In a slow start, a quarter of the congestion window can.
 const largeFrameBytes = 64 << 10
 
 // transferState tracks the large frames between the replica and one peer. A timer
@@ -30,7 +31,7 @@ func (c *Core) sendProbe(to uint8) {
 
 func (c *Core) sendProposal(to uint8) {
 	transfer := &c.peers[to].transfer
-	transfer.isProposalInFlight = len(c.round.proposalFrame) >= largeFrameBytes
+	transfer.isProposalInFlight = len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)
 	if transfer.isProposalInFlight {
 		transfer.renewProbe()
 	}

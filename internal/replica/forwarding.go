@@ -105,8 +105,14 @@ func (r *Replica) restartForwards() {
 
 func (r *Replica) maybeRepeatForwards() {
 	r.forwardRequests()
-	if window := r.getForwardWindow(); !r.core.IsLeader() && len(window) > 0 && r.now.Sub(window[0].forwardedAt).Abs() >= repeatInterval {
-		r.sendToLeader(selectPrefix(window, min(repeatBytes, r.core.CongestionWindow()/repeatsPerWindow), (*pooledRequest).getSize))
+	window := r.getForwardWindow()
+	if r.core.IsLeader() || len(window) == 0 {
+		return
+	}
+	maxBytes := min(repeatBytes, r.core.CongestionWindow()/repeatsPerWindow)
+	// A request above maxBytes is repeated less often.
+	if interval := repeatInterval * time.Duration(max(window[0].getSize()/maxBytes, 1)); r.now.Sub(window[0].forwardedAt).Abs() >= interval {
+		r.sendToLeader(selectPrefix(window, maxBytes, (*pooledRequest).getSize))
 	}
 }
 

@@ -67,6 +67,7 @@ func TestBacklogs(t *testing.T) {
 		remove()
 		s.expectSlowDrain(isDrained)
 	})
+	runWithLeader(t, "congested_links/locked_block", 1, 0, runLockedBlockOnCongestedLinks)
 	for _, bytesPerSecond := range []int{linkBytesPerSecond, linkBytesPerSecond / 5} {
 		runWithLeader(t, fmt.Sprint("catch_up/", bytesPerSecond), 1, 0, func(s scenario) { runCatchUp(s, bytesPerSecond) })
 	}
@@ -205,6 +206,17 @@ func runLargeProposal(s scenario) {
 	s.Schedule(300*time.Millisecond, s.DropPackets(isProposal))
 	s.submitPadding(proposalBytes/4, s.Nodes[0])
 	s.expectDrain(3*time.Second, 0, s.hasEmptyPools)
+}
+
+// runLockedBlockOnCongestedLinks proposes a block that cannot shrink. A second copy would delay its lock past the timeout.
+func runLockedBlockOnCongestedLinks(s scenario) {
+	remove := s.DropPackets(carries[*consensus.Vote])
+	s.submitPadding(48<<10, s.Nodes[0])
+	s.RunFor(10 * time.Second)
+	s.LimitBandwidth(10_000, matchAll)
+	s.RunFor(10 * time.Second)
+	remove()
+	s.expect(s.RunUntil(time.Minute, func() bool { return s.Height(issuer) > 0 }), "expected the locked block to commit")
 }
 
 // runCatchUp restarts a follower that has missed 8 s of a load of 40% of a link's bandwidth.
