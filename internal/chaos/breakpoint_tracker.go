@@ -29,6 +29,9 @@ type blockTracker struct {
 	// syncedHeight is that of the last synced block, which a follower may sync before it executes it.
 	syncedHeight   uint64
 	hasCertificate bool
+	// isSilent is set once this leader has reached a phase that a quorum must not reach. It then
+	// sends its peers nothing, so they can complete only one more view change.
+	isSilent bool
 }
 
 func (t *blockTracker) isTarget() bool { return t.ownLedger == t.Ledger }
@@ -118,6 +121,10 @@ func (t *blockTracker) filterIncomingFrame(frame []byte) bool {
 		delivery, err := proof.ParseDelivery(frame[1:])
 		return err != nil || t.filterDelivery(delivery)
 	}
+	if frame[0] == replica.FrameDetection {
+		// The receivers' heads would give the followers the certificate.
+		return !t.isTarget() || t.Phase != phaseLeaderDelivered
+	}
 	switch t.parseRoundFrame(frame).(type) {
 	case *consensus.Prepare:
 		return t.Phase != phaseProposed
@@ -134,14 +141,12 @@ func (t *blockTracker) filterOutgoingFrame(to proof.ReplicaID, frame []byte) boo
 	}
 	switch t.parseRoundFrame(frame).(type) {
 	case *consensus.Lock:
-		if t.Phase == phaseLeaderSynced {
-			return false
-		}
+		t.isSilent = t.isSilent || t.Phase == phaseLeaderSynced
 	case *consensus.Commit:
 		t.hasCertificate = true
+		t.isSilent = t.isSilent || t.Phase == phaseCertified || t.Phase == phaseLeaderDelivered
 	}
-	// Most kinds of frame can carry the certificate.
-	return !t.hasCertificate || (t.Phase != phaseCertified && t.Phase != phaseLeaderDelivered)
+	return !t.isSilent
 }
 
 // mayDiscloseResults reports whether the replica may send to clients and other ledgers.

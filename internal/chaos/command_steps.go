@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type stepReport struct {
 func newStepsCommand(env *environment) *cobra.Command {
 	var pattern regexp.Regexp
 	var clusterCount uint8
+	var holdTime time.Duration
 	var isListing bool
 	command := &cobra.Command{
 		Use:   "steps [--match REGEXP]",
@@ -47,7 +49,7 @@ func newStepsCommand(env *environment) *cobra.Command {
 			"merge, and check that each receipt has one controller. A case is named SCENARIO/ROLE/BLOCK/PHASE/FAULT/OUTAGE.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cases := slices.DeleteFunc(listStepCases(), func(current stepCase) bool { return !pattern.MatchString(current.String()) })
+			cases := slices.DeleteFunc(listStepCases(holdTime), func(current stepCase) bool { return !pattern.MatchString(current.String()) })
 			switch {
 			case len(cases) == 0:
 				return fmt.Errorf("--match is %q, which selects no case; --list prints the names", &pattern)
@@ -66,6 +68,7 @@ func newStepsCommand(env *environment) *cobra.Command {
 	flags := command.Flags()
 	flags.TextVar(&pattern, "match", regexp.MustCompile(""), "run only the cases whose name matches this regular expression")
 	flags.Uint8Var(&clusterCount, "parallel", 2, "number of networks that run cases at the same time")
+	flags.DurationVar(&holdTime, "hold", 0, "keep each block in its phase for this long before the fault; over 1s adds view changes")
 	flags.BoolVar(&isListing, "list", false, "print the names of the cases and run none")
 	return command
 }

@@ -147,6 +147,9 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 	if err := r.runToBreakpoint(ctx, point); err != nil {
 		return err
 	}
+	if err := sleepUntil(ctx, time.Now().Add(r.holdTime)); err != nil {
+		return err
+	}
 	endFault, err := r.injectFault(ctx, Fault{Kind: r.fault, Target: selectLedger(point.Ledger)})
 	if err != nil {
 		return err

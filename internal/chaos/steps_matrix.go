@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -132,6 +133,8 @@ type stepCase struct {
 	fault    Kind
 	// isLong makes the outage last longer than the order's lifetime.
 	isLong bool
+	// holdTime is how long the block stays in its phase before the fault.
+	holdTime time.Duration
 }
 
 // String returns SCENARIO/ROLE/BLOCK/PHASE/FAULT/OUTAGE.
@@ -143,12 +146,12 @@ func (c stepCase) String() string {
 	return fmt.Sprintf("%s/%s/%s/%s/%s/%s", c.scenario.name, roleNames[c.block.ledger], c.block.name, c.phase, c.fault, outage)
 }
 
-func listStepCases() (cases []stepCase) {
+func listStepCases(holdTime time.Duration) (cases []stepCase) {
 	for index := range stepScenarios {
 		scenario := &stepScenarios[index]
 		addStep := func(block protocolBlock, current phase) {
 			for _, fault := range []Kind{Kill, Partition} {
-				cases = append(cases, stepCase{scenario, block, current, fault, false}, stepCase{scenario, block, current, fault, true})
+				cases = append(cases, stepCase{scenario, block, current, fault, false, holdTime}, stepCase{scenario, block, current, fault, true, holdTime})
 			}
 		}
 		if scenario.refusal == noRefusal {

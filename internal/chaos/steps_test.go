@@ -14,9 +14,6 @@ import (
 
 // TestSteps runs cases that together have every scenario, role, phase, fault and outage of "tessera-chaos steps".
 func TestSteps(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts replica processes")
-	}
 	t.Parallel()
 	for name, cases := range map[string][]string{
 		"source": {
@@ -39,17 +36,30 @@ func TestSteps(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var stdout bytes.Buffer
-			pattern := "^(" + strings.Join(cases, "|") + ")$"
-			exitCode := Main(t.Context(), []string{"steps", "--match", pattern, "--json", "--dir", t.TempDir()}, &stdout, t.Output())
-			var report stepReport
-			if err := json.Unmarshal(stdout.Bytes(), &report); err != nil || exitCode != 0 || report.ReachedCount != len(cases) ||
-				report.SavedCount == 0 || report.RefusedCount == 0 {
-				t.Fatalf("exit code is %d with output %s, expected %d reached steps and both outcomes", exitCode, &stdout, len(cases))
+			if report := runSteps(t, cases); report.SavedCount == 0 || report.RefusedCount == 0 {
+				t.Fatalf("%d orders were saved and %d refused, expected both outcomes", report.SavedCount, report.RefusedCount)
 			}
 		})
 	}
+}
+
+// The hold time covers two view changes and several rounds of head comparison.
+func TestBreakpointHoldsOnASlowMachine(t *testing.T) {
+	runSteps(t, []string{"transfer/source/order/leader_synced/kill/short", "transfer/source/order/leader_delivered/kill/short"}, "--hold", "5s")
+}
+
+func runSteps(t *testing.T, cases []string, flags ...string) (report stepReport) {
+	if testing.Short() {
+		t.Skip("starts replica processes")
+	}
+	t.Parallel()
+	var stdout bytes.Buffer
+	arguments := []string{"steps", "--match", "^(" + strings.Join(cases, "|") + ")$", "--json", "--dir", t.TempDir()}
+	exitCode := Main(t.Context(), append(arguments, flags...), &stdout, t.Output())
+	if err := json.Unmarshal(stdout.Bytes(), &report); err != nil || exitCode != 0 || report.ReachedCount != len(cases) {
+		t.Fatalf("exit code is %d with output %s, expected %d reached steps", exitCode, &stdout, len(cases))
+	}
+	return report
 }
 
 func TestStepsCatchPlantedBugs(t *testing.T) {
