@@ -58,3 +58,25 @@ The 5.75 s is from an earlier form of the scenario, with other requests of the s
 On 32 cores near saturation, honest leaders were replaced in 4 of 6 runs, while followers held 1 to 12 requests. A follower pooled
 the retry of a merge whose request was committed but whose settlement was only executed. No block would have that request again.
 The defect was older, and full blocks had postponed its timeout. Admission now compares the height of the request itself.
+
+## Slow start
+
+Slow-link seed 656 had no commit for 47 s. It ended under a lying leader, but the honest ones failed too: their blocks of 153 to 170 KB
+took over 5 s at 30 KB/s, longer than the clock tolerance. Each view proposed and forwarded the same backlog again.
+
+| Option | Verdict |
+|---|---|
+| Let the clock tolerance and the view timeout grow without a limit | Not built. Deadlines depend on the first, and a liar's delay on the second. |
+| Full blocks again after any commit | Not built. A liar's empty blocks would restore them. |
+| A congestion window that grows with the committed payload | Chosen. It applies only after a view without a commit. |
+
+| Scenario | Without | With |
+|---|---|---|
+| 1 MiB of requests at 50 KB/s | nothing committed in 2 minutes | 107 s, 13 view changes |
+| 1.2 MB of deliveries at 150 KB/s | nothing committed in 2 minutes | 8.3 s |
+
+The first takes five times as long as its link needs. The first views fill the links, and later ones still time out as blocks grow.
+
+In a temporary simulator with 12 KB/s links and only crawling liars, 99 of 437 seeds failed, and 7 of 500 with the window. In the one
+that we traced, a locked block of 55 KB was below the size that is probed before a repeat, so its copies filled the link. With that size tied
+to the window, none of the 500 failed, nor of 1,000 others. The scripted test for it also showed that one large request was repeated every 500 ms at any window.

@@ -29,8 +29,31 @@ the peer that never heard of the replica outvote a slow recorder (script `recrea
 
 ## What remains
 
-- A replica that starts after the first block waits while one peer is silent. Recovery had the same need.
-- Before the first certificate, two denials suffice. That needs a liar and an honest peer that has seen neither a block nor the
-  replica. Before, it was enough that two peers had seen no block.
+- A replica that starts after the first block waits while one peer neither answers nor votes. Recovery had the same need.
+- Before the first certificate, two denials suffice. We first claimed that signing twice then needs a liar. An independent check
+  disproved it: 0, 1 and 2 commit a block, 0 and 1 are recreated without `--rejoin`, 2 is cut off and 3 starts for the first time.
+  Replica 0 signs a second block 1, as it does in the release. The three cannot distinguish this from a new ledger.
 - New: a recreated disk, a second lost disk and a liar, with a fourth replica that never heard from the first. Before, that halted.
   It is indistinguishable from the late start that must not halt.
+
+## False records
+
+Slow-link seed 601 halted: one inverted bit in a liar's status announced a join that had not happened. Another replica then
+lost its disk, and the liar, restarted as an honest replica, could not get its third denial.
+
+A temporary simulator that cut off replicas from their first start, and drew mostly disk faults, found three more causes.
+
+| Cause | Change | Biased seeds that failed afterwards |
+|---|---|---|
+| | None | 5 of 1,500 |
+| A corrupt status | The set of unjoined replicas travels with its complement | 9 of 7,000 |
+| A recovery marked all peers as joined, although the replica's second process had cast the third vote | Only the signers are marked | measured with the next row |
+| A liar voted, but never answered the late replica | That replica also asks for a block with its nonce | 1 of 14,000; 1 of 5,000 on slow links |
+
+The complement stops corruption, not intent. A deliberate false announcement to one peer, and then a lost disk, gives the same
+answers as a recreated disk whose second recorder lies that it is recovering. Joining on those answers could fork, so the ledger halts.
+Letting the replica sign only as the leader would end that halt, but could fork with two lost disks and a liar; it was not built.
+
+The last two failures are not fixed. Full disks kept a key change's certificate off every honest disk, but the operator had seen
+the new epoch and restarted a replica with its new key. Another replica was recovering, so two old keys remained to certify the
+block again. The documentation now says to wait for the replica's own report. A fix needs a replica that holds both keys.
