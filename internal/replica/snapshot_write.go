@@ -19,8 +19,9 @@ const (
 	writeDurationDivisor = 3
 	// stepIntervalDivisor gives the time between two steps.
 	stepIntervalDivisor = 300
-	// replicaDelayDivisor gives the time between the starts of two replicas.
-	replicaDelayDivisor = 60
+	// replicaDelayDivisor gives the time between the starts of two replicas, and so
+	// between their deletions of old files, which can stall a shared disk.
+	replicaDelayDivisor = 15
 )
 
 // maxChunksPerTask bounds a background task, which a shutdown waits for.
