@@ -104,19 +104,34 @@ func (l *Ledger) CountReadyReplicas() (count int) {
 
 // FindLatestReplica returns the reachable replica with the greatest height.
 func (l *Ledger) FindLatestReplica() (latest Replica, found bool) {
-	reachable := slices.DeleteFunc(slices.Clone(l.Replicas[:]), func(replica Replica) bool { return !replica.Reachable })
+	reachable := l.listReachableReplicas()
 	if len(reachable) == 0 {
 		return Replica{}, false
 	}
-	return slices.MaxFunc(reachable, func(a, b Replica) int { return cmp.Compare(a.Height, b.Height) }), true
+	return reachable[0], true
 }
 
+// listReachableReplicas orders them by descending height.
+func (l *Ledger) listReachableReplicas() []Replica {
+	reachable := slices.DeleteFunc(slices.Clone(l.Replicas[:]), func(replica Replica) bool { return !replica.Reachable })
+	slices.SortStableFunc(reachable, func(a, b Replica) int { return cmp.Compare(b.Height, a.Height) })
+	return reachable
+}
+
+// collectBacklog asks the replicas in turn, because a starting or recovering one does not answer.
 func (l *Ledger) collectBacklog(ctx context.Context, connection *client.Client, minAge time.Duration) error {
-	latest, found := l.FindLatestReplica()
-	if !found {
-		return fmt.Errorf("no replica of ledger %d is reachable", l.Ledger)
+	var firstError error
+	for _, replica := range l.listReachableReplicas() {
+		err := l.queryBacklog(ctx, connection, proof.ReplicaID{Ledger: l.Ledger, Index: replica.Index}, minAge)
+		if err == nil {
+			return nil
+		}
+		firstError = cmp.Or(firstError, err)
 	}
-	source := proof.ReplicaID{Ledger: l.Ledger, Index: latest.Index}
+	return cmp.Or(firstError, fmt.Errorf("no replica of ledger %d is reachable", l.Ledger))
+}
+
+func (l *Ledger) queryBacklog(ctx context.Context, connection *client.Client, source proof.ReplicaID, minAge time.Duration) error {
 	backlog, err := queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
 	if err != nil {
 		return err
