@@ -13,7 +13,7 @@ const (
 	// so that a machine short of CPU spends it on requests and not on blocks.
 	intervalPerOverhead = 16
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
-	overheadPayloadBytes = 128 << 10
+	overheadPayloadBytes = 64 << 10
 )
 
 // pacer is the leader's token bucket for proposals. A block has a fixed cost
