@@ -133,7 +133,8 @@ func (c *comparison) prepareBinary(ctx context.Context) error {
 // failed, and then bisects. It returns 0 if no rate of at least minRate passes.
 func findHighestRate(rate int, runTrial func(rate int) (bool, error)) (int, error) {
 	passingRate, failingRate := 0, 0
-	for step := 1 + 2*rateResolution; rate >= minRate; step += rateResolution {
+	// The first step is within the resolution, so a good start rate needs two trials.
+	for step := 1 + 0.95*rateResolution; rate >= minRate; step += rateResolution {
 		switch hasPassed, err := runTrial(rate); {
 		case err != nil:
 			return 0, err
