@@ -95,6 +95,60 @@ holdings and feed, and a revoked certificate was refused. With fix 3, a network 
 | A dishonest ledger's replica may exit on its own fork. | As strict for honest ledgers, and only that error is excused. |
 | The simulator loses no disk until all four replicas have joined. | **Narrower.** With the earlier rule put back, 14 of 1,000 seeds halt, and none gives a wrong answer. A replica that first starts late now counts as a lost disk, so one real loss in that window needs a rebuild. That buys safety for a recreated disk, and `docs/guarantees.md` states the limit. |
 
+## The third pass
+
+A third checker listed the promises of the documents before reading the tool. The tool lacked the command line, the gateway, listings and
+histories of moving receipts, feeds, reconciliation, proofs, order terms, transient disputes, the time from which a taint must show, and
+first starts. It now has 17 rules. Each of 43 altered records fails the check that it aims at, and seven bugs planted in production code
+are caught on real processes. The new ones are a listing without events, a history without sources, a feed that repeats a block and an
+ignored idempotency key.
+
+| Flags | Calls | Result |
+|---|---|---|
+| 5 ledgers, `every_fault.jsonl -late-start -double-spend` | 33,794 | 1,697 violations from two errors of the checker: a repeated outcome may add a taint, and `reconcile` exits with 1 on the liar's copy. |
+| 5 ledgers, 70 s, `-seed 1 -double-spend` | 32,837 | passed |
+| the same with `-seed 2 -manual-endorsement` and no liar | 22,203 | passed |
+| the same with `-seed 3 -rate 1000 -retention-size 8MiB`, default policy | 46,864 | 43 `progress` violations: the checker did not read the order ID from a `pruned` error. See the limit below. |
+| 4 ledgers, `every_fault.jsonl -rate 1500 -retention-size 8MiB` | 31,928 | passed, with 56 snapshots written and 33 loaded |
+| the same with `catch_up.jsonl` | 35,338 | passed, with one state transfer |
+| 40 ledgers on 32 cores, `every_fault.jsonl -late-start -double-spend -workers 96 -rate 2000`, at 381e9b0 | 142,542 | passed, beside 127,050 saved orders of the background load |
+
+| | Defect | Found by | Fix |
+|---|---|---|---|
+| 15 | `holdings` and `exposure` could list an ID twice among honest ledgers. The receipt left the selection and returned in three hops, between the reads of two ledgers' events. | reading, then a test; no run hit it | A new duplicate causes one more round of events. |
+| 16 | The documents said that a recreated disk signs twice only with a liar. Two recreated disks and a replica that never ran do so without one, in the first release too. | a script | The documents. The case is indistinguishable from a new ledger. |
+| 17 | The documents said that an older binary halts on an upgraded ledger. It opened a snapshot of rules version 1, and replayed five blocks before it halted. | a rolling upgrade | The documents. |
+
+A limit showed too: with under two hours of archive, a gateway's retry of an expired order can end as `pruned` and never as `REFUSED`.
+Only the client that built the order knows a height from before it, and the idempotency file does not store that height.
+
+### Attempts that found nothing
+
+| Target | Method | Size |
+|---|---|---|
+| Ed25519 verifiers | IFMA, AVX2 and the library against a separate ZIP-215 implementation, with extreme scalars and encodings, batches of up to 512 and long-lived key caches | 1,095,386 signatures each |
+| Signer and arithmetic | The existing fuzz tests, 150 s each | 356,884 signatures; 2.5 million arithmetic cases |
+| Fast paths | Mutated and misrouted messages, against the general path and the first release's code | 2,428,929 blocks with equal digests |
+| First start | A liar's random join records with crashes, with an empty disk, and with a recreated disk | 1,500 seeds each. A planted join on one denial fails 32. |
+| Execution during a sync | This check under the race detector, with the thresholds for parallel work lowered to 2 KiB and 4 messages | 3,006 calls |
+| Rules upgrade | Under 1,000 transfers/s of the released client: one ledger upgraded replica by replica, one left mixed, one left old | 78,036 saved orders |
+
+`FuzzVerify` made only 191 executions in its 150 s, so the seeded comparison replaced it. My first liar omitted its certificate but kept
+its height. A replica answers each such status with a probe, and the liar's two processes doubled them without end.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The simulator loses disks during first starts again. | Restored: the rule and its monitor equal those before 1341196, and one check is new. |
+| Random seeds reject any dispute; taint during a flood is due in 2 s, not 5; padding no longer postpones the censorship timeout. | Stricter. |
+| The lie scripts and the demo use `ReadClaims`. | As strict. `Read` would now add the client's own evidence. |
+| Bandwidth limit, chunked final reads, the liar's queue of withheld messages, patterns of planted bugs | As strict: the same parameters, and the same bugs. |
+| A step's leader falls silent, and ignores other ledgers' heads. | As strict: a case still fails unless the records show its phase. |
+| `normal_case` has three more syncs at the first start, `late_first_start` one more empty block, and a lease pins more of the log. | New behaviour, asserted as exactly as the old. |
+| `withheld_statement` waits 64 s for a dispute, not 4. | **A weaker promise**, tested as exactly: a liar that silences its channel delays a dispute to 60 s. In exchange, a backlog causes none. |
+| A status carries the complement of its unjoined set. | No test changed, but the simulator's liar inverts single bits and so can no longer lie about that set. `TestFalseJoinRecords` does. |
+
 ## Left as limits
 
 A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
