@@ -48,3 +48,9 @@ unaffected (p99 315 to 479 ms), which points to a backlog at a busy ledger and n
 
 Unanswered. With 45,000/s offered for 12 s, 12 machines saved 39,235/s at p99 1.8 s. The same trace on 4 machines produced no
 report within its 60 s limit, and its logs were not kept.
+
+## Second round: the same three questions
+
+Each of the three answers above is a miss, weak or absent, and each rests on one run. Three runs of each need three copies of the
+15 machines, at the same cost in machine time as one copy used three times. The busiest site's machines get 6 cores, because they
+use 2.3 on average, tunnels included, and more during snapshots. The power loss uses `buffered_io`, so that it can reveal a missing sync.
