@@ -2,15 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 // feedTimeout is how long one page of a feed waits for a ledger.
@@ -92,31 +89,4 @@ func (c *Client) GetFeedEnd(ctx context.Context, ledgers label.Set) (FeedCursor,
 		cursor[response.ledger] = response.value
 	}
 	return cursor, nil
-}
-
-// getQuorumHeight returns a height that an honest replica has committed, and that no
-// block certified before the call exceeds: f+1 replicas have reached it, and it is
-// at least the first answers of a quorum, which includes an honest voter of each block.
-func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, quorumHeightTimeout)
-	defer cancel()
-	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
-		var claimedHeight uint64
-		if err := json.Unmarshal(answer, &claimedHeight); err != nil {
-			return err
-		}
-		if _, hasAnswered := firstHeights[replicaIndex]; !hasAnswered {
-			firstHeights[replicaIndex] = claimedHeight
-		}
-		if lastHeights[replicaIndex] = claimedHeight; len(lastHeights) < proof.QuorumSize {
-			return errTooFewAnswers
-		}
-		height = slices.Sorted(maps.Values(lastHeights))[len(lastHeights)-1-proof.MaxFaultyReplicas]
-		if height < slices.Sorted(maps.Values(firstHeights))[proof.QuorumSize-1] {
-			return errTooFewAnswers
-		}
-		return nil
-	})
-	return height, err
 }

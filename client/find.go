@@ -191,26 +191,3 @@ func (c *Client) followReceipt(ctx context.Context, found Receipt, reachable lab
 	}
 	return found, nil
 }
-
-type ledgerResponse[T any] struct {
-	ledger label.LedgerID
-	value  T
-	err    error
-}
-
-func callAllLedgers[T any](c *Client, call func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
-	return callLedgers(label.NewRangeSet(c.keyring.LedgerCount()), call)
-}
-
-// callLedgers runs call for each of ledgers concurrently. The capacity of the
-// result is the number of responses.
-func callLedgers[T any](ledgers label.Set, call func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
-	responses := make(chan ledgerResponse[T], ledgers.Len())
-	for ledger := range ledgers.All() {
-		go func() {
-			value, err := call(ledger)
-			responses <- ledgerResponse[T]{ledger, value, err}
-		}()
-	}
-	return responses
-}

@@ -312,12 +312,3 @@ func ParseEvent(encoded []byte) (Event, error) {
 	event.Decode(&reader)
 	return event, reader.Finish()
 }
-
-// PeekOutcome returns the kind and request ID of an encoded outcome event
-// without decoding the rest. It reports false for a history event.
-func PeekOutcome(encoded []byte) (kind EventKind, id receipt.OrderID, isOutcome bool) {
-	if len(encoded) <= len(id) || !EventKind(encoded[0]).IsOutcome() {
-		return 0, id, false
-	}
-	return EventKind(encoded[0]), receipt.OrderID(encoded[1:]), true
-}

@@ -58,14 +58,6 @@ func (k Kind) String() string {
 // IsStatement reports whether messages of kind k consume and produce digests.
 func (k Kind) IsStatement() bool { return k >= KindExport && k <= KindRestore }
 
-// PeekKind returns the kind of an encoded message, or 0 if encoded is empty.
-func PeekKind(encoded []byte) Kind {
-	if len(encoded) == 0 {
-		return 0
-	}
-	return Kind(encoded[0])
-}
-
 // Message is one message on a channel between two ledgers.
 type Message struct {
 	Kind Kind

@@ -22,3 +22,20 @@ func PeekDestination(encoded []byte) (destination label.LedgerID, isOrder bool) 
 	header.Decode(&reader)
 	return header.Destination, reader.Err() == nil
 }
+
+// PeekOutcome returns the kind and request ID of an encoded outcome event
+// without decoding the rest. It reports false for a history event.
+func PeekOutcome(encoded []byte) (kind EventKind, id receipt.OrderID, isOutcome bool) {
+	if len(encoded) <= len(id) || !EventKind(encoded[0]).IsOutcome() {
+		return 0, id, false
+	}
+	return EventKind(encoded[0]), receipt.OrderID(encoded[1:]), true
+}
+
+// PeekKind returns the kind of an encoded message, or 0 if encoded is empty.
+func PeekKind(encoded []byte) Kind {
+	if len(encoded) == 0 {
+		return 0
+	}
+	return Kind(encoded[0])
+}

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,6 +44,16 @@ type Warrant struct {
 // Details returns the number and attributes of w.
 func (w *Warrant) Details() WarrantDetails {
 	return WarrantDetails{Number: w.Number, Attributes: w.Attributes}
+}
+
+// Digest covers every field of w.
+func (w *Warrant) Digest() receipt.Digest {
+	buffer := codec.AppendString(append(make([]byte, 0, 256), "tessera/warrant-contents"...), w.Number)
+	buffer = append(binary.AppendUvarint(codec.AppendString(buffer, w.Kind), w.Quantity), w.Owner[:]...)
+	for _, attribute := range w.Attributes {
+		buffer = codec.AppendString(codec.AppendString(buffer, attribute.Name), attribute.Value)
+	}
+	return sha256.Sum256(buffer)
 }
 
 // Validate checks w against the limits of an Issue request.

@@ -164,6 +164,11 @@ func (o *Order) HasItemType(itemType ItemType) bool {
 	return false
 }
 
+// IsSingleTransfer reports whether o has exactly one item, a Transfer of one input.
+func (o *Order) IsSingleTransfer() bool {
+	return len(o.Items) == 1 && o.Items[0].Type == Transfer && len(o.Items[0].Inputs) == 1
+}
+
 func (o *Order) allowsFastMode() bool {
 	return o.IsSingleTransfer() || !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
 }

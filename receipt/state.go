@@ -89,6 +89,11 @@ func (s *State) Digest() Digest {
 
 func (s *State) appendHashInput(buffer []byte) []byte { return s.AppendTo(append(buffer, stateTag...)) }
 
+// HashEncodedState returns the Digest of the state whose canonical encoding is encoded.
+func HashEncodedState(encoded []byte) Digest {
+	return hashing.Sum256(append(append(make([]byte, 0, hashBufferSize), stateTag...), encoded...))
+}
+
 // AsInput returns the order input that s matches.
 func (s *State) AsInput() Input {
 	return Input{Source: s.Controller, ID: s.ID, Digest: s.Digest(), Owner: s.Owner}

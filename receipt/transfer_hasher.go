@@ -6,11 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/merkle"
 )
 
-// IsSingleTransfer reports whether o has exactly one item, a Transfer of one input.
-func (o *Order) IsSingleTransfer() bool {
-	return len(o.Items) == 1 && o.Items[0].Type == Transfer && len(o.Items[0].Inputs) == 1
-}
-
 // TransferDigests are the hashes of an order with a single transfer.
 type TransferDigests struct {
 	OrderID OrderID

@@ -111,33 +111,3 @@ func (e *Endpoint) ListPeerHeights() []uint64 {
 	}
 	return heights
 }
-
-// Backlog describes the channels with one peer.
-type Backlog struct {
-	Peer label.LedgerID `json:"peer"`
-	// OutboxBatches and OutboxBytes were sent to Peer and not acknowledged.
-	OutboxBatches uint64 `json:"outbox_batches"`
-	OutboxBytes   uint64 `json:"outbox_bytes"`
-	// WaitingSince is when the outbox last shrank or ceased to be empty.
-	WaitingSince receipt.Timestamp `json:"waiting_since"`
-	// InboxDeliveries were received by this replica and not committed.
-	InboxDeliveries int `json:"inbox_deliveries"`
-}
-
-// Backlogs returns the peers whose outbox or inbox is not empty.
-func (e *Endpoint) Backlogs() (backlogs []Backlog) {
-	for index := range max(len(e.peers), len(e.queues)) {
-		peer := e.getPeer(label.LedgerID(index))
-		backlog := Backlog{
-			Peer: label.LedgerID(index), WaitingSince: peer.waitingSince,
-			OutboxBatches: peer.sentCount - peer.acknowledgedCount, OutboxBytes: peer.sentBytes - peer.acknowledgedBytes,
-		}
-		if index < len(e.queues) {
-			backlog.InboxDeliveries = len(e.queues[index].entries)
-		}
-		if backlog.OutboxBatches > 0 || backlog.InboxDeliveries > 0 {
-			backlogs = append(backlogs, backlog)
-		}
-	}
-	return backlogs
-}

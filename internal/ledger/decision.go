@@ -72,6 +72,12 @@ func (l *Ledger) FindDecision(id receipt.OrderID) (height uint64, state Decision
 	return found.height, found.state
 }
 
+// FindRequestHeight returns the height of the block that had the request as an
+// input, or 0. The destination's decision on an order can be in a later block.
+func (l *Ledger) FindRequestHeight(id receipt.OrderID) uint64 {
+	return getDecision(l.requestDecisions, &id).height
+}
+
 // CheckRequest returns why a block with time now would drop request without an
 // event, or nil if it would decide it.
 func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) error {

@@ -55,7 +55,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"confirm_ignores_digest", "", unsound, "confirmation.go", " && holder.transit == m.Transit", ""},
 		{"registry_keeps_consumed_digest", "", unsound + "|has records", "registry.go", "l.registry.Delete(step.", "hasKey(l.registry, step."},
 		{"issuer_skips_signatures", "", unsound, "prepare_batch.go", "p.addExportSignatures(&work.signatures, m, len(arena.summaries))", ""},
-		{"relay_skips_signatures", "theft", unsound, "prepare_request.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
+		{"relay_skips_signatures", "theft", unsound, "prepare_payload.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
 		{"restore_is_never_disputed", "", unsound, "dispute.go", "!step.producesTransit()", "step.kind == message.KindSettle"},
 		{"tombstone_is_ignored", "", "exported twice", "settle.go", "found && retired.version >= state.Version", "found && retired.version == 1<<62"},
 		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},

@@ -158,32 +158,3 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 	}
 	return nil
 }
-
-// openPayload decodes the payload of body and, with verify, checks its signatures.
-func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
-	switch body.Kind {
-	case message.RequestUpdateManifest:
-		if body.manifest, err = proof.ParseManifest(body.Payload); err != nil || !verify {
-			return err
-		}
-		if body.manifest.AuthorityKey != p.genesis.AuthorityKey {
-			return fmt.Errorf("authority_key is %v, expected %v", body.manifest.AuthorityKey, p.genesis.AuthorityKey)
-		}
-		return body.manifest.Verify(p.verifier)
-	case message.RequestRelay:
-		var signatures signatureBatch
-		err = p.openRelay(body.Payload, verify, func(author label.LedgerID, encoded []byte) {
-			if relayed := new(preparedMessage); p.parseMessage(relayed, author, encoded) == nil {
-				p.addExportSignatures(&signatures, relayed, len(body.relayed))
-				body.relayed = append(body.relayed, relayed)
-			}
-		})
-		for _, use := range signatures.takeInvalidUses(p.verifier) {
-			body.relayed[use.inputIndex].Steps[use.stepIndex].Err = ErrInvalidSignature
-		}
-		return err
-	default:
-		body.accused, err = p.openAccusation(body.Kind, body.Payload, verify)
-		return err
-	}
-}

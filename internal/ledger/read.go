@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -56,6 +56,34 @@ func (l *Ledger) ScanReceipts(cursor uint64, visit func(*message.ReceiptView) bo
 	})
 }
 
+// ScanReceiptRange visits the live receipts in the table slots from start up to end,
+// and reports whether no slot follows. The view is valid only during the call.
+func (l *Ledger) ScanReceiptRange(start, end uint64, visit func(*message.ReceiptView)) (isLastRange bool) {
+	l.refreshCache()
+	var buffer record
+	var view message.ReceiptView
+	return l.receipts.ScanRange(start, end, func(key, head []byte) {
+		l.decodeRecord(receipt.ID(key), head, &buffer)
+		l.fillView(&view, &buffer)
+		visit(&view)
+	})
+}
+
+// AppendOwnedIDs appends the IDs of owner's live receipts in the table slots from
+// start up to end, and reports whether no slot follows.
+func (l *Ledger) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool) {
+	var buffer record
+	isLastRange = l.receipts.ScanRange(start, end, func(key, head []byte) {
+		if head[0]&flagHasTail == 0 && !bytes.Contains(head, owner[:]) {
+			return
+		}
+		if l.decodeRecord(receipt.ID(key), head, &buffer); buffer.state.Owner == owner {
+			ids = append(ids, key...)
+		}
+	})
+	return ids, isLastRange
+}
+
 // IsRegistered reports whether digest is unconsumed in this issuer's registry.
 func (l *Ledger) IsRegistered(digest receipt.Digest) bool { return hasKey(l.registry, digest[:]) }
 
@@ -68,86 +96,6 @@ func (l *Ledger) ListIssuerTotals() []IssuerTotal {
 	})
 	slices.SortFunc(totals, func(a, b IssuerTotal) int { return strings.Compare(a.Kind, b.Kind) })
 	return totals
-}
-
-// OpenExport is an order whose inputs are OUTGOING at this source. It waits for its destination.
-type OpenExport struct {
-	OrderID     receipt.OrderID `json:"order_id"`
-	Destination label.LedgerID  `json:"destination"`
-	InputCount  int             `json:"input_count"`
-}
-
-// ScanOpenExports visits this source's open orders, in the manner of ScanReceipts.
-func (l *Ledger) ScanOpenExports(cursor uint64, visit func(OpenExport) bool) (next uint64, done bool) {
-	return l.openExports.Scan(cursor, func(key, value []byte) bool {
-		return visit(OpenExport{OrderID: receipt.OrderID(key), Destination: label.LedgerID(value[0]), InputCount: len(value[openExportPrefixSize:]) / openInputSize})
-	})
-}
-
-// WaitingOrder is an order that this destination has not decided. If both sets
-// are empty, it waits for another order under which one of its IDs is OUTGOING.
-type WaitingOrder struct {
-	OrderID receipt.OrderID `json:"order_id"`
-	// MissingSources have not exported.
-	MissingSources label.Set `json:"missing_sources"`
-	// MissingIssuers had not confirmed when the order was last evaluated.
-	MissingIssuers label.Set `json:"missing_issuers"`
-}
-
-// ScanWaitingOrders visits this destination's undecided orders that are in memory, in the manner of ScanReceipts.
-func (l *Ledger) ScanWaitingOrders(cursor uint64, visit func(WaitingOrder) bool) (next uint64, done bool) {
-	return l.waitingOrders.Scan(cursor, func(key, value []byte) bool {
-		waiting := decodeWaitingOrder(value)
-		return hasKey(l.orderDecisions, key) || visit(WaitingOrder{
-			OrderID: receipt.OrderID(key), MissingSources: waiting.sources.Subtract(waiting.exported), MissingIssuers: waiting.missingIssuers,
-		})
-	})
-}
-
-// ParkedStep is a step that waits in this issuer's registry for a digest.
-type ParkedStep struct {
-	Key     StepKey
-	Kind    message.Kind
-	Author  label.LedgerID
-	OrderID receipt.OrderID
-	// Missing is a consumed digest that the registry lacks. It belongs to the
-	// order's input Input, and a statement of Source produces it.
-	Missing receipt.Digest
-	Input   message.ReceiptVersion
-	Source  label.LedgerID
-	// Height and ParkedAt identify this ledger's block that received the statement.
-	Height   uint64
-	ParkedAt receipt.Timestamp
-}
-
-// FindParkedStep returns the step with the given key if it is still parked.
-func (l *Ledger) FindParkedStep(key StepKey) (ParkedStep, bool) {
-	value, found := l.parkedSteps.Get(key[:])
-	if !found {
-		return ParkedStep{}, false
-	}
-	return l.describeParkedStep(value), true
-}
-
-// ScanParkedSteps visits the parked steps that are in memory, in the manner of ScanReceipts.
-func (l *Ledger) ScanParkedSteps(cursor uint64, visit func(ParkedStep) bool) (next uint64, done bool) {
-	return l.parkedSteps.Scan(cursor, func(_, value []byte) bool { return visit(l.describeParkedStep(value)) })
-}
-
-// ScanSpilledSteps visits the parked steps on disk whose keys follow afterKey
-// (nil at first) until visit returns false. It reports whether it reached the end.
-func (l *Ledger) ScanSpilledSteps(afterKey []byte, visit func(ParkedStep) bool) (done bool) {
-	return l.parkedSteps.ScanSpilled(afterKey, func(_, value []byte) bool { return visit(l.describeParkedStep(value)) })
-}
-
-func (l *Ledger) describeParkedStep(value []byte) ParkedStep {
-	step := &l.step
-	step.decode(value)
-	missing := l.findAwaitedDigest(step)
-	return ParkedStep{
-		Key: step.makeKey(), Kind: step.kind, Author: step.author, OrderID: step.orderID,
-		Missing: missing.digest, Input: missing.state, Source: missing.source, Height: step.height, ParkedAt: step.receivedAt,
-	}
 }
 
 // RecordCounts holds the sizes of the ledger's tables.

@@ -190,6 +190,14 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 	}
 }
 
+// HandlePeerDisconnect records that an established connection to peer has
+// broken. It is a hint that replaces a killed leader without a timer.
+func (r *Replica) HandlePeerDisconnect(peer proof.ReplicaID) {
+	if peer.Ledger == r.config.ID.Ledger && peer.Index < proof.ReplicaCount {
+		r.core.HandleDisconnect(peer.Index)
+	}
+}
+
 // Advance takes every step that the recorded input and the time allow, and
 // returns when to call it again if no input arrives. An error is final.
 func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err error) {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/channel"
 	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/ledger"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -60,6 +62,23 @@ func (r *Replica) Status() Status {
 
 // Committed returns the certified header of the last committed block, or the zero value at genesis.
 func (r *Replica) Committed() proof.CertifiedHeader { return r.committed }
+
+// Statistics are the sizes that metrics export. They may include the effects of
+// one uncommitted block.
+type Statistics struct {
+	Records           ledger.RecordCounts
+	Channels          []api.ChannelBacklog
+	FaultyLedgerCount int
+	SnapshotHeight    uint64
+}
+
+// Statistics returns the current sizes, in time linear in the number of ledgers.
+func (r *Replica) Statistics() Statistics {
+	return Statistics{
+		Records: r.ledger.CountRecords(), Channels: r.listChannelBacklogs(),
+		FaultyLedgerCount: r.ledger.FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
+	}
+}
 
 // GenesisState returns the durable state of a replica of a newly created ledger.
 func GenesisState() []byte { return consensus.GenesisState() }

@@ -1,8 +1,6 @@
 package table
 
-import (
-	"unsafe"
-)
+import "unsafe"
 
 const (
 	maxSegmentBuckets = 1 << bucketIndexBits
@@ -35,6 +33,10 @@ type segment struct {
 	buckets []bucket
 	count   int32
 	depth   uint8 // how many high bits its entries share
+}
+
+func (s *segment) isFull() bool {
+	return int(s.count)*100 >= len(s.buckets)*bucketEntryCount*maxLoadPercent
 }
 
 func (x *hashIndex) getSegment(entry indexEntry) *segment {

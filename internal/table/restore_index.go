@@ -124,7 +124,3 @@ func (b *indexBuilder) checkKeyIsNew(entry indexEntry) error {
 	}
 	return nil
 }
-
-func (s *segment) isFull() bool {
-	return int(s.count)*100 >= len(s.buckets)*bucketEntryCount*maxLoadPercent
-}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// quorumHeightTimeout is how long getHeight waits for three replicas.
+const quorumHeightTimeout = time.Second
+
+// getHeight returns a committed height that covers every block certified before
+// the call. A client that reaches only two replicas, for example because a third
+// has a new address, gets it from a certified read.
+func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	height, err := c.getQuorumHeight(ctx, ledger)
+	if err != nil && !isPermanent(err) {
+		if outcome, _ := c.Submit(ctx, c.newReadRequest(ledger, make([]receipt.ID, 1))); outcome.Status == Saved {
+			return outcome.Proof().Certified.Header.Height, nil
+		}
+	}
+	return height, err
+}
+
+// getQuorumHeight returns a height that an honest replica has committed, and that no
+// block certified before the call exceeds: f+1 replicas have reached it, and it is
+// at least the first answers of a quorum, which includes an honest voter of each block.
+func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumHeightTimeout)
+	defer cancel()
+	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
+	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
+		var claimedHeight uint64
+		if err := json.Unmarshal(answer, &claimedHeight); err != nil {
+			return err
+		}
+		if _, hasAnswered := firstHeights[replicaIndex]; !hasAnswered {
+			firstHeights[replicaIndex] = claimedHeight
+		}
+		if lastHeights[replicaIndex] = claimedHeight; len(lastHeights) < proof.QuorumSize {
+			return errTooFewAnswers
+		}
+		height = slices.Sorted(maps.Values(lastHeights))[len(lastHeights)-1-proof.MaxFaultyReplicas]
+		if height < slices.Sorted(maps.Values(firstHeights))[proof.QuorumSize-1] {
+			return errTooFewAnswers
+		}
+		return nil
+	})
+	return height, err
+}
