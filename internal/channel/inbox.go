@@ -20,7 +20,7 @@ const (
 
 // forwardWindowBytes bounds the deliveries that a follower forwards ahead of their
 // commit. They share a connection with its votes, and more would cause a timeout.
-const forwardWindowBytes = 3 << 19
+const forwardWindowBytes = 1536 << 10
 
 // ErrMisaddressed reports a delivery that is not from a known peer to this ledger.
 var ErrMisaddressed = errors.New("misaddressed delivery")

@@ -31,7 +31,7 @@ type executor struct {
 	history  *history.Writer
 	progress io.Writer
 	start    time.Time
-	// A ledger's dataLossLock is held from the start of a fault that loses data
+	// A ledger's lock is held from the start of a fault that loses data
 	// until the target has recovered, because two recovering replicas halt the ledger.
 	dataLossLocks [label.MaxLedgers]sync.Mutex
 }

@@ -64,9 +64,9 @@ func (c *Checker) checkReads(chain *chain) {
 }
 
 // findNextVersionAt returns the first version from start on that ledger controls, or math.MaxInt.
-func (h *chain) findNextVersionAt(ledger label.LedgerID, start int) int {
-	for number := start; number < len(h.versions); number++ {
-		if h.versions[number].state.Controller == ledger {
+func (c *chain) findNextVersionAt(ledger label.LedgerID, start int) int {
+	for number := start; number < len(c.versions); number++ {
+		if c.versions[number].state.Controller == ledger {
 			return number
 		}
 	}
@@ -101,15 +101,15 @@ func (c *Checker) checkAnswer(chain *chain, read read) (stageRange, bool) {
 }
 
 // isRetiredAt reports whether ledger decided the order that retired version number.
-func (h *chain) isRetiredAt(number int, ledger label.LedgerID) bool {
-	return h.retirement != nil && number == len(h.versions)-1 && h.retirement.order.destination == ledger
+func (c *chain) isRetiredAt(number int, ledger label.LedgerID) bool {
+	return c.retirement != nil && number == len(c.versions)-1 && c.retirement.order.destination == ledger
 }
 
-func (h *chain) explainsStatus(read read) bool {
+func (c *chain) explainsStatus(read read) bool {
 	number := int(read.view.Version)
-	version := &h.versions[number]
+	version := &c.versions[number]
 	if version.state.Controller != read.ledger {
-		return read.view.Status == history.Consumed && h.isRetiredAt(number, read.ledger)
+		return read.view.Status == history.Consumed && c.isRetiredAt(number, read.ledger)
 	}
 	return read.view.Status == history.Active || slices.ContainsFunc(version.attempts, func(attempt step) bool {
 		if read.view.Status == history.Outgoing {

@@ -165,6 +165,7 @@ func (c *Core) syncParent() {
 }
 
 // prepareBlock sends the prepare first, so that execution overlaps the round trip.
+// A large block is executed in acceptLock instead.
 func (c *Core) prepareBlock(block *Block) {
 	c.signShare(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
 	c.sendMessage(c.Leader(), &Prepare{c.getOwnShare(&c.round.prepares)})

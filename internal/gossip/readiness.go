@@ -113,7 +113,7 @@ func (n *Node) needsProbe(peer *peer) bool {
 func (n *Node) CheckReady(now receipt.Timestamp) error {
 	switch n.setTime(now); {
 	case len(n.chains) == 1:
-	case now >= n.agreedUntil && now < n.aheadUntil:
+	case n.isClockAhead():
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
 	case now < n.probeEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)

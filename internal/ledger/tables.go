@@ -45,10 +45,10 @@ type tables struct {
 	receiptTails *table.Table // receipt ID -> the rest of a long record
 	tombstones   *table.Table // receipt ID -> tombstone
 
-	requestDecisions *table.Table // request ID, or order ID at a source -> Decision
+	requestDecisions *table.Table // request ID, or order ID at a source -> decision
 	openExports      *table.Table // order ID -> see openExportPrefixSize
 
-	orderDecisions *table.Table // order ID at its destination -> Decision
+	orderDecisions *table.Table // order ID at its destination -> decision
 	waitingOrders  *table.Table // order ID -> waitingOrder
 	heldExports    *table.Table // order ID, source -> source height, encoded Export
 	earlyConfirms  *table.Table // deadline, transit digest -> the ledgers that confirmed it

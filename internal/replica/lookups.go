@@ -139,9 +139,13 @@ func (r *Replica) finishSearch(w *watch, result searchResult) {
 	}
 }
 
+func getEarliestDecisionTime(id receipt.OrderID) int64 {
+	return int64(max(id.Deadline(), 0).Add(-decisionHorizon))
+}
+
 // searchDecision finds the decision on id in the archive. It is safe on any thread.
 func searchDecision(store Store, id receipt.OrderID) (result searchResult) {
-	earliest := int64(max(id.Deadline(), 0).Add(-decisionHorizon))
+	earliest := getEarliestDecisionTime(id)
 	isCovered := func() bool {
 		height, time := store.FirstHeight()
 		result.firstHeight = max(result.firstHeight, height)

@@ -18,7 +18,7 @@ func (r *Replica) handleRequestQuery(q query) {
 	}
 	id, network := receipt.OrderID(q.body), r.config.Keyring.Network()
 	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
-		heights, err := r.store.FindHeightsSince(message.IndexKeyOfOrder(id), int64(max(id.Deadline(), 0).Add(-decisionHorizon)))
+		heights, err := r.store.FindHeightsSince(message.IndexKeyOfOrder(id), getEarliestDecisionTime(id))
 		if err != nil {
 			return nil, api.ErrorCode_UNAVAILABLE, err
 		}

@@ -85,8 +85,9 @@ func (r *Replica) recordBlockSize(block *consensus.Block) {
 // computeSnapshotWindow returns the window of the committed block. Ledgers have
 // different phases, so that those on one disk do not write at once.
 func (r *Replica) computeSnapshotWindow() int64 {
+	const phaseStep = 157 // odd and near 256 divided by the golden ratio, so phases spread evenly
 	period := max(r.config.Options.Snapshot.Period.Microseconds(), 1)
-	phase := period * int64(uint8(r.config.ID.Ledger)*157) / 256
+	phase := period * int64(uint8(r.config.ID.Ledger)*phaseStep) / 256
 	return (int64(r.committed.Header.Time) + phase) / period
 }
 

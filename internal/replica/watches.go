@@ -172,9 +172,10 @@ func (r *Replica) sweepWatches() {
 // requestBlock advances the time of an idle ledger. It submits a read, which
 // changes nothing and which a leader cannot censor for long.
 func (r *Replica) requestBlock() {
+	const lifetime = 10 * time.Second
 	request := message.Request{
 		Kind: message.RequestRead, Ledger: r.config.ID.Ledger,
-		Deadline: r.getLedgerTime().Add(10 * time.Second), ReceiptIDs: make([]receipt.ID, 1),
+		Deadline: r.getLedgerTime().Add(lifetime), ReceiptIDs: make([]receipt.ID, 1),
 	}
 	r.submitLocalRequest(request.AppendTo(nil))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // CreateDataDirectory initializes the data directory of a replica of a new
-// ledger. If a peer has a block at its first start, the replica recovers.
+// ledger. If its peers know that it has run before, the replica recovers.
 func CreateDataDirectory(config Config) error {
 	genesis, err := config.LoadGenesis()
 	if err != nil {

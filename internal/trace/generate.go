@@ -17,18 +17,18 @@ import (
 
 // Parameters of the standard workload.
 const (
-	ownerCount         = 10_000
-	ledgerExponent     = 1.1
-	ownerExponent      = 1.2
-	hotReceiptDivisor  = 50 // 2% of the receipts are hot
-	hotOperationShare  = 0.75
-	transfersPerRead   = 2
-	transfersPerMerge  = 200
-	mergeInputCount    = 10
-	mergedHopCount     = 3
-	followUpIntervalUS = 500_000 // between the operations on a merged receipt
-	lotGrams           = 25_000_000
-	maxGeneratedCount  = 1 << 31
+	ownerCount           = 10_000
+	ledgerExponent       = 1.1
+	ownerExponent        = 1.2
+	hotReceiptDivisor    = 50 // 2% of the receipts are hot
+	hotOperationShare    = 0.75
+	transfersPerRead     = 2
+	transfersPerMerge    = 200
+	mergeInputCount      = 10
+	mergedHopCount       = 3
+	followUpMicroseconds = 500_000 // between the operations on a merged receipt
+	lotGrams             = 25_000_000
+	maxGeneratedCount    = 1 << 31
 )
 
 var kinds = [...]string{
@@ -274,7 +274,7 @@ func (g *generator) writeRead(now int64) {
 
 func (g *generator) writeTimedMerge(now int64) {
 	destination := g.ledgers.drawRank(g.random)
-	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpIntervalUS, receipt: g.nextReceipt, ledger: destination})
+	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: destination})
 	g.writeMerge(now, g.nextMergeInput, mergeInputCount, destination)
 	g.nextMergeInput += mergeInputCount
 }
@@ -290,7 +290,7 @@ func (g *generator) writeFollowUps(now int64) {
 		next.ledger = g.drawLedgerExcept(next.ledger)
 		g.writeTransfer(next.atMicroseconds, next.receipt, 1, next.ledger)
 		next.hopCount++
-		next.atMicroseconds += followUpIntervalUS
+		next.atMicroseconds += followUpMicroseconds
 		g.followUps = append(g.followUps, next)
 	}
 }
