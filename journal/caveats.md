@@ -12,6 +12,10 @@ default settings? Several defects were not in the caveats themselves, and appear
 | A faulty controller "can deny its taint in `Read` and `holdings`" | The SDK now adds the taint that other ledgers prove. |
 | The history of an `OUTGOING` receipt "ends at the export" | It now follows the export, or names the unavailable ledger. |
 | An auditor can miss a version "64 or more behind" | It now tracks every version. |
+| An auditor's suspect queue is bounded, and it compares only exported versions | An issuer could hide a double spend with a flood, or with a version that the receipt had not reached. Double exports now have their own queue, and a scan finds IDs that are live twice. |
+| A response batch has a byte limit | Empty entries let one lying replica make a client allocate gigabytes. The entries now have a limit too. |
+| Slow links cause view changes | A block that needed over 5 s never committed, and each leader built it again. Blocks now shrink. |
+| Replace the key file, "then restart it" | They overwrote the old key while the ledger could still need it. They now wait for `/ready`. |
 | A late first start "counts as a lost disk" | One lost disk then halted the ledger. |
 | "Back up `keys/`" | With an old manifest, `manifest publish` reported a revocation that had no effect. |
 | An idempotency key acts once "also after a crash" | A retry could send an order before its file was durable. No test covers this fix, because the gateway has no simulated disk. |
@@ -40,6 +44,8 @@ default settings? Several defects were not in the caveats themselves, and appear
 - A faulty ledger's messages are rate-limited, but their total is not. Before it is proven or declared faulty, there is no quota.
 - While a receipt's controller is down, `show` can return a planted fake. Its label names the liar.
 - `Read` returns the controller's claim of taint, without an error, if no other ledger answers. `show` warns.
-- A copy whose version the real receipt has not reached raises no alarm; only `reconcile` counts it.
+- A copy that is split, merged or redeemed before an auditor's scan reaches it, or that never stops moving, may raise no alarm. `reconcile` counts it.
+- Three replicas that are created again without `--rejoin`, and cannot reach the fourth, start a new chain although nobody lies. A new directory cannot tell that from a first start.
+- A locked block cannot shrink, so links that need over 8 s for it halt the ledger until they are faster.
 - A dishonest ledger that answers slowly can make `exposure` run until its timeout. `--controller` can leave that ledger out.
 - Operator and authority keys cannot be replaced.
