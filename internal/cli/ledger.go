@@ -110,8 +110,9 @@ func newReplaceKeyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace-key PUBLIC_KEY",
 		Short: "Replace one replica's key by a certified block of its ledger",
-		Long: "Replace one replica's key by a certified block of its ledger. The old key stops working at once:\n" +
-			"restart the replica with the new one. The other three replicas must be ready.",
+		Long: "Replace one replica's key by a certified block of its ledger. The other three replicas must be ready.\n" +
+			"The old key signs no later block. Restart the replica with the new key once its /ready reports that it\n" +
+			"needs that key, or once the ledger has saved a later order.",
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addReplicaFlags(command)
