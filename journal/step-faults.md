@@ -29,9 +29,22 @@ On a shared 8-core machine at load 30 to 100.
 |---|---|---|---|
 | All three transfer scenarios, 5 networks at a time | 524 of 524: 319 saved, 205 refused, 25,080 reads | 567 s | 417 s |
 | Merge scenarios, 3 networks at a time, interrupted | the first 221 of 452 | 406 s | 480 s |
+| All, on the replica code of `0410e28`, 10 networks at a time | 976 of 976: 496 saved, 480 refused, 492,725 reads | 502 s | 1,415 s |
 
 They found no fault in the protocol. Building them found two small ones elsewhere: the checker rejected a history without
 reads, and `status` counted a declined merge as an open order until its deadline.
+
+## Two errors in the breakpoints
+
+A run at `381e9b0` on a busy larger machine missed one step of 976: in phase `leader_delivered`, all four replicas had committed.
+A delay of 5 s before the fault reproduced it. The receivers' head comparison had given the followers the leader's certificate.
+The same delay showed that `leader_synced` ended after two view changes, because each new leader synced the block. The ledger
+now drops detection frames in the first phase, and a leader sends its peers nothing after its lock in the second.
+
+The first version of that fix dropped detection frames from the start of the case. After a clock jump the ledger needs them to
+confirm its clock, so it never proposed the block, and three cases timed out before we stopped that run. A replica now drops them
+only once it has executed the block. A follower that lags by a whole block could still learn the certificate, which would fail
+the case.
 
 ## Planted bugs
 

@@ -123,7 +123,8 @@ func (t *blockTracker) filterIncomingFrame(frame []byte) bool {
 	}
 	if frame[0] == replica.FrameDetection {
 		// The receivers' heads would give the followers the certificate.
-		return !t.isTarget() || t.Phase != phaseLeaderDelivered
+		// Before the block, a replica may need these frames to confirm its clock.
+		return t.observed.Height == 0 || t.Phase != phaseLeaderDelivered
 	}
 	switch t.parseRoundFrame(frame).(type) {
 	case *consensus.Prepare:

@@ -22,6 +22,7 @@ func TestSteps(t *testing.T) {
 			"transfer/source/order/committed/kill/long",
 			"transfer/source/settle/received/partition/long",
 			"expired_transfer/source/return/synced/kill/short",
+			"expired_transfer/source/return/leader_delivered/kill/short",
 		},
 		"destination_and_issuer": {
 			"transfer/destination/export/leader_delivered/kill/long",
