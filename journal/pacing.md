@@ -40,3 +40,9 @@ We kept 16 and 400 ms. We first switched to 6 on the 30,000/s column alone, whic
 
 The cost is latency on a machine with idle cores: at 30,000/s, about 130 ms of p99 without IFMA and 40 ms with it. The long hold
 saves 0 to 7% of CPU without IFMA and showed no gain with it. A signal that measures CPU shortage directly was not tried.
+
+## A longer interval for large ledgers
+
+Raising the payload that counts as a block's fixed cost from 64 KiB to 192 KiB gave 262 µs per transfer against 288 in one run at
+95,000/s, so we adopted 128 KiB. Alternating runs then showed p99 291 and 283 ms at 30,000/s against 197 and 233, and no higher top
+rate: 275 and 255 µs against 249 and 257. We went back to 64 KiB.

@@ -54,3 +54,9 @@ report within its 60 s limit, and its logs were not kept.
 Each of the three answers above is a miss, weak or absent, and each rests on one run. Three runs of each need three copies of the
 15 machines, at the same cost in machine time as one copy used three times. The busiest site's machines get 6 cores, because they
 use 2.3 on average, tunnels included, and more during snapshots. The power loss uses `buffered_io`, so that it can reveal a missing sync.
+
+### The spikes were view changes
+
+A trial of 130 s with per-second metrics had 58 view changes in its first 68 s, nearly all on censorship timeouts, with no backlog
+anywhere. Our guess of a busy ledger was wrong. A follower pooled the retry of a merge whose request was already committed, no
+block ever carried it, and the follower took that for censorship. Distance made retries common.

@@ -91,3 +91,51 @@ Two limits now lie close together, and both are below the target:
 
 Reaching 100,000/s needs both a fifth less CPU and a shorter serial path. Not tried: decoding the next block's deliveries while
 the current one executes, and executing a block in shards by receipt ID, with the issuer's registry as a separate shard.
+
+## Second round: from 65,000/s towards 100,000/s
+
+The released code saved only 53,421/s of 70,000/s offered on this round's first machine, with 6 cores idle. The busiest leader's
+event loop was busy for 93% of the time and on a core for 51%. The kernel's `schedstat` showed why: its threads waited in run
+queues for longer than they ran. The remaining limit was scheduling, and no profile of Go code could show it.
+
+Runs below have 4 million receipts and last 11 to 12 s, so the saved rate includes a drain of up to a tenth of the run. Rows of
+one group ran on one machine, in turn. Steal is in cores. **It moves the result more than most changes do.**
+
+| Offered/s | Change, each by itself | Saved/s | p99, ms | µs | Steal |
+|---|---|---|---|---|---|
+| 70,000 | Released | 54,589; 56,745 | 4,784; 1,982 | 426; 409 | 2.0; 1.9 |
+| | Busy replicas at a higher priority | 62,569; 65,308 | 1,130; 639 | 389; 371 | 1.8; 1.1 |
+| | Replicas pinned to groups of 8 cores (lost) | 45,515 | 6,881 | 486 | 3.9 |
+| | Priority, and small replicas pinned to one core (lost) | 51,323 | 5,046 | 437 | 3.7 |
+| 75,000 | Priority, new verifier, prefetch pipeline | 70,780; 68,808 | 500; 672 | 349; 356 | 1.5; 2.1 |
+| | Up to three times the threads (no gain) | 72,213; 68,400 | 369; 705 | 338; 354 | 0.6; 2.2 |
+| | `GOGC=300` (no gain, 7 GiB more) | 70,503 | 524 | 349 | 1.3 |
+| 95,000 | Also a cheaper load generator and batched hashing | 82,059 | 1,081 | 308 | 1.2 |
+| | Messages prepared during execution, with that hour's other commits | 87,860 | 647 | 285 | 0.6 |
+| | Then batches hashed together, and checks in parallel | 88,523 | 631 | 288 | 0.4 |
+| | Then the leader verifies while it waits | 67,347 | 2,654 | 320 | 3.4 |
+| 108,000 | Also the byte-level fast path | 100,796; 102,485 | 512; 336 | 243; 229 | 0.3; 0.0 |
+| | Then a large block executed during its sync | 102,496; 97,933 | 401; 598 | 236; 246 | 0.2; 1.5 |
+| | Then admission and large writes after the proposal | 103,062; 94,233 | 426; 762 | 241; 260 | 0.3; 1.6 |
+
+The last three changes to the leader's path have no gain that these runs can separate from steal. We kept them because a trace at
+20 million receipts had the loop blocked in syncs for 15% of the time and in admission for 8%. At 30,000/s without IFMA, three
+alternating runs of the last two together gave p99 352, 549 and 426 ms against 332, 336 and 340, and read p99 53, 101 and 50 ms
+against 66, 65 and 64. [ledger-speed.md](ledger-speed.md), [signatures.md](signatures.md), [hashing.md](hashing.md) and
+[sdk.md](sdk.md) have the gains inside the bundles.
+
+Profile-guided optimization again gave nothing: 297 and 269 µs against 275 and 255, with more steal.
+
+### What limits the rate now
+
+A profile at about 90,000/s with 20 million receipts had the replicas at 20.7 cores. Snapshots took 6% of that, and no single
+function more than 5% of the machine's busy time. The busiest leader's thread spent 0.32 core in execution and 0.27 in everything else.
+
+- **About 6 of 32 virtual cores stay idle at every rate**, while small replicas wait for a core several times as long as they run.
+  Pinning made it worse. With 25 usable cores, 250 µs per transfer is 100,000/s, so each stolen core costs 4,000/s or more.
+- **The busiest ledger has one execution thread.** A second thread for the registry would gain at most 1.3 times, and is not built.
+- **Snapshots** of 20 million receipts every 15 s add about 300 MB/s of writes to 650 MB/s of log.
+
+Without IFMA, the slow seconds at 30,000/s came with disk stalls in the one run that we instrumented: 56 s of summed write time
+in one second, while 1.1 GB of old files were discarded. A ledger's replicas now start, and so delete, a second apart. We did not
+measure that change alone.
