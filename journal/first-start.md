@@ -54,6 +54,4 @@ The complement stops corruption, not intent. A deliberate false announcement to 
 answers as a recreated disk whose second recorder lies that it is recovering. Joining on those answers could fork, so the ledger halts.
 Letting the replica sign only as the leader would end that halt, but could fork with two lost disks and a liar; it was not built.
 
-The last two failures are not fixed. Full disks kept a key change's certificate off every honest disk, but the operator had seen
-the new epoch and restarted a replica with its new key. Another replica was recovering, so two old keys remained to certify the
-block again. The documentation now says to wait for the replica's own report. A fix needs a replica that holds both keys.
+In the last two failures, full disks kept a key change's certificate off every honest disk. `key-change.md` has the fix.

@@ -58,5 +58,7 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
   makes those seeds pass, and that a planted bug fails the same 24 of 60 seeds with and without it. That check also found that
   the real auditor stopped once *any* ledger had the evidence, even a colluding one. It now continues until all have it; no test
   covers that case yet. All 100,000 seeds then passed at commit 61a989c.
+- The simulated operator read the new epoch from the responding replica's memory when the outcome arrived. In seed 70038 that
+  replica had just restarted on an old disk, so the key was never installed. It now uses the outcome's proof (`key-change.md`).
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.

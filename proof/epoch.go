@@ -26,6 +26,8 @@ type keyEpoch struct {
 	keys        ReplicaKeys
 	// encodedChange is the EpochChange that started the epoch; nil for epoch 0.
 	encodedChange []byte
+	// certified is the header of that change.
+	certified CertifiedHeader
 }
 
 // epochChain holds a ledger's key epochs, indexed by epoch.
@@ -58,7 +60,7 @@ func (k *Keyring) AddEpochChange(change *EpochChange) error {
 	contents := *k.contents.Load()
 	contents.epochs = slices.Clone(contents.epochs)
 	contents.epochs[header.Ledger] = append(slices.Clip(contents.epochs[header.Ledger]),
-		keyEpoch{firstHeight: header.Height + 1, keys: keys, encodedChange: change.AppendTo(nil)})
+		keyEpoch{firstHeight: header.Height + 1, keys: keys, encodedChange: change.AppendTo(nil), certified: change.Certified})
 	k.contents.Store(&contents)
 	return nil
 }
@@ -74,6 +76,15 @@ func parseNewKeys(change *EpochChange) (ReplicaKeys, error) {
 		return ReplicaKeys{}, fmt.Errorf("new epoch is %d, expected %d and below %d", event.Epoch, expected, MaxEpochs)
 	}
 	return event.Keys, checkDistinctKeys(event.Keys)
+}
+
+// LastKeyChange returns the certified header of the latest known key change of
+// ledger, or the zero value if the ledger is in epoch 0.
+func (k *Keyring) LastKeyChange(ledger label.LedgerID) CertifiedHeader {
+	if epochs := k.getEpochs(ledger); epochs != nil {
+		return epochs[len(epochs)-1].certified
+	}
+	return CertifiedHeader{}
 }
 
 // EncodeEpochChain returns every known EpochChange of ledger, in order, or nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/health"
 	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -111,8 +113,8 @@ func newReplaceKeyCommand(env *environment) *cobra.Command {
 		Use:   "replace-key PUBLIC_KEY",
 		Short: "Replace one replica's key by a certified block of its ledger",
 		Long: "Replace one replica's key by a certified block of its ledger. The other three replicas must be ready.\n" +
-			"The old key signs no later block. Restart the replica with the new key once its /ready reports that it\n" +
-			"needs that key, or once the ledger has saved a later order.",
+			"The old key signs no later block. Restart the replica with the new key, and with the key proof that\n" +
+			"this command writes to the profile.",
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addReplicaFlags(command)
@@ -135,19 +137,21 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 		return fmt.Errorf("this command needs the operator's key: %w", err)
 	}
 	// Connecting also adds the ledger's current epoch to the keyring.
-	for _, replica := range health.CollectReplicas(ctx, s.client, id.Ledger) {
+	replicas := health.CollectReplicas(ctx, s.client, id.Ledger)
+	epoch := s.client.Keyring().CurrentEpoch(id.Ledger)
+	keys, _ := s.client.Keyring().CurrentKeys(id.Ledger)
+	if keys[id.Index] == newKey {
+		// The run that made the change may have ended before its outcome.
+		return errors.Join(fmt.Errorf("replica %s already has key %s in epoch %d", id, newKey, epoch), s.writeKeyProof(id.Ledger))
+	}
+	for _, replica := range replicas {
 		if replica.Index != id.Index && !replica.Ready {
 			return fmt.Errorf("replacing the key of replica %s would leave no quorum, because replica %d is not ready: %s",
 				id, replica.Index, escapeText(replica.Cause))
 		}
 	}
-	epoch := s.client.Keyring().CurrentEpoch(id.Ledger)
 	if epoch+1 >= proof.MaxEpochs {
 		return fmt.Errorf("ledger %d has made %d key changes, limit is %d", id.Ledger, epoch, proof.MaxEpochs-1)
-	}
-	keys, _ := s.client.Keyring().CurrentKeys(id.Ledger)
-	if keys[id.Index] == newKey {
-		return fmt.Errorf("replica %s already has key %s in epoch %d", id, newKey, epoch)
 	}
 	keys[id.Index] = newKey
 	request := client.NewRequest(s.client.Network(), message.Request{
@@ -158,5 +162,22 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 	if err != nil {
 		return err
 	}
-	return s.printOutcome(outcome)
+	if err := s.printOutcome(outcome); err != nil {
+		return err
+	}
+	change := outcome.Proof()
+	if err := s.client.Keyring().AddEpochChange(&change); err != nil {
+		return err
+	}
+	return s.writeKeyProof(id.Ledger)
+}
+
+// writeKeyProof saves the ledger's epoch chain, which the operator installs beside the new key.
+func (s *session) writeKeyProof(ledger label.LedgerID) error {
+	path := s.profile.KeyProofPath(ledger)
+	if err := identity.ReplaceFile(path, s.client.Keyring().EncodeEpochChain(ledger), 0o644); err != nil {
+		return fmt.Errorf("the key is replaced, but its proof is not saved; repeat the command: %w", err)
+	}
+	fmt.Fprintf(s.env.stderr, "Copy %s to the replica as replica.key%s before you install the new key.\n", path, identity.KeyProofSuffix)
+	return nil
 }

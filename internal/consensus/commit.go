@@ -176,6 +176,14 @@ func (c *Core) startRound() {
 	}
 }
 
+// observeKeyChange records the certificate of a key change that only the keyring
+// has. Every log may have lost it, and the retired keys cannot certify it again.
+func (c *Core) observeKeyChange() {
+	if certified := c.keyring.LastKeyChange(c.domain.Ledger); certified.Header.Height > c.CertifiedHeight() {
+		c.observeCertificate(&certified)
+	}
+}
+
 // updateKeys follows a key epoch that the committed block has started, and
 // drops the later certificates that were verified with the retired keys.
 func (c *Core) updateKeys() {

@@ -66,9 +66,14 @@ func (c *Core) CheckReady() error {
 		}
 	}
 	stall := c.timers.elapsed - c.timers.stallStart
+	latestKeys, _ := c.keyring.CurrentKeys(c.domain.Ledger)
 	switch {
 	case c.err != nil:
 		return fmt.Errorf("%w: halted: %w", ErrNotReady, c.err)
+	case latestKeys[c.index] != c.signer.PublicKey():
+		// Peers refuse this key, so no start, recovery or catch-up can end before it is replaced.
+		return fmt.Errorf("%w: its key is %x, but key epoch %d needs key %s",
+			ErrNotReady, c.signer.PublicKey(), c.keyring.CurrentEpoch(c.domain.Ledger), latestKeys[c.index])
 	case c.state.Recovering:
 		return fmt.Errorf("%w: recovering from an empty, damaged or restored disk, at height %d of %d",
 			ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())

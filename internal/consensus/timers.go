@@ -142,6 +142,7 @@ func (c *Core) maybeResend() {
 	isResendDue, isStatusDue := c.needsResend() && t.elapsed >= t.resendAt, t.elapsed >= t.statusAt
 	if isStatusDue {
 		t.statusAt = t.elapsed + c.options.StatusInterval
+		c.observeKeyChange()
 		for index := range c.peers {
 			c.peers[index].servedBytes = 0
 		}

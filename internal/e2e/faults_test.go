@@ -23,6 +23,7 @@ func TestFaultScenarios(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
 		"duplicate_replica_process":  testDuplicateReplicaProcess,
+		"key_proof":                  testKeyProof,
 		"health_without_quorum":      testHealthWithoutQuorum,
 		"key_rotation_during_outage": testKeyRotationDuringOutage,
 	} {

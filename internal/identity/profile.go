@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -38,6 +39,14 @@ type Profile struct {
 type NamedKey struct {
 	Name string
 	Key  ed25519.PrivateKey
+}
+
+// KeyProofSuffix, after the path of a replica's key file, names the epoch chain that leads to that key.
+const KeyProofSuffix = ".proof"
+
+// KeyProofPath returns the path of the operator's copy of the key proof of ledger.
+func (p Profile) KeyProofPath(ledger label.LedgerID) string {
+	return filepath.Join(p.Directory, fmt.Sprintf("ledger-%d.key%s", ledger, KeyProofSuffix))
 }
 
 // ManifestPath returns the path of the manifest.

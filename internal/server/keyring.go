@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -67,4 +68,17 @@ func (f *keyringFile) save() error {
 		return err
 	}
 	return identity.ReplaceFile(f.path, encoded, 0o600)
+}
+
+// loadKeyProof adds the epoch chain at path to keyring; a key of the manifest has none.
+// With it, a replica that has lost its data directory can still prove its key to its peers.
+func loadKeyProof(keyring *proof.Keyring, path string) error {
+	chain, err := os.ReadFile(path)
+	if err == nil {
+		err = keyring.AddEpochChain(chain)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("key proof %s: %w", path, err)
+	}
+	return nil
 }

@@ -51,6 +51,9 @@ func (c Config) loadIdentity() (self *identity.Replica, genesis *proof.Manifest,
 	if self.Key, err = identity.ReadKeyFile(c.KeyFile); err != nil {
 		return nil, nil, fmt.Errorf("key_file: %w", err)
 	}
+	if err := loadKeyProof(self.Keyring, c.KeyFile+identity.KeyProofSuffix); err != nil {
+		return nil, nil, err
+	}
 	if c.ManifestFile == "" {
 		return self, genesis, nil
 	}

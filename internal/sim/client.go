@@ -129,6 +129,10 @@ func (c *Client) verifyOutcome(from *Node, headers []*api.Header, outcome *api.O
 	if headerErr != nil || eventErr != nil || certified.Header.Ledger != from.ID.Ledger || proved.Verify(c.keyring) != nil {
 		return nil
 	}
+	// As in "ledger replace-key", the outcome itself proves the new epoch.
+	if event.Kind == message.EventKeysChanged && c.keyring.AddEpochChange(&proved) != nil {
+		return nil
+	}
 	return &event
 }
 

@@ -40,6 +40,8 @@ type Node struct {
 	Disk     *memfs.FS
 	Signer   signature.Signer
 	Behavior byzantine.Behavior
+	// keyProof is the epoch chain that the operator installed with Signer. Neither is on Disk.
+	keyProof []byte
 	// SyncDuration is how long each sync blocks the process.
 	SyncDuration time.Duration
 	// IsFaulty marks the ledger's one liar, which is exempt from the checks on signatures.
@@ -121,6 +123,9 @@ func (n *Node) Start() {
 	n.startCount++
 	n.Err, n.IsFaulty = nil, n.IsFaulty || n.Behavior != 0
 	n.keyring = proof.NewKeyring(s.Manifest, symbolic.Verifier{})
+	if err := n.keyring.AddEpochChain(n.keyProof); err != nil {
+		s.Failf("the key proof of replica %s does not verify: %v", n, err)
+	}
 	config := replica.Config{
 		ID: n.ID, Keyring: n.keyring, Genesis: s.Manifest, Signer: n.Signer, Verifier: symbolic.Verifier{}, Options: s.options.Replica,
 	}

@@ -68,7 +68,7 @@ func (n *Node) SetClockOffset(offset time.Duration) {
 // receive the node's packets, and together they count as the ledger's liar.
 func (n *Node) StartDuplicate(disk *memfs.FS) *Node {
 	duplicate := n.simulation.createNode(n.ID)
-	duplicate.Disk, duplicate.Signer, duplicate.Behavior = disk, n.Signer, n.Behavior
+	duplicate.Disk, duplicate.Signer, duplicate.keyProof, duplicate.Behavior = disk, n.Signer, n.keyProof, n.Behavior
 	duplicate.duplicate, n.duplicate = n.duplicate, duplicate
 	for _, node := range [...]*Node{n, duplicate} {
 		node.IsFaulty, node.HasLostData = true, true

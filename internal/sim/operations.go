@@ -66,7 +66,7 @@ func (s *Simulation) ReadReceipt(ledger label.LedgerID, id receipt.ID) (view mes
 }
 
 // RotateKeys submits new keys for nodes, which are of one ledger. Once the
-// client has verified their epoch, the running ones restart with their new keys.
+// client has verified their epoch, each gets its key and the proof, and the running ones restart.
 func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 	ledger := nodes[0].ID.Ledger
 	request := message.Request{
@@ -90,6 +90,7 @@ func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 			if key, _ := s.Client.keyring.CurrentKey(node.ID); key != newSigner(node).PublicKey() || key == node.Signer.PublicKey() {
 				continue
 			}
+			node.keyProof = s.Client.keyring.EncodeEpochChain(ledger)
 			if node.Signer = newSigner(node); node.IsRunning() {
 				node.Kill()
 				node.Start()
