@@ -41,3 +41,19 @@ included, peaked at 4,609 MiB. The machine was busy with other work, and the cau
 The schedule `parked_step_flood` in the tests stays below the quota of 64 MiB. `TestParkedStepFloodPastQuota` lowers the quota to
 256 KiB instead of raising the flood: 20,000 steps, with a peak of 1,258 MiB over 16 replicas. With the default quota it fails,
 because nothing spills.
+
+## The 30-minute run at `0410e28` failed
+
+Seed 7, with the flags above: 440 faults, 554,213 saved and 101,687 refused orders, 1,231,182 reads and no violation. The peaks
+per 5 minutes were 1,490, 1,651, 1,541, 1,707, 1,621 and 1,650 MiB, and 544, 525, 524, 508, 504 and 506 open files. But the final
+read ended early, because one receipt's history got no answer from a ledger with four ready replicas. A restart did not help,
+and 57 of the 60 busiest receipts had an unavailable ledger in their history.
+
+A history needs two equal answers. All four differed, for two reasons:
+
+1. Each replica prunes at its own segment boundaries. The archives started at heights 4,309, 4,910, 5,559 and 5,770.
+2. Two replicas lacked a range of blocks inside a segment, each after a `corrupt_log` fault. An archive at its retention size does
+   not fill such a gap, and the search returned the events on both sides of it.
+
+Our first guess was the first reason alone. With only a client that skips to the second highest start, 52 of the 60 still failed.
+With replicas that also search only above their highest gap, none did.
