@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -142,7 +144,7 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
 		query := api.HistoryQuery{ReceiptIDs: chunk, FromHeight: 1, MinHeight: height}
 		for query.FromHeight != 0 && len(history.Events) < MaxHistoryEvents {
-			events, result, err := c.queryEvents(ctx, ledger, api.QueryHistory, query)
+			events, result, err := c.queryHistoryPage(ctx, ledger, query)
 			if err != nil {
 				return History{}, err
 			}
@@ -154,6 +156,50 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	return history, nil
 }
 
+// queryHistoryPage skips the oldest events if no two replicas have them. Each replica
+// prunes its archive to a height of its own, so all four answers can differ.
+func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, query api.HistoryQuery) ([]Event, api.EventsResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	for hasSkipped := false; ; hasSkipped = true {
+		var commonStart uint64
+		answer, err := c.queryUntilMatch(ctx, ledger, api.QueryHistory, encodeQuery(query), func(answers map[uint8][]byte) bool {
+			commonStart = findCommonStart(answers)
+			return commonStart > query.FromHeight
+		})
+		if err != nil {
+			return nil, api.EventsResult{}, err
+		}
+		if answer != nil {
+			events, result, err := parseEvents(ledger, answer)
+			result.Pruned = result.Pruned || hasSkipped
+			return events, result, err
+		}
+		query.FromHeight = commonStart
+	}
+}
+
+// findCommonStart returns the second highest height at which the pruned ones of a quorum
+// of answers start, or 0. A liar cannot raise it above the start of an honest answer.
+func findCommonStart(answers map[uint8][]byte) uint64 {
+	var starts []uint64
+	for _, answer := range answers {
+		var result api.EventsResult
+		switch {
+		case json.Unmarshal(answer, &result) != nil || !result.Pruned:
+		case len(result.Events) == 0:
+			starts = append(starts, math.MaxUint64)
+		default:
+			starts = append(starts, result.Events[0].Height)
+		}
+	}
+	if len(answers) < proof.QuorumSize || len(starts) <= proof.MaxFaultyReplicas {
+		return 0
+	}
+	slices.Sort(starts)
+	return starts[len(starts)-1-proof.MaxFaultyReplicas]
+}
+
 func (c *Client) queryEvents(ctx context.Context, ledger label.LedgerID, kind string, query any) (events []Event, result api.EventsResult, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
@@ -161,6 +207,10 @@ func (c *Client) queryEvents(ctx context.Context, ledger label.LedgerID, kind st
 	if err != nil {
 		return nil, result, err
 	}
+	return parseEvents(ledger, answer)
+}
+
+func parseEvents(ledger label.LedgerID, answer []byte) (events []Event, result api.EventsResult, err error) {
 	if err := json.Unmarshal(answer, &result); err != nil {
 		return nil, result, fmt.Errorf("events of ledger %d: %w", ledger, err)
 	}

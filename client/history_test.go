@@ -81,3 +81,33 @@ func TestHistoryOfOutgoingReceiptNeedsDestination(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryOfArchivesPrunedToDifferentHeights(t *testing.T) {
+	t.Parallel()
+	const committedHeight = 10
+	// Replica 0 is honest in the first case only. The others' archives start at heights 3, 4 and 5.
+	for _, firstReplicaStart := range []uint64{2, 1, committedHeight + 1} {
+		network := startFakeNetwork(t)
+		network.setScript(fakeScript{query: func(replica proof.ReplicaID, query *api.Query) []byte {
+			if query.Kind == api.QueryHeight {
+				return encodeQuery(committedHeight)
+			}
+			start := max(2+uint64(replica.Index), decodeQuery[api.HistoryQuery](t, query).FromHeight)
+			if replica.Index == 0 && firstReplicaStart != 2 {
+				start = firstReplicaStart
+			}
+			result := api.EventsResult{Pruned: true}
+			for height := start; height <= committedHeight; height++ {
+				event := message.Event{Kind: message.EventEndorsed, Versions: []message.ReceiptVersion{{Version: height}}}
+				result.Events = append(result.Events, api.ArchivedEvent{Height: height, Event: event.AppendTo(nil)})
+			}
+			return encodeQuery(result)
+		}})
+		history, err := network.client.GetHistory(newContext(t, hangTimeout), sourceLedger, receipt.ID{})
+		requireNoError(t, err)
+		if count := len(history.Events); count < 6 || count > 8 || !history.Pruned.Contains(sourceLedger) {
+			t.Errorf("replica 0 starts at height %d: history has %d events and pruned ledgers %v, expected 6 to 8 events of a pruned ledger",
+				firstReplicaStart, count, history.Pruned)
+		}
+	}
+}

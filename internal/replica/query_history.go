@@ -73,7 +73,8 @@ func searchHistory(store Store, parameters *api.HistoryQuery, showsOrderIDs bool
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {
-		if height < parameters.FromHeight {
+		// Blocks below firstHeight precede a gap, so their events would hide the missing ones.
+		if height < max(parameters.FromHeight, firstHeight) {
 			continue
 		}
 		if _, err := appendMatchingEvents(store, height, matches, result); err != nil {
