@@ -36,3 +36,6 @@ counted as a failed trial, which could understate the peer's rate. Its databases
 
 One comparison at 40 ledgers on 32 cores was stopped before Tessera's half. CometBFT passed at 21,600/s offered (21,051/s,
 p99 727 ms) and failed at 23,063, 24,627 and 28,080/s. There is no ratio from a single run yet.
+
+At 4 ledgers, in one run, the ratio is 1.6. Four ledgers give the peer few of the per-block costs that Tessera avoids, and half of
+all steps pass through the one execution thread of Tessera's busiest ledger. We took no profile of that case.

@@ -60,3 +60,6 @@ use 2.3 on average, tunnels included, and more during snapshots. The power loss 
 A trial of 130 s with per-second metrics had 58 view changes in its first 68 s, nearly all on censorship timeouts, with no backlog
 anywhere. Our guess of a busy ledger was wrong. A follower pooled the retry of a merge whose request was already committed, no
 block ever carried it, and the follower took that for censorship. Distance made retries common.
+
+With that fix all three questions have a positive answer; [docs/performance.md](../docs/performance.md) has the figures. The load
+generators' final reads checked the power loss. No history was recorded, and their report files were not kept.

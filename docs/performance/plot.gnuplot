@@ -9,12 +9,12 @@ set yrange [0:*]
 unset key
 select_value(series) = strcol("series") eq series ? column("value") : NaN
 set style line 1 pointtype 7 pointsize 0.6 linecolor "#1f5fa8"
-set xlabel "Offered transfers/s"; set xrange [0:65000]
+set xlabel "Offered transfers/s"; set xrange [0:85000]
 set ylabel "p99, ms"
 plot "runs.csv" using (select_value("rate")):"p99_ms" linestyle 1
 set ylabel "CPU per transfer, µs"
 plot "runs.csv" using (select_value("rate")):"cpu_us_per_transfer" linestyle 1
-set xlabel "Ledgers, at 30,000/s"; set xrange [0:45]
+set xlabel "Ledgers, at 30,000/s"; set xrange [0:105]
 plot "runs.csv" using (select_value("ledgers")):"cpu_us_per_transfer" linestyle 1
 set xlabel "Issuers per hot receipt, at 10,000/s"; set xrange [0:11]
 plot "runs.csv" using (select_value("issuers")):"cpu_us_per_transfer" linestyle 1
