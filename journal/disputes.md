@@ -30,6 +30,30 @@ Silence cannot be told from a lie, so the wait has limits. 60 s covers the resta
 ignores the probe delays its dispute by 60 s, and one that also imitates a backlog by 5 minutes; before, the latter gained 60 s. The receipt
 is unconfirmed meanwhile. An invented state whose `Export` reaches the issuer, or whose author replies, is disputed after 3 s as before.
 
+## Why silence is not disputed after 3 s
+
+The first `withheld_statement` script blocked the whole channel from the source to the issuer, and expected a dispute within 4 s. We looked for a
+rule that passes it unchanged. None is compatible with "a lying replica causes no dispute":
+
+- Execution is a function of the issuer's blocks. In that script they hold the destination's `Settle`, and then neither the source's channel nor a `Relay`.
+- One lying leader of the issuer can build the same blocks while every ledger is honest and connected. It is replaced only after the censorship
+  timeout. In `TestCensoringLeaderCausesNoDispute` the `Settle` stays parked for 4.6 s of block time. The leader may also date a block 5 s ahead.
+- With the planted bug `dispute_on_silence`, which is the 3 s rule, that test gets a dispute.
+
+| Option, none built | Why not |
+|---|---|
+| Dispute at 3 s if the source is seen to commit, by a head or a probe through another ledger | That holds under the censoring leader, and in `slow_channel`. A liar ignores the second probe too. |
+| Dispute at 3 s if only the `Export` is missing and few steps are parked, since a `Relay` would have arrived | The leader censors the `Relay`. It also misses invented states, which are the case that matters. |
+| The leader marks a block "my resolver got no answer", and followers check that | A ledger that answers only the followers causes a view change at will. |
+| Dispute at 3 s if the source has acknowledged the probe without a reply | Sound, but a liar withholds the acknowledgement. |
+
+More generally, a liar that invents a state and sends the issuer nothing looks like the honest source of `source_restart`, which loses power for 40 s
+after a same-ledger transfer. Any timeout that spares that source also spares the liar.
+
+So the scripts were wrong about the fault, not about the time. `withheld_statement` again expects its original output within 4 s, from a source that omits
+the statement from its channel. `backlogged_issuer` again runs under the current rules with its original times and output, with the probe's reply
+behind the backlog. The blocked channel is `silent_source`: no dispute at 60 s, and one at 64 s.
+
 ## Compatibility
 
 The rule changes messages and writes, so it is rules version 1, raised by one trailing byte of a payload. A request would have cost each

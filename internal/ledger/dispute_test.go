@@ -12,6 +12,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+func init() {
+	// The sender withholds the messages that it has queued, and its later ones still arrive.
+	scriptCommands["discard-messages"] = func(s *script, a *arguments) { delete(s.queues, route{a.getLedger("from"), a.getLedger("to")}) }
+}
+
 // TestLiarPostponesDisputeUpToTimeout has a liar that ignores each Probe and sends a Tick every second.
 func TestLiarPostponesDisputeUpToTimeout(t *testing.T) {
 	const issuer, liar, victim = 0, 1, 2

@@ -23,6 +23,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"no_follower_share", "TestBacklogs/honest_leader/requests", "../replica/forwarding.go", "if !entry.isForwarded {", "if true {"},
 		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../consensus/view.go", "c.pace.excess >= c.getCensorshipTimeout()", "false"},
 		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../consensus/probe.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
+		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
 		{"expiry_from_one_replica", randomSeeds, "call.go", "c.covered.Len() >= proof.QuorumSize", "c.covered.Len() >= 1"},
 		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../replica/reads.go",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -92,6 +93,35 @@ func runLongBacklog(s scenario, moveReceipt func()) {
 	s.RunFor(150 * time.Second)
 	s.expect(s.countEvents(destination+1, message.EventEndorsed, receipt.OrderID{}) == 0, "the backlog ended within 150 s")
 	s.RunFor(time.Minute)
+}
+
+// TestCensoringLeaderCausesNoDispute has a leader of the issuer that omits the source's channel and
+// each Relay. Until it is replaced, its blocks are those of an issuer whose source withholds everything.
+func TestCensoringLeaderCausesNoDispute(t *testing.T) {
+	t.Parallel()
+	d := newDishonestNetwork(DefaultOptions(1), label.Set{})
+	defer d.Close()
+	s := scenario{d.Simulation, t}
+	state := s.issueToSource()
+	s.RunFor(time.Second)
+	leader := s.FindLeader(issuer)
+	s.DropPackets(func(p *Packet) bool {
+		isAccepted := p.Frame == nil || p.Frame[0] == replica.FrameConsensus || isDelivery(p, destination, issuer)
+		return p.To == leader && !isAccepted
+	})
+	s.moveReceipt(state, destination)
+	var parkedDuration time.Duration
+	for range 100 {
+		s.submitIssue(issuer, 1) // A leader that commits nothing is replaced sooner.
+		s.RunFor(100 * time.Millisecond)
+		d.ledgers[leader].ScanParkedSteps(0, func(step ledger.ParkedStep) bool {
+			parkedDuration = leader.Status().BlockTime.Sub(step.ParkedAt)
+			return false
+		})
+	}
+	s.expect(parkedDuration > 4*time.Second, "the Settle was parked for %s, expected over 4 s", parkedDuration)
+	s.expect(s.countEvents(destination, message.EventDisputed, receipt.OrderID{}) == 0, "the destination has a Disputed event")
+	s.expect(s.ReadReceipt(destination, state.ID).Confirmed, "the receipt is not confirmed")
 }
 
 func TestPartitionDisputeClears(t *testing.T) {
