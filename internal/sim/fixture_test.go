@@ -86,16 +86,28 @@ func (s scenario) loadFixture(path string) *memfs.FS {
 	return disk
 }
 
+// writeFixture stores a snapshot with a parked step and an unanswered probe. The
+// later blocks dispute that step, clear the dispute and run a workload.
 func writeFixture(t *testing.T, path string) {
+	const snapshotPeriod = 100 * time.Second
 	options := DefaultOptions(1).WithFrequentSnapshots()
-	options.Replica.Snapshot.Period, options.Storage.SegmentBytes = 10*time.Second, 32<<10
+	options.Replica.Snapshot.Period, options.Storage.SegmentBytes = snapshotPeriod, 32<<10
 	runScenario(t, options, func(s scenario) {
 		state := s.issueReceipt(issuer)
 		expected := fixtureExpectations{IssueHeight: s.Height(issuer), Receipt: state.ID}
 		state = s.moveReceipt(s.moveReceipt(state, source), issuer)
 		s.StartWorkload(40, 5*time.Second)
 		s.RunFor(10 * time.Second)
-		s.StartWorkload(60, 5*time.Second) // Its first block takes the snapshot.
+		parked := s.issueToSource()
+		s.RunFor(snapshotPeriod - 5*time.Second - s.elapsed)
+		heal := s.dropChannelToIssuer()
+		s.moveReceipt(s.moveReceipt(parked, source), destination)
+		s.RunFor(5 * time.Second)
+		s.issueReceipt(issuer) // The first block of a period takes the snapshot.
+		s.RunFor(70 * time.Second)
+		s.expect(!s.ReadReceipt(destination, parked.ID).Label.DisputedBy.IsEmpty(), "receipt %s is not disputed", parked.ID)
+		heal()
+		s.StartWorkload(60, 5*time.Second)
 		s.RunFor(8 * time.Second)
 		node := s.Replicas(issuer)[0]
 		expected.Height, expected.SnapshotHeight, expected.Digest = node.Status().Height, node.store.SnapshotHeight(), state.Digest()

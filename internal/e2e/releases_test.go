@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// TestReleasedNetworks starts the devnets that scripts/write_fixtures.sh stored with
+// released versions. They must repeat the recorded answers, and settle a new transfer.
+func TestReleasedNetworks(t *testing.T) {
+	t.Parallel()
+	directories, err := filepath.Glob("testdata/releases/*")
+	if len(directories) == 0 {
+		t.Fatalf("no fixture in testdata/releases: %v", err)
+	}
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			user := startReleasedNetwork(t, filepath.Join(directory, "profile.tar.gz"))
+			answers, err := os.ReadFile(filepath.Join(directory, "answers.jsonl"))
+			requireNoError(t, err)
+			for line := range bytes.Lines(answers) {
+				var recorded struct {
+					Command string
+					Output  any
+				}
+				var actual any
+				requireNoError(t, json.Unmarshal(line, &recorded))
+				user.runJSONCommand(&actual, strings.Fields(recorded.Command)...)
+				compareRecordedJSON(t, recorded.Command+": ", actual, recorded.Output)
+			}
+			holder := user.newOwner()
+			holder.transferReceipt(holder.issueReceipt(0), 1)
+		})
+	}
+}
+
+// startReleasedNetwork moves the replicas to free ports, and restores one from the stored backup.
+func startReleasedNetwork(t *testing.T, archivePath string) profile {
+	user := newProfile(t)
+	if output, err := exec.Command("tar", "-xzf", archivePath, "-C", user.directory).CombinedOutput(); err != nil {
+		t.Fatalf("extract %s: %v\n%s", archivePath, err, output)
+	}
+	backup, err := os.Stat(user.joinPath("backup"))
+	if requireNoError(t, err); time.Now().Before(backup.ModTime()) {
+		t.Skipf("the clock precedes the fixture's blocks of %v, so every order would be expired", backup.ModTime())
+	}
+	network, err := devnet.Open(user.directory)
+	requireNoError(t, err)
+	ids := network.ListReplicas()
+	basePort, err := devnet.FindFreePorts(2 * len(ids))
+	requireNoError(t, err)
+	formatAddress := func(offset int) string { return net.JoinHostPort(devnet.LoopbackHost, strconv.Itoa(basePort+offset)) }
+	for index, id := range ids {
+		user.runCommand("manifest", "set-address", formatAddress(2*index), "--ledger", fmt.Sprint(id.Ledger), "--replica", fmt.Sprint(id.Index))
+		config, err := network.LoadConfig(id)
+		requireNoError(t, err)
+		config.MonitorAddress = formatAddress(2*index + 1)
+		requireNoError(t, config.WriteFile(network.ConfigPath(id)))
+		if id == (proof.ReplicaID{Index: 3}) {
+			requireNoError(t, os.RemoveAll(config.DataDirectory))
+			user.runCommand("replica", "restore", "--config", network.ConfigPath(id), "--input", "backup")
+		}
+	}
+	stopDevnetAfterTest(user, devnet.LoopbackHost)
+	network.Executable = executablePath
+	requireNoError(t, network.Start(newContext(t)))
+	return user
+}
+
+// compareRecordedJSON allows added fields and reworded descriptions.
+func compareRecordedJSON(t *testing.T, path string, actual, expected any) {
+	t.Helper()
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, _ := actual.(map[string]any)
+		for name, value := range expected {
+			if name != "description" {
+				compareRecordedJSON(t, path+"."+name, fields[name], value)
+			}
+		}
+	case []any:
+		elements, isArray := actual.([]any)
+		if !isArray || len(elements) != len(expected) {
+			t.Errorf("%s is %v, expected %v", path, actual, expected)
+			return
+		}
+		for index, value := range expected {
+			compareRecordedJSON(t, fmt.Sprintf("%s[%d]", path, index), elements[index], value)
+		}
+	default:
+		if actual != expected {
+			t.Errorf("%s is %v, expected %v", path, actual, expected)
+		}
+	}
+}
