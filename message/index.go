@@ -9,6 +9,9 @@ import (
 
 // Archive index keys select candidate blocks. Keys can collide, so a reader
 // filters the blocks' contents.
+//
+// No query uses these two. They are still written, because replicas of different
+// releases compare archive entries by a digest that covers the index keys.
 const (
 	// IndexKeyOfKeyChanges marks the blocks with an EventKeysChanged.
 	IndexKeyOfKeyChanges uint64 = 0x9e3779b97f4a7c15
