@@ -172,16 +172,16 @@ func (c *Checker) appendSavedVersion(chain *chain, next version, item *history.I
 }
 
 func (c *Checker) checkConservation(order *order, item *history.Item) {
-	type stock struct {
+	type totalKey struct {
 		kind   string
 		issuer label.LedgerID
 	}
-	addState := func(totals map[stock]uint64, state *history.Receipt) {
+	addState := func(totals map[totalKey]uint64, state *history.Receipt) {
 		for _, share := range state.Backing {
-			totals[stock{state.Kind, share.Issuer}] += share.Quantity
+			totals[totalKey{state.Kind, share.Issuer}] += share.Quantity
 		}
 	}
-	consumed, produced := map[stock]uint64{}, map[stock]uint64{}
+	consumed, produced := map[totalKey]uint64{}, map[totalKey]uint64{}
 	for _, input := range item.Inputs {
 		addState(consumed, c.chainByID[input.ID].versions[input.Version].state)
 	}

@@ -48,9 +48,7 @@ type Ledger struct {
 // Collect runs CollectLedger for each of ledgers at once. Nil selects all.
 func Collect(ctx context.Context, connection *client.Client, ledgers []label.LedgerID, minAge time.Duration) []Ledger {
 	if ledgers == nil {
-		for ledger := range connection.Manifest().Ledgers {
-			ledgers = append(ledgers, label.LedgerID(ledger))
-		}
+		ledgers = label.NewRangeSet(connection.Keyring().LedgerCount()).Members()
 	}
 	results := make([]Ledger, len(ledgers))
 	var group sync.WaitGroup

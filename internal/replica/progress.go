@@ -68,7 +68,7 @@ func (r *Replica) recordChannelTurns(deliveries []*proof.Delivery) (newBytes int
 	var senders label.Set
 	for index, size := range r.endpoint.MeasureNewMessages(deliveries) {
 		if sender := deliveries[index].Sender(); size > 0 && !senders.Contains(sender) {
-			senders = senders.Union(label.NewSet(sender))
+			senders.Add(sender)
 			r.channelTurns[sender] = channelTurn{r.now, channelTurnDuration * time.Duration(min(size, fullBytes)) / time.Duration(fullBytes)}
 		}
 		newBytes += size

@@ -79,7 +79,7 @@ func (r *Replica) handleSettlementsQuery(q query) {
 func findSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
 	results := make([]uint64, len(orders))
 	for index, order := range orders {
-		heights, err := store.FindHeightsSince(message.IndexKeyOfOrder(order), int64(order.Deadline().Add(-decisionHorizon)))
+		heights, err := store.FindHeightsSince(message.IndexKeyOfOrder(order), getEarliestDecisionTime(order))
 		if err != nil {
 			return nil, err
 		}

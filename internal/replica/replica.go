@@ -5,7 +5,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -122,7 +121,7 @@ func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica
 	})
 	if err := r.start(); err != nil {
 		r.Close()
-		return nil, fmt.Errorf("start replica %d of ledger %d: %w", config.ID.Index, config.ID.Ledger, err)
+		return nil, err
 	}
 	return r, nil
 }

@@ -5,7 +5,10 @@
 // Replicas need that to agree on signatures crafted by a malicious signer.
 package signature
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+	"slices"
+)
 
 // Item is one signature to verify.
 type Item struct {
@@ -48,12 +51,7 @@ func Verify(verifier Verifier, item Item) bool {
 func VerifyAll(verifier Verifier, items []Item) bool {
 	valid := make([]bool, len(items))
 	verifier.VerifyBatch(items, valid)
-	for _, isValid := range valid {
-		if !isValid {
-			return false
-		}
-	}
-	return true
+	return !slices.Contains(valid, false)
 }
 
 // SignBatch signs items[i].Digest with signers[i], and sets the item's PublicKey and

@@ -151,11 +151,7 @@ func (s *Simulation) listEndorsements(ledger label.LedgerID) *history.Record {
 	}
 	record := &history.Record{Type: history.TypeEndorsements, Start: s.Now(), End: s.Now(), Ledger: ledger}
 	for _, id := range ids {
-		entry := history.Receipt{ID: id}
-		for member := range removed[id].All() {
-			entry.Removed = append(entry.Removed, int(member))
-		}
-		record.Receipts = append(record.Receipts, entry)
+		record.Receipts = append(record.Receipts, history.Receipt{ID: id, Removed: history.ListLedgers(removed[id])})
 	}
 	return record
 }

@@ -3,12 +3,14 @@ package wallet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const warrantTimeout = time.Second
@@ -58,4 +60,71 @@ func (w *Wallet) ParseScope(ownerText string, ledger LedgerName) (owner client.O
 	}
 	ledgerID, err := w.ParseLedger(ledger)
 	return owner, label.NewSet(ledgerID), err
+}
+
+// FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
+// It verifies their taint, and returns them also with client.ErrTaintUnverified.
+func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.FindReceipts)
+	if err == nil && ledger != "" {
+		err = w.Client.AddTaint(ctx, found)
+	}
+	return found, err
+}
+
+// readReceipts reads receipts at ledger or, if it is empty, calls search.
+func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string,
+	search func(context.Context, ...receipt.ID) ([]client.Receipt, error),
+) ([]client.Receipt, error) {
+	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
+		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
+	}
+	ids := make([]receipt.ID, len(idTexts))
+	for index, text := range idTexts {
+		var err error
+		if ids[index], err = receipt.ParseID(text); err != nil {
+			return nil, newValueError(err)
+		}
+	}
+	if ledger == "" {
+		return search(ctx, ids...)
+	}
+	ledgerID, err := w.ParseLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	views, err := w.Client.Read(ctx, ledgerID, ids...)
+	found := make([]client.Receipt, len(views))
+	for index, view := range views {
+		found[index] = client.Receipt{ReceiptView: view, Ledger: ledgerID}
+	}
+	return found, err
+}
+
+func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.LocateReceipts)
+	for _, record := range found {
+		if record.Status == message.StatusUnknown {
+			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
+		}
+	}
+	return found, err
+}
+
+// findInputs returns the current states of receipts. For a spent receipt it
+// returns the last state, so that a double spend gets a certified refusal.
+func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
+	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
+	if err != nil {
+		return nil, err
+	}
+	states := make([]receipt.State, len(found))
+	for index, input := range found {
+		if input.Status.IsLive() {
+			states[index] = input.State
+		} else if states[index], err = w.Client.GetLastState(ctx, &input); err != nil {
+			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
+		}
+	}
+	return states, nil
 }

@@ -55,73 +55,6 @@ func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
 	return identity.GetPublicKey(key), nil
 }
 
-// FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
-// It verifies their taint, and returns them also with client.ErrTaintUnverified.
-func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
-	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.FindReceipts)
-	if err == nil && ledger != "" {
-		err = w.Client.AddTaint(ctx, found)
-	}
-	return found, err
-}
-
-// readReceipts reads receipts at ledger or, if it is empty, calls search.
-func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string,
-	search func(context.Context, ...receipt.ID) ([]client.Receipt, error),
-) ([]client.Receipt, error) {
-	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
-		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
-	}
-	ids := make([]receipt.ID, len(idTexts))
-	for index, text := range idTexts {
-		var err error
-		if ids[index], err = receipt.ParseID(text); err != nil {
-			return nil, newValueError(err)
-		}
-	}
-	if ledger == "" {
-		return search(ctx, ids...)
-	}
-	ledgerID, err := w.ParseLedger(ledger)
-	if err != nil {
-		return nil, err
-	}
-	views, err := w.Client.Read(ctx, ledgerID, ids...)
-	found := make([]client.Receipt, len(views))
-	for index, view := range views {
-		found[index] = client.Receipt{ReceiptView: view, Ledger: ledgerID}
-	}
-	return found, err
-}
-
-func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
-	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.LocateReceipts)
-	for _, record := range found {
-		if record.Status == message.StatusUnknown {
-			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
-		}
-	}
-	return found, err
-}
-
-// findInputs returns the current states of receipts. For a spent receipt it
-// returns the last state, so that a double spend gets a certified refusal.
-func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
-	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
-	if err != nil {
-		return nil, err
-	}
-	states := make([]receipt.State, len(found))
-	for index, input := range found {
-		if input.Status.IsLive() {
-			states[index] = input.State
-		} else if states[index], err = w.Client.GetLastState(ctx, &input); err != nil {
-			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
-		}
-	}
-	return states, nil
-}
-
 // FindSigner returns the signer of publicKey, if the profile has its private key.
 func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) {
 	if cached, found := w.signers.Load(publicKey); found {
@@ -165,4 +98,13 @@ func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error
 	}
 	request.SignAsOperator(signer)
 	return request, nil
+}
+
+// IssueWarrants submits one request for warrants, signed as the operator of ledger.
+func (w *Wallet) IssueWarrants(ctx context.Context, ledger label.LedgerID, warrants []message.Warrant) (client.Outcome, error) {
+	request, err := w.signAsOperator(w.Client.BuildIssue(ledger, warrants, client.Options{}))
+	if err != nil {
+		return client.Outcome{}, err
+	}
+	return w.Client.Submit(ctx, request)
 }
