@@ -183,7 +183,7 @@ func (r *Redeem) findConfirmedInput(ctx context.Context, w *Wallet) (receipt.Sta
 		return receipt.State{}, options, err
 	}
 	for startedAt := time.Now(); time.Since(startedAt) < confirmationTimeout; time.Sleep(confirmationPollInterval) {
-		if views, err := w.Client.Read(ctx, states[0].Controller, states[0].ID); err != nil || views[0].Confirmed || !views[0].Status.IsLive() {
+		if views, err := w.Client.ReadClaims(ctx, states[0].Controller, states[0].ID); err != nil || views[0].Confirmed || !views[0].Status.IsLive() {
 			return states[0], options, err
 		}
 	}

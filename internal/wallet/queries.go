@@ -93,7 +93,7 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 	if err != nil {
 		return nil, err
 	}
-	views, err := w.Client.Read(ctx, ledgerID, ids...)
+	views, err := w.Client.ReadClaims(ctx, ledgerID, ids...)
 	found := make([]client.Receipt, len(views))
 	for index, view := range views {
 		found[index] = client.Receipt{ReceiptView: view, Ledger: ledgerID}
