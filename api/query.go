@@ -85,7 +85,7 @@ type EventsResult struct {
 	Events []ArchivedEvent `json:"events"`
 	// NextHeight is where the next page starts, or 0 after the last page.
 	NextHeight uint64 `json:"next_height"`
-	// Pruned reports that the archive lacks the ledger's first blocks.
+	// Pruned reports that the archive starts above the query's FromHeight.
 	Pruned bool `json:"pruned,omitempty"`
 }
 

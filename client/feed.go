@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"time"
 
@@ -70,7 +72,17 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
 	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height}
-	events, result, err := c.queryEvents(ctx, ledger, api.QueryFeed, query)
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))
+	if err != nil {
+		return FeedPage{}, err
+	}
+	var result api.EventsResult
+	if err := json.Unmarshal(answer, &result); err != nil {
+		return FeedPage{}, fmt.Errorf("events of ledger %d: %w", ledger, err)
+	}
+	events, err := appendEvents(nil, ledger, result.Events)
 	if result.NextHeight != 0 {
 		height = result.NextHeight - 1
 	}

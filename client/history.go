@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -13,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -46,18 +44,25 @@ type History struct {
 // gives, and asks only the ledgers that the events name as sources, or as the
 // destination of an export whose result is not yet among them.
 func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
-	visited := map[receipt.ID]label.Set{id: label.NewSet(ledger)}
-	frontier := map[label.LedgerID][]receipt.ID{ledger: {id}}
-	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
-		if !visited[id].Union(history.Unavailable).Contains(ledger) {
-			visited[id] = visited[id].Union(label.NewSet(ledger))
-			frontier[ledger] = append(frontier[ledger], id)
+	type ledgerReceipt struct {
+		ledger label.LedgerID
+		id     receipt.ID
+	}
+	readHeights, frontier := map[ledgerReceipt]uint64{}, map[label.LedgerID][]receipt.ID{}
+	// A receipt can pass through a ledger again after that ledger was read. A later
+	// event then cites a higher block, and the ledger is read again.
+	addToFrontier := func(key ledgerReceipt, citedHeight uint64) {
+		if height, isRead := readHeights[key]; (!isRead || citedHeight > height) && !history.Unavailable.Contains(key.ledger) {
+			readHeights[key] = math.MaxUint64
+			frontier[key.ledger] = append(frontier[key.ledger], key.id)
 		}
 	}
+	addToFrontier(ledgerReceipt{ledger, id}, 0)
+	seenEvents := map[string]bool{}
 	for len(frontier) > 0 && !history.IsTruncated {
-		current := frontier
+		current, firstIndex := frontier, len(history.Events)
 		frontier = map[label.LedgerID][]receipt.ID{}
-		responses := callAllLedgers(c, func(ledger label.LedgerID) (History, error) { return c.readHistory(ctx, ledger, current[ledger]) })
+		responses := callAllLedgers(c, func(ledger label.LedgerID) (ledgerHistory, error) { return c.readHistory(ctx, ledger, current[ledger]) })
 		for range cap(responses) {
 			response := <-responses
 			if errors.Is(response.err, ErrUnavailable) {
@@ -65,17 +70,21 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			} else if response.err != nil {
 				return History{}, response.err
 			}
-			history.Events = append(history.Events, response.value.Events...)
-			history.Pruned = history.Pruned.Union(response.value.Pruned)
-			for _, event := range response.value.Events {
-				for _, input := range event.Details.Inputs {
-					addToFrontier(input.Source, input.ID)
-				}
+			if history.Events = appendUnseenEvents(history.Events, response.value.events, seenEvents); response.value.isPruned {
+				history.Pruned.Add(response.ledger)
+			}
+			for _, id := range current[response.ledger] {
+				readHeights[ledgerReceipt{response.ledger, id}] = response.value.height
+			}
+		}
+		for _, event := range history.Events[firstIndex:] {
+			for _, input := range event.Details.Inputs {
+				addToFrontier(ledgerReceipt{input.Source, input.ID}, input.SourceHeight)
 			}
 		}
 		if len(frontier) == 0 {
 			for destination := range findOpenDestinations(history.Events, id).All() {
-				addToFrontier(destination, id)
+				addToFrontier(ledgerReceipt{destination, id}, 0)
 			}
 		}
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
@@ -115,7 +124,7 @@ func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.
 		if err != nil {
 			return receipt.State{}, err
 		}
-		for _, event := range history.Events {
+		for _, event := range history.events {
 			for _, view := range event.Details.Receipts {
 				if view.Status.IsLive() && view.State.ID == consumed.ID && view.State.Version == consumed.Version {
 					return view.State, nil
@@ -131,109 +140,69 @@ func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.
 	return receipt.State{}, fmt.Errorf("%w: ledgers %v have no version %d of receipt %v", ErrNotFound, visited, consumed.Version, consumed.ID)
 }
 
+// ledgerHistory holds the events of some receipts in one ledger's blocks up to height.
+type ledgerHistory struct {
+	events   []Event
+	height   uint64
+	isPruned bool
+}
+
 // readHistory returns the events of ids at one ledger, including all that it
 // certified before the call.
-func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history History, err error) {
+func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history ledgerHistory, err error) {
 	if len(ids) == 0 {
-		return History{}, nil
+		return ledgerHistory{}, nil
 	}
 	height, err := c.getHeight(ctx, ledger)
 	if err != nil {
-		return History{}, err
+		return ledgerHistory{}, err
 	}
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
-		query := api.HistoryQuery{ReceiptIDs: chunk, FromHeight: 1, MinHeight: height}
-		for query.FromHeight != 0 && len(history.Events) < MaxHistoryEvents {
-			events, result, err := c.queryHistoryPage(ctx, ledger, query)
+		firstIndex := len(history.events)
+		for lastHeight := uint64(0); lastHeight < height && len(history.events) < MaxHistoryEvents; {
+			page, err := c.queryHistoryPage(ctx, ledger, api.HistoryQuery{ReceiptIDs: chunk, FromHeight: lastHeight + 1, MinHeight: height})
 			if err != nil {
-				return History{}, err
+				return ledgerHistory{}, err
 			}
-			if history.Events, query.FromHeight = append(history.Events, events...), result.NextHeight; result.Pruned {
-				history.Pruned.Add(ledger)
+			if page.isPruned { // The earlier pages would hide a gap before this one.
+				history.events = history.events[:firstIndex]
+				history.isPruned = true
 			}
+			if history.events, err = appendEvents(history.events, ledger, page.events); err != nil {
+				return ledgerHistory{}, err
+			}
+			lastHeight = page.lastHeight
 		}
 	}
+	history.height = height
 	return history, nil
 }
 
-// queryHistoryPage skips the oldest events if no two replicas have them. Each replica
-// prunes its archive to a height of its own, so all four answers can differ.
-func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, query api.HistoryQuery) ([]Event, api.EventsResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	for hasSkipped := false; ; hasSkipped = true {
-		var commonStart uint64
-		answer, err := c.queryUntilMatch(ctx, ledger, api.QueryHistory, encodeQuery(query), func(answers map[uint8][]byte) bool {
-			commonStart = findCommonStart(answers)
-			return commonStart > query.FromHeight
-		})
-		if err != nil {
-			return nil, api.EventsResult{}, err
-		}
-		if answer != nil {
-			events, result, err := parseEvents(ledger, answer)
-			result.Pruned = result.Pruned || hasSkipped
-			return events, result, err
-		}
-		query.FromHeight = commonStart
-	}
-}
-
-// findCommonStart returns the second highest height at which the pruned ones of a quorum
-// of answers start, or 0. A liar cannot raise it above the start of an honest answer.
-func findCommonStart(answers map[uint8][]byte) uint64 {
-	var starts []uint64
-	for _, answer := range answers {
-		var result api.EventsResult
-		switch {
-		case json.Unmarshal(answer, &result) != nil || !result.Pruned:
-		case len(result.Events) == 0:
-			starts = append(starts, math.MaxUint64)
-		default:
-			starts = append(starts, result.Events[0].Height)
-		}
-	}
-	if len(answers) < proof.QuorumSize || len(starts) <= proof.MaxFaultyReplicas {
-		return 0
-	}
-	slices.Sort(starts)
-	return starts[len(starts)-1-proof.MaxFaultyReplicas]
-}
-
-func (c *Client) queryEvents(ctx context.Context, ledger label.LedgerID, kind string, query any) (events []Event, result api.EventsResult, err error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	answer, err := c.QueryMatching(ctx, ledger, kind, encodeQuery(query))
-	if err != nil {
-		return nil, result, err
-	}
-	return parseEvents(ledger, answer)
-}
-
-func parseEvents(ledger label.LedgerID, answer []byte) (events []Event, result api.EventsResult, err error) {
-	if err := json.Unmarshal(answer, &result); err != nil {
-		return nil, result, fmt.Errorf("events of ledger %d: %w", ledger, err)
-	}
-	for _, archived := range result.Events {
+func appendEvents(events []Event, ledger label.LedgerID, archivedEvents []api.ArchivedEvent) ([]Event, error) {
+	for _, archived := range archivedEvents {
 		details, err := message.ParseEvent(archived.Event)
 		if err != nil {
-			return nil, result, fmt.Errorf("event of ledger %d at height %d: %w", ledger, archived.Height, err)
+			return nil, fmt.Errorf("event of ledger %d at height %d: %w", ledger, archived.Height, err)
 		}
 		events = append(events, Event{Ledger: ledger, Height: archived.Height, Time: archived.Time, Details: details})
 	}
-	return events, result, nil
+	return events, nil
+}
+
+// appendUnseenEvents appends those of added that are not in seen, and adds them to it.
+func appendUnseenEvents(events, added []Event, seen map[string]bool) []Event {
+	for _, event := range added {
+		if key := string(event.Details.AppendTo(fmt.Appendf(nil, "%d/%d/", event.Ledger, event.Height))); !seen[key] {
+			events, seen[key] = append(events, event), true
+		}
+	}
+	return events
 }
 
 // sortCausally removes repeated events and orders the rest by time, except that
 // an event always follows those that produced or annotated a state that it uses.
 func sortCausally(events []Event) []Event {
-	seen := map[string]bool{}
-	events = slices.DeleteFunc(events, func(event Event) bool {
-		key := string(event.Details.AppendTo(fmt.Appendf(nil, "%d/%d/", event.Ledger, event.Height)))
-		isRepeated := seen[key]
-		seen[key] = true
-		return isRepeated
-	})
+	events = appendUnseenEvents(events[:0], events, map[string]bool{})
 	slices.SortStableFunc(events, func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Height, b.Height))
 	})

@@ -45,14 +45,7 @@ func (c *Client) Query(ctx context.Context, ledger label.LedgerID, kind string, 
 
 // QueryMatching returns an answer that f+1 replicas of ledger gave byte for
 // byte, and so at least one honest replica. It retries like Query.
-func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error) {
-	return c.queryUntilMatch(ctx, ledger, kind, body, func(map[uint8][]byte) bool { return false })
-}
-
-// queryUntilMatch is QueryMatching, but returns nil once shouldStop is true of the differing answers so far.
-func (c *Client) queryUntilMatch(ctx context.Context, ledger label.LedgerID, kind string, body []byte,
-	shouldStop func(answers map[uint8][]byte) bool,
-) (matching []byte, err error) {
+func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
 	answers := map[uint8][]byte{}
 	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
@@ -62,11 +55,10 @@ func (c *Client) queryUntilMatch(ctx context.Context, ledger label.LedgerID, kin
 				agreeing |= 1 << index
 			}
 		}
-		if agreeing.hasHonestReplica() {
-			matching = answer
-		} else if !shouldStop(answers) {
+		if !agreeing.hasHonestReplica() {
 			return errTooFewAnswers
 		}
+		matching = answer
 		return nil
 	})
 	return matching, err

@@ -35,12 +35,16 @@ func (c *Client) findIssuance(ctx context.Context, issuer label.LedgerID, query 
 		return Event{}, err
 	}
 	query.FirstOnly, query.MinHeight = true, height
-	switch events, result, err := c.queryEvents(ctx, issuer, api.QueryHistory, query); {
+	page, err := c.queryHistoryPage(ctx, issuer, query)
+	if err != nil {
+		return Event{}, err
+	}
+	switch events, err := appendEvents(nil, issuer, page.events); {
 	case err != nil:
 		return Event{}, err
 	case len(events) > 0 && len(events[0].Details.Warrants) == 1:
 		return events[0], nil
-	case result.Pruned:
+	case page.isPruned:
 		return Event{}, fmt.Errorf("%w: the archive of ledger %d has no such issuance", ErrPruned, issuer)
 	}
 	return Event{}, fmt.Errorf("%w: ledger %d has no such issuance", ErrNotFound, issuer)

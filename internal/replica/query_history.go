@@ -86,9 +86,12 @@ func searchHistory(store Store, parameters *api.HistoryQuery, showsOrderIDs bool
 			break
 		}
 	}
-	// Pruning shrinks the archive during the search, and recovery extends it.
+	// Pruning or damage can remove blocks during the search, and recovery can add some.
 	lastFirstHeight, _ := store.FirstHeight()
-	result.Pruned = max(firstHeight, lastFirstHeight) > 1
+	if len(result.Events) > 0 && result.Events[0].Height < lastFirstHeight {
+		return fmt.Errorf("the start of the archive moved from height %d to %d during the search", firstHeight, lastFirstHeight)
+	}
+	result.Pruned = max(firstHeight, lastFirstHeight) > max(parameters.FromHeight, 1)
 	return nil
 }
 

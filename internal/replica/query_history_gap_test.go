@@ -33,3 +33,32 @@ func TestHistoryStartsAboveAGapInTheArchive(t *testing.T) {
 		t.Fatalf("result is %+v with error %v, expected a pruned history of height 9 only", result, err)
 	}
 }
+
+func TestHistoryAboveTheStartOfTheArchiveIsComplete(t *testing.T) {
+	var result api.EventsResult
+	err := searchHistory(storeWithGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 8}, true, &result)
+	if err != nil || len(result.Events) != 1 || result.Pruned {
+		t.Fatalf("result is %+v with error %v, expected a complete history with one event", result, err)
+	}
+}
+
+// storeWithNewGap gets the gap of storeWithGap after the first call of FirstHeight.
+type storeWithNewGap struct {
+	storeWithGap
+	hasGap bool
+}
+
+func (s *storeWithNewGap) FirstHeight() (uint64, int64) {
+	if s.hasGap {
+		return s.storeWithGap.FirstHeight()
+	}
+	s.hasGap = true
+	return 1, 0
+}
+
+func TestHistoryFailsIfAGapAppearsDuringTheSearch(t *testing.T) {
+	var result api.EventsResult
+	if searchHistory(&storeWithNewGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, true, &result) == nil {
+		t.Fatalf("result has %d events around the gap, expected an error", len(result.Events))
+	}
+}
