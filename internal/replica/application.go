@@ -69,6 +69,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	a.pacer.recordCommit(a.now, len(block.Payload))
 	a.counters.RequestsCommitted += uint64(len(executed.inputs.requests))
 	a.counters.DeliveriesCommitted += uint64(len(executed.inputs.deliveries))
+	a.counters.DisputesSent += executed.disputeCount
 	a.counters.PayloadBytesCommitted += uint64(len(block.Payload))
 
 	a.lookups.cacheBlock(executed.events)

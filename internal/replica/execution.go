@@ -18,10 +18,15 @@ type executedBlock struct {
 	channels  *channel.State
 	events    *blockEvents
 	indexKeys []uint64
+	// disputeCount is the number of Dispute messages sent.
+	disputeCount uint64
 }
 
 // SendMessage implements ledger.Output.
 func (e *executedBlock) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
+	if message.PeekKind(encoded) == message.KindDispute {
+		e.disputeCount++
+	}
 	e.channels.Send(to, encoded, urgent)
 }
 

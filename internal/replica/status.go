@@ -21,6 +21,7 @@ type Counters struct {
 	RequestsInvalid       uint64 `json:"requests_invalid"`
 	EntriesOverloaded     uint64 `json:"entries_overloaded"`
 	ReceiptsRead          uint64 `json:"receipts_read"`
+	DisputesSent          uint64 `json:"disputes_sent"`
 }
 
 // Status describes a replica at one moment.
