@@ -31,7 +31,7 @@ const (
 type equivocationOptions struct {
 	ledgerCount, descendantCount, rate int
 	liar, lie, outage                  string
-	outageDuration                     time.Duration
+	outageDuration, loadDuration       time.Duration
 	hasLyingReplicas                   bool
 }
 
@@ -39,7 +39,7 @@ type equivocationOptions struct {
 type equivocationReport struct {
 	DescendantCount int `json:"descendant_count"`
 	TaintedCount    int `json:"tainted_count"`
-	// UnrelatedCount receipts do not depend on the liar, and FalselyTaintedCount of them are tainted.
+	// UnrelatedCount receipts passed through the liar and were endorsed, and FalselyTaintedCount of them are tainted.
 	UnrelatedCount      int `json:"unrelated_count"`
 	FalselyTaintedCount int `json:"falsely_tainted_count"`
 	// TaintLatencyMs runs from before the liar certifies the second version to
@@ -50,8 +50,13 @@ type equivocationReport struct {
 	// These describe the transfers of the unrelated receipts during the demo.
 	TransferCount int   `json:"transfer_count"`
 	TransferP99Ms int64 `json:"transfer_p99_ms"`
+	// These describe those of the transfers that ended after the lie began.
+	IncidentTransferCount int   `json:"incident_transfer_count"`
+	IncidentTransferP99Ms int64 `json:"incident_transfer_p99_ms"`
 	// Outage is set with --outage. DescendantCount and TaintedCount include its counts.
 	Outage *outageReport `json:"outage,omitempty"`
+
+	lieTime time.Time
 }
 
 func init() {
@@ -77,6 +82,7 @@ func newEquivocationCommand(env *environment) *cobra.Command {
 	flags.DurationVar(&options.outageDuration, "outage-duration", 10*time.Second, "minimum duration of --outage")
 	flags.IntVar(&options.ledgerCount, "ledgers", 6, "number of ledgers")
 	flags.IntVar(&options.rate, "rate", 200, "transfers per second of unrelated receipts")
+	flags.DurationVar(&options.loadDuration, "load-duration", 5*time.Second, "how long the unrelated transfers continue after the taint")
 	flags.BoolVar(&options.hasLyingReplicas, "lying-replicas", false, "also make one replica of every ledger lie")
 	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error { return options.validate() })
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -128,6 +134,7 @@ func (r *equivocationReport) writeText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "%d of %d receipts that had passed through the liar and been endorsed are tainted.\n", r.FalselyTaintedCount, r.UnrelatedCount)
 	fmt.Fprintf(output, "They made %d transfers meanwhile, with a p99 latency of %d ms.\n", r.TransferCount, r.TransferP99Ms)
+	fmt.Fprintf(output, "%d of those ended after the lie began, with a p99 latency of %d ms.\n", r.IncidentTransferCount, r.IncidentTransferP99Ms)
 }
 
 func (r *equivocationReport) checkTaint() error {

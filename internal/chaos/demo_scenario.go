@@ -45,14 +45,15 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	}
 	stopLoad := trader.startLoad(ctx, unrelated)
 	report = &equivocationReport{UnrelatedCount: len(unrelated)}
-	err = trader.measureTaint(ctx, options, outage, report, progress)
-	latencies, loadErr := stopLoad()
+	if err = trader.measureTaint(ctx, options, outage, report, progress); err == nil {
+		err = sleepUntil(ctx, time.Now().Add(options.loadDuration))
+	}
+	transfers, loadErr := stopLoad()
 	if err = errors.Join(err, loadErr); err != nil {
 		return nil, err
 	}
-	if slices.Sort(latencies); len(latencies) > 0 {
-		report.TransferCount, report.TransferP99Ms = len(latencies), latencies[len(latencies)*99/100].Milliseconds()
-	}
+	report.TransferCount, report.TransferP99Ms = summarizeTransfers(transfers, time.Time{})
+	report.IncidentTransferCount, report.IncidentTransferP99Ms = summarizeTransfers(transfers, report.lieTime)
 	for _, found := range incident.ListIncidents(ctx, trader.client).Incidents {
 		if report.EvidenceKind, report.Evidence = found.Kind, found.Description; found.Accused != demoLiar {
 			return nil, fmt.Errorf("evidence against an honest ledger: %s", found.Description)
@@ -60,6 +61,21 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	}
 	report.FalselyTaintedCount, err = trader.countTainted(ctx, unrelated, 0)
 	return report, err
+}
+
+// summarizeTransfers describes the transfers that ended after minEndTime.
+func summarizeTransfers(transfers []timedTransfer, minEndTime time.Time) (count int, p99Ms int64) {
+	var latencies []time.Duration
+	for _, transfer := range transfers {
+		if transfer.endTime.After(minEndTime) {
+			latencies = append(latencies, transfer.endTime.Sub(transfer.scheduledTime))
+		}
+	}
+	if len(latencies) == 0 {
+		return 0, 0
+	}
+	slices.Sort(latencies)
+	return len(latencies), latencies[len(latencies)*99/100].Milliseconds()
 }
 
 // measureTaint submits the lie and times the taint. outage may be nil.
@@ -86,12 +102,13 @@ func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptio
 	}
 
 	fmt.Fprintf(progress, "Ledger %d sends a second version to ledger %d (%s)\n", demoLiar, demoSecondBuyer, options.lie)
-	lie, start := t.buildLie(options.lie, original), time.Now()
+	lie := t.buildLie(options.lie, original)
+	report.lieTime = time.Now()
 	if err := t.submitLie(ctx, lie); err != nil {
 		return err
 	}
 	report.TaintedCount, err = t.countTainted(ctx, descendants, taintWaitTimeout)
-	if report.TaintLatencyMs = time.Since(start).Milliseconds(); err != nil || outage == nil {
+	if report.TaintLatencyMs = time.Since(report.lieTime).Milliseconds(); err != nil || outage == nil {
 		return err
 	}
 	if report.Outage, err = outage.measureRecovery(ctx, t); err == nil {

@@ -26,11 +26,14 @@ func TestEquivocationDemo(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var stdout bytes.Buffer
-			arguments := strings.Fields("demo equivocation --descendants 1001 --rate 10 --outage-duration 2s --json " + flags)
+			arguments := strings.Fields("demo equivocation --descendants 1001 --rate 10 --outage-duration 2s --load-duration 1s --json " + flags)
 			exitCode := Main(t.Context(), append(arguments, "--dir", t.TempDir()), &stdout, t.Output())
 			var report equivocationReport
 			if err := json.Unmarshal(stdout.Bytes(), &report); err != nil || exitCode != 0 || report.TaintedCount != 1001 || report.FalselyTaintedCount != 0 {
 				t.Fatalf("exit code is %d with output %s, expected 1001 tainted descendants and no other taint", exitCode, &stdout)
+			}
+			if report.IncidentTransferCount == 0 || report.IncidentTransferCount >= report.TransferCount || report.TransferP99Ms == 0 {
+				t.Errorf("output is %s, expected timed transfers before and after the lie", &stdout)
 			}
 		})
 	}

@@ -120,13 +120,14 @@ func (t *demoTrader) createEndorsedReceipts(ctx context.Context, count int) ([]r
 	return slices.Concat(groups...), err
 }
 
+type timedTransfer struct{ scheduledTime, endTime time.Time }
+
 // startLoad moves each of states to another honest ledger once a second, and
-// updates it. The returned function ends the load and returns the latencies,
-// which run from the scheduled times.
-func (t *demoTrader) startLoad(ctx context.Context, states []receipt.State) func() ([]time.Duration, error) {
+// updates it. The returned function ends the load and returns the transfers.
+func (t *demoTrader) startLoad(ctx context.Context, states []receipt.State) func() ([]timedTransfer, error) {
 	var isStopped atomic.Bool
 	var group errgroup.Group
-	start, latencies := time.Now(), make([][]time.Duration, len(states))
+	start, transfers := time.Now(), make([][]timedTransfer, len(states))
 	for index := range states {
 		group.Go(func() error {
 			scheduled := start.Add(time.Second * time.Duration(index) / time.Duration(len(states)))
@@ -139,13 +140,13 @@ func (t *demoTrader) startLoad(ctx context.Context, states []receipt.State) func
 				if err != nil {
 					return err
 				}
-				states[index], latencies[index] = moved[0], append(latencies[index], time.Since(scheduled))
+				states[index], transfers[index] = moved[0], append(transfers[index], timedTransfer{scheduled, time.Now()})
 			}
 		})
 	}
-	return func() ([]time.Duration, error) {
+	return func() ([]timedTransfer, error) {
 		isStopped.Store(true)
 		err := group.Wait()
-		return slices.Concat(latencies...), err
+		return slices.Concat(transfers...), err
 	}
 }
