@@ -67,6 +67,19 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+func TestOnlyRequireConfirmedPreventsSecondCopies(t *testing.T) {
+	t.Parallel()
+	for _, requiresConfirmed := range []bool{true, false} {
+		var result chaos.Result
+		runCommand(t, &result, "run", "--schedule", "testdata/unconfirmed_copies.jsonl", fmt.Sprint("--require-confirmed=", requiresConfirmed),
+			"--ledgers", "4", "--seconds", "3", "--receipts", "10000", "--rate", "150")
+		if result.Passed != requiresConfirmed || strings.Contains(result.Error, "saved a copy") == requiresConfirmed {
+			result.WriteText(t.Output())
+			t.Errorf("with --require-confirmed=%t, passed is %t and the error is %q", requiresConfirmed, result.Passed, result.Error)
+		}
+	}
+}
+
 // Rolling back every replica at once exceeds the fault model and loses saved transfers.
 func TestRollbackOfTheWholeNetworkIsCaught(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,6 +106,11 @@ func (run *runFlags) replayTrace(ctx context.Context, env *environment) error {
 	faults, err := run.loadSchedule()
 	if err != nil {
 		return err
+	}
+	for _, fault := range faults {
+		if run.network.Policies.RequireConfirmed && fault.Kind == DishonestLedger && !slices.Contains(liesUnderRequireConfirmed, fault.Lie) {
+			return fmt.Errorf("%w: lie is %s, expected one of %v with --require-confirmed", ErrInvalidSchedule, fault.Lie, liesUnderRequireConfirmed)
+		}
 	}
 	dishonest, err := ListDishonestLedgers(faults, run.workload.LedgerCount)
 	if err != nil {

@@ -33,6 +33,8 @@ type lieScript struct {
 	owner   client.Signer
 	// colluder equals liar unless the fault has two target ledgers.
 	liar, colluder label.LedgerID
+	honestLedgers  label.Set
+	printProgress  func(format string, arguments ...any)
 	faultEnd       time.Time
 	floodCount     uint32
 	err            error
@@ -50,6 +52,7 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 	script := &lieScript{
 		ctx: ctx, client: e.client, profile: identity.Profile{Directory: e.cluster.Directory}, owner: client.NewSigner(key),
 		liar: liars[0], colluder: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
+		honestLedgers: collectLedgers(e.cluster.ListReplicas()).Subtract(e.cluster.dishonest), printProgress: e.printProgress,
 	}
 	e.printProgress("begin %v", fault)
 	if lieScripts[fault.Lie](script); script.err == nil {
@@ -92,10 +95,14 @@ func (s *lieScript) submitAsOperator(request *client.Request) receipt.State {
 }
 
 func (s *lieScript) signTransfer(state receipt.State, destination label.LedgerID) *client.Request {
+	return s.signTransferWithOptions(state, destination, lieOptions)
+}
+
+func (s *lieScript) signTransferWithOptions(state receipt.State, destination label.LedgerID, options client.Options) *client.Request {
 	if s.err != nil {
 		return new(client.Request)
 	}
-	request, err := s.client.BuildTransfer([]receipt.State{state}, destination, state.Owner, lieOptions)
+	request, err := s.client.BuildTransfer([]receipt.State{state}, destination, state.Owner, options)
 	if s.err = err; err != nil {
 		return new(client.Request)
 	}

@@ -20,6 +20,7 @@ var lieScripts = map[string]func(*lieScript){
 	"fork":                (*lieScript).runFork,
 	"double_spend":        (*lieScript).runDoubleSpend,
 	"issuer_double_spend": (*lieScript).runIssuerDoubleSpend,
+	"unconfirmed_copies":  (*lieScript).runUnconfirmedCopies,
 	"settle_and_return":   (*lieScript).runSettleAndReturn,
 	"theft":               (*lieScript).runTheft,
 	"invented_state":      (*lieScript).runInventedState,
@@ -30,6 +31,9 @@ var lieScripts = map[string]func(*lieScript){
 	floodLie:              (*lieScript).runFlood,
 	collusionLie:          (*lieScript).runCollusion,
 }
+
+// liesUnderRequireConfirmed are those whose scripts need no honest ledger to save an unconfirmed copy.
+var liesUnderRequireConfirmed = []string{"unconfirmed_copies", "settle_and_return", floodLie}
 
 // spendReceipt returns a state that the liar has exported, and the first buyer's confirmed copy.
 func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {
