@@ -25,7 +25,15 @@ The proof contains the certificate, and consensus now reads it from the keyring 
 A temporary simulator drew mostly key changes, disk faults and late starts. It also partitioned the first replica to commit a key
 change, and erased its disk. Of 1,500 seeds, 138 failed before the change and none after it. Another 8,000 then passed.
 
-## What remains
+## A start without the proof
 
 An operator who omits the proof relies on the copies in the data directories, and seed 30483's schedule still halts that ledger.
-Installing the proof and restarting the replica ends the halt.
+Installing the proof and restarting the replica ends the halt. The documented key replacement cannot reach this state, but the steps for
+a lost machine omitted the proof, and the first release wrote none. The replica said nothing, and once its disk was lost, `/ready` asked
+for the retired key.
+
+| Option | Verdict |
+|---|---|
+| Refuse to start | Not built. It would stop every replica whose key the first release replaced, and one with an empty disk whose peers have the proof. |
+| Write the proof from the data directory | Not built. The unit makes the key's directory read-only. |
+| Warn at each start, and name the proof in `/ready` | Chosen. The warning also covers a stale proof of an earlier key. |

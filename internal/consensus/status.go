@@ -72,7 +72,7 @@ func (c *Core) CheckReady() error {
 		return fmt.Errorf("%w: halted: %w", ErrNotReady, c.err)
 	case latestKeys[c.index] != c.signer.PublicKey():
 		// Peers refuse this key, so no start, recovery or catch-up can end before it is replaced.
-		return fmt.Errorf("%w: its key is %x, but key epoch %d needs key %s",
+		return fmt.Errorf("%w: its key is %x, but key epoch %d needs key %s; install that key, or the key proof of a later epoch",
 			ErrNotReady, c.signer.PublicKey(), c.keyring.CurrentEpoch(c.domain.Ledger), latestKeys[c.index])
 	case c.state.Recovering:
 		return fmt.Errorf("%w: recovering from an empty, damaged or restored disk, at height %d of %d",

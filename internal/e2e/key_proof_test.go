@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,7 +29,6 @@ func testKeyProof(t *testing.T) {
 	// A repeated command writes the proof again.
 	requireNoError(t, os.Remove(proofPath))
 	requireContains(t, user.requireExitCode(1, arguments...).stderr, "already has key")
-	requireNoError(t, os.Rename(proofPath, keyPath+identity.KeyProofSuffix))
 
 	for index := range uint8(proof.ReplicaCount) {
 		requireNoError(t, network.StopReplica(proof.ReplicaID{Index: index}))
@@ -37,6 +37,16 @@ func testKeyProof(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.RemoveAll(config.DataDirectory))
 	restartWithKey(t, network, id, "next.key")
-	// Without the proof, the cause is that epoch 0 needs the old key.
+	waitForCause(t, network, id, "the key proof of a later epoch")
+
+	requireNoError(t, network.StopReplica(id))
+	requireNoError(t, os.RemoveAll(config.DataDirectory))
+	requireNoError(t, os.Rename(proofPath, keyPath+identity.KeyProofSuffix))
+	restartWithKey(t, network, id, "next.key")
 	waitForCause(t, network, id, "recovering")
+	log, err := os.ReadFile(network.LogPath(id))
+	requireNoError(t, err)
+	if count := bytes.Count(log, []byte("has no key proof")); count != 1 {
+		t.Errorf("the three starts logged %d warnings about the key proof, expected 1", count)
+	}
 }

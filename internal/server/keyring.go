@@ -82,3 +82,15 @@ func loadKeyProof(keyring *proof.Keyring, path string) error {
 	}
 	return nil
 }
+
+// checkKeyProof warns unless the manifest or the key proof leads to the replica's key. It must
+// precede keyringFile.load, because the data directory's copy of the proof can be lost.
+// It is no error, since the peers normally supply the proof, and the first release wrote none.
+func (s *server) checkKeyProof(keyPath string) {
+	key := identity.GetPublicKey(s.identity.Key)
+	if expected, _ := s.identity.Keyring.CurrentKey(s.identity.ID); key != expected {
+		s.logger.Warn("key_file has no key proof, so a lost disk can halt the ledger; "+
+			"install the current key, and the proof that 'tessera ledger replace-key' writes for it",
+			"key", key, "proven_key", expected, "key_proof_file", keyPath+identity.KeyProofSuffix)
+	}
+}

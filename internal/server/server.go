@@ -131,6 +131,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 
 	s := &server{identity: self, store: store, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
 	s.threads, s.adaptsThreads = newThreadGovernor(), config.SharedMachine
+	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {
 		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
