@@ -30,14 +30,14 @@ func (e *Endpoint) MeasureNewMessages(deliveries []*proof.Delivery) []int {
 
 // Backlog describes the channels with one peer.
 type Backlog struct {
-	Peer label.LedgerID `json:"peer"`
+	Peer label.LedgerID
 	// OutboxBatches and OutboxBytes were sent to Peer and not acknowledged.
-	OutboxBatches uint64 `json:"outbox_batches"`
-	OutboxBytes   uint64 `json:"outbox_bytes"`
+	OutboxBatches uint64
+	OutboxBytes   uint64
 	// WaitingSince is when the outbox last shrank or ceased to be empty.
-	WaitingSince receipt.Timestamp `json:"waiting_since"`
+	WaitingSince receipt.Timestamp
 	// InboxDeliveries were received by this replica and not committed.
-	InboxDeliveries int `json:"inbox_deliveries"`
+	InboxDeliveries int
 }
 
 // Backlogs returns the peers whose outbox or inbox is not empty.

@@ -22,9 +22,6 @@ type Options struct {
 	// they share a certificate and a wake-up. It grows to BusyHoldTime with the
 	// number of deliveries that the replica sends.
 	HoldTime, BusyHoldTime time.Duration
-	// UrgentInterval is the minimum time between two deliveries to one peer
-	// when a client waits. Raising it trades latency for fewer certificates.
-	UrgentInterval time.Duration
 	// AcknowledgeDelay is how long an acknowledgement waits, beyond the hold time, for a batch to carry it.
 	AcknowledgeDelay time.Duration
 	// RetransmitTimeout must exceed AcknowledgeDelay plus a round trip and two

@@ -30,7 +30,6 @@ type sender struct {
 	nextCount, nextBytes uint64
 	// reportedCount and reportedBytes measure what its last acknowledgement covered.
 	reportedCount, reportedBytes uint64
-	lastSendTime                 receipt.Timestamp
 	// sendTime is when to send the new batches, or else an acknowledgement alone.
 	sendTime receipt.Timestamp
 
@@ -162,7 +161,7 @@ func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sende
 	if e.canSendBatches(peer, sender) {
 		due = now.Add(e.options.HoldTime + e.extraHoldTime)
 		if peer.urgentCount > sender.nextCount || peer.sentBytes-sender.nextBytes >= uint64(e.options.DeliveryBytes) {
-			due = min(now, sender.lastSendTime).Add(e.options.UrgentInterval)
+			due = now
 		}
 	}
 	if peer.receivedBytes-sender.reportedBytes >= uint64(e.options.WindowBytes/acknowledgementsPerWindow) {
@@ -232,7 +231,7 @@ func (e *Endpoint) sendNewBatches(now receipt.Timestamp, id label.LedgerID) {
 		e.sendFrame(id, receivers, e.encodeAcknowledgement(id))
 	}
 	sender.reportedCount, sender.reportedBytes = peer.receivedCount, peer.receivedBytes
-	sender.lastSendTime, sender.sendTime = now, receipt.Never
+	sender.sendTime = receipt.Never
 }
 
 // retransmitOldest sends one delivery to two rotating receivers, which is enough

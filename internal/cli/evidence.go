@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/display"
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/internal/incident"
 	"github.com/tevora-clearing/tessera/internal/signature"
@@ -71,7 +72,7 @@ func newEvidenceExportCommand(env *environment) *cobra.Command {
 			return errors.Join(fmt.Errorf("no ledger that answered has evidence against %s", s.client.Manifest().DescribeLedger(accused)),
 				s.reportFailures(result.Failures))
 		}
-		if err := identity.CreateFile(*path, proof.EncodeEvidenceFile(result.Incidents[index].Accusation), 0o600); err != nil {
+		if err := durable.CreateFile(*path, proof.EncodeEvidenceFile(result.Incidents[index].Accusation), 0o600); err != nil {
 			return err
 		}
 		return env.printIncident(result.Incidents[index])

@@ -158,28 +158,3 @@ func checkAddresses(ledgers []proof.LedgerInfo) error {
 	}
 	return nil
 }
-
-// replicaFlags select one replica of a manifest.
-type replicaFlags struct {
-	ledger string
-	index  uint8
-}
-
-func addReplicaFlags(command *cobra.Command) *replicaFlags {
-	flags := new(replicaFlags)
-	command.Flags().StringVar(&flags.ledger, "ledger", "", "ledger number or operator name")
-	command.Flags().Uint8Var(&flags.index, "replica", 0, "the replica's index, 0 to 3")
-	markFlagsRequired(command, "ledger", "replica")
-	return flags
-}
-
-func (f *replicaFlags) findReplica(manifest *proof.Manifest) (proof.ReplicaID, error) {
-	ledger, err := manifest.FindLedger(f.ledger)
-	if err != nil {
-		return proof.ReplicaID{}, newUsageError("--ledger: %w", err)
-	}
-	if f.index >= proof.ReplicaCount {
-		return proof.ReplicaID{}, newUsageError("--replica is %d, expected 0 to %d", f.index, proof.ReplicaCount-1)
-	}
-	return proof.ReplicaID{Ledger: ledger, Index: f.index}, nil
-}

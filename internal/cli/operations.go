@@ -35,16 +35,6 @@ func (env *environment) setOperationAction(command *cobra.Command, operation wal
 	})
 }
 
-func markFlagsRequired(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
-}
-
-func addLedgerNameFlag(command *cobra.Command, target *wallet.LedgerName, name, usage string) {
-	command.Flags().StringVar((*string)(target), name, "", usage+", by number or operator name")
-}
-
 func addTermsFlags(command *cobra.Command, terms *wallet.Terms) {
 	command.Flags().StringVar(&terms.Deadline, "deadline", cmp.Or(terms.Deadline, client.DefaultLifetime.String()),
 		"`duration` after which the order can no longer be saved, at most 1h")

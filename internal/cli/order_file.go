@@ -17,7 +17,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/display"
-	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/internal/wallet"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -47,7 +47,7 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return env.saveOrder(s.client.Manifest(), request, *path, identity.CreateFile)
+		return env.saveOrder(s.client.Manifest(), request, *path, durable.CreateFile)
 	})
 }
 
@@ -83,7 +83,7 @@ func newOrderSignCommand(env *environment) *cobra.Command {
 		if err := keys.SignDraft(request, *keyName); err != nil {
 			return err
 		}
-		return env.saveOrder(manifest, request, cmp.Or(*path, arguments[0]), identity.ReplaceFile)
+		return env.saveOrder(manifest, request, cmp.Or(*path, arguments[0]), durable.ReplaceFile)
 	}
 	return command
 }

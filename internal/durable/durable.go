@@ -1,4 +1,4 @@
-// Package durable makes directories and their entries survive power loss.
+// Package durable creates files and directories that survive power loss.
 package durable
 
 import (

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/durable"
-	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -61,7 +60,7 @@ func (s requestStore) saveRequest(path string, fingerprint receipt.Digest, reque
 	if err != nil {
 		return err
 	}
-	return identity.CreateFile(path, content, 0o600)
+	return durable.CreateFile(path, content, 0o600)
 }
 
 func (s requestStore) loadRequest(path string, fingerprint receipt.Digest) (*client.Request, error) {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/durable"
 )
 
 const minTokenLength = 16
@@ -19,7 +19,7 @@ func LoadOrCreateToken(path string) (string, error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content = []byte(rand.Text() + "\n")
-		err = identity.CreateFile(path, content, 0o600)
+		err = durable.CreateFile(path, content, 0o600)
 	}
 	if err != nil {
 		return "", err

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -90,7 +91,7 @@ func ParseCertificate(encoded []byte) (Client, error) {
 
 // WriteCertificateFile saves a DER certificate as PEM, replacing path.
 func WriteCertificateFile(path string, encoded []byte) error {
-	return ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+	return durable.ReplaceFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
 }
 
 // ReadCertificateFile returns the DER certificate in a PEM file.

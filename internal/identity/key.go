@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -38,7 +39,7 @@ func WriteKeyFile(path string, key ed25519.PrivateKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}), 0o600)
+	return durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}), 0o600)
 }
 
 // ReadKeyFile loads an Ed25519 private key in PKCS #8 PEM.

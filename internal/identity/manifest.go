@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/internal/signature"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -26,7 +27,7 @@ func ReadManifestFile(path string) (*proof.Manifest, error) {
 
 // WriteManifestFile atomically creates or replaces a manifest file.
 func WriteManifestFile(path string, manifest *proof.Manifest) error {
-	return ReplaceFile(path, manifest.Encode(), 0o644)
+	return durable.ReplaceFile(path, manifest.Encode(), 0o644)
 }
 
 // LoadManifest reads the profile's manifest and checks its signature.

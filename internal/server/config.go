@@ -13,7 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tevora-clearing/tessera/internal/identity"
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -86,7 +86,7 @@ func (c Config) WriteFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return identity.ReplaceFile(path, content, 0o644)
+	return durable.ReplaceFile(path, content, 0o644)
 }
 
 func parseConfig(content []byte) (Config, error) {

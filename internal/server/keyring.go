@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/tevora-clearing/tessera/internal/durable"
 	"github.com/tevora-clearing/tessera/internal/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -67,7 +68,7 @@ func (f *keyringFile) save() error {
 	if err != nil {
 		return err
 	}
-	return identity.ReplaceFile(f.path, encoded, 0o600)
+	return durable.ReplaceFile(f.path, encoded, 0o600)
 }
 
 // loadKeyProof adds the epoch chain at path to keyring; a key of the manifest has none.

@@ -1,4 +1,4 @@
-package identity
+package durable
 
 import (
 	"errors"
@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/tevora-clearing/tessera/internal/durable"
 )
 
 // CreateFile atomically and durably creates path, and its directory if needed.
@@ -27,7 +25,7 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 
 func publishFile(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
 	directoryPath := filepath.Dir(path)
-	if err := durable.CreateDirectory(directoryPath); err != nil {
+	if err := CreateDirectory(directoryPath); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directoryPath, ".temporary-*")
@@ -42,5 +40,5 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(fro
 	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(directoryPath)
+	return SyncDirectory(directoryPath)
 }
