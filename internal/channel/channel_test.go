@@ -16,9 +16,9 @@ func dropAll(packet) bool { return true }
 func TestFaultScenarios(t *testing.T) {
 	t.Run("lost_channel_batch", func(t *testing.T) {
 		// Ledger 0 loses the batch; ledger 1 loses the acknowledgement.
-		for loser := range label.LedgerID(2) {
+		for droppedSender := range label.LedgerID(2) {
 			network := newTestNetwork(t, 2, DefaultOptions())
-			network.isDropped = func(p packet) bool { return p.from.Ledger == loser }
+			network.isDropped = func(p packet) bool { return p.from.Ledger == droppedSender }
 			network.ledgers[0].commitBlock(true, 1)
 			network.runFor(900 * time.Millisecond)
 			if count := network.ledgers[0].state.outbox.Len(); count != 1 {
