@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ const falseClaimDelay = time.Second
 
 // faultMonitor holds the ledgers against which the client has verified evidence,
 // because a faulty controller can omit its own taint from a read. Replicas report
-// their faulty set on each open stream, so the monitor does not poll.
+// their faulty set on each open stream, so an idle client does not poll.
 type faultMonitor struct {
 	// proven only grows. It is nil while empty.
 	proven atomic.Pointer[label.Set]
@@ -83,24 +84,52 @@ func (c *Client) waitForFirstReports() {
 	}
 }
 
-// completeTaint adds the proven faults to the views of call, and ends it.
-func (c *Client) completeTaint(call *readCall) {
+func (m *faultMonitor) isInitialized() bool {
+	select {
+	case <-m.initialized:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForTaint returns once the proven faults cover the first reports and, for each
+// of controllers, a recent one of another ledger.
+func (c *Client) waitForTaint(ctx context.Context, controllers label.Set) error {
 	select {
 	case <-c.faults.initialized:
-		for index := range call.views {
-			c.faults.addTaint(&call.views[index])
-		}
-		call.runCallback(nil)
-	default:
-		go func() {
-			select {
-			case <-c.faults.initialized:
-				c.completeTaint(call)
-			case <-call.ctx.Done():
-				call.runCallback(fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, call.ctx.Err()))
-			}
-		}()
+	case <-ctx.Done():
 	}
+	if !c.faults.isInitialized() {
+		return fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, ctx.Err())
+	}
+	for controller := range controllers.All() {
+		if err := c.waitForReport(ctx, controller); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeTaint adds the proven faults to the views of call, and ends it.
+func (c *Client) completeTaint(call *readCall) {
+	var unverified label.Set
+	if call.verifiesTaint && !c.hasRecentReport(call.ledger) &&
+		slices.ContainsFunc(call.views, func(view message.ReceiptView) bool { return view.Status.IsLive() }) {
+		unverified.Add(call.ledger)
+	}
+	if unverified.IsEmpty() && c.faults.isInitialized() {
+		c.finishRead(call, nil)
+	} else {
+		go func(controllers label.Set) { c.finishRead(call, c.waitForTaint(call.ctx, controllers)) }(unverified)
+	}
+}
+
+func (c *Client) finishRead(call *readCall, err error) {
+	for index := range call.views {
+		c.faults.addTaint(&call.views[index])
+	}
+	call.runCallback(call.views, err)
 }
 
 // faultReports is what the replicas of one ledger claim to have evidence for.
@@ -113,6 +142,10 @@ type faultReports struct {
 	// verified holds the replicas of which a report has been checked.
 	verified      replicaSet
 	isInitialized bool
+	// checkedAt is when that last happened for each replica.
+	checkedAt [proof.ReplicaCount]time.Duration
+	// round is the wait of this ledger's reads for another ledger's report, or nil.
+	round *reportRound
 }
 
 // handleFaultReport processes the faulty_ledgers of a response batch.
@@ -124,6 +157,7 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 	reports := &s.faultReports
 	if claimed = claimed.Subtract(s.client.faults.getProvenFaults()); claimed.IsEmpty() {
 		reports.verified.add(replica)
+		s.recordReports(1 << replica.id.Index)
 		s.maybeSendFirstReport()
 		return
 	}
@@ -165,9 +199,13 @@ func (s *session) verifyFaultReports() {
 		time.Sleep(delay)
 		ctx, cancel := context.WithTimeout(s.client.ctx, taintTimeout)
 		isProven := s.client.verifyClaims(ctx, s.ledger, claimed)
+		hasTimedOut := ctx.Err() != nil
 		cancel()
 		if s.lock(); !isProven {
 			reports.retryAt = s.now + falseClaimDelay
+		}
+		if !hasTimedOut {
+			s.recordReports(claimants)
 		}
 		reports.verified |= claimants
 		s.maybeSendFirstReport()

@@ -49,15 +49,13 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		id     receipt.ID
 	}
 	readHeights, frontier := map[ledgerReceipt]uint64{}, map[label.LedgerID][]receipt.ID{}
-	// A receipt can pass through a ledger again after that ledger was read. A later
-	// event then cites a higher block, and the ledger is read again.
-	addToFrontier := func(key ledgerReceipt, citedHeight uint64) {
-		if height, isRead := readHeights[key]; (!isRead || citedHeight > height) && !history.Unavailable.Contains(key.ledger) {
-			readHeights[key] = math.MaxUint64
-			frontier[key.ledger] = append(frontier[key.ledger], key.id)
+	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
+		if _, isRead := readHeights[ledgerReceipt{ledger, id}]; !isRead && !history.Unavailable.Contains(ledger) {
+			readHeights[ledgerReceipt{ledger, id}] = math.MaxUint64
+			frontier[ledger] = append(frontier[ledger], id)
 		}
 	}
-	addToFrontier(ledgerReceipt{ledger, id}, 0)
+	addToFrontier(ledger, id)
 	seenEvents := map[string]bool{}
 	for len(frontier) > 0 && !history.IsTruncated {
 		current, firstIndex := frontier, len(history.Events)
@@ -79,12 +77,15 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		}
 		for _, event := range history.Events[firstIndex:] {
 			for _, input := range event.Details.Inputs {
-				addToFrontier(ledgerReceipt{input.Source, input.ID}, input.SourceHeight)
+				if key := (ledgerReceipt{input.Source, input.ID}); input.SourceHeight > readHeights[key] {
+					delete(readHeights, key) // The receipt has passed through the source again since that was read.
+				}
+				addToFrontier(input.Source, input.ID)
 			}
 		}
 		if len(frontier) == 0 {
 			for destination := range findOpenDestinations(history.Events, id).All() {
-				addToFrontier(ledgerReceipt{destination, id}, 0)
+				addToFrontier(destination, id)
 			}
 		}
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents

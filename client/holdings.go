@@ -39,7 +39,9 @@ func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess
 // ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and
 // the ledgers that did not answer. A receipt that moves among them during the call
 // is listed once. An ID is listed twice only if a dishonest ledger has copied it.
+// Like Read, it returns its results also with ErrTaintUnverified.
 func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
+	c.startFaultMonitor()
 	views, errs := listing.ListReceipts(ctx, holdingsSource{c, owner}, ledgers)
 	for ledger := range ledgers.All() {
 		if err := errs[ledger]; errors.Is(err, ErrUnavailable) || errors.Is(err, listing.ErrLimitExceeded) {
@@ -48,10 +50,15 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 			return nil, label.Set{}, err
 		}
 	}
+	var controllers label.Set
 	for _, view := range views {
-		c.faults.addTaint(view) // A view from an event has only its ledger's claim.
+		controllers.Add(view.State.Controller)
 	}
-	return views, unavailable, nil
+	err = c.waitForTaint(ctx, controllers)
+	for _, view := range views {
+		c.faults.addTaint(view)
+	}
+	return views, unavailable, err
 }
 
 // holdingsSource implements listing.Source with the queries that an owner may make.
@@ -84,7 +91,7 @@ func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, mi
 	if err != nil {
 		return false, err
 	}
-	views, err := s.Read(ctx, ledger, ids...)
+	views, err := s.ReadClaims(ctx, ledger, ids...)
 	for index := range views {
 		visit(&views[index])
 	}

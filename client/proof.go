@@ -31,7 +31,7 @@ type ProvenReceipt struct {
 
 // ExportProof makes ledger certify its current view of id, and returns a file
 // that VerifyProof checks offline. It returns ErrDishonestLedger if ledger is
-// known to be faulty and omits that taint.
+// known to be faulty and omits that taint, and ErrTaintUnverified as Read does.
 func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id receipt.ID) ([]byte, error) {
 	views, err := c.Read(ctx, ledger, id)
 	if err != nil {
@@ -90,5 +90,6 @@ func verifyProofFile(keyring *proof.Keyring, encoded []byte) (proven ProvenRecei
 		return proven, fmt.Errorf("event is %v with %d receipts, expected ReadResult with 1", event.Kind, len(event.Receipts))
 	}
 	header := &eventProof.Certified.Header
-	return ProvenReceipt{Receipt{event.Receipts[0], header.Ledger}, header.Height, header.Time}, checkView(header.Ledger, &event.Receipts[0])
+	record := Receipt{ReceiptView: event.Receipts[0], Ledger: header.Ledger}
+	return ProvenReceipt{record, header.Height, header.Time}, checkView(header.Ledger, &event.Receipts[0])
 }

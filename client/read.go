@@ -34,7 +34,9 @@ type readCall struct {
 	// views is allocated with the first answer, when it is about to be written.
 	views          []message.ReceiptView
 	remainingCount int // 0 once the call has ended
-	addsTaint      bool
+	ledger         label.LedgerID
+	// addsTaint adds the proven faults, and verifiesTaint also requires another ledger's report.
+	addsTaint, verifiesTaint bool
 	// One of these is set.
 	done    func([]message.ReceiptView, error)
 	doneOne func(message.ReceiptView, error)
@@ -44,20 +46,18 @@ func (call *readCall) finishCall(c *Client) {
 	if call.addsTaint {
 		c.completeTaint(call)
 	} else {
-		call.runCallback(nil)
+		call.runCallback(call.views, nil)
 	}
 }
 
-func (call *readCall) runCallback(err error) {
+func (call *readCall) runCallback(views []message.ReceiptView, err error) {
 	switch {
-	case call.done != nil && err != nil:
-		call.done(nil, err)
 	case call.done != nil:
-		call.done(call.views, nil)
-	case err != nil:
+		call.done(views, err)
+	case views == nil:
 		call.doneOne(message.ReceiptView{}, err)
 	default:
-		call.doneOne(call.views[0], nil)
+		call.doneOne(views[0], err)
 	}
 }
 
@@ -107,8 +107,9 @@ func (b *readBatch) hasCanceledEntry() bool {
 //
 // TaintedBy also has each ledger of the label against which any reachable ledger
 // has valid evidence, so the first read of a Client waits for the other ledgers.
+// If none of them answers, Read returns the views together with ErrTaintUnverified.
 func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
-	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true})
+	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true, verifiesTaint: true})
 }
 
 // ReadClaims is Read with TaintedBy as ledger claims it, which a faulty ledger
@@ -130,19 +131,19 @@ func (c *Client) readViews(ledger label.LedgerID, ids []receipt.ID, call *readCa
 // ReadAsync is Read for one ID, under the callback rules of SubmitAsync.
 // Concurrent reads of one ledger share their messages.
 func (c *Client) ReadAsync(ctx context.Context, ledger label.LedgerID, id receipt.ID, done func(message.ReceiptView, error)) {
-	c.startRead(ledger, []receipt.ID{id}, &readCall{ctx: ctx, addsTaint: true, doneOne: done})
+	c.startRead(ledger, []receipt.ID{id}, &readCall{ctx: ctx, addsTaint: true, verifiesTaint: true, doneOne: done})
 }
 
 func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCall) {
 	s, err := c.beginCall(ledger)
 	if err != nil {
-		call.runCallback(err)
+		call.runCallback(nil, err)
 		return
 	}
 	if call.addsTaint {
 		c.startFaultMonitor()
 	}
-	call.remainingCount = len(ids)
+	call.ledger, call.remainingCount = ledger, len(ids)
 	s.lock()
 	defer s.unlock()
 	for index, id := range ids {
@@ -279,7 +280,7 @@ func (s *session) resolveRead(entry *readEntry) {
 
 func (s *session) failRead(call *readCall, err error) {
 	call.remainingCount = 0
-	s.queueCallback(callbackFunc(func() { call.runCallback(err) }))
+	s.queueCallback(callbackFunc(func() { call.runCallback(nil, err) }))
 }
 
 // endReadBatch fails or retries the unresolved entries of batch.

@@ -54,6 +54,7 @@ type session struct {
 	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight atomic.Uint64
 	roundTrip       atomic.Int64 // the lowest latency so far in nanoseconds, or 0
+	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken

@@ -61,7 +61,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 			gracePeriod = time.After(recordGracePeriod)
 		}
 	}
-	return fmt.Errorf("%w: no ledger other than the controller %v answered", ErrTaintUnverified, unverified)
+	return newTaintError(unverified)
 }
 
 // listProvenFaults returns the suspects against which ledger or the client has valid evidence.

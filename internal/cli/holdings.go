@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/shopspring/decimal"
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/display"
 	"github.com/tevora-clearing/tessera/internal/wallet"
 	"github.com/tevora-clearing/tessera/message"
@@ -34,12 +36,16 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 			return err
 		}
 		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
-		if err != nil {
+		fields := map[string]any{"unavailable_ledgers": unavailable}
+		if errors.Is(err, client.ErrTaintUnverified) {
+			fields["taint_unverified"] = true
+			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
+		} else if err != nil {
 			return err
 		}
 		output := bufio.NewWriter(env.stdout)
 		if env.jsonOutput {
-			err = writeReceiptsJSON(output, map[string]any{"unavailable_ledgers": unavailable}, views, display.NewReceipts)
+			err = writeReceiptsJSON(output, fields, views, display.NewReceipts)
 		} else {
 			err = s.newDescriber().writeHoldings(output, views)
 		}

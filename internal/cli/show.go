@@ -25,11 +25,17 @@ func newShowCommand(env *environment) *cobra.Command {
 			return err
 		}
 		view := &found[0].ReceiptView
-		result := display.NewReceipt(view)
+		result := display.NewFoundReceipt(&found[0])
 		if result.TaintUnverified = err != nil; result.TaintUnverified {
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
-		return env.printResult(result, func(output io.Writer) { s.newDescriber().writeReceipt(output, view, result.Warrant) })
+		return env.printResult(result, func(output io.Writer) {
+			if manifest := s.client.Manifest(); result.ControllerUnverified {
+				fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
+					display.DescribeLedgers(manifest, found[0].Unavailable), manifest.DescribeLedger(found[0].Ledger))
+			}
+			s.newDescriber().writeReceipt(output, view, result.Warrant)
+		})
 	})
 }

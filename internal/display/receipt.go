@@ -26,6 +26,10 @@ type Receipt struct {
 	DisputedBy []int              `json:"disputed_by"`
 	// TaintUnverified reports that TaintedBy is only the controller's claim, because no other ledger answered.
 	TaintUnverified bool `json:"taint_unverified,omitempty"`
+	// ControllerUnverified reports that the search had no answer from UnavailableLedgers, one
+	// of which may hold the real receipt if the ledger of this record is dishonest.
+	ControllerUnverified bool  `json:"controller_unverified,omitempty"`
+	UnavailableLedgers   []int `json:"unavailable_ledgers,omitempty"`
 	// MovedTo is the destination of the order that exported or consumed the receipt.
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.
@@ -64,6 +68,13 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
 		result.MovedTo = &view.MovedTo
 	}
+	return result
+}
+
+// NewFoundReceipt returns the JSON form of the result of a search.
+func NewFoundReceipt(found *client.Receipt) Receipt {
+	result := NewReceipt(&found.ReceiptView)
+	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
 	return result
 }
 

@@ -498,6 +498,10 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         tainted_by: {$ref: "#/components/schemas/Ledgers"}
         disputed_by: {$ref: "#/components/schemas/Ledgers"}
+        controller_unverified:
+          type: boolean
+          description: Set if a ledger did not answer the search. If the ledger of this record is dishonest, that one may hold the real receipt.
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}
         warrant: {$ref: "#/components/schemas/Warrant"}
@@ -546,8 +550,9 @@ components:
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     HoldingsPage:
       type: object
-      required: [receipts, unavailable_ledgers, next_cursor]
+      required: [receipts, unavailable_ledgers, taint_unverified, next_cursor]
       properties:
+        taint_unverified: {type: boolean, description: "Only one ledger answered, so each tainted_by is its own claim."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -17,8 +18,9 @@ const (
 )
 
 type holdingsList struct {
-	views       []*message.ReceiptView
-	unavailable label.Set
+	views             []*message.ReceiptView
+	unavailable       label.Set
+	isTaintUnverified bool
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
@@ -28,14 +30,18 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	holdings, selected, err := g.holdings.getPage(request, func() (holdingsList, int, error) {
 		views, unavailable, err := g.client.ListHoldings(request.Context(), owner, ledgers)
-		return holdingsList{views, unavailable}, len(views), err
+		list := holdingsList{views, unavailable, errors.Is(err, client.ErrTaintUnverified)}
+		if list.isTaintUnverified {
+			err = nil
+		}
+		return list, len(views), err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return map[string]any{
 		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
-		"unavailable_ledgers": holdings.unavailable,
+		"unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
 	}, nil
 }
 

@@ -22,7 +22,7 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := display.NewReceipt(&found[0].ReceiptView)
+	result := display.NewFoundReceipt(&found[0])
 	result.Warrant = g.wallet.LookUpWarrant(request.Context(), &found[0].ReceiptView)
 	return result, nil
 }

@@ -58,7 +58,7 @@ func (s *exposureSource) ScanRange(ctx context.Context, controller label.LedgerI
 		return false, err
 	}
 	common, differing := compareViews(first.encodedViews, second.encodedViews)
-	views, err := s.Read(ctx, controller, differing...)
+	views, err := s.ReadClaims(ctx, controller, differing...)
 	for index := range views {
 		visit(&views[index])
 	}

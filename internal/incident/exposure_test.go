@@ -42,7 +42,7 @@ func (f *fakeLedgers) GetFeedEnd(_ context.Context, ledgers label.Set) (client.F
 	return heights, nil
 }
 
-func (f *fakeLedgers) Read(_ context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
+func (f *fakeLedgers) ReadClaims(_ context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	views := make([]message.ReceiptView, len(ids))
 	for _, record := range f.records[ledger] {
 		if index := slices.Index(ids, record.State.ID); index >= 0 {

@@ -30,7 +30,7 @@ const (
 // ledgerClient is the part of client.Client that the scans use.
 type ledgerClient interface {
 	GetFeedEnd(ctx context.Context, ledgers label.Set) (client.FeedCursor, error)
-	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
 	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 }

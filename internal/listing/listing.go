@@ -33,8 +33,8 @@ type Source[T any] interface {
 	// ReadEvents visits at least the events of selected receipts in the blocks
 	// after afterHeight, up to a lastHeight that is at most maxHeight.
 	ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(height uint64, event *message.Event)) (lastHeight uint64, err error)
-	// Read returns the current views of ids, in order.
-	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	// ReadClaims returns the current views of ids, in order.
+	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
 	// SelectReceipt reports whether a live view belongs in the listing, and converts it.
 	SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (T, bool)
 }

@@ -49,7 +49,7 @@ func (*returningReceipt) ReadEvents(_ context.Context, ledger label.LedgerID, _,
 	return maxHeight, nil
 }
 
-func (r *returningReceipt) Read(_ context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
+func (r *returningReceipt) ReadClaims(_ context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	view := message.ReceiptView{State: receipt.State{ID: ids[0]}}
 	switch hasMoved := r.heightCallCounts[lastLedger] >= 3; {
 	case hasMoved && ledger == lastLedger:

@@ -115,7 +115,7 @@ func readVersions[T any](ctx context.Context, source Source[T], ledger label.Led
 			ids[index] = chunk[index].ID
 		}
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		views, err := source.Read(ctx, ledger, ids...)
+		views, err := source.ReadClaims(ctx, ledger, ids...)
 		if cancel(); err != nil {
 			return err
 		}

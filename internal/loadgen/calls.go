@@ -67,6 +67,15 @@ func (r *runner) submitRequest(request *client.Request, handle func(client.Outco
 	})
 }
 
+// ignoreUnverifiedTaint lets a run continue while only one ledger is up. The model
+// checks each view, and does not rely on the other ledgers' evidence.
+func ignoreUnverifiedTaint(err error) error {
+	if errors.Is(err, client.ErrTaintUnverified) {
+		return nil
+	}
+	return err
+}
+
 // readReceipt is ReadAsync, and records the history.
 func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(message.ReceiptView, error)) {
 	if r.History == nil {
@@ -75,7 +84,7 @@ func (r *runner) readReceipt(ledger label.LedgerID, id receipt.ID, handle func(m
 	}
 	start := readClock()
 	r.client.ReadAsync(r.ctx, ledger, id, func(view message.ReceiptView, err error) {
-		if err == nil {
+		if ignoreUnverifiedTaint(err) == nil {
 			r.History.WriteRecord(history.NewReadRecord(start, max(start, readClock()), ledger, view))
 		}
 		handle(view, err)

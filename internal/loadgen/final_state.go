@@ -134,6 +134,7 @@ func (r *runner) readUntilDrained(ledger label.LedgerID, ids []receipt.ID, drain
 	for ; ; r.sleepFor(transientErrorDelay) {
 		start := readClock()
 		views, err := r.client.Read(r.ctx, ledger, ids...)
+		err = ignoreUnverifiedTaint(err)
 		hasOutgoing := slices.ContainsFunc(views, func(view message.ReceiptView) bool { return view.Status == message.StatusOutgoing })
 		if r.shouldRepeatCall(err) || (hasOutgoing && time.Now().Before(drainDeadline)) {
 			continue

@@ -98,7 +98,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 	}
 	expected := &current.inputs[index]
 	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
-		if r.shouldRepeatCall(err) || view.Status == message.StatusOutgoing {
+		if err = ignoreUnverifiedTaint(err); r.shouldRepeatCall(err) || view.Status == message.StatusOutgoing {
 			r.retryWhenRestored(current, index)
 			return
 		}

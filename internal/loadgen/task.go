@@ -71,7 +71,7 @@ func (r *runner) allocateTask() *task {
 	}
 	created := &task{id: uint32(len(table.tasks) + 1)}
 	created.onOutcome = func(outcome client.Outcome, err error) { r.handleOutcome(created, &outcome, err) }
-	created.onView = func(view message.ReceiptView, err error) { r.handleView(created, &view, err) }
+	created.onView = func(view message.ReceiptView, err error) { r.handleView(created, &view, ignoreUnverifiedTaint(err)) }
 	table.tasks = append(table.tasks, created)
 	return created
 }

@@ -88,12 +88,14 @@ export function createPagedTable(columns, fetchPage) {
   const failures = [];
   /** @param {string} cursor @returns {Promise<void>} */
   async function appendPage(cursor) {
-    const { rows: newRows, next_cursor: nextCursor, unavailable_ledgers: unavailable = [] } = await fetchPage(cursor);
+    const page = await fetchPage(cursor);
+    const { rows: newRows, next_cursor: nextCursor, unavailable_ledgers: unavailable = [] } = page;
     failures.push(...unavailable.map((ledger) => ({ ledger, error: "" })));
     if (newRows.length === 0 && nextCursor) return appendPage(nextCursor);
     rows.push(...newRows);
     container.replaceChildren(
       createFailureNotice(failures),
+      page.taint_unverified ? createNotice("The taint is unverified: only the controller answered.", "warning") : "",
       createTable(columns, rows),
       nextCursor ? createActionButton("Show more", () => appendPage(nextCursor)) : "",
     );

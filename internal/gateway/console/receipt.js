@@ -22,6 +22,7 @@ function createStatusBadges(receipt) {
     "span",
     {},
     createBadge(receipt.status),
+    receipt.controller_unverified ? createBadge("unverified", "warning") : "",
     receipt.controller === null ? "" : receipt.confirmed ? createBadge("confirmed", "good") : createBadge("not confirmed", "warning"),
     receipt.tainted_by.length > 0 ? createBadge("tainted", "bad") : "",
     receipt.disputed_by.length > 0 ? createBadge("disputed", "bad") : "",
@@ -52,6 +53,9 @@ function createDetailsSection(receipt) {
   if (receipt.controller !== null) {
     const backing = receipt.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
     fields.push(["Owner", formatOwner(receipt.owner)], ["Controller", formatLedger(receipt.controller)], ["Backing", backing.join(", ")]);
+  }
+  if (receipt.unavailable_ledgers) {
+    fields.push(["Unverified", `No answer from ${formatLedgers(receipt.unavailable_ledgers)}. The real receipt may be there.`]);
   }
   if (receipt.moved_to !== undefined) fields.push(["Destination", formatLedger(receipt.moved_to)]);
   if (receipt.open_order_id) fields.push(["Open order", createIdLink("order", receipt.open_order_id)]);

@@ -13,6 +13,8 @@ interface Receipt {
   label: { ledgers: number[]; edges: { from: number; to: number }[]; removed: number[] };
   tainted_by: number[];
   disputed_by: number[];
+  controller_unverified?: boolean;
+  unavailable_ledgers?: number[];
   moved_to?: number;
   open_order_id?: string;
   warrant?: { number: string; attributes?: { name: string; value: string }[] };
@@ -37,6 +39,7 @@ interface LedgerEvent {
 
 interface Page {
   next_cursor: string | null;
+  taint_unverified?: boolean;
   unavailable_ledgers?: number[];
 }
 
