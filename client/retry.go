@@ -15,6 +15,9 @@ const (
 	// maxOverloadRetries bounds the retries to a leader that claims overload
 	// before the followers are asked to enforce the request.
 	maxOverloadRetries = 4
+	// Scans visit an old tracker less often, because a ledger that is down leaves many.
+	agePerIdleTime = 8
+	maxIdleTime    = time.Second
 )
 
 func computeBackoff(errorCount int) time.Duration {
@@ -24,7 +27,7 @@ func computeBackoff(errorCount int) time.Duration {
 
 // advanceTracker ends t or sends it to the replicas that are due.
 func (s *session) advanceTracker(t *tracker) {
-	t.idleUntil = 0
+	t.idleUntil = s.now + min((s.now-t.startedAt)/agePerIdleTime, maxIdleTime)
 	switch {
 	case t.completed.Load():
 		s.trackers.deleteTracker(t)

@@ -292,15 +292,14 @@ func (s *session) handleError(replica *stream, response *api.Error) {
 
 // learnView adopts the highest view that an honest replica must have reached.
 func (s *session) learnView(replica *stream, view uint64) {
-	if view == replica.view {
-		return
+	if view != replica.view {
+		replica.view = view
+		var views [proof.ReplicaCount]uint64
+		for index, other := range s.streams {
+			views[index] = other.view
+		}
+		slices.Sort(views[:])
+		s.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
 	}
-	replica.view = view
-	var views [proof.ReplicaCount]uint64
-	for index, other := range s.streams {
-		views[index] = other.view
-	}
-	slices.Sort(views[:])
-	s.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
 	s.needsRefresh = s.needsRefresh || view > s.view
 }
