@@ -67,7 +67,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 
 func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*loadgen.Report, error) {
 	adviseHugeHeapOnce()
-	s, err := env.openSession()
+	s, err := env.openSessionWithLimit(loadgen.MaxCallCount)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,16 @@ func (env *environment) getProfile() identity.Profile {
 }
 
 func (env *environment) openSession() (*session, error) {
-	connection, err := client.Open(env.directory)
+	return env.openSessionWithLimit(client.DefaultMaxInFlight)
+}
+
+func (env *environment) openSessionWithLimit(maxInFlight int) (*session, error) {
+	config, err := client.LoadConfig(env.directory)
+	if err != nil {
+		return nil, err
+	}
+	config.MaxInFlight = maxInFlight
+	connection, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}

@@ -151,6 +151,7 @@ func (r *runner) monitorProgress() {
 		case <-ticker.C:
 		}
 		r.mutex.Lock()
+		r.updateWeightLimit()
 		phase, finishedCount, runningCount, failedCount := r.phase, r.finishedCount, r.runningCount.Load(), r.measurements.FailedCount
 		newFailures := r.measurements.Failures[printedFailureCount:]
 		r.mutex.Unlock()

@@ -77,16 +77,17 @@ type Measurements struct {
 	MaxRelatedGap   time.Duration  `json:"max_related_gap_ns"`
 	lastRelatedEnd  time.Time
 
-	RetryCounts     map[string]int `json:"retry_counts"`
-	MaxLabelEntries int            `json:"max_label_entries"`
-	FailedCount     int            `json:"failed_count"`
-	Failures        []string       `json:"failures"`
+	RetryCounts      map[string]int `json:"retry_counts"`
+	SetupRetryCounts map[string]int `json:"setup_retry_counts"`
+	MaxLabelEntries  int            `json:"max_label_entries"`
+	FailedCount      int            `json:"failed_count"`
+	Failures         []string       `json:"failures"`
 }
 
 func newMeasurements() *Measurements {
 	return &Measurements{
 		ByType: SeriesMap[string]{}, ByLedger: SeriesMap[int]{}, BySecond: SeriesMap[int]{}, RelatedBySecond: SeriesMap[int]{},
-		RetryCounts: map[string]int{}, Failures: []string{},
+		RetryCounts: map[string]int{}, SetupRetryCounts: map[string]int{}, Failures: []string{},
 	}
 }
 
@@ -121,6 +122,9 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 	m.addFailures(other.FailedCount, other.Failures...)
 	for reason, count := range other.RetryCounts {
 		m.RetryCounts[reason] += count
+	}
+	for reason, count := range other.SetupRetryCounts {
+		m.SetupRetryCounts[reason] += count
 	}
 	for operationType := range other.ByType {
 		m.ByType.getSeries(operationType).addSeries(other.ByType.getSeries(operationType))

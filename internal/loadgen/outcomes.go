@@ -57,6 +57,10 @@ func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error
 		r.finishTask(current, err)
 	case current.mayRetry(outcome.Reason) && r.measureElapsed()-current.started < maxRetryDuration:
 		r.countRetry(outcome.Reason.String())
+		if outcome.Reason == message.ReasonDestinationUnresponsive {
+			// The destination has been silent for 10 s, so early retries would only load the source.
+			current.retryCount = max(current.retryCount, maxRetryDoublings)
+		}
 		r.retryWhenRestored(current, 0)
 	default:
 		r.finishTask(current, fmt.Errorf("order %v is REFUSED: %s", outcome.OrderID, outcome.Reason.Describe()))

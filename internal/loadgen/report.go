@@ -65,6 +65,7 @@ type Report struct {
 	ElapsedSeconds   float64                     `json:"elapsed_seconds"`
 	StartTime        time.Time                   `json:"start_time"`
 	Retries          map[string]int              `json:"retries"`
+	SetupRetries     map[string]int              `json:"setup_retries"` // the part of Retries before the timed operations
 	Failures         []string                    `json:"failures"`
 	Operations       map[string]OperationFigures `json:"operations"`
 	Ledgers          []LedgerFigures             `json:"ledgers"`
@@ -105,7 +106,7 @@ func (m *Measurements) buildReport(state *finalState) *Report {
 	report := &Report{
 		FinalDigest: state.computeDigest(), LiveReceiptCount: state.receiptCount, MaxLabelEntries: m.MaxLabelEntries,
 		SetupSeconds: m.SetupDuration.Seconds(), ElapsedSeconds: elapsed.Seconds(), StartTime: m.Start,
-		Retries: m.RetryCounts, Failures: m.Failures,
+		Retries: m.RetryCounts, SetupRetries: m.SetupRetryCounts, Failures: m.Failures,
 		Operations: map[string]OperationFigures{}, Ledgers: []LedgerFigures{}, Seconds: []SecondFigures{},
 	}
 	maxLag := 0.0
@@ -152,7 +153,7 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "\nLive receipts: %d\nLargest label: %d entries\nFinal digest: %s\n", r.LiveReceiptCount, r.MaxLabelEntries, r.FinalDigest)
 	for _, reason := range slices.Sorted(maps.Keys(r.Retries)) {
-		fmt.Fprintf(output, "Retries after %s: %d\n", reason, r.Retries[reason])
+		fmt.Fprintf(output, "Retries after %s: %d (%d during set-up)\n", reason, r.Retries[reason], r.SetupRetries[reason])
 	}
 	fmt.Fprintf(output, "Failed operations: %d\n", r.FailedOperations)
 	for _, failure := range r.Failures {

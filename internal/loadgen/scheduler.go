@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // Limits of the scheduler. At a limit it stops reading the trace, which shows as schedule lag.
@@ -43,7 +45,7 @@ type scheduler struct {
 	// lastElapsed is the last reading of the trace's clock.
 	lastElapsed time.Duration
 
-	weight, runningCount atomic.Int64
+	weight, weightLimit, runningCount atomic.Int64
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex
@@ -53,11 +55,14 @@ type scheduler struct {
 	finishedCount int
 	finishedTasks []*task
 	measurements  *Measurements
+	// transferCounts is by ledger, as of the last updateWeightLimit.
+	transferCounts [label.MaxLedgers]uint64
 }
 
 func (s *scheduler) initScheduler() {
 	s.issueBatches, s.measurements = map[int]*task{}, newMeasurements()
 	s.clockOrigin, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
+	s.weightLimit.Store(maxWeight)
 }
 
 func (s *scheduler) setPhase(phase string) {
@@ -124,8 +129,8 @@ func (r *runner) admitTask(next *task) {
 	} else if r.insertUpcoming(next); len(r.upcoming) > lookaheadCount {
 		r.releaseEarliestTask()
 	}
-	if totalWeight >= maxWeight {
-		r.waitForWeight(maxWeight * 15 / 16)
+	if limit := r.weightLimit.Load(); totalWeight >= limit {
+		r.waitForWeight(limit - maxWeight/16)
 	}
 }
 
@@ -161,6 +166,9 @@ func (r *runner) startClock() {
 		r.OnStart()
 	}
 	r.setPhase("load")
+	r.mutex.Lock()
+	r.measurements.SetupRetryCounts = maps.Clone(r.measurements.RetryCounts)
+	r.mutex.Unlock()
 	r.clockOrigin = time.Now()
 	r.measurements.SetupDuration, r.measurements.Start, r.measurements.End = setupDuration, r.clockOrigin, r.clockOrigin
 }
