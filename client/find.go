@@ -31,6 +31,8 @@ const maxConcurrentSelections = 8
 // only a dishonest ledger can cause. Client.Read shows each copy and its label.
 var ErrDuplicateReceipt = errors.New("receipt is active at several ledgers")
 
+var errReceiptMoved = fmt.Errorf("%w: the receipt moved during the search", ErrUnavailable)
+
 // Receipt is the view of a receipt at Ledger.
 type Receipt struct {
 	message.ReceiptView
@@ -69,6 +71,16 @@ func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Recei
 	return results, err
 }
 
+// LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger.
+func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]Receipt, error) {
+	views, err := c.readRecords(ctx, ledger, ids...)
+	found := make([]Receipt, len(views))
+	for index, view := range views {
+		found[index] = Receipt{ReceiptView: view, Ledger: ledger}
+	}
+	return found, err
+}
+
 func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results []Receipt, answered label.Set, err error) {
 	records, answered, err := c.readAllLedgers(ctx, ids, label.Set{})
 	if err != nil {
@@ -94,27 +106,31 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, records []Receipt, answered label.Set) (Receipt, error) {
 	var previous exportConflict
 	for errorCount := 0; ; errorCount++ {
-		selected, err := c.selectRecord(ctx, id, records, answered)
-		if err != nil {
-			return Receipt{}, err
+		selected, cause := c.selectRecord(ctx, id, records, answered)
+		awaited := answered
+		if cause == nil {
+			export := c.findConflictingExport(ctx, &selected, records, answered)
+			if export == nil {
+				selected.Unavailable = label.NewRangeSet(c.keyring.LedgerCount()).Subtract(answered.Union(label.NewSet(selected.Ledger)))
+				return selected, nil
+			}
+			conflict := newExportConflict(&selected, export, answered)
+			if conflict == previous && conflict.hasDestinationAnswered {
+				return Receipt{}, conflict.describeConflict(ErrDuplicateReceipt)
+			}
+			previous, cause = conflict, conflict.describeConflict(ErrUnavailable)
+			awaited.Add(export.MovedTo)
+		} else if !errors.Is(cause, errReceiptMoved) {
+			return Receipt{}, cause
 		}
-		export := c.findConflictingExport(ctx, &selected, records, answered)
-		if export == nil {
-			selected.Unavailable = label.NewRangeSet(c.keyring.LedgerCount()).Subtract(answered.Union(label.NewSet(selected.Ledger)))
-			return selected, nil
-		}
-		conflict := newExportConflict(&selected, export, answered)
-		if conflict == previous && conflict.hasDestinationAnswered {
-			return Receipt{}, conflict.describeConflict(ErrDuplicateReceipt)
-		}
-		previous = conflict
 		select {
 		case <-ctx.Done():
 		case <-time.After(computeBackoff(errorCount)):
 		}
 		var repeated [][]Receipt
-		if repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, label.NewSet(export.Ledger, export.MovedTo)); ctx.Err() != nil {
-			return Receipt{}, fmt.Errorf("%w: %w", conflict.describeConflict(ErrUnavailable), ctx.Err())
+		var err error
+		if repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, awaited); ctx.Err() != nil {
+			return Receipt{}, fmt.Errorf("%w: %w", cause, ctx.Err())
 		} else if err != nil {
 			return Receipt{}, err
 		}
@@ -124,8 +140,8 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 
 // selectRecord prefers a live record to a tombstone, which has no label and which
 // any dishonest ledger can invent, also as the successor of an invented export.
-func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Receipt, reachable label.Set) (Receipt, error) {
-	selected := Receipt{ReceiptView: message.ReceiptView{State: receipt.State{ID: id}}}
+func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Receipt, reachable label.Set) (selected Receipt, err error) {
+	selected.State.ID = id
 	var active, outgoing []Receipt
 	for _, record := range records {
 		switch {
@@ -137,10 +153,9 @@ func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Rece
 			selected = record
 		}
 	}
-	active, err := c.removeStaleCopies(ctx, active, reachable)
 	switch {
-	case err != nil:
-		return Receipt{}, err
+	case len(active) > 1:
+		return c.selectCopy(ctx, active, reachable)
 	case len(active) == 1:
 		return active[0], nil
 	case len(outgoing) == 0:
@@ -155,7 +170,7 @@ func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Rece
 	return selected, err
 }
 
-// readRecords is Read for a search, which knows by itself which ledgers answer.
+// readRecords is Read, but succeeds if no other ledger answers.
 func (c *Client) readRecords(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true})
 }
@@ -199,37 +214,31 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 	return records, answered, err
 }
 
-// removeStaleCopies reduces the ACTIVE views of one ID to at most one. A receipt
+// selectCopy returns the real one of several ACTIVE views of one ID. A receipt
 // that moves during a search can be seen at both ends, so it reads them again.
-func (c *Client) removeStaleCopies(ctx context.Context, copies []Receipt, reachable label.Set) ([]Receipt, error) {
-	if len(copies) < 2 {
-		return copies, nil
-	}
-	_ = c.addTaint(ctx, copies, reachable) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
-	var current, clean []Receipt
+func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable label.Set) (Receipt, error) {
 	var ledgers label.Set
 	for _, found := range copies {
+		if ledgers.Add(found.Ledger); c.faults.getProvenFaults().Contains(found.Ledger) {
+			continue // It could change its copy forever.
+		}
 		views, err := c.readRecords(ctx, found.Ledger, found.State.ID)
 		if err != nil {
-			return nil, err
+			return Receipt{}, err
 		}
-		if views[0].Status == message.StatusActive && views[0].State.Version == found.State.Version {
-			current = append(current, found)
-			ledgers.Add(found.Ledger)
-			if found.TaintedBy.IsEmpty() && found.Label.DisputedBy.IsEmpty() {
-				clean = append(clean, found)
-			}
+		if views[0].Status != message.StatusActive || views[0].State.Version != found.State.Version {
+			return Receipt{}, errReceiptMoved
 		}
 	}
-	switch {
-	case len(current) == 0:
-		return copies[:1], nil // It was current at one time during the search.
-	case len(current) == 1:
-		return current, nil
-	case len(clean) == 1 && !slices.ContainsFunc(current, func(other Receipt) bool { return other.TaintedBy.Contains(clean[0].Ledger) }):
-		return clean, nil
+	_ = c.addTaint(ctx, copies, reachable) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
+	for _, clean := range copies {
+		if clean.TaintedBy.IsEmpty() && clean.Label.DisputedBy.IsEmpty() && !slices.ContainsFunc(copies, func(other Receipt) bool {
+			return other.Ledger != clean.Ledger && !c.supersedesCopy(ctx, &clean, &other, reachable)
+		}) {
+			return clean, nil
+		}
 	}
-	return nil, fmt.Errorf("%w: receipt %v, ledgers %v", ErrDuplicateReceipt, copies[0].State.ID, ledgers)
+	return Receipt{}, fmt.Errorf("%w: receipt %v, ledgers %v", ErrDuplicateReceipt, copies[0].State.ID, ledgers)
 }
 
 // followReceipt follows a record to the ledgers that took the receipt over. An

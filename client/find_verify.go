@@ -14,7 +14,7 @@ import (
 )
 
 // Any dishonest ledger can plant a record under a real ID. The functions of this file
-// compare the record that a search has selected with the exports of the other ledgers.
+// compare the record that a search has selected with those of the other ledgers.
 
 // isOpenExport reports whether record names a destination that has no later one among records.
 func isOpenExport(record *Receipt, records []Receipt) bool {
@@ -24,6 +24,19 @@ func isOpenExport(record *Receipt, records []Receipt) bool {
 		})
 }
 
+// hasPermanentTaint reports whether record is tainted, and no endorsement can end that now.
+func hasPermanentTaint(record *Receipt) bool {
+	remaining := record.State.Backing.Issuers().Union(label.NewSet(record.Ledger))
+	return !record.TaintedBy.IsEmpty() && (!record.Confirmed || !record.TaintedBy.Intersect(remaining).IsEmpty())
+}
+
+// supersedesCopy reports whether clean is more credible than other, which is ACTIVE too.
+// A dispute alone does not decide that, because a partition disputes a real receipt.
+func (c *Client) supersedesCopy(ctx context.Context, clean, other *Receipt, answered label.Set) bool {
+	return !other.TaintedBy.Contains(clean.Ledger) && (hasPermanentTaint(other) ||
+		!other.Label.DisputedBy.IsEmpty() && c.mayHaveEqualBacking(ctx, other, &clean.State) && c.isRegistered(ctx, &clean.State, answered))
+}
+
 // findConflictingExport returns an export by which the real receipt may have gone
 // elsewhere than to selected, or nil.
 func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, records []Receipt, answered label.Set) *Receipt {
@@ -31,7 +44,7 @@ func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, r
 		export := &records[index]
 		switch {
 		case export.Ledger == selected.Ledger || !isOpenExport(export, records):
-		case !export.TaintedBy.IsEmpty() && selected.Status.IsLive() && selected.TaintedBy.IsEmpty():
+		case hasPermanentTaint(export) && selected.Status.IsLive() && selected.TaintedBy.IsEmpty():
 		case c.faults.getProvenFaults().Contains(export.Ledger):
 		case export.Status == message.StatusMoved && answered.Contains(export.MovedTo):
 			// The destination either denies the export, or was read before it settled.
@@ -52,26 +65,18 @@ func (c *Client) mayDescendFromExport(ctx context.Context, selected, export *Rec
 	if !selected.Status.IsLive() || !c.mayHaveEqualBacking(ctx, export, &selected.State) {
 		return false
 	}
-	issuers := selected.State.Backing.Issuers().Intersect(answered)
-	if issuers.IsEmpty() || !isActive(*selected) {
+	if selected.State.Backing.Issuers().Intersect(answered).IsEmpty() || !isActive(*selected) {
 		return !answered.Contains(export.MovedTo) && selected.State.Version > export.State.Version
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
-	defer cancel()
-	responses := callLedgers(issuers, func(issuer label.LedgerID) (bool, error) { return c.isRegistered(ctx, issuer, selected.State.Digest()) })
-	for range cap(responses) {
-		if response := <-responses; response.value {
-			return true
-		}
-	}
-	return false
+	return c.isRegistered(ctx, &selected.State, answered)
 }
 
 // mayHaveEqualBacking compares the kind and backing of export, unless it is pruned,
 // with those of state. Neither changes while a receipt keeps its ID.
 func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state *receipt.State) bool {
-	exported, err := export.State, error(nil)
+	exported := export.State
 	if !export.Status.IsLive() {
+		var err error
 		if exported, err = c.GetLastState(ctx, export); err != nil {
 			return errors.Is(err, ErrNotFound)
 		}
@@ -79,12 +84,21 @@ func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state
 	return exported.Kind == state.Kind && slices.Equal(exported.Backing, state.Backing)
 }
 
-func (c *Client) isRegistered(ctx context.Context, issuer label.LedgerID, digest receipt.Digest) (isRegistered bool, err error) {
-	answer, err := c.QueryMatching(ctx, issuer, api.QueryRegistration, digest[:])
-	if err == nil {
-		err = json.Unmarshal(answer, &isRegistered)
+// isRegistered reports whether state is in the registry of one of its issuers among answered.
+func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answered label.Set) bool {
+	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
+	defer cancel()
+	digest := state.Digest()
+	responses := callLedgers(state.Backing.Issuers().Intersect(answered), func(issuer label.LedgerID) ([]byte, error) {
+		return c.QueryMatching(ctx, issuer, api.QueryRegistration, digest[:])
+	})
+	for range cap(responses) {
+		var isRegistered bool
+		if response := <-responses; json.Unmarshal(response.value, &isRegistered) == nil && isRegistered {
+			return true
+		}
 	}
-	return isRegistered, err
+	return false
 }
 
 // exportConflict describes a selected record and an export that it does not explain.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -100,5 +101,43 @@ func TestSearchNamesLedgersThatMayHoldTheRealReceipt(t *testing.T) {
 	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1})
 	if requireNoError(t, err); !found[0].Unavailable.Contains(sourceLedger) || found[0].Unavailable.Contains(thirdLedger) {
 		t.Fatalf("unavailable ledgers are %v, expected ledger %d", found[0].Unavailable, sourceLedger)
+	}
+}
+
+func TestCleanPlantedCopyDoesNotReplaceActiveReceipt(t *testing.T) {
+	for name, editRealView := range map[string]func(view *message.ReceiptView, isFirstRead bool){
+		"disputed": func(view *message.ReceiptView, _ bool) { view.Label.DisputedBy.Add(sourceLedger) },
+		"endorsable": func(view *message.ReceiptView, _ bool) {
+			view.Confirmed, view.TaintedBy = true, label.NewSet(thirdLedger+1)
+		},
+		"sold during the search": func(view *message.ReceiptView, isFirstRead bool) {
+			if !isFirstRead {
+				view.State.Version++
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeNetwork(t)
+			var hasAnswered [proof.ReplicaCount]atomic.Bool
+			network.setScript(fakeScript{
+				query: func(proof.ReplicaID, *api.Query) []byte { return nil },
+				read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+					view := network.newView(id, 1, replica.Ledger)
+					switch {
+					case replica.Index >= proof.QuorumSize:
+						return nil
+					case replica.Ledger == sourceLedger:
+						return &message.ReceiptView{State: receipt.State{ID: id}}
+					case replica.Ledger == destinationLedger:
+						editRealView(view, !hasAnswered[replica.Index].Swap(true))
+					}
+					return view
+				},
+			})
+			if found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1}); !errors.Is(err, ErrDuplicateReceipt) {
+				t.Fatalf("result is %+v with error %v, expected %v", found, err, ErrDuplicateReceipt)
+			}
+		})
 	}
 }

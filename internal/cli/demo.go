@@ -95,7 +95,7 @@ func (d *demo) getName(ledger label.LedgerID) string {
 }
 
 func (d *demo) newTransfer(destination label.LedgerID, owner string) *wallet.Transfer {
-	return &wallet.Transfer{Receipts: []string{d.receiptID}, ToLedger: wallet.LedgerName(fmt.Sprint(destination)), ToOwner: owner}
+	return &wallet.Transfer{Receipts: []string{d.receiptID}, ToLedger: wallet.LedgerName(fmt.Sprint(destination)), ToOwner: wallet.OwnerName(owner)}
 }
 
 // submitStep submits request, prints one line and checks the outcome's status.

@@ -25,12 +25,15 @@ func newHistoryCommand(env *environment) *cobra.Command {
 	}
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to start from (default: the controller)")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, arguments []string) error {
-		history, err := s.wallet.GetHistory(ctx, ledger, arguments[0])
+		history, found, err := s.wallet.GetHistory(ctx, ledger, arguments[0])
 		if err != nil {
 			return err
 		}
-		result := display.NewHistory(s.client.Manifest(), &history)
-		err = env.printResult(result, func(output io.Writer) { s.newDescriber().writeHistory(output, &result) })
+		result := display.NewHistory(s.client.Manifest(), &history, &found)
+		err = env.printResult(result, func(output io.Writer) {
+			s.writeUnverifiedNotice(output, &found)
+			s.newDescriber().writeHistory(output, &result)
+		})
 		return cmp.Or(err, s.checkCompleteness(history.Unavailable))
 	})
 }

@@ -58,12 +58,7 @@ func addOrderTermsFlags(command *cobra.Command, terms *wallet.OrderTerms) {
 func addTransferFlags(command *cobra.Command, transfer *wallet.Transfer) {
 	addOrderTermsFlags(command, &transfer.OrderTerms)
 	addLedgerNameFlag(command, &transfer.ToLedger, "to-ledger", "destination ledger")
-	command.Flags().Func("to-owner", "new `owner`, by key name or public key (default: unchanged)", func(value string) error {
-		if transfer.ToOwner = value; value == "" { // An unset shell variable must not select the default.
-			return errors.New("expected a key name or a public key")
-		}
-		return nil
-	})
+	command.Flags().Func("to-owner", "new `owner`, by key name or public key (default: unchanged)", transfer.ToOwner.Set)
 	markFlagsRequired(command, "to-ledger")
 }
 

@@ -31,11 +31,15 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
 		return env.printResult(result, func(output io.Writer) {
-			if manifest := s.client.Manifest(); result.ControllerUnverified {
-				fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
-					display.DescribeLedgers(manifest, found[0].Unavailable), manifest.DescribeLedger(found[0].Ledger))
-			}
+			s.writeUnverifiedNotice(output, &found[0])
 			s.newDescriber().writeReceipt(output, view, result.Warrant)
 		})
 	})
+}
+
+func (s *session) writeUnverifiedNotice(output io.Writer, found *client.Receipt) {
+	if manifest := s.client.Manifest(); !found.Unavailable.IsEmpty() {
+		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
+			display.DescribeLedgers(manifest, found.Unavailable), manifest.DescribeLedger(found.Ledger))
+	}
 }

@@ -48,13 +48,15 @@ type History struct {
 	PrunedLedgers      label.Set `json:"pruned_ledgers"`
 	UnavailableLedgers label.Set `json:"unavailable_ledgers"`
 	Truncated          bool      `json:"truncated"`
+	// ControllerUnverified is that of the Receipt at which the history starts.
+	ControllerUnverified bool `json:"controller_unverified,omitempty"`
 }
 
-// NewHistory returns the JSON form of history.
-func NewHistory(manifest *proof.Manifest, history *client.History) History {
+// NewHistory returns the JSON form of the history of found.
+func NewHistory(manifest *proof.Manifest, history *client.History, found *client.Receipt) History {
 	return History{
 		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned,
-		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated,
+		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(),
 	}
 }
 

@@ -547,6 +547,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         truncated: {type: boolean}
+        controller_unverified: {type: boolean, description: As in the Receipt at which the history starts.}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     HoldingsPage:
       type: object

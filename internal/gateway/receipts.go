@@ -29,8 +29,8 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 
 func (g *gateway) getHistory(request *http.Request) (any, error) {
 	history, selected, err := g.histories.getPage(request, func() (display.History, int, error) {
-		history, err := g.wallet.GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
-		return display.NewHistory(g.client.Manifest(), &history), len(history.Events), err
+		history, found, err := g.wallet.GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+		return display.NewHistory(g.client.Manifest(), &history, &found), len(history.Events), err
 	})
 	history.Events = history.Events[selected.start:selected.end]
 	return struct {

@@ -63,7 +63,7 @@ type Transfer struct {
 	OrderTerms
 	Receipts []string   `json:"receipts"`
 	ToLedger LedgerName `json:"to_ledger"`
-	ToOwner  string     `json:"to_owner"`
+	ToOwner  OwnerName  `json:"to_owner"`
 }
 
 // resolvedTransfer is a Transfer whose names and inputs are resolved.
@@ -83,7 +83,7 @@ func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resol
 	}
 	var owner receipt.PublicKey
 	if t.ToOwner != "" {
-		if owner, err = w.ParseOwner(t.ToOwner); err != nil {
+		if owner, err = w.ParseOwner(string(t.ToOwner)); err != nil {
 			return resolved, err
 		}
 	}

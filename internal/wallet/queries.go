@@ -28,13 +28,14 @@ func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *
 	return &warrant
 }
 
-// GetHistory returns the history of the receipt that FindReceipts selects.
-func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText string) (client.History, error) {
+// GetHistory returns the history of the receipt that FindReceipts selects, and that receipt.
+func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText string) (client.History, client.Receipt, error) {
 	found, err := w.findKnownReceipts(ctx, ledger, idText)
 	if err != nil {
-		return client.History{}, err
+		return client.History{}, client.Receipt{}, err
 	}
-	return w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	return history, found[0], err
 }
 
 // ExportProof returns a proof file of the receipt that FindReceipts selects.
@@ -93,12 +94,7 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 	if err != nil {
 		return nil, err
 	}
-	views, err := w.Client.ReadClaims(ctx, ledgerID, ids...)
-	found := make([]client.Receipt, len(views))
-	for index, view := range views {
-		found[index] = client.Receipt{ReceiptView: view, Ledger: ledgerID}
-	}
-	return found, err
+	return w.Client.LocateReceiptsAt(ctx, ledgerID, ids...)
 }
 
 func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,20 @@ func (n *LedgerName) UnmarshalJSON(data []byte) error {
 	}
 	return json.Unmarshal(data, (*string)(n))
 }
+
+// OwnerName is a key name or a public key. The zero value keeps the owner.
+type OwnerName string
+
+// Set rejects an empty name, so that a caller's unset variable cannot turn a sale into a move.
+func (n *OwnerName) Set(name string) error {
+	if *n = OwnerName(name); name == "" {
+		return errors.New("the new owner is empty, expected a key name or a public key")
+	}
+	return nil
+}
+
+// UnmarshalText calls Set.
+func (n *OwnerName) UnmarshalText(text []byte) error { return n.Set(string(text)) }
 
 // Terms apply to every operation.
 type Terms struct {
