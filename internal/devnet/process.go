@@ -20,6 +20,9 @@ const (
 	pidFileName = "pid"
 	// childVariable is set in the environment of every process that a devnet starts.
 	childVariable = "TESSERA_DEVNET_CHILD"
+	// runtimeSettings turn off preemption signals. The runtime counts a wait for a core as
+	// running time, so they cost 3% of a shared machine's CPU time (journal/speed.md).
+	runtimeSettings = "GODEBUG=asyncpreemptoff=1"
 
 	exitPollInterval = 10 * time.Millisecond
 	// exitTimeout is how long a process gets to exit after a signal.
@@ -87,7 +90,7 @@ func (p process) start() (isStarted bool, err error) {
 	defer logFile.Close()
 	command := exec.Command(p.command[0], p.command[1:]...)
 	// Later entries win, so the user's environment overrides the defaults.
-	command.Env = append([]string{childVariable + "=1", "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
+	command.Env = append([]string{childVariable + "=1", runtimeSettings, "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	// A session of its own would give the busiest replica the CPU share of an idle one.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
