@@ -24,7 +24,24 @@ Pebble as the overflow. It ran 12 honest transfers a second for 25 s, once per r
 
 Rejected: a fixed rate per channel, since honest channels of a small network are as fast as the flood; slowing every channel while an
 outbox is full, which lets one slow peer slow all; and slowing a ledger for its disputed steps, since a liar can make an honest ledger
-author those. Not solved: two liars that flood one victim together each stay under three quarters of a block.
+author those.
+
+## Two liars
+
+Backpressure first applied to one channel with three quarters of a block, so two liars that flooded one victim evaded it. It now applies to all
+channels that offer a full delivery, and they share one delivery per block. One delivery each would let the flood grow with the number of liars.
+
+Two liars exported 150,000 invented receipts each, beside 100 honest transfers a second on 5 ledgers as processes. The runs alternated, on
+8 cores with a load average of 20 to 30.
+
+| Backpressure on | p99 of honest transfers, ms |
+|---|---|
+| One channel | 10,617, 3,834, 4,162 |
+| All large channels | 1,835, 1,425, 1,524 |
+
+One liar with 300,000 receipts gave 2,196 ms on that machine (one run, before the change). Not solved: a block holds 2 MiB of deliveries, so
+eight or more liars can each stay under a full delivery. Counting queued bytes would cover them, but the leader has not verified those, and one lying
+replica could get its honest ledger slowed.
 
 ## A double spend inside the flood
 

@@ -15,30 +15,32 @@ const (
 	backpressureTimeout = time.Second
 )
 
-// Backpressure slows a channel whose messages fill the outbox to a third ledger,
+// Backpressure slows the channels whose messages fill the outbox to a third ledger,
 // as a flood of Exports does with Settles to their issuer. Channels are FIFO, so
 // the other traffic to that ledger would wait behind them. The zero value is ready.
 type Backpressure struct {
 	// sentBytes is by peer, as of the previous block.
 	sentBytes []uint64
-	// dominantBytes came from dominantSender in the previous block, or are 0.
-	dominantSender label.LedgerID
-	dominantBytes  int
+	// dominantBytes came from dominantSenders in the previous block, or are 0.
+	dominantSenders label.Set
+	dominantBytes   int
 }
 
-// LimitDeliveries takes the selection for each block, and leaves such a channel one delivery.
+// LimitDeliveries takes the selection for each block, and leaves all such channels one
+// delivery in total. They alternate, since selected starts with the one that has waited longest.
 func (b *Backpressure) LimitDeliveries(e *Endpoint, selected []*proof.Delivery) []*proof.Delivery {
+	largestSenders := findLargestSenders(selected, e.options.DeliveryBytes)
 	if b.checkOutboxes(e) {
 		count := 0
 		selected = slices.DeleteFunc(selected, func(delivery *proof.Delivery) bool {
-			if delivery.Sender() != b.dominantSender {
+			if !b.dominantSenders.Contains(delivery.Sender()) {
 				return false
 			}
 			count++
 			return count > 1
 		})
 	}
-	b.findDominantSender(selected, e.options.DeliveryBytes/4)
+	b.dominantSenders, b.dominantBytes = largestSenders, measureDominantBytes(selected, largestSenders, e.options.DeliveryBytes/4)
 	return selected
 }
 
@@ -63,7 +65,8 @@ func (b *Backpressure) checkOutboxes(e *Endpoint) (isFilling bool) {
 		if index == len(b.sentBytes) {
 			b.sentBytes = append(b.sentBytes, peer.sentBytes)
 		}
-		if e.isSlowPeer(peer) && b.dominantBytes > 0 && index != int(b.dominantSender) && peer.sentBytes-b.sentBytes[index] > uint64(b.dominantBytes/2) {
+		if e.isSlowPeer(peer) && b.dominantBytes > 0 && !b.dominantSenders.Contains(label.LedgerID(index)) &&
+			peer.sentBytes-b.sentBytes[index] > uint64(b.dominantBytes/2) {
 			isFilling = true
 		}
 		b.sentBytes[index] = peer.sentBytes
@@ -71,18 +74,33 @@ func (b *Backpressure) checkOutboxes(e *Endpoint) (isFilling bool) {
 	return isFilling
 }
 
-// findDominantSender looks for a sender of at least minBytes and three quarters of selected.
-func (b *Backpressure) findDominantSender(selected []*proof.Delivery, minBytes int) {
+// findLargestSenders returns the sender with the most bytes in selected, and each one with at least minBytes.
+func findLargestSenders(selected []*proof.Delivery, minBytes int) (senders label.Set) {
 	var senderBytes [label.MaxLedgers]int
-	totalBytes := 0
+	var largest label.LedgerID
 	for _, delivery := range selected {
 		sender := delivery.Sender()
-		totalBytes += len(delivery.Encoded)
-		if senderBytes[sender] += len(delivery.Encoded); senderBytes[sender] > senderBytes[b.dominantSender] {
-			b.dominantSender = sender
+		if senderBytes[sender] += len(delivery.Encoded); senderBytes[sender] > senderBytes[largest] {
+			largest = sender
+		}
+		if senderBytes[sender] >= minBytes {
+			senders.Add(sender)
 		}
 	}
-	if b.dominantBytes = senderBytes[b.dominantSender]; b.dominantBytes < max(minBytes, totalBytes*3/4) {
-		b.dominantBytes = 0
+	senders.Add(largest)
+	return senders
+}
+
+// measureDominantBytes returns the bytes of senders if they are at least minBytes and three quarters of selected, and otherwise 0.
+func measureDominantBytes(selected []*proof.Delivery, senders label.Set, minBytes int) int {
+	senderBytes, totalBytes := 0, 0
+	for _, delivery := range selected {
+		if totalBytes += len(delivery.Encoded); senders.Contains(delivery.Sender()) {
+			senderBytes += len(delivery.Encoded)
+		}
 	}
+	if senderBytes < max(minBytes, totalBytes*3/4) {
+		return 0
+	}
+	return senderBytes
 }
