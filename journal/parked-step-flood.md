@@ -54,3 +54,7 @@ without it. The cache forgets, and a liar can fill the list of 64 with replays, 
 
 Its messages end open orders, so they cannot be refused, but each can leave a record. Replicas drop its deliveries beyond 8 KiB/s
 on arrival. Limiting them in the leader's selection would look like censorship to the followers.
+
+The rate alone allowed 2.7 GiB a day for ever, so each replica process now also stops at 256 MiB. That gives the liar nothing: it could always leave
+its orders open. A replicated count would survive restarts, but would change the execution results. Before a ledger is faulty there is no cap, because its
+exports cannot be told from those of an honest issuer with many receipts.
