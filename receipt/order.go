@@ -103,6 +103,7 @@ func (o *Order) ComputeID(network NetworkID) OrderID {
 }
 
 func (o *Order) appendLeafHashes(leaves []merkle.Hash) []merkle.Hash {
+	leaves = slices.Grow(leaves, len(o.Items))
 	for index := range o.Items {
 		leaves = append(leaves, o.Items[index].computeLeafHash())
 	}
@@ -209,7 +210,7 @@ func (o *Order) Validate(ledgerCount int) error {
 	case inputCount == 1:
 		return nil
 	}
-	ids := make([]ID, 0, 16)
+	ids := slices.Grow(make([]ID, 0, 16), inputCount)
 	for _, input := range o.Inputs {
 		ids = append(ids, input.ID)
 	}

@@ -1,11 +1,18 @@
 package merkle
 
+import (
+	"math/bits"
+	"slices"
+)
+
 // inlineSubsetSize is the largest subset that is processed without a heap allocation.
-const inlineSubsetSize = 8
+const inlineSubsetSize = 32
 
 // AppendSubsetProof appends the hashes that, with the leaves at indexes,
 // determine the root. The indexes must be strictly ascending and in range.
 func (t *Tree) AppendSubsetProof(proof []Hash, indexes []int) []Hash {
+	// Evenly spread leaves need the most hashes: one for each level below where their paths meet.
+	proof = slices.Grow(proof, len(indexes)*bits.Len(uint(t.leafCount/max(len(indexes), 1))))
 	known := append(make([]int, 0, inlineSubsetSize), indexes...)
 	for start, width := 0, t.leafCount; width > 1; start, width = start+width, (width+1)/2 {
 		parents := known[:0]
