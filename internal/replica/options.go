@@ -16,7 +16,7 @@ type Options struct {
 
 	// BlockInterval is the least average time between blocks under sustained load.
 	BlockInterval time.Duration
-	// MaxBlockInterval caps the interval, which grows when commits are slow.
+	// MaxBlockInterval caps the interval, which grows when commits are slow and CPU time is short.
 	MaxBlockInterval time.Duration
 	// MaxPendingBytes bounds the memory charged to unanswered client entries and
 	// forwarded requests. Past it, they get a retryable error.

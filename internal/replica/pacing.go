@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/receipt"
@@ -14,6 +15,11 @@ const (
 	intervalPerOverhead = 16
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
 	overheadPayloadBytes = 64 << 10
+	// Commits are also slow on a slow disk, link or hypervisor, where waiting only adds
+	// latency. So the interval's limit rises from BlockInterval to MaxBlockInterval
+	// only as the idle share of CPU time falls from ampleIdleShare to scarceIdleShare.
+	ampleIdleShare  = 0.30
+	scarceIdleShare = 0.15
 )
 
 // pacer is the leader's token bucket for proposals. A block has a fixed cost
@@ -25,6 +31,19 @@ type pacer struct {
 	proposedAt receipt.Timestamp
 	// overhead is a moving average of the time from proposal to commit, less the payload's share.
 	overhead time.Duration
+	// getIdleShare is Config.GetIdleCPUShare.
+	getIdleShare func() float64
+}
+
+func (p *pacer) computeInterval(options *Options) time.Duration {
+	interval := min(max(options.BlockInterval, intervalPerOverhead*p.overhead), options.MaxBlockInterval)
+	if interval <= options.BlockInterval || p.getIdleShare == nil {
+		return interval
+	}
+	// The limit is exponential in the shortage, because CPU usage follows the interval's reciprocal.
+	shortage := max(ampleIdleShare-p.getIdleShare(), 0) / (ampleIdleShare - scarceIdleShare)
+	factor := math.Pow(float64(options.MaxBlockInterval)/float64(options.BlockInterval), shortage)
+	return min(interval, time.Duration(factor*float64(options.BlockInterval)))
 }
 
 // recordProposal takes a token. A full block takes none: waiting cannot make it larger.
@@ -33,8 +52,7 @@ func (p *pacer) recordProposal(now receipt.Timestamp, isFull bool, options *Opti
 	if isFull {
 		return
 	}
-	interval := min(max(options.BlockInterval, intervalPerOverhead*p.overhead), options.MaxBlockInterval)
-	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(interval)
+	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*options.BlockInterval)), now).Add(p.computeInterval(options))
 }
 
 func (p *pacer) recordCommit(now receipt.Timestamp, payloadBytes int) {

@@ -40,3 +40,16 @@ func TestPacing(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowCommitsStretchTheIntervalOnlyWithoutIdleCPU(t *testing.T) {
+	options := Options{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 200 * time.Millisecond}
+	for idleShare, expected := range map[float64]time.Duration{
+		1: options.BlockInterval, ampleIdleShare: options.BlockInterval, (ampleIdleShare + scarceIdleShare) / 2: 100 * time.Millisecond,
+		scarceIdleShare: options.MaxBlockInterval, 0: options.MaxBlockInterval,
+	} {
+		p := pacer{overhead: 40 * time.Millisecond, getIdleShare: func() float64 { return idleShare }}
+		if interval := p.computeInterval(&options).Round(time.Millisecond); interval != expected {
+			t.Errorf("with idle share %v, the interval is %s, expected %s", idleShare, interval, expected)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type Config struct {
 	Tables table.Options
 	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
+	// GetIdleCPUShare returns the share of the machine's CPU time that was recently idle. Nil means 0.
+	GetIdleCPUShare func() float64
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options
@@ -101,6 +103,7 @@ func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica
 		config: config, host: host, store: store, now: now, idleSyncAt: receipt.Never,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		tables: table.NewStore(config.Tables),
+		pacer:  pacer{getIdleShare: config.GetIdleCPUShare},
 	}
 	r.sessions.clients = map[ClientID]*session{}
 	r.pool.byID = map[receipt.OrderID]*pooledRequest{}

@@ -147,6 +147,8 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key),
 		Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 	}
+	idle := idleSampler{readTimes: readCPUTimes}
+	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)

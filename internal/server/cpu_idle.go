@@ -1,0 +1,33 @@
+package server
+
+import "time"
+
+// idleSampleInterval spans several blocks, whose work comes in bursts.
+const idleSampleInterval = 500 * time.Millisecond
+
+// cpuTimes are cumulative seconds of the CPUs that the process may use. Time that
+// a hypervisor took from a running CPU is in neither field.
+type cpuTimes struct{ busySeconds, idleSeconds float64 }
+
+// idleSampler measures how much CPU time is left for more blocks. See journal/pacing.md.
+type idleSampler struct {
+	// readTimes returns zero times if they are unknown.
+	readTimes  func() cpuTimes
+	sampleTime time.Time
+	sample     cpuTimes
+	idleShare  float64
+}
+
+// getIdleShare returns a moving average of the idle share of CPU time, or 0 if that is unknown.
+func (s *idleSampler) getIdleShare(now time.Time) float64 {
+	if now.Sub(s.sampleTime) < idleSampleInterval {
+		return s.idleShare
+	}
+	previous, share := s.sample, 0.0
+	s.sampleTime, s.sample = now, s.readTimes()
+	if busy, idle := s.sample.busySeconds-previous.busySeconds, s.sample.idleSeconds-previous.idleSeconds; busy >= 0 && idle > 0 {
+		share = idle / (busy + idle)
+	}
+	s.idleShare = (s.idleShare + share) / 2
+	return s.idleShare
+}
