@@ -79,3 +79,12 @@ runs from before the liar's block to the end of all 100,000 reads.
 Every run tainted all descendants and nothing else. In five of the six fork runs the committed evidence was the double export, which an
 auditor found first. The p99 of the unrelated transfers was 521 to 1,292 ms, above 1 s in three runs; it includes the set-up, whose
 splits create the 100,000 descendants at once.
+
+That load also stopped as soon as the taint showed, so its p99 said little about the incident. It now runs for 5 s more, and the transfers
+after the lie have their own p99. One run of the default demo (6 ledgers, a busy machine): 232 ms over all 1,507 transfers, and 138 ms over the 1,047 after the lie.
+
+## Second copies under `require_confirmed`
+
+The lie `unconfirmed_copies` sends its copies to all honest ledgers at once, because after any evidence they would be refused whatever the policy.
+On 10 ledgers as processes at 300 transfers/s (one run), 0 of 9 copies of a spent receipt were saved, and 1 of 9 of an unspent one.
+Without the policy the same lie gets a copy saved, which `TestOnlyRequireConfirmedPreventsSecondCopies` requires.
