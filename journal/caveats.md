@@ -24,6 +24,10 @@ default settings? Several defects were not in the caveats themselves, and appear
 | `--to-owner`, "default: unchanged" | An unset shell variable selected the default, and the sale was `SAVED`. |
 | The steps to replace a replica's key | Run as root, they left a key that the service could not read. |
 | The steps to create a network | They omitted the auditors, without which an issuer's double spend goes unnoticed. |
+| "While the controller is down, `show` can return the fake" | It also did so while all ledgers answered, if the real receipt was in transit, moving, disputed or endorsable. See [the search](sdk.md#a-planted-record). |
+| "`Read` and `holdings` return its claim" of taint | A caller could not tell. They now return `ErrTaintUnverified` with their results. |
+| "Earlier events may be missing" from a history | Without any retention size, one liar and one wiped replica could empty a history that two replicas had. See [pruned archives](queries-and-gateway.md#pruned-archives). |
+| `to_owner` over HTTP | An empty string still selected the default, and the sale was `SAVED`. |
 
 ## Checked and kept
 
@@ -36,14 +40,20 @@ default settings? Several defects were not in the caveats themselves, and appear
 | `fast` mode can save two copies | It needs a dishonest source, and both labels name it. |
 | A ledger restored from old disks can fork; a recreated disk can sign twice; three wrong clocks expire all orders | Each needs more than one faulty replica. |
 | Pruned history, `PENDING`, `cursor_expired`, incomplete lists | The answer says so. Nothing is pruned by default. |
+| A proof file can omit its controller's taint | An offline check cannot know later evidence. `proof verify` says so, and `proof export` refuses such a proof. |
+| A dishonest controller can list an honest ledger in `tainted_by` | It can only make its own receipts look worse. No ledger acts on that claim. |
+| `show` omits the attributes while the issuer is down | They are descriptive text, and no other field depends on them. |
+| History that only one replica has is not copied or returned | That replica may be the liar. It needs two lost disks, and the answer says that it is pruned. |
 | Monitoring has no authentication | It is off by default and shows no receipts. |
 | `--allow-tainted`, `--round-down`, `--skip-comparison`, `--yes` | The default is the safe choice. |
 
 ## Open
 
 - A faulty ledger's messages are rate-limited, but their total is not. Before it is proven or declared faulty, there is no quota.
-- While a receipt's controller is down, `show` can return a planted fake. Its label names the liar.
-- `Read` returns the controller's claim of taint, without an error, if no other ledger answers. `show` warns.
+- While a receipt's controller is down, a search can still select a planted record if no answering ledger contradicts it, for example because
+  the receipt never left that controller. `show`, `history` and the SDK mark the result as unverified. An order built from it has no such mark, but its label names the liar.
+- An order's outputs have only the taint that the client knows. A client that never reads has asked only the order's ledgers.
+- Calls to a ledger that is down count against the SDK's `MaxInFlight` and the gateway's 4,096 requests until they time out.
 - A copy that is split, merged or redeemed before an auditor's scan reaches it, or that never stops moving, may raise no alarm. `reconcile` counts it.
 - Three replicas that are created again without `--rejoin`, and cannot reach the fourth, start a new chain although nobody lies. A new directory cannot tell that from a first start.
 - A locked block cannot shrink, so links that need over 8 s for it halt the ledger until they are faster.

@@ -12,6 +12,26 @@ order IDs. Warrant numbers can be guessed, so searching by them needs the operat
 
 History follows the sources that events name, starting at the controller. Asking all ledgers would let an unrelated one insert events.
 
+## Pruned archives
+
+Comparing whole answers fails once archives start at different heights. The first fix asked again from the second highest start. A review
+with scripted archives found these cases:
+
+| Case | Result before |
+|---|---|
+| A liar agrees with a wiped replica | No events, although two replicas have all |
+| A liar claims an early start, and one replica fails | Unavailable on every attempt |
+| A liar confirms only the first page | A gap in the middle |
+| A full and a pruned archive both have an issuance | They never matched, because their `pruned` flags differ |
+| A segment is lost during one replica's search | A gap in that replica's answer |
+| The receipt returns to a ledger that was already read | Hops missing in the middle, without any flag |
+
+The client now compares events, takes the longest suffix that any two replicas share, and waits up to 5 s while a complete one is still possible.
+Having replicas report their first height would be simpler, but then no two pruned answers would match for a released client. A ledger is read
+again if a settlement cites a block above the height at which it was read.
+
+A search still reads one index page per segment and ID, and a page of events has 10 s. This has not been measured on an archive of many days.
+
 ## Holdings by scanning
 
 An owner index would add table writes to every transfer and memory to every receipt; it was not built. A query scans 32,768 slots,

@@ -81,9 +81,54 @@ negotiated format. Replacing gRPC by the replicas' framing would not remove the 
 | Poll all ledgers once a second | An occasional reader waits for a poll on each read, and longer if a ledger is down. |
 | **Replicas report their faulty set in every response, and push a change** | No cost while the set is empty. Only a client's first read waits. |
 
-The client verifies the evidence, so one replica's report suffices and a false one has no effect. A read still succeeds if no other ledger
-is reachable, because a receipt must stay readable while unrelated ledgers are down; `AddTaint` and `show` report that case. The change
+The client verifies the evidence, so one replica's report suffices and a false one has no effect. The change
 would have let the fault tests pass as soon as any one ledger had the evidence, so they now call `ReadClaims`.
+
+A read at first succeeded if no other ledger was reachable, and so returned the controller's claim as if it were verified. Open streams
+prove nothing, because a partition leaves them open. A read now needs another ledger's report of the last 2 s. A busy client has one anyway,
+and a quiet one asks for it. Without it the read returns its views and `ErrTaintUnverified`. A flag in the view was rejected, because
+existing programs would ignore it. Commands that build orders do not need the report, so receipts keep moving within a lone ledger.
+
+## A planted record
+
+A liar can store a record under any ID. The views alone cannot tell "A exported it to B, which is down, and the liar C claims version 2"
+from an honest path through B to C.
+
+| Option | Why not, or why |
+|---|---|
+| Fail while any ledger is down | One of 40 operators would stop every search. |
+| Fail if an export leads to a ledger that is down | Endorsed receipts would still depend on each earlier controller. |
+| Compare versions, or the label's removed ledgers | The liar chooses both. |
+| **Compare the backing with the exporter's, and ask an issuer's registry** | The issuer accepts one continuation. It costs nothing unless an export is unexplained. |
+
+An ID does not name its issuer, so a receipt that never left a ledger that is down leaves no export to compare with. Every result of a search
+that missed a ledger is therefore marked as unverified. The price of the rule: while an earlier controller is down, an unconfirmed, consumed
+or redeemed receipt needs `--ledger`. So does one whose issuer runs a release without the registry query.
+
+## Expired orders without a fault
+
+One peak run retried 165 expired orders. The guess was a submission that the SDK never repeats. Reading the SDK, the pool and the channels
+found none: every unanswered entry goes to another replica within 10 s. A run on 4 ledgers with 1.5 million receipts and 15 s deadlines, in
+which a random 60% of the replicas were repeatedly paused for 0.5 to 2 s, had no retry and a longest transfer of 2.2 s. The cause is unknown.
+The set-up has up to 262 issue batches in flight, so one long disk stall would explain the count. Reports now have `setup_retries`.
+
+The reading did find that a client asked only once for a view that one replica claimed, and could keep sending to a replaced leader. That
+replica forwards the orders, so this delays them and loses none.
+
+## A ledger that is down
+
+Three couplings reached unrelated orders. The runs have 4 ledgers and 300 transfers/s, with one ledger killed for 15 s, and alternate old and
+new on 8 cores at a load average of 30 to 47.
+
+| Coupling | Measure | Before | After |
+|---|---|---|---|
+| The generator's limit on unfinished operations | Unrelated p99 with 300,000 reads of that ledger, ms | 11,403; 11,272; 13,238 | 446; 483; 492 |
+| The generator retried `destination_unresponsive` after 15 ms | Retries | 1,877; 1,876; 2,334 | 821; 1,117; 963 |
+| Each scan visited every stuck order under the session's lock | `BenchmarkScansDuringOutage`: ms per second for 100,000 orders | 74; 81; 83 | 18; 18; 20 |
+
+Fewer retries did not lower the unrelated p99 at this rate: 373; 459; 500 ms before, and 360; 508; 549 after. None of the three is shown to
+explain the 1.8 s of one run at 30,000/s. Its outage was too short to reach the limit, and that machine had 2.1 s without a fault.
+Stuck calls also lengthen the linger of other ledgers, but that is capped at 100 ms and was left.
 
 ## Outcomes
 
