@@ -38,7 +38,8 @@ func (c *checker) checkCode(recorded *call) {
 	expected := outcomeCodes[recorded.Interface][client.Saved]
 	if recorded.Kind == callSubmit || recorded.Kind == callStatus {
 		expected = outcomeCodes[recorded.Interface][recorded.Status]
-	} else if recorded.Interface == viaCLI && (!recorded.Unavailable.IsEmpty() || slices.ContainsFunc(recorded.Balances, balance.hasDifference)) {
+	} else if recorded.Interface == viaCLI && recorded.Kind != callFind &&
+		(!recorded.Unavailable.IsEmpty() || slices.ContainsFunc(recorded.Balances, balance.hasDifference)) {
 		expected = 1
 	}
 	c.require(recorded.Code == expected, ruleInterface, recorded, "code is %d, expected %d", recorded.Code, expected)

@@ -23,6 +23,9 @@ const (
 	ruleFreshRead     rule = "fresh_read"
 	ruleAtomicity     rule = "atomicity"
 	ruleProgress      rule = "progress"
+	ruleIsolation     rule = "isolation"
+	ruleSearch        rule = "search"
+	ruleUnverified    rule = "unverified"
 	ruleFinalOutcome  rule = "final_outcome"
 	ruleTaint         rule = "taint"
 	ruleListing       rule = "listing"
@@ -96,7 +99,10 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 	}
 	for index := range calls {
 		recorded := &calls[index]
+		c.checkOutage(recorded)
 		switch c.checkCode(recorded); recorded.Kind {
+		case callFind:
+			c.checkSearch(recorded)
 		case callHoldings, callExposure:
 			c.checkListing(recorded)
 		case callHistory:
@@ -240,6 +246,8 @@ func (c *checker) checkTerms(decided *decision) {
 		if view.Status.IsLive() {
 			c.require(view.Confirmed || !decided.IsConfirmedMode, ruleOrderTerms, decided.call,
 				"order %v in confirmed mode saved the unconfirmed receipt %v", decided.OrderID, view.State.ID)
+			c.require(view.Confirmed || !decided.IsUnderRequireConfirmed, ruleOrderTerms, decided.call,
+				"order %v saved the unconfirmed receipt %v under the policy require_confirmed", decided.OrderID, view.State.ID)
 			c.require(decided.Trusted.IsEmpty() || view.Label.Ledgers().IsSubsetOf(decided.Trusted), ruleOrderTerms, decided.call,
 				"order %v saved label %v, and trusts only %v", decided.OrderID, view.Label, decided.Trusted)
 		}

@@ -59,6 +59,18 @@ func (c *checker) checkReads(calls []call) {
 	}
 }
 
+// checkSearch requires that a search to which all ledgers answered does not stop at an earlier controller.
+func (c *checker) checkSearch(recorded *call) {
+	if !recorded.isComplete() {
+		return
+	}
+	for _, view := range recorded.Views {
+		origin := c.findOutput(&view.State)
+		isStale := view.Status == message.StatusMoved || view.Status.IsLive() && origin != nil && origin.isConsumedBefore(recorded.Start)
+		c.require(!isStale, ruleSearch, recorded, "receipt %v is %v at version %d, expected its successor", view.State.ID, view.Status, view.State.Version)
+	}
+}
+
 func (c *checker) checkView(recorded *call, view *message.ReceiptView) {
 	state := &view.State
 	origin := c.findOutput(state)

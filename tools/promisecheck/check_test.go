@@ -89,6 +89,17 @@ var alterations = []struct {
 	{ruleProgress, "unavailable ledgers", func(c []call) { c[finalHoldingsIndex].Unavailable.Add(0) }},
 	{ruleProgress, "did not reach its end", func(c []call) { c[feedIndex].HasMore = true }},
 	{ruleProgress, "never got an order", func(c []call) { c[keyReuseIndex] = call{Kind: callSubmit, IdempotencyKey: "trade-2"} }},
+	{ruleIsolation, "submit via sdk", func(c []call) {
+		c[keyReuseIndex] = call{Kind: callSubmit, MustSucceed: true, OrderID: receipt.OrderID{3}, Status: client.Refused}
+	}},
+	{ruleIsolation, "find via sdk", func(c []call) { c[evidenceIndex] = call{Kind: callFind, MustSucceed: true, Error: "unavailable"} }},
+	{ruleSearch, "is MOVED", func(c []call) { c[sourceReadIndex].Kind = callFind }},
+	{ruleSearch, "is OUTGOING", func(c []call) {
+		c[evidenceIndex].Kind, c[evidenceIndex].Views = callFind, slices.Clone(c[issueIndex].Views)
+		c[evidenceIndex].Views[0].Status, c[evidenceIndex].Views[0].OrderID = message.StatusOutgoing, c[transferIndex].OrderID
+	}},
+	{ruleUnverified, "unavailable ledgers", func(c []call) { c[holdingsIndex].Stopped.Add(0) }},
+	{ruleUnverified, "only the controller", func(c []call) { c[holdingsIndex].HasOneRunningLedger = true }},
 	{ruleFinalOutcome, "is REFUSED", func(c []call) { c[statusIndex].Status = client.Refused }},
 	{ruleFinalOutcome, "is SAVED", func(c []call) { c[statusIndex].Views[0].TaintedBy.Add(0) }},
 	{ruleTaint, "is tainted", func(c []call) { c[destinationReadIndex].Views[0].TaintedBy.Add(0) }},
@@ -118,6 +129,9 @@ var alterations = []struct {
 	{ruleReconcile, "outstanding", func(c []call) { c[reconcileIndex].Balances = nil }},
 	{ruleOrderTerms, "trusts only", func(c []call) { c[transferIndex].Trusted.Add(1) }},
 	{ruleOrderTerms, "confirmed mode", func(c []call) { c[transferIndex].IsConfirmedMode, c[transferIndex].Views[0].Confirmed = true, false }},
+	{ruleOrderTerms, "require_confirmed", func(c []call) {
+		c[transferIndex].IsUnderRequireConfirmed, c[transferIndex].Views[0].Confirmed = true, false
+	}},
 	{ruleUniqueWarrant, "issued twice", func(c []call) { c[transferIndex].Warrant = c[issueIndex].Warrant }},
 	{ruleIdempotency, "has the orders", func(c []call) { c[issueIndex].IdempotencyKey = c[transferIndex].IdempotencyKey }},
 	{ruleIdempotency, "another body", func(c []call) { c[keyReuseIndex].Code = 200 }},

@@ -35,6 +35,7 @@ type options struct {
 	schedulePath   string
 	hasDoubleSpend bool
 	hasLateStart   bool
+	hasOutages     bool
 	keepsRecord    bool
 }
 
@@ -79,6 +80,7 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.StringVar(&parsed.schedulePath, "schedule", "", "fault schedule without dishonest ledgers (default: random faults)")
 	flags.BoolVar(&parsed.hasDoubleSpend, "double-spend", false, "the last ledger spends a receipt twice in the middle of the run")
 	flags.BoolVar(&parsed.hasLateStart, "late-start", false, "before the faults, one replica of each ledger first starts late, and another gets a recreated disk")
+	flags.BoolVar(&parsed.hasOutages, "outages", true, "after the faults, kill one ledger, and then pause all but one")
 	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
@@ -87,9 +89,13 @@ func parseOptions(arguments []string) (parsed options) {
 func (o *options) loadFaults() (faults []chaos.Fault, err error) {
 	ledgerCount, duration := o.network.LedgerCount, time.Duration(o.background.Seconds)*time.Second
 	if o.hasDoubleSpend {
+		lie := "double_spend"
+		if o.network.Policies.RequireConfirmed {
+			lie = "unconfirmed_copies" // It requires that no second copy is saved.
+		}
 		faults = append(faults, chaos.Fault{
 			At: chaos.Duration{Duration: duration / 2}, Duration: chaos.Duration{Duration: time.Second},
-			Kind: chaos.DishonestLedger, Target: chaos.Selector(fmt.Sprint(ledgerCount - 1)), Lie: "double_spend",
+			Kind: chaos.DishonestLedger, Target: chaos.Selector(fmt.Sprint(ledgerCount - 1)), Lie: lie,
 		})
 	}
 	if o.schedulePath == "" {
@@ -117,7 +123,9 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.background.LedgerCount -= len(dishonest)
+	if o.background.LedgerCount -= len(dishonest); o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
+		return nil, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
+	}
 	directory, err := os.MkdirTemp("", "promisecheck-")
 	if err != nil {
 		return nil, err
@@ -162,6 +170,9 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	}
 	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
 	defer timer.Stop()
+	if err == nil && o.hasOutages {
+		err = r.recordOutages(cluster)
+	}
 	err = errors.Join(err, loops.stopLoops())
 	r.recordFinalState()
 	return r.calls, err

@@ -14,11 +14,15 @@ func TestMain(m *testing.M) {
 }
 
 func TestShortRun(t *testing.T) {
-	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl")
+	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl", "-outages=false")
 }
 
 func TestLateStartAndDoubleSpend(t *testing.T) {
-	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull)
+	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull, "-outages=false")
+}
+
+func TestOutagesAndDoubleSpendUnderRequireConfirmed(t *testing.T) {
+	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-require-confirmed", "-double-spend", "-schedule="+os.DevNull)
 }
 
 func requirePassingRun(t *testing.T, arguments ...string) {
@@ -41,7 +45,26 @@ func requirePassingRun(t *testing.T, arguments ...string) {
 
 func TestPlantedBugs(t *testing.T) {
 	arguments := []string{"-run", "^TestShortRun$", "."}
+	outageArguments := []string{"-run", "^TestOutages", "."}
 	planted.Run(t, []planted.Bug{
+		{
+			Name: "search_hides_unavailable_ledgers", File: "../../client/find.go", Old: "selected.Unavailable = ", New: "_ = ",
+			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
+		},
+		{
+			Name: "fault_report_never_expires", File: "../../client/reports.go", Old: "reportLifetime = 2 * time.Second", New: "reportLifetime = time.Hour",
+			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
+		},
+		{
+			Name: "search_waits_for_earlier_controller", File: "../../client/find_verify.go",
+			Old: "return c.isRegistered(ctx, &selected.State, answered)", New: "return false",
+			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
+		},
+		{
+			Name: "require_confirmed_is_ignored", File: "../../internal/ledger/settle.go",
+			Old: "Policies.RequireConfirmed", New: "Policies.ManualEndorsement",
+			TestArguments: outageArguments, ExpectedOutput: "violation of order_terms",
+		},
 		{
 			Name: "timeout_reported_as_refusal", File: "../../client/retry.go",
 			Old: "Outcome{Cause: s.explainDelay(t.lastError)}", New: "Outcome{Status: Refused}",

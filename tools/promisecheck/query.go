@@ -84,6 +84,9 @@ func (r *recorder) runCommand(ctx context.Context, recorded *call, timeout time.
 
 func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time.Duration, q query) error {
 	selected := r.gateways[rand.IntN(len(r.gateways))]
+	if recorded.MustSucceed {
+		selected = r.gateways[1] // startObservers crashes the other one.
+	}
 	for {
 		parameters := url.Values{"timeout": {timeout.String()}, "cursor": {q.cursor}, "limit": {q.pageSize}, "ledger": {q.ledger}}
 		status, content, err := selected.sendRequest(ctx, q.path+"?"+parameters.Encode(), q.body, recorded.IdempotencyKey)

@@ -52,6 +52,11 @@ type call struct {
 	Start, End time.Duration
 	// IsFinal reports that the last fault and the last order ended before the call.
 	IsFinal bool `json:",omitzero"`
+	// Stopped holds the ledgers that recordOutages had stopped from before the call until after it.
+	Stopped             label.Set `json:",omitzero"`
+	HasOneRunningLedger bool      `json:",omitzero"`
+	// MustSucceed reports that the call depends on no ledger or gateway that has a fault.
+	MustSucceed bool `json:",omitzero"`
 	// Ledger is the one that was read, an order's destination, or the subject of an exposure.
 	Ledger  label.LedgerID
 	OrderID receipt.OrderID `json:",omitzero"`
@@ -67,6 +72,8 @@ type call struct {
 	AllowsTainted   bool      `json:",omitzero"`
 	Trusted         label.Set `json:",omitzero"`
 	Warrant         string    `json:",omitzero"`
+	// IsUnderRequireConfirmed reports that the destination has that policy, and controls none of the inputs.
+	IsUnderRequireConfirmed bool `json:",omitzero"`
 	// With an IdempotencyKey the gateway reads the input, whose version may exceed that in Inputs.
 	IdempotencyKey string `json:",omitzero"`
 
@@ -81,8 +88,9 @@ type call struct {
 	Unavailable label.Set             `json:",omitzero"`
 	HasMore     bool                  `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.
-	IsPruned    bool `json:",omitzero"`
-	IsDuplicate bool `json:",omitzero"`
+	IsPruned          bool `json:",omitzero"`
+	IsDuplicate       bool `json:",omitzero"`
+	IsTaintUnverified bool `json:",omitzero"`
 	// IsInvalidAnswer reports a malformed response, or the client's claim that a ledger broke the protocol.
 	IsInvalidAnswer bool   `json:",omitzero"`
 	Error           string `json:",omitzero"`
@@ -154,6 +162,8 @@ func printCallCounts(calls []call) {
 		switch {
 		case recorded.IsPruned:
 			name += " (pruned)"
+		case recorded.IsTaintUnverified:
+			name += " (taint unverified)"
 		case recorded.Error != "":
 			name += " (error)"
 		case !recorded.Unavailable.IsEmpty():

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -49,6 +50,8 @@ type recorder struct {
 	feeds            [ownerCount]feedReader
 	// isFinalPhase changes only while no call is in progress.
 	isFinalPhase bool
+	// stoppedLedgers is nil outside the outages.
+	stoppedLedgers atomic.Pointer[label.Set]
 
 	mutex  sync.Mutex
 	calls  []call
@@ -119,11 +122,16 @@ func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	recorded.Start, recorded.IsFinal = time.Since(r.start), r.isFinalPhase
+	stopped := r.stoppedLedgers.Load()
 	err := invoke(ctx, &recorded)
 	recorded.End = time.Since(r.start)
+	if stopped != nil && stopped == r.stoppedLedgers.Load() {
+		recorded.Stopped, recorded.HasOneRunningLedger = *stopped, stopped.Len() == r.ledgerCount-1
+	}
 	if err != nil {
 		recorded.Error = err.Error()
 		recorded.IsPruned, recorded.IsDuplicate = errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrDuplicateReceipt)
+		recorded.IsTaintUnverified = errors.Is(err, client.ErrTaintUnverified)
 		recorded.IsInvalidAnswer = errors.Is(err, client.ErrDishonestLedger) || errors.Is(err, errMalformedResponse)
 	}
 	r.mutex.Lock()
@@ -200,8 +208,10 @@ func (r *recorder) readClaims(timeout time.Duration, ledger label.LedgerID, ids 
 }
 
 // readReceipt requires that ledger has controlled id, because 'show' fails for an unknown one.
-func (r *recorder) readReceipt(ledger label.LedgerID, id receipt.ID) {
-	r.recordQuery(call{Kind: callRead, Interface: drawWeightedInterface(), Ledger: ledger}, callTimeout, query{
+func (r *recorder) readReceipt(terms call, timeout time.Duration, id receipt.ID) {
+	ledger := terms.Ledger
+	terms.Kind = callRead
+	r.recordQuery(terms, timeout, query{
 		arguments: []string{"show", id.String(), "--ledger", fmt.Sprint(ledger)}, path: "/receipts/" + id.String(), ledger: fmt.Sprint(ledger),
 		callSDK: func(ctx context.Context, recorded *call) (err error) {
 			recorded.Views, err = r.reader.Read(ctx, ledger, id)
@@ -210,21 +220,22 @@ func (r *recorder) readReceipt(ledger label.LedgerID, id receipt.ID) {
 	})
 }
 
-func (r *recorder) findReceipt(id receipt.ID) {
-	r.recordQuery(call{Kind: callFind, Interface: drawWeightedInterface()}, callTimeout, query{
+func (r *recorder) findReceipt(terms call, timeout time.Duration, id receipt.ID) {
+	terms.Kind = callFind
+	r.recordQuery(terms, timeout, query{
 		arguments: []string{"show", id.String()}, path: "/receipts/" + id.String(),
 		callSDK: func(ctx context.Context, recorded *call) error {
 			found, err := r.reader.FindReceipts(ctx, id)
-			if err == nil {
-				recorded.Ledger, recorded.Views = found[0].Ledger, []message.ReceiptView{found[0].ReceiptView}
+			for _, record := range found {
+				recorded.Ledger, recorded.Views, recorded.Unavailable = record.Ledger, []message.ReceiptView{record.ReceiptView}, record.Unavailable
 			}
 			return err
 		},
 	})
 }
 
-func (r *recorder) proveReceipt(ledger label.LedgerID, id receipt.ID) {
-	r.recordCall(call{Kind: callProof, Ledger: ledger}, callTimeout, func(ctx context.Context, recorded *call) error {
+func (r *recorder) proveReceipt(timeout time.Duration, ledger label.LedgerID, id receipt.ID) {
+	r.recordCall(call{Kind: callProof, Ledger: ledger}, timeout, func(ctx context.Context, recorded *call) error {
 		file, err := r.reader.ExportProof(ctx, ledger, id)
 		if err != nil {
 			return err

@@ -27,13 +27,15 @@ type response struct {
 		Receipts         []receiptJSON
 		Dropped, Adopted label.Set
 	}
-	Pruned      label.Set `json:"pruned_ledgers"`
-	Unavailable label.Set `json:"unavailable_ledgers"`
-	Failures    []struct{ Ledger label.LedgerID }
-	NextCursor  string `json:"next_cursor"`
-	HasMore     bool   `json:"has_more"`
-	Balances    []balance
-	Incidents   []incident
+	Pruned                 label.Set `json:"pruned_ledgers"`
+	Unavailable            label.Set `json:"unavailable_ledgers"`
+	Failures               []struct{ Ledger label.LedgerID }
+	NextCursor             string `json:"next_cursor"`
+	HasMore                bool   `json:"has_more"`
+	IsTaintUnverified      bool   `json:"taint_unverified"`
+	IsControllerUnverified bool   `json:"controller_unverified"`
+	Balances               []balance
+	Incidents              []incident
 }
 
 type receiptJSON struct {
@@ -96,6 +98,9 @@ func decodeResponse(content []byte, recorded *call) error {
 		}
 		return fmt.Errorf("%s: %s", decoded.Error.Code, decoded.Error.Message)
 	}
+	if recorded.Kind == callFind && decoded.IsControllerUnverified == decoded.Unavailable.IsEmpty() {
+		return fmt.Errorf("%w: controller_unverified is %t with unavailable_ledgers %v", errMalformedResponse, decoded.IsControllerUnverified, decoded.Unavailable)
+	}
 	if decoded.Outcome != "" {
 		recorded.OrderID, recorded.Status = decoded.OrderID, outcomeNames[decoded.Outcome]
 	}
@@ -121,7 +126,7 @@ func decodeResponse(content []byte, recorded *call) error {
 		decoded.Unavailable.Add(failure.Ledger)
 	}
 	recorded.Unavailable, recorded.IsPruned = decoded.Unavailable, !decoded.Pruned.IsEmpty()
-	recorded.Balances, recorded.Incidents = decoded.Balances, decoded.Incidents
+	recorded.Balances, recorded.Incidents, recorded.IsTaintUnverified = decoded.Balances, decoded.Incidents, decoded.IsTaintUnverified
 	recorded.nextCursor, recorded.HasMore = decoded.NextCursor, decoded.HasMore
 	return nil
 }

@@ -96,15 +96,12 @@ func (w *worker) drawLifetime() time.Duration {
 
 // issueReceipt submits two requests for one warrant number at once.
 func (w *worker) issueReceipt() {
-	issuer := w.drawLedger()
-	warrant := message.Warrant{Number: cryptorand.Text(), Kind: recordedKind, Quantity: 25 * receipt.Tonne, Owner: w.drawOwner()}
+	issuer, owner, warrantNumber := w.drawLedger(), w.drawOwner(), cryptorand.Text()
 	var results [2]call
 	var group sync.WaitGroup
 	for index := range results {
-		request := w.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Reference: cryptorand.Text(), Lifetime: w.drawLifetime()})
-		request.SignAsOperator(w.operators[issuer])
-		terms := call{Ledger: issuer, OrderID: request.ID, Owner: warrant.Owner, Warrant: warrant.Number}
-		group.Go(func() { results[index] = w.submitUntilFinal(order{request: request, terms: terms}, callTimeout) })
+		signed := w.signIssuance(issuer, warrantNumber, owner, w.drawLifetime())
+		group.Go(func() { results[index] = w.submitUntilFinal(signed, callTimeout) })
 	}
 	group.Wait()
 	for _, result := range results {
@@ -116,12 +113,11 @@ func (w *worker) issueReceipt() {
 func (w *worker) transferRepeatedly() error {
 	state := w.states[0]
 	for range repeatedTransferCount {
-		terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{state}, AllowsTainted: true}
-		request, err := w.writer.BuildTransfer(terms.Inputs, terms.Ledger, terms.Owner, client.Options{Lifetime: maxLifetime, AllowTainted: true})
+		signed, err := w.signTransfer(state, w.drawLedger(), w.drawOwner(), client.Options{Lifetime: maxLifetime, AllowTainted: true})
 		if err != nil {
 			return err
 		}
-		result := w.submitUntilFinal(w.signOrder(request, terms), callTimeout)
+		result := w.submitUntilFinal(signed, callTimeout)
 		if w.applyResult(result); len(result.outputStates) == 0 {
 			break
 		}
@@ -172,16 +168,6 @@ func (w *worker) drawOrder() (_ order, err error) {
 	return w.signOrder(request, terms), nil
 }
 
-func (w *worker) signOrder(request *client.Request, terms call) order {
-	for _, owner := range w.owners {
-		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
-			request.Sign(owner)
-		}
-	}
-	terms.OrderID = request.ID
-	return order{request: request, terms: terms}
-}
-
 // tradeReceipts submits one order, or two that conflict, and reads their inputs meanwhile.
 func (w *worker) tradeReceipts() error {
 	results := make([]call, 1+w.random.IntN(4)/3)
@@ -205,18 +191,18 @@ func (w *worker) tradeReceipts() error {
 		group.Go(func() {
 			switch time.Sleep(readDelay); choice {
 			case 0:
-				w.findReceipt(first.ID)
+				w.findReceipt(call{Interface: drawWeightedInterface()}, callTimeout, first.ID)
 			case 1:
 				w.requestStatus(drawWeightedInterface(), signed, callTimeout)
 			case 2:
 				w.endorseReceipt(signed.terms.Ledger, first.ID)
 			case 3:
-				w.proveReceipt(first.Controller, first.ID)
+				w.proveReceipt(callTimeout, first.Controller, first.ID)
 			case 4:
 				w.readHistory(call{Interface: drawWeightedInterface(), Ledger: first.Controller, ReceiptID: first.ID}, callTimeout)
 			default:
 				w.readClaims(callTimeout, signed.terms.Ledger, first.ID)
-				w.readReceipt(first.Controller, first.ID)
+				w.readReceipt(call{Interface: drawWeightedInterface(), Ledger: first.Controller}, callTimeout, first.ID)
 			}
 		})
 	}

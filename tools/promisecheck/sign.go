@@ -1,0 +1,44 @@
+package main
+
+import (
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func (r *recorder) requiresConfirmation(ledger label.LedgerID) bool {
+	return r.writer.Manifest().Ledgers[ledger].Policies.RequireConfirmed
+}
+
+func (r *recorder) signOrder(request *client.Request, terms call) order {
+	for _, owner := range r.owners {
+		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
+			request.Sign(owner)
+		}
+	}
+	terms.OrderID = request.ID
+	terms.IsUnderRequireConfirmed = r.requiresConfirmation(terms.Ledger) &&
+		!slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Controller == terms.Ledger })
+	return order{request: request, terms: terms}
+}
+
+func (r *recorder) signIssuance(issuer label.LedgerID, warrantNumber string, owner receipt.PublicKey, lifetime time.Duration) order {
+	warrant := message.Warrant{Number: warrantNumber, Kind: recordedKind, Quantity: 25 * receipt.Tonne, Owner: owner}
+	request := r.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Reference: rand.Text(), Lifetime: lifetime})
+	request.SignAsOperator(r.operators[issuer])
+	return order{request: request, terms: call{Ledger: issuer, OrderID: request.ID, Owner: owner, Warrant: warrantNumber}}
+}
+
+func (r *recorder) signTransfer(input receipt.State, destination label.LedgerID, owner receipt.PublicKey, options client.Options) (order, error) {
+	terms := call{Ledger: destination, Owner: owner, Inputs: []receipt.State{input}, IsConfirmedMode: options.Confirmed, AllowsTainted: options.AllowTainted}
+	request, err := r.writer.BuildTransfer(terms.Inputs, destination, owner, options)
+	if err != nil {
+		return order{}, err
+	}
+	return r.signOrder(request, terms), nil
+}
