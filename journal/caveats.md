@@ -28,6 +28,7 @@ default settings? Several defects were not in the caveats themselves, and appear
 | "`Read` and `holdings` return its claim" of taint | A caller could not tell. They now return `ErrTaintUnverified` with their results. |
 | "Earlier events may be missing" from a history | Without any retention size, one liar and one wiped replica could empty a history that two replicas had. See [pruned archives](queries-and-gateway.md#pruned-archives). |
 | `to_owner` over HTTP | An empty string still selected the default, and the sale was `SAVED`. |
+| `bench run` issues receipts, "so use a devnet" | In a real operator's profile it issued receipts without metal, which nobody could redeem. It now needs a devnet or every operator's key. |
 
 ## Checked and kept
 
@@ -46,10 +47,14 @@ default settings? Several defects were not in the caveats themselves, and appear
 | History that only one replica has is not copied or returned | That replica may be the liar. It needs two lost disks, and the answer says that it is pruned. |
 | Monitoring has no authentication | It is off by default and shows no receipts. |
 | `--allow-tainted`, `--round-down`, `--skip-comparison`, `--yes` | The default is the safe choice. |
+| The destination does not check owner signatures | Only a dishonest source sends such an export. The label names it, and no honest issuer confirms it. |
+| A lying leader can keep rules version 0 | That version can dispute a real receipt during a backlog. The issuer's `Confirm` clears it. |
+| Transfer latency excludes the wait for the receipt's previous operation | `max_schedule_lag_ms` reports that wait. |
+| A devnet plan copies all keys to every host | They are the keys of a test network. |
 
 ## Open
 
-- A faulty ledger's messages are rate-limited, but their total is not. Before it is proven or declared faulty, there is no quota.
+- A dishonest ledger's messages have no quota until it is proven or declared faulty. A restart resets that quota.
 - While a receipt's controller is down, a search can still select a planted record if no answering ledger contradicts it, for example because
   the receipt never left that controller. `show`, `history` and the SDK mark the result as unverified. An order built from it has no such mark, but its label names the liar.
 - An order's outputs have only the taint that the client knows. A client that never reads has asked only the order's ledgers.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/history"
 	"github.com/tevora-clearing/tessera/internal/loadgen"
 	"github.com/tevora-clearing/tessera/internal/offheap"
@@ -37,7 +39,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 		Use:   "run --trace FILE",
 		Short: "Replay a trace against the profile's network and check every answer",
 		Long: "Replay a trace against the profile's network, check every answer and read the final state back.\n" +
-			"It issues receipts, so use a test network whose operator keys are in the profile.",
+			"It issues receipts, so it needs a devnet, or a test network whose operator keys are all in the profile.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch {
@@ -72,6 +74,9 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 		return nil, err
 	}
 	defer s.Close()
+	if err := s.checkTestNetwork(); err != nil {
+		return nil, err
+	}
 	options, input := run.options, env.stdin
 	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
 	options.OnStart = setHeapHeadroom
@@ -108,6 +113,20 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 		err = errors.Join(err, options.History.Flush())
 	}
 	return report, files.closeFiles(err)
+}
+
+// checkTestNetwork requires a devnet, or else every operator's key. The receipts
+// of a run have no metal, and nobody can redeem them afterwards.
+func (s *session) checkTestNetwork() error {
+	if _, err := devnet.Open(s.profile.Directory); err == nil {
+		return nil
+	}
+	for ledger, entry := range s.client.Manifest().Ledgers {
+		if _, err := s.profile.FindKey(entry.OperatorKey); err != nil {
+			return fmt.Errorf("'bench run' issues receipts without metal, so it needs a devnet or every operator's key; operator key of ledger %d: %w", ledger, err)
+		}
+	}
+	return nil
 }
 
 // setHeapHeadroom replaces the collector's proportional headroom, which is too

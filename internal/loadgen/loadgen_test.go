@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -138,6 +139,21 @@ func TestBenchRun(t *testing.T) {
 			if exitCode != 1 || !strings.Contains(stderr, "line 2: "+cause) {
 				t.Errorf("exit code is %d with %q, expected 1 with %q", exitCode, stderr, cause)
 			}
+		}
+	})
+	t.Run("missing_operator_key", func(t *testing.T) {
+		network, operator := testNetwork{t, directory}, testNetwork{t, t.TempDir()}
+		profile := operator.getPath("network")
+		err := os.CopyFS(filepath.Join(profile, "keys"), os.DirFS(network.getPath("network/keys")))
+		for _, name := range []string{"manifest.json", "client.pem", "client.key"} {
+			err = errors.Join(err, os.Symlink(network.getPath("network/"+name), filepath.Join(profile, name)))
+		}
+		if err = errors.Join(err, os.Remove(filepath.Join(profile, "keys", "operator-2.key"))); err != nil {
+			t.Fatal(err)
+		}
+		exitCode, stderr := operator.runCommand(nil, issueLine, "bench", "run", "--trace", "-")
+		if cause := "operator key of ledger 2"; exitCode != 1 || !strings.Contains(stderr, cause) {
+			t.Errorf("exit code is %d with %q, expected 1 with %q", exitCode, stderr, cause)
 		}
 	})
 	t.Run("stopped_network", func(t *testing.T) {
