@@ -63,3 +63,9 @@ block ever carried it, and the follower took that for censorship. Distance made 
 
 With that fix all three questions have a positive answer; [docs/performance.md](../docs/performance.md) has the figures. The load
 generators' final reads checked the power loss. No history was recorded, and their report files were not kept.
+
+## Third round
+
+The block interval and the snapshot schedule changed, and the last power-loss runs recorded no history. Two questions are therefore open
+again: does a power loss at the peak lose nothing, by the history checker too, and does p99 still hold across three sites? One
+copy of the 15 machines answers both.
