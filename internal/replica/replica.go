@@ -40,6 +40,8 @@ type Config struct {
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// GetIdleCPUShare returns the share of the machine's CPU time that was recently idle. Nil means 0.
 	GetIdleCPUShare func() float64
+	// IsDiskCongested reports whether recent syncs were unusually slow. Nil means false.
+	IsDiskCongested func() bool
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options

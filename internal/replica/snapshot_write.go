@@ -27,6 +27,10 @@ const (
 // maxChunksPerTask bounds a background task, which a shutdown waits for.
 const maxChunksPerTask = 256
 
+// minPauseIdleShare is the idle share of CPU time below which a write never pauses,
+// because syncs are then slow from waiting for a core.
+const minPauseIdleShare = 0.25
+
 var errWriteAbandoned = errors.New("the snapshot write was abandoned")
 
 // snapshotWrite is a snapshot on its way to the disk. While isRunning is set, only
@@ -37,7 +41,10 @@ type snapshotWrite struct {
 	nextStepAt    receipt.Timestamp
 	stepInterval  time.Duration
 	chunksPerStep int
-	isRunning     bool
+	// pausedUntil ends the current pause, and pausedDuration is the sum of all pauses.
+	pausedUntil    receipt.Timestamp
+	pausedDuration time.Duration
+	isRunning      bool
 
 	captured   *table.Snapshot
 	pullChunk  func() ([]byte, error, bool)
@@ -79,6 +86,9 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 	if w == nil || w.isRunning {
 		return receipt.Never
 	}
+	if w.maybePause(r.now, &r.config) {
+		return w.pausedUntil
+	}
 	// Pacing ends if the next snapshot is waiting, or if the clock was set back.
 	chunkCount := maxChunksPerTask
 	if s.captured == nil && r.now >= w.startedAt {
@@ -105,6 +115,26 @@ func (r *Replica) advanceSnapshotWrite() receipt.Timestamp {
 	return receipt.Never
 }
 
+// maybePause leaves a congested disk to the log, and reports whether the write is paused.
+// Pauses delay pruning and lengthen a replay, so their sum is limited to one period.
+func (w *snapshotWrite) maybePause(now receipt.Timestamp, config *Config) bool {
+	// A longer wait means that the clock was set back.
+	if wait := w.pausedUntil.Sub(now); wait > 0 && wait <= w.stepInterval {
+		return true
+	}
+	if now < w.nextStepAt || w.pausedDuration >= config.Options.Snapshot.Period || !config.isDiskBottleneck() {
+		return false
+	}
+	w.pausedUntil = now.Add(w.stepInterval)
+	w.pausedDuration += w.pausedUntil.Sub(w.nextStepAt)
+	w.nextStepAt = w.pausedUntil // Catching up would congest the disk again.
+	return true
+}
+
+func (c *Config) isDiskBottleneck() bool {
+	return c.IsDiskCongested != nil && c.GetIdleCPUShare != nil && c.IsDiskCongested() && c.GetIdleCPUShare() >= minPauseIdleShare
+}
+
 func (w *snapshotWrite) takeDueChunkCount(now receipt.Timestamp) (chunkCount int) {
 	for now >= w.nextStepAt && chunkCount < maxChunksPerTask {
 		chunkCount, w.nextStepAt = chunkCount+w.chunksPerStep, w.nextStepAt.Add(w.stepInterval)
@@ -116,7 +146,7 @@ func (r *Replica) finishSnapshotWrite(now receipt.Timestamp, err error) {
 	w := r.snapshots.write
 	switch r.snapshots.write = nil; {
 	case err == nil:
-		r.logger.Info("wrote a snapshot", "height", w.height, "duration", now.Sub(w.startedAt))
+		r.logger.Info("wrote a snapshot", "height", w.height, "duration", now.Sub(w.startedAt), "paused_duration", w.pausedDuration)
 	case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrPruned):
 		r.logger.Warn("skipped a snapshot whose block is unreadable", "height", w.height, "error", err)
 	default:

@@ -23,10 +23,13 @@ func (s *idleSampler) getIdleShare(now time.Time) float64 {
 	if now.Sub(s.sampleTime) < idleSampleInterval {
 		return s.idleShare
 	}
-	previous, share := s.sample, 0.0
+	previous, isFirst, share := s.sample, s.sampleTime.IsZero(), 0.0
 	s.sampleTime, s.sample = now, s.readTimes()
 	if busy, idle := s.sample.busySeconds-previous.busySeconds, s.sample.idleSeconds-previous.idleSeconds; busy >= 0 && idle > 0 {
 		share = idle / (busy + idle)
+	}
+	if isFirst {
+		s.idleShare = share
 	}
 	s.idleShare = (s.idleShare + share) / 2
 	return s.idleShare

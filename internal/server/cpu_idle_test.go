@@ -14,10 +14,10 @@ func TestIdleShareFollowsRecentSamples(t *testing.T) {
 		times    cpuTimes
 		expected float64
 	}{
-		{"idle since boot", 0, cpuTimes{0, 1000}, 0.5},
-		{"within the sample interval", idleSampleInterval / 2, cpuTimes{1, 1000}, 0.5},
-		{"saturated", idleSampleInterval / 2, cpuTimes{4, 1000}, 0.25},
-		{"three quarters idle", idleSampleInterval, cpuTimes{5, 1003}, 0.5},
+		{"idle since boot", 0, cpuTimes{0, 1000}, 1},
+		{"within the sample interval", idleSampleInterval / 2, cpuTimes{1, 1000}, 1},
+		{"saturated", idleSampleInterval / 2, cpuTimes{4, 1000}, 0.5},
+		{"half idle", idleSampleInterval, cpuTimes{5, 1001}, 0.5},
 		{"unknown times count as saturated", idleSampleInterval, cpuTimes{}, 0.25},
 		{"constant times count as saturated", idleSampleInterval, cpuTimes{}, 0.125},
 	} {

@@ -117,8 +117,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	if err != nil {
 		return err
 	}
+	disk := &syncMonitor{FS: dependencies.FS}
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(dependencies.FS, config.StorageOptions(genesis))
+	store, err := storage.Open(disk, config.StorageOptions(genesis))
 	if err != nil {
 		return err
 	}
@@ -149,6 +150,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	}
 	idle := idleSampler{readTimes: readCPUTimes}
 	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
+	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)
