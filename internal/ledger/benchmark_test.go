@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"runtime"
 	"runtime/pprof"
 	"testing"
@@ -16,7 +17,10 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-var benchmarkReceiptCount = flag.Int("receipts", 1_000_000, "number of receipts of BenchmarkWorkload, at least 1000000")
+var (
+	benchmarkReceiptCount = flag.Int("receipts", 1_000_000, "number of receipts of BenchmarkWorkload, at least 1000000")
+	benchmarkLedgerCount  = flag.Int("ledgers", 40, "number of ledgers of BenchmarkWorkload")
+)
 
 const (
 	// benchmarkRoundSize makes 70,000 transfers per second of ledger time.
@@ -48,20 +52,23 @@ func readThreadTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkWorkload measures the CPU time of execution per transfer, on one replica
-// each of 40 ledgers and on the busiest one alone. Each block starts with cold private
-// caches. In a CPU profile, the measured samples have the label stage=execute.
+// of each ledger and on the busiest one alone. Each block starts with cold private
+// caches. In a CPU profile, the measured samples have a label such as ledger=L0.
 func BenchmarkWorkload(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	w := newWorkload(b, make([]proof.Policies, 40))
+	w := newWorkload(b, make([]proof.Policies, *benchmarkLedgerCount))
 	var output bufferedOutput
 	var totalTime, busiestTime time.Duration
-	var labels pprof.LabelSet
 	var evictionBuffer []byte
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
 		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
 		for offset := 0; offset < len(evictionBuffer); offset += 64 {
 			evictionBuffer[offset]++
+		}
+		var labels pprof.LabelSet
+		if evictionBuffer != nil {
+			labels = pprof.Labels("ledger", fmt.Sprint("L", id))
 		}
 		start := readThreadTime(b)
 		pprof.Do(b.Context(), labels, func(context.Context) { execute(&output) })
@@ -77,13 +84,13 @@ func BenchmarkWorkload(b *testing.B) {
 	for range (workloadLifetime + time.Second) / roundInterval {
 		w.runRound(benchmarkRoundSize)
 	}
-	totalTime, busiestTime, labels, evictionBuffer = 0, 0, pprof.Labels("stage", "execute"), make([]byte, evictionBytes)
+	totalTime, busiestTime, evictionBuffer = 0, 0, make([]byte, evictionBytes)
 	for b.Loop() {
 		w.runRound(benchmarkRoundSize)
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(totalTime)/float64(b.N*benchmarkRoundSize), "ns/transfer")
 	b.ReportMetric(float64(busiestTime)/float64(b.N*benchmarkRoundSize), "busiest-ns/transfer")
-	labels, evictionBuffer = pprof.LabelSet{}, nil
+	evictionBuffer = nil
 	w.checkFinalStates()
 }
