@@ -152,28 +152,26 @@ func (s *Set) appendBitmap(buffer []byte) []byte {
 			}
 		}
 	}
-	buffer = append(buffer, byte(8*fullWords+(bits.Len64(lastWord)+7)/8))
+	zeroByteCount := bits.LeadingZeros64(lastWord) / 8
+	buffer = append(buffer, byte(8*fullWords+8-zeroByteCount))
 	for _, word := range s[:fullWords] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, word)
 	}
-	for ; lastWord != 0; lastWord >>= 8 {
-		buffer = append(buffer, byte(lastWord))
-	}
-	return buffer
+	// A loop over the bytes would end with an unpredictable branch.
+	buffer = binary.LittleEndian.AppendUint64(buffer, lastWord)
+	return buffer[:len(buffer)-zeroByteCount]
 }
 
 // Decode reads the canonical encoding into s.
 func (s *Set) Decode(reader *codec.Reader) {
+	size := int(reader.ReadUint8())
 	*s = Set{}
-	bitmap := reader.ReadFixed(int(reader.ReadUint8()))
-	if size := len(bitmap); size > MaxLedgers/8 || (size > 0 && bitmap[size-1] == 0) {
-		reader.Failf("ledger bitmap of %d bytes is too long or has a trailing zero byte", size)
-		return
+	index, lastSize := 0, size
+	for ; lastSize > 8 && index < len(s)-1; index, lastSize = index+1, lastSize-8 {
+		s[index] = reader.ReadLittleEndian(8)
 	}
-	var word uint64
-	for index := len(bitmap) - 1; index >= 0; index-- {
-		if word = word<<8 | uint64(bitmap[index]); index%8 == 0 {
-			s[index/8] = word
-		}
+	if s[index] = reader.ReadLittleEndian(min(lastSize, 8)); (bits.Len64(s[index])+7)/8 != lastSize {
+		reader.Failf("ledger bitmap of %d bytes is too long or has a trailing zero byte", size)
+		*s = Set{}
 	}
 }

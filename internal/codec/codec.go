@@ -140,6 +140,18 @@ func (r *Reader) ReadUint64() uint64 {
 	return 0
 }
 
+// ReadLittleEndian reads a little-endian integer of size bytes, at most 8.
+func (r *Reader) ReadLittleEndian(size int) (value uint64) {
+	if unread := r.data[r.offset:]; len(unread) >= 8 { // no branch depends on size
+		r.offset += size
+		return binary.LittleEndian.Uint64(unread) & (1<<uint(8*size) - 1)
+	}
+	for index, part := range r.ReadFixed(size) {
+		value |= uint64(part) << (8 * index)
+	}
+	return value
+}
+
 // ReadUvarint reads an unsigned varint and rejects a non-minimal one.
 func (r *Reader) ReadUvarint() uint64 {
 	if unread := r.data[r.offset:]; len(unread) > 0 && unread[0] < 0x80 {
@@ -158,7 +170,12 @@ func (r *Reader) ReadUvarint() uint64 {
 // ReadCount reads the element count of a list. It rejects a count above limit
 // or above the number of unread bytes, so the input size bounds allocations.
 func (r *Reader) ReadCount(name string, limit int) int {
-	count := r.ReadUvarint()
+	var count uint64
+	if unread := r.data[r.offset:]; len(unread) > 0 && unread[0] < 0x80 {
+		count, r.offset = uint64(unread[0]), r.offset+1 // saves a call for most counts
+	} else {
+		count = r.ReadUvarint()
+	}
 	switch {
 	case count > uint64(limit):
 		r.Failf("%s count is %d, limit is %d", name, count, limit)
