@@ -7,6 +7,8 @@ const (
 	maxQueuedPrefetches = 256
 	// maxPrefetchedBytes limits the prefetch of one range. The processor detects longer sequential reads.
 	maxPrefetchedBytes = 512
+	// spareDistance is how far PrefetchSpare runs ahead of the appends, in bytes.
+	spareDistance = 320
 )
 
 // prefetchQueue holds the hashes of a table's keys to prefetch.
@@ -105,6 +107,14 @@ func (s *slab) prefetchSlot(index uint32) {
 // PrefetchBytes starts to load the beginning of data into the processor's cache.
 func PrefetchBytes(data []byte) {
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxPrefetchedBytes)))
+}
+
+// PrefetchSpare starts to load the memory of later appends to values. A store that misses
+// the cache delays all later stores, and the loads that depend on them.
+func PrefetchSpare[T any](values []T) {
+	if spare := values[len(values):cap(values)]; uintptr(len(spare))*unsafe.Sizeof(spare[0]) > spareDistance {
+		prefetchRange(unsafe.Add(unsafe.Pointer(&spare[0]), spareDistance), cacheLineSize)
+	}
 }
 
 // PrefetchValue starts to load value into the processor's cache.

@@ -76,6 +76,7 @@ func (s *slab) fillSlot(record []byte, memory *arena) uint32 {
 		index = s.slotCount
 		s.reserveSlot(index, memory)
 		s.slotCount++
+		PrefetchSpare(s.getPage(index).data[:s.getOffset(index)])
 	} else if s.freeLink = getFreeLink(s.getSlot(index)); s.freeLink != 0 {
 		s.prefetchSlot(s.freeLink - 1) // for the next insertion
 	}

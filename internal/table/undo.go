@@ -46,8 +46,10 @@ func (u *undoLog) saveCounters(t *Table) {
 
 func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRecord []byte) {
 	u.changes = append(u.changes, slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind})
+	PrefetchSpare(u.changes)
 	if len(oldRecord) > 0 {
 		u.data = append(u.data, oldRecord...)
+		PrefetchSpare(u.data)
 	}
 }
 
