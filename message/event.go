@@ -153,7 +153,11 @@ type Event struct {
 }
 
 // AppendTo appends the canonical encoding of e.
-func (e *Event) AppendTo(buffer []byte) []byte {
+func (e *Event) AppendTo(buffer []byte) []byte { return e.AppendWithEncodedReceipts(buffer, nil) }
+
+// AppendWithEncodedReceipts is AppendTo for a caller that has the encoded State and
+// Label of each of Receipts already. Otherwise statesAndLabels is nil.
+func (e *Event) AppendWithEncodedReceipts(buffer []byte, statesAndLabels [][]byte) []byte {
 	fields := eventSchemas[e.Kind].fields
 	buffer = append(buffer, byte(e.Kind))
 	if fields&fieldID != 0 {
@@ -177,14 +181,18 @@ func (e *Event) AppendTo(buffer []byte) []byte {
 	if fields&fieldPayload != 0 {
 		buffer = codec.AppendBytes(buffer, e.Payload)
 	}
-	return e.appendLists(buffer, fields)
+	return e.appendLists(buffer, fields, statesAndLabels)
 }
 
-func (e *Event) appendLists(buffer []byte, fields eventFields) []byte {
+func (e *Event) appendLists(buffer []byte, fields eventFields, statesAndLabels [][]byte) []byte {
 	if fields&fieldReceipts != 0 {
 		buffer = codec.AppendCount(buffer, len(e.Receipts))
 		for index := range e.Receipts {
-			buffer = e.Receipts[index].AppendTo(buffer)
+			var stateAndLabel []byte
+			if statesAndLabels != nil {
+				stateAndLabel = statesAndLabels[index]
+			}
+			buffer = e.Receipts[index].appendFields(buffer, stateAndLabel)
 		}
 	}
 	if fields&fieldInputs != 0 {

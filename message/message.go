@@ -81,9 +81,15 @@ type Message struct {
 }
 
 // AppendTo appends the canonical encoding of m.
-func (m *Message) AppendTo(buffer []byte) []byte {
+func (m *Message) AppendTo(buffer []byte) []byte { return m.AppendWithEncodedOrder(buffer, nil) }
+
+// AppendWithEncodedOrder is AppendTo for a caller that may have the result of
+// m.Order.AppendWithStates for m.States already. Otherwise encodedOrder is nil.
+func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 	buffer = append(buffer, byte(m.Kind))
-	if m.Kind.IsStatement() {
+	if encodedOrder != nil {
+		buffer = append(buffer, encodedOrder...)
+	} else if m.Kind.IsStatement() {
 		buffer = m.Order.AppendWithStates(buffer, m.States)
 	}
 	switch m.Kind {
@@ -112,15 +118,21 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 // Decode reads m from reader, reusing m's slices.
 func (m *Message) Decode(reader *codec.Reader) { m.decode(reader, true) }
 
-func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
+// decode returns the part of a statement that encodes Order and States.
+func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder []byte) {
 	// A literal with these fields would be built on the stack and then copied.
 	items, states, labels, signatures := m.Order.Items[:0], m.States[:0], m.Labels[:0], m.Signatures[:0]
+	indexes, proof := m.Order.Indexes[:0], m.Order.Proof[:0]
 	*m = Message{}
+	m.Order.Indexes, m.Order.Proof = indexes, proof
 	m.Kind, m.Order.Items, m.States, m.Labels, m.Signatures = Kind(reader.ReadUint8()), items, states, labels, signatures
-	if m.Kind.IsStatement() && hashesStates {
-		m.States = m.Order.DecodeWithStates(reader, m.States)
-	} else if m.Kind.IsStatement() {
-		m.States = m.Order.DecodeWithUnhashedStates(reader, m.States)
+	if start := reader.Offset(); m.Kind.IsStatement() {
+		if hashesStates {
+			m.States = m.Order.DecodeWithStates(reader, m.States)
+		} else {
+			m.States = m.Order.DecodeWithUnhashedStates(reader, m.States)
+		}
+		encodedOrder = reader.SliceFrom(start)
 	}
 	switch m.Kind {
 	case KindExport:
@@ -151,6 +163,20 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) {
 	case KindSettle, KindRestore, KindTick:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
+	}
+	return encodedOrder
+}
+
+// HashStates sets the zero Digest that Statement.Reload leaves in each input that has a state.
+func (m *Message) HashStates() {
+	states := m.States
+	for _, input := range m.Order.Order.Inputs {
+		if len(states) > 0 && states[0].ID == input.ID {
+			if input.Digest == (receipt.Digest{}) {
+				input.Digest = states[0].Digest()
+			}
+			states = states[1:]
+		}
 	}
 }
 

@@ -39,13 +39,14 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 		if inputIndex < 0 {
 			return signatures
 		}
-		signature := OwnerSignature{Owner: getInput(order, inputIndex).Owner}
-		if inputCount > receipt.MaxInputs || findFirstInput(order, &signature.Owner) != inputIndex ||
-			FindSignature(signatures, &signature.Owner) >= 0 {
+		owner := &getInput(order, inputIndex).Owner
+		if inputCount > receipt.MaxInputs || (inputIndex > 0 && findFirstInput(order, owner) != inputIndex) || FindSignature(signatures, owner) >= 0 {
 			reader.Failf("signature for input %d of %d repeats an owner, or the inputs exceed %d", inputIndex, inputCount, receipt.MaxInputs)
 		}
+		signatures = codec.Resize(signatures, len(signatures)+1)
+		signature := &signatures[len(signatures)-1]
+		signature.Owner = *owner
 		reader.ReadInto(signature.Signature[:])
-		signatures = append(signatures, signature)
 	}
 }
 

@@ -21,8 +21,9 @@ type Statement struct {
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
 
-	digests []receipt.Digest
-	outputs []receipt.State
+	digests      []receipt.Digest
+	outputs      []receipt.State
+	encodedOrder []byte
 }
 
 // ParseStatement returns a new Statement. See Statement.Parse.
@@ -35,10 +36,14 @@ func ParseStatement(network receipt.NetworkID, author label.LedgerID, encoded []
 // and computes its OrderID and Steps. It fails if the message as a whole is
 // invalid in itself. It verifies no signature.
 func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, encoded []byte) error {
-	s.Author, s.Steps = author, s.Steps[:0]
 	reader := codec.NewReader(encoded)
 	s.Decode(&reader)
-	err := reader.Finish()
+	return s.finishParse(network, author, reader.Finish())
+}
+
+// finishParse takes the error of decoding.
+func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID, err error) error {
+	s.Author, s.Steps = author, s.Steps[:0]
 	if err == nil && (s.Kind.IsStatement() || s.Kind == KindDecline) {
 		if s.OrderID, err = s.Order.ComputeID(network); err == nil {
 			err = s.validate()
@@ -51,27 +56,30 @@ func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, enco
 	return nil
 }
 
-// ParseTransfer is Parse without the hashing, which it leaves to hasher. It reports false,
-// and adds nothing, unless encoded is an Export or Settle of a single transfer whose step
-// is valid. OrderID, all digests and the output's Origin are undefined afterwards.
-func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *receipt.TransferHasher) bool {
-	if kind := PeekKind(encoded); kind != KindExport && kind != KindSettle {
-		return false
-	}
+// Decode is Message.Decode. It also sets EncodedOrder.
+func (s *Statement) Decode(reader *codec.Reader) { s.encodedOrder = s.decode(reader, true) }
+
+// ParseTransfer is Parse, except for an Export or Settle of a single transfer whose step is
+// valid. It then reports true and leaves the hashing to hasher, so OrderID, all digests
+// and the output's Origin are undefined.
+func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *receipt.TransferHasher) (bool, error) {
 	reader := codec.NewReader(encoded)
-	s.decode(&reader, false)
-	if s.Author = author; reader.Finish() != nil || !s.Order.IsComplete() || !s.Order.IsSingleTransfer() || s.validate() != nil {
-		return false
+	s.encodedOrder, s.Author = s.decode(&reader, false), author
+	err := reader.Finish()
+	isTransfer := err == nil && (s.Kind == KindExport || s.Kind == KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
+	if isTransfer {
+		s.buildSteps()
 	}
-	if s.buildSteps(); s.Steps[0].Err != nil {
-		return false
+	if !isTransfer || s.Steps[0].Err != nil {
+		s.HashStates()
+		return false, s.finishParse(network, author, err)
 	}
 	var output *receipt.State
 	if s.Kind == KindSettle {
 		output = &s.Steps[0].Outputs[0]
 	}
 	hasher.AddTransfer(network, &s.Order.Order, &s.States[0], output)
-	return true
+	return true, nil
 }
 
 // SelectStepDigests returns the Digests of a statement that ParseTransfer has accepted.
@@ -89,12 +97,15 @@ func (s *Statement) Digests() []receipt.Digest { return s.digests }
 // hashing or validating again. The inputs that have a state get a zero Digest.
 func (s *Statement) Reload(author label.LedgerID, encoded []byte, orderID receipt.OrderID, digests []receipt.Digest) {
 	reader := codec.NewReader(encoded)
-	s.decode(&reader, false)
+	s.encodedOrder = s.decode(&reader, false)
 	s.Author, s.OrderID = author, orderID
 	s.buildSteps()
 	copy(s.digests, digests)
 	s.restoreStates()
 }
+
+// EncodedOrder returns the part of the parsed input that AppendWithEncodedOrder takes.
+func (s *Statement) EncodedOrder() []byte { return s.encodedOrder }
 
 func (s *Statement) validate() error {
 	if err := s.Order.Validate(label.MaxLedgers); err != nil {

@@ -31,10 +31,13 @@ func FuzzParseTransfer(f *testing.F) {
 			for _, encoded := range messages {
 				parsed, err := message.ParseStatement(network, author, encoded)
 				expected := err == nil && parsed.Kind <= message.KindSettle && parsed.Order.IsComplete() && parsed.Order.IsSingleTransfer() && parsed.Steps[0].Err == nil
-				if actual := reused.ParseTransfer(network, author, encoded, &hasher); actual != expected {
-					t.Fatalf("%x from ledger %d: ParseTransfer reports %t, expected %t", encoded, author, actual, expected)
-				} else if actual {
+				switch actual, actualErr := reused.ParseTransfer(network, author, encoded, &hasher); {
+				case actual != expected || (actualErr == nil) != (err == nil):
+					t.Fatalf("%x from ledger %d: ParseTransfer returns %t and %v, expected %t and %v", encoded, author, actual, actualErr, expected, err)
+				case actual:
 					accepted = append(accepted, parsed)
+				case err == nil && (reused.OrderID != parsed.OrderID || !slices.Equal(reused.Digests(), parsed.Digests())):
+					t.Fatalf("%x from ledger %d: ParseTransfer and Parse compute different digests", encoded, author)
 				}
 			}
 		}
@@ -58,7 +61,8 @@ func BenchmarkParse(b *testing.B) {
 			return statement.Parse(network, author, encoded) == nil
 		},
 		"together": func(author label.LedgerID, encoded []byte) bool {
-			return statement.ParseTransfer(network, author, encoded, &hasher)
+			isTransfer, _ := statement.ParseTransfer(network, author, encoded, &hasher)
+			return isTransfer
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -61,9 +61,12 @@ const (
 func (s Status) hasDestination() bool { return s >= StatusOutgoing && s <= StatusConsumed }
 
 // AppendTo appends the canonical encoding of v.
-func (v *ReceiptView) AppendTo(buffer []byte) []byte {
+func (v *ReceiptView) AppendTo(buffer []byte) []byte { return v.appendFields(buffer, nil) }
+
+// appendFields copies stateAndLabel instead of encoding those fields, unless it is nil.
+func (v *ReceiptView) appendFields(buffer, stateAndLabel []byte) []byte {
 	if v.Status.IsLive() {
-		buffer = v.appendLiveFields(buffer)
+		buffer = v.appendLiveFields(buffer, stateAndLabel)
 	} else {
 		buffer = append(append(buffer, byte(v.Status)), v.State.ID[:]...)
 		buffer = binary.AppendUvarint(buffer, v.State.Version)
@@ -77,7 +80,7 @@ func (v *ReceiptView) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func (v *ReceiptView) appendLiveFields(buffer []byte) []byte {
+func (v *ReceiptView) appendLiveFields(buffer, stateAndLabel []byte) []byte {
 	flags := byte(v.Status)
 	if v.Confirmed {
 		flags |= viewFlagConfirmed
@@ -85,7 +88,9 @@ func (v *ReceiptView) appendLiveFields(buffer []byte) []byte {
 	if !v.TaintedBy.IsEmpty() {
 		flags |= viewFlagTainted
 	}
-	buffer = v.Label.AppendTo(v.State.AppendTo(append(buffer, flags)))
+	if buffer = append(append(buffer, flags), stateAndLabel...); stateAndLabel == nil {
+		buffer = v.Label.AppendTo(v.State.AppendTo(buffer))
+	}
 	if flags&viewFlagTainted != 0 {
 		buffer = v.TaintedBy.AppendTo(buffer)
 	}

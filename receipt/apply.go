@@ -52,10 +52,11 @@ func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemI
 	outputs = codec.Resize(outputs, start+item.OutputCount())
 	produced := outputs[start:]
 	for index := range produced {
-		produced[index] = State{
-			Kind: states[0].Kind, Backing: produced[index].Backing[:0],
-			Owner: item.Owner, Controller: header.Destination, Origin: orderID.Origin(),
-		}
+		// A literal would be built on the stack and then copied.
+		output := &produced[index]
+		output.Version, output.Kind, output.Backing, output.Controller = 0, states[0].Kind, output.Backing[:0], header.Destination
+		output.Owner = item.Owner
+		output.Origin = orderID.Origin()
 		if item.Type != Transfer {
 			produced[index].ID = DeriveID(orderID, Position{Item: itemIndex, Index: index})
 		}

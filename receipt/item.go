@@ -18,7 +18,14 @@ type Input struct {
 }
 
 // Matches reports whether state has the input's digest, ID, owner and controller.
-func (i *Input) Matches(state *State) bool { return *i == state.AsInput() }
+func (i *Input) Matches(state *State) bool {
+	return i.MatchesEncoded(state, state.AppendTo(make([]byte, 0, hashBufferSize)))
+}
+
+// MatchesEncoded is Matches for a caller that has the canonical encoding of state.
+func (i *Input) MatchesEncoded(state *State, encoded []byte) bool {
+	return i.Source == state.Controller && i.ID == state.ID && i.Owner == state.Owner && i.Digest == HashEncodedState(encoded)
+}
 
 func (i *Input) appendTo(buffer []byte) []byte {
 	buffer = append(append(buffer, byte(i.Source)), i.ID[:]...)

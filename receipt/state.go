@@ -110,6 +110,11 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	return append(buffer, s.Origin[:]...)
 }
 
+// SetEncodedOrigin replaces the Origin of the state whose encoding ends encoded.
+func SetEncodedOrigin(encoded []byte, origin Origin) {
+	*(*Origin)(encoded[len(encoded)-len(origin):]) = origin
+}
+
 // Decode reads the canonical encoding into s, reusing s.Backing. It does not call Validate.
 func (s *State) Decode(reader *codec.Reader) {
 	reader.ReadInto(s.ID[:])

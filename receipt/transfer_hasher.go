@@ -63,7 +63,7 @@ func (h *TransferHasher) ComputeDigests() []TransferDigests {
 		result.OrderID = NewOrderID(h.transfers[index].deadline, hash)
 		h.transits.addInput(appendTransitInput(h.transits.buffer, &result.Input, &result.OrderID, Position{}))
 		if h.transfers[index].hasOutput {
-			*(*Origin)(h.outputs.getSuffix(outputIndex, len(Origin{}))) = result.OrderID.Origin()
+			SetEncodedOrigin(h.outputs.inputs[outputIndex], result.OrderID.Origin())
 			outputIndex++
 		}
 	}

@@ -59,7 +59,7 @@ func BenchmarkWorkload(b *testing.B) {
 	defer runtime.UnlockOSThread()
 	w := newWorkload(b, make([]proof.Policies, *benchmarkLedgerCount))
 	var output bufferedOutput
-	var totalTime, busiestTime time.Duration
+	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
 		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
@@ -80,17 +80,23 @@ func BenchmarkWorkload(b *testing.B) {
 			w.receiveMessage(id, sent.to, bytes.Clone(sent.encoded))
 		}
 	}
+	w.prepareBlock = func(prepare func()) {
+		start := readThreadTime(b)
+		prepare()
+		prepareTime += readThreadTime(b) - start
+	}
 	w.issueReceipts(*benchmarkReceiptCount)
 	for range (workloadLifetime + time.Second) / roundInterval {
 		w.runRound(benchmarkRoundSize)
 	}
-	totalTime, busiestTime, evictionBuffer = 0, 0, make([]byte, evictionBytes)
+	totalTime, busiestTime, prepareTime, evictionBuffer = 0, 0, 0, make([]byte, evictionBytes)
 	for b.Loop() {
 		w.runRound(benchmarkRoundSize)
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(totalTime)/float64(b.N*benchmarkRoundSize), "ns/transfer")
 	b.ReportMetric(float64(busiestTime)/float64(b.N*benchmarkRoundSize), "busiest-ns/transfer")
+	b.ReportMetric(float64(prepareTime)/float64(b.N*benchmarkRoundSize), "prepare-ns/transfer")
 	evictionBuffer = nil
 	w.checkFinalStates()
 }

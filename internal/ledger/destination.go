@@ -20,6 +20,11 @@ type waitingOrder struct {
 	missingIssuers      label.Set
 }
 
+func (w *waitingOrder) addMissingIssuers(issuers label.Set) {
+	w.missingConfirmCount += uint32(issuers.Len())
+	w.missingIssuers = w.missingIssuers.Union(issuers)
+}
+
 // heldExport is one source's Export with the height of the block that certified it.
 type heldExport struct {
 	*preparedMessage
@@ -33,33 +38,40 @@ func makeHeldExportKey(orderID *receipt.OrderID, source label.LedgerID) *[orderI
 }
 
 // isAdmissible reports whether this ledger, as the destination, considers an
-// Export or Decline. The channel's clock never goes back, so an order whose
-// decision was pruned cannot be reopened.
-func (l *Ledger) isAdmissible(received *preparedMessage) bool {
-	return received.isForDestination && l.isWithinChannelClock(received.Author, &received.OrderID)
-}
-
-func (l *Ledger) isWithinChannelClock(source label.LedgerID, orderID *receipt.OrderID) bool {
+// Export or Decline from source. The channel's clock never goes back, so an order
+// whose decision was pruned cannot be reopened.
+func (l *Ledger) isAdmissible(source label.LedgerID, orderID *receipt.OrderID) bool {
 	clock, deadline := l.channelStates[source].clock, orderID.Deadline()
 	return clock <= deadline && deadline.Add(-message.MaxLifetime) <= clock
 }
 
-func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
-	if !l.isAdmissible(export) {
+func (l *Ledger) handleDecodedExport(export heldExport) {
+	if export.isForDestination {
+		var summary exportSummary
+		summary.summarizeExport(export.preparedMessage)
+		l.handleExport(&summary, nil, func() heldExport { return export })
+	}
+}
+
+// handleExport decides an order, or holds the Export until it can. An Export that
+// has a plan and settles at once needs no call of getStatement. plan may be nil.
+func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getStatement func() heldExport) {
+	orderID := export.orderID
+	if !l.isAdmissible(export.author, &orderID) {
 		return
 	}
-	orderID := export.OrderID
 	waiting, isWaiting := l.getWaitingOrder(orderID)
-	if decided := getDecision(l.orderDecisions, &orderID); decided.state != DecisionNone {
-		if decided.state == DecisionRefused && isWaiting && !waiting.exported.Contains(export.Author) {
-			waiting.exported.Add(export.Author)
-			l.putWaitingOrder(orderID, &waiting)
-			l.indexStatement(export)
-			l.sendReturn(export, decided.reason)
-		}
+	if waiting.exported.Contains(export.author) {
 		return
 	}
-	if waiting.exported.Contains(export.Author) {
+	if decided := getDecision(l.orderDecisions, &orderID); decided.state != DecisionNone {
+		if decided.state == DecisionRefused && isWaiting {
+			waiting.exported.Add(export.author)
+			l.putWaitingOrder(orderID, &waiting)
+			statement := getStatement().preparedMessage
+			l.indexStatement(statement)
+			l.sendReturn(statement, decided.reason)
+		}
 		return
 	}
 	if !isWaiting {
@@ -68,18 +80,19 @@ func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
 	reason := l.checkExport(export)
 	if reason == message.ReasonNone && export.sources.Len() == 1 {
 		// Most orders settle here, without a round trip through the tables of waiting orders.
+		if plan == nil {
+			plan = l.planSettlement([]heldExport{getStatement()})
+		}
 		var isSettled bool
-		if isSettled, reason = l.maybeSettleOrder([]heldExport{{export, sourceHeight}}, &waiting); isSettled {
+		if isSettled, reason = l.maybeSettleOrder(&orderID, plan, &waiting); isSettled {
 			return
 		}
 	}
 	if !isWaiting {
 		l.pinHeight(waiting.firstHeight)
 	}
-	waiting.exported.Add(export.Author)
-	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], sourceHeight), export.encoded...)
-	l.heldExports.Put(makeHeldExportKey(&orderID, export.Author)[:], l.valueBuffer)
-	l.indexStatement(export)
+	waiting.exported.Add(export.author)
+	l.holdExport(getStatement())
 	if reason != message.ReasonNone {
 		l.refuseOrder(orderID, &waiting, reason)
 		return
@@ -94,7 +107,7 @@ func (l *Ledger) handleExport(export *preparedMessage, sourceHeight uint64) {
 }
 
 func (l *Ledger) handleDecline(decline *preparedMessage) {
-	if l.isAdmissible(decline) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
+	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
 		waiting, _ := l.getWaitingOrder(decline.OrderID)
 		waiting.sources = decline.sources
 		l.refuseOrder(decline.OrderID, &waiting, decline.Reason)
@@ -120,12 +133,14 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 		return // a spilled Export may be missing, and the block cannot commit
 	}
 	for _, export := range exports {
-		if reason := l.checkExport(export.preparedMessage); reason != message.ReasonNone {
+		var summary exportSummary
+		summary.summarizeExport(export.preparedMessage)
+		if reason := l.checkExport(&summary); reason != message.ReasonNone {
 			l.refuseOrder(orderID, &waiting, reason)
 			return
 		}
 	}
-	switch isSettled, reason := l.maybeSettleOrder(exports, &waiting); {
+	switch isSettled, reason := l.maybeSettleOrder(&orderID, l.planSettlement(exports), &waiting); {
 	case isSettled:
 		l.deleteHeldExports(orderID, &waiting)
 		l.waitingOrders.Delete(orderID[:])
@@ -134,45 +149,6 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	default:
 		l.putWaitingOrder(orderID, &waiting)
 	}
-}
-
-// checkArrival returns why this block refuses every Export of an order from source.
-func (l *Ledger) checkArrival(source label.LedgerID, orderID *receipt.OrderID) message.Reason {
-	switch deadline := orderID.Deadline(); {
-	case l.block.Time > deadline:
-		return message.ReasonExpired
-	case l.block.Time.Add(2*message.MaxLifetime) < deadline:
-		// This bounds the part of the archive that must lack a settlement for the order to have expired.
-		return message.ReasonClockSkew
-	case l.faulty.Contains(source):
-		return message.ReasonSourceFaulty
-	}
-	return message.ReasonNone
-}
-
-// checkExport returns the reason for refusal that one source's Export gives by itself.
-func (l *Ledger) checkExport(export *preparedMessage) message.Reason {
-	if reason := l.checkArrival(export.Author, &export.OrderID); reason != message.ReasonNone {
-		return reason
-	}
-	// The source and the issuers count whether or not the sender put them in a label.
-	ledgers := export.issuers.Union(label.NewSet(export.Author, l.id))
-	var removed, disputedBy label.Set
-	for index := range export.States {
-		if export.States[index].Version > receipt.MaxInputVersion {
-			return message.ReasonVersionLimit
-		}
-		sent := &export.Labels[index]
-		ledgers, removed, disputedBy = ledgers.Union(sent.Ledgers()), removed.Union(sent.Removed), disputedBy.Union(sent.DisputedBy)
-	}
-	return l.checkReceivedLabel(&export.Order.Header, ledgers, removed, disputedBy)
-}
-
-func (l *Ledger) checkReceivedLabel(header *receipt.OrderHeader, ledgers, removed, disputedBy label.Set) message.Reason {
-	if !ledgers.Union(removed).IsSubsetOf(l.knownLedgers) {
-		return message.ReasonUnknownLedger
-	}
-	return l.checkLabel(header, ledgers, disputedBy)
 }
 
 // refuseOrder returns every held Export. The waitingOrder record stays while
@@ -197,7 +173,13 @@ func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, rea
 func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
 	returned := message.Message{Kind: message.KindReturn, Order: export.Order, States: export.States, Reason: reason}
 	l.sendMessage(export.Author, &returned, true)
-	l.sendToIssuers(&returned, export.issuers.Subtract(label.NewSet(export.Author)), false)
+	l.sendToIssuers(&returned, nil, export.issuers.Subtract(label.NewSet(export.Author)), false)
+}
+
+func (l *Ledger) holdExport(export heldExport) {
+	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], export.sourceHeight), export.encoded...)
+	l.heldExports.Put(makeHeldExportKey(&export.OrderID, export.Author)[:], l.valueBuffer)
+	l.indexStatement(export.preparedMessage)
 }
 
 func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []heldExport {

@@ -9,18 +9,18 @@ import (
 // activateRecords endorses and stores new ACTIVE records, then emits event with
 // their views, followed by their endorsements.
 func (l *Ledger) activateRecords(records []record, receivedHeight uint64, event *message.Event) {
-	dropped := make([]label.Set, 0, 4)
+	dropped, statesAndLabels := make([]label.Set, 0, 1), make([][]byte, 0, 1)
 	l.views = l.views[:0]
 	for index := range records {
 		if records[index].pinnedHeight = receivedHeight; !records[index].isConfirmed() {
 			l.pinHeight(receivedHeight)
 		}
 		dropped = append(dropped, l.maybeEndorseRecord(&records[index]))
-		l.storeRecord(&records[index])
 		l.appendView(&records[index])
+		statesAndLabels = append(statesAndLabels, l.storeRecord(&records[index]))
 	}
 	event.Receipts = l.views
-	l.emitEvent(event)
+	l.emitReceipts(event, statesAndLabels)
 	for index := range records {
 		l.emitEndorsement(&records[index], dropped[index])
 	}

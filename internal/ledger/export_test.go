@@ -6,15 +6,10 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// CopyForGeneralHandlers returns copies of a block's inputs that ExecuteBlock decodes
-// and passes to the general handlers, without the fast path.
-func CopyForGeneralHandlers(requests []PreparedRequest, batches []PreparedBatch) ([]PreparedRequest, []PreparedBatch) {
-	requests, batches = slices.Clone(requests), slices.Clone(batches)
-	for index := range requests {
-		if request := &requests[index]; request.body == orderBody {
-			request.body = new(*orderBody)
-		}
-	}
+// CopyWithoutSummaries returns copies of batches for which ExecuteBlock decodes every
+// message, instead of using the summaries and plans of PrepareBatches.
+func CopyWithoutSummaries(batches []PreparedBatch) []PreparedBatch {
+	batches = slices.Clone(batches)
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
 		batch.arena = &batchArena{
@@ -22,9 +17,9 @@ func CopyForGeneralHandlers(requests []PreparedRequest, batches []PreparedBatch)
 		}
 		for index := range batch.Encoded {
 			if summary := batch.getSummary(index); !summary.isMalformed {
-				summary.kind, summary.isSingleTransfer = message.KindTick, false
+				summary.kind, summary.isSingleTransfer, summary.hasPlan = message.KindTick, false, false
 			}
 		}
 	}
-	return requests, batches
+	return batches
 }

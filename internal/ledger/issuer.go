@@ -40,7 +40,7 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 		}
 		l.warrants.Put(issued.warrantHash[:warrantKeySize], nil)
 		l.registry.Put(issued.digest[:], nil)
-		created.state = *issued.state
+		created.setState(issued.state)
 		l.storeRecord(&created)
 		l.appendView(&created)
 		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(issued.warrantHash))

@@ -61,14 +61,15 @@ type Ledger struct {
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record       record
-	fastRecord   [1]record // its state has only the fields that readEncodedState sets
-	recordBuffer []byte
 	valueBuffer  []byte
 	encodeBuffer []byte
 	views        []message.ReceiptView
 	versions     []message.ReceiptVersion
 	export       exportBuffers
 	settlement   settlement
+	planner      settlementPlanner
+	plan         settlementPlan
+	planMemory   planLists
 	step         registryStep
 	readySteps   []byte
 	received     preparedMessage
@@ -138,14 +139,10 @@ func (l *Ledger) reloadMessage(batch *PreparedBatch, index int) *preparedMessage
 }
 
 func (l *Ledger) handleRequest(prepared *PreparedRequest) {
-	if prepared.body == orderBody && l.maybeExportTransfer(prepared) {
-		return
-	}
 	id, request := prepared.ID, prepared.body
 	switch request.Kind {
 	case message.RequestOrder:
-		checkStoredValue("order", l.order.Parse(prepared.Encoded))
-		l.handleOrder(id, &l.order)
+		l.handleOrder(prepared)
 	case message.RequestIssue:
 		l.handleIssue(id, request)
 	case message.RequestRedeem:
@@ -177,7 +174,7 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 	}
 	switch received.Kind {
 	case message.KindExport:
-		l.handleExport(received, senderHeight)
+		l.handleDecodedExport(heldExport{received, senderHeight})
 	case message.KindDecline:
 		l.handleDecline(received)
 	case message.KindSettle, message.KindSettleNotice:

@@ -21,7 +21,7 @@ const pinnedMutationSeedCount = 30
 var mutationSeedCount = flag.Uint64("mutation-seeds", pinnedMutationSeedCount, "number of seeds of TestMutatedMessagesMatchFirstRelease")
 
 // TestMutatedMessagesMatchFirstRelease executes altered copies of each message of a
-// random schedule, with and without the fast path, and rolls them back. Both paths
+// random schedule, with and without their summaries, and rolls them back. Both ways
 // share their parsing and hashing, so the first release's results are the reference for those.
 func TestMutatedMessagesMatchFirstRelease(t *testing.T) {
 	results, blockCount := resultHash{sha256.New()}, 0
@@ -53,19 +53,19 @@ func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, 
 	batches := []ledger.PreparedBatch{{Sender: channel.from, SendTime: sendTime, SenderHeight: n.nodes[channel.from].height, Encoded: messages}}
 	target.PrepareBatches(batches)
 	defer batches[0].Release()
-	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
+	execute := func(batches []ledger.PreparedBatch) *blockOutput {
 		output := new(blockOutput)
 		target.store.Begin()
 		defer target.store.Rollback()
-		target.ExecuteBlock(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, requests, batches, output)
+		target.ExecuteBlock(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches, output)
 		var err error
 		output.writeDigest, err = target.store.WriteDigest()
 		n.requireNoError(err)
 		return output
 	}
-	output := execute(nil, batches)
-	if !reflect.DeepEqual(output, execute(ledger.CopyForGeneralHandlers(nil, batches))) {
-		n.t.Fatalf("messages %x on channel %v have different effects on the fast path", messages, channel)
+	output := execute(batches)
+	if !reflect.DeepEqual(output, execute(ledger.CopyWithoutSummaries(batches))) {
+		n.t.Fatalf("messages %x on channel %v have different effects with summaries", messages, channel)
 	}
 	return output
 }

@@ -75,7 +75,7 @@ type node struct {
 type route struct{ from, to label.LedgerID }
 
 // network joins ledgers by FIFO queues, without consensus. It executes every
-// block with the fast path and, after a rollback, without it. It checks soundness after each.
+// block with its summaries and, after a rollback, without them. It checks soundness after each.
 type network struct {
 	t         testing.TB
 	now       receipt.Timestamp
@@ -140,10 +140,10 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	}
 	reverted := execute(requests, batches)
 	target.store.Rollback()
-	output := execute(ledger.CopyForGeneralHandlers(requests, batches))
+	output := execute(requests, ledger.CopyWithoutSummaries(batches))
 	n.requireNoError(target.store.Commit())
 	if !reflect.DeepEqual(reverted, output) {
-		n.t.Errorf("ledger %d, height %d: the block has different effects on the fast path or after a rollback", id, target.height)
+		n.t.Errorf("ledger %d, height %d: the block has different effects with summaries or after a rollback", id, target.height)
 	}
 	n.onBlock(output)
 	for _, sent := range output.messages {

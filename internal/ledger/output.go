@@ -18,18 +18,25 @@ type Output interface {
 }
 
 func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgent bool) {
-	if to == l.id {
-		l.localMessages = extendSlice(l.localMessages)
-		last := &l.localMessages[len(l.localMessages)-1]
-		*last = outgoing.AppendTo((*last)[:0])
-		return
-	}
-	l.encodeBuffer = outgoing.AppendTo(l.encodeBuffer[:0])
-	l.output.SendMessage(to, l.encodeBuffer, urgent)
+	l.sendStatement(to, outgoing, nil, urgent)
 }
 
-func (l *Ledger) emitEvent(event *message.Event) {
-	l.encodeBuffer = event.AppendTo(l.encodeBuffer[:0])
+// sendStatement is sendMessage with the encodedOrder of Message.AppendWithEncodedOrder.
+func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, encodedOrder []byte, urgent bool) {
+	if l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder); to != l.id {
+		l.output.SendMessage(to, l.encodeBuffer, urgent)
+		return
+	}
+	l.localMessages = extendSlice(l.localMessages)
+	last := &l.localMessages[len(l.localMessages)-1]
+	*last = append((*last)[:0], l.encodeBuffer...)
+}
+
+func (l *Ledger) emitEvent(event *message.Event) { l.emitReceipts(event, nil) }
+
+// emitReceipts is emitEvent with the statesAndLabels of Event.AppendWithEncodedReceipts.
+func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
+	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
 	if event.ID != (receipt.OrderID{}) {
 		l.output.AddIndexKey(message.IndexKeyOfOrder(event.ID))

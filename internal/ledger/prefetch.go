@@ -41,7 +41,7 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder *receipt.Digest) {
 	summary := batch.getSummary(index)
 	digests := batch.getDigests(summary)
-	if summary.needsDecoding() || summary.isForDestination {
+	if summary.needsDecoding() {
 		table.PrefetchBytes(batch.Encoded[index])
 	}
 	if summary.isForIssuer {
@@ -57,12 +57,26 @@ func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder 
 		l.openExports.Prefetch(digests[0][:])
 		return &digests[0]
 	case summary.isForDestination:
+		if summary.hasPlan {
+			prefetchPlan(batch.arena.exports[summary.exportIndex:])
+		}
 		l.waitingOrders.PrefetchAbsent(digests[0][:])
 		l.orderDecisions.PrefetchAbsent(digests[0][:])
 		l.prefetchArrival(&summary.receiptID)
 		l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
 	}
 	return nil
+}
+
+// prefetchPlan loads the first of exports, and the slice headers that a later call reads.
+func prefetchPlan(exports []plannedExport) {
+	e := &exports[0]
+	table.PrefetchValue(&exports[min(2, len(exports)-1)].plan)
+	table.PrefetchValue(&e.summary)
+	table.PrefetchValue(&e.plan.inputs[0])
+	table.PrefetchValue(&e.plan.transits[0])
+	table.PrefetchBytes(e.plan.outputs)
+	table.PrefetchBytes(e.plan.encodedOrder)
 }
 
 func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
@@ -139,13 +153,13 @@ func (l *Ledger) prefetchEarlyConfirms(orderID *receipt.OrderID, transit *receip
 
 // prefetchSettlement covers an order with several receipts, of which a summary names only the first.
 func (l *Ledger) prefetchSettlement(s *settlement) {
-	for index := range s.states {
-		l.prefetchArrival(&s.states[index].ID)
-		l.prefetchEarlyConfirms(&s.orderID, &s.inputs[index].step.Produced[0])
+	for index := range s.inputs {
+		l.prefetchArrival(&s.inputs[index].ID)
+		l.prefetchEarlyConfirms(&s.orderID, &s.transits[index].digest)
 	}
-	for index := range s.outputs {
-		if output := &s.outputs[index]; output.Version == 0 {
-			l.prefetchArrival(&output.ID)
+	for index := range s.records {
+		if output := &s.records[index]; hasNewID(output) {
+			l.prefetchArrival(&output.state.ID)
 		}
 	}
 	l.store.FinishPrefetches()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"sync"
 
+	"github.com/tevora-clearing/tessera/internal/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -32,8 +33,10 @@ type batchArena struct {
 	fill     func()
 	fillOnce sync.Once
 
-	summaries []messageSummary
-	digests   []receipt.Digest
+	summaries  []messageSummary
+	digests    []receipt.Digest
+	exports    []plannedExport
+	planMemory planLists
 	// unsignedSteps maps a message's index to its steps whose signature is invalid.
 	unsignedSteps map[int][]int
 }
@@ -50,6 +53,9 @@ type messageSummary struct {
 	mode                receipt.Mode
 	// The arena's digests in this range are the order ID, and the statement's Digests or a Confirm's Transit.
 	digestStart, digestEnd uint32
+	// hasPlan marks a single transfer that is at exportIndex in the arena's exports.
+	hasPlan     bool
+	exportIndex uint32
 	// receiptID and version are those of the first receipt that the message names.
 	receiptID receipt.ID
 	version   uint64
@@ -60,6 +66,7 @@ type workspace struct {
 	message    preparedMessage
 	request    message.Request
 	signatures signatureBatch
+	planner    settlementPlanner
 	hasher     receipt.TransferHasher
 	unhashed   []unhashedTransfer
 }
@@ -75,6 +82,9 @@ var (
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
 		arena.summaries, arena.digests = arena.summaries[:0], arena.digests[:0]
+		clear(arena.exports) // they refer to the block's payload
+		arena.exports = arena.exports[:0]
+		arena.planMemory.reset()
 		arena.fill, arena.fillOnce = nil, sync.Once{}
 		clear(arena.unsignedSteps)
 		arenaPool.Put(arena)
@@ -107,7 +117,9 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
 		batch := &batches[index]
 		for _, encoded := range batch.Encoded {
 			itemStart, messageIndex := len(work.signatures.items), len(arena.summaries)
-			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch.Sender, encoded))
+			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch, encoded))
+			table.PrefetchSpare(arena.summaries)
+			table.PrefetchSpare(arena.digests)
 			if arena.summaries[messageIndex].isSingleTransfer {
 				work.deferTransfer(messageIndex, itemStart, arena.storeDigests)
 			}
@@ -120,14 +132,13 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
 	}
 }
 
-func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author label.LedgerID, encoded []byte) messageSummary {
+func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *PreparedBatch, encoded []byte) messageSummary {
 	m := &work.message
-	isTransfer := m.ParseTransfer(p.genesis.Network, author, encoded, &work.hasher)
-	if isTransfer {
-		p.assignRoles(m, encoded)
-	} else if p.parseMessage(m, author, encoded) != nil {
+	isTransfer, err := m.ParseTransfer(p.genesis.Network, batch.Sender, encoded, &work.hasher)
+	if err != nil {
 		return messageSummary{kind: m.Kind, isMalformed: true}
 	}
+	p.assignRoles(m, encoded)
 	p.addExportSignatures(&work.signatures, m, len(arena.summaries))
 	summary := messageSummary{
 		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id),
@@ -144,6 +155,10 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, author l
 	if summary.isSingleTransfer = isTransfer; isTransfer {
 		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
 	}
+	if isTransfer && m.isForDestination {
+		summary.exportIndex = uint32(len(arena.exports))
+		summary.hasPlan = arena.planExport(&work.planner, heldExport{m, batch.SenderHeight})
+	}
 	summary.digestEnd = uint32(len(arena.digests))
 	return summary
 }
@@ -153,6 +168,9 @@ func (a *batchArena) storeDigests(messageIndex int, digests *receipt.TransferDig
 	stored := a.digests[summary.digestStart:summary.digestEnd]
 	stored[0] = receipt.Digest(digests.OrderID)
 	stored[1], stored[2] = message.SelectStepDigests(summary.kind, digests)
+	if summary.hasPlan {
+		a.exports[summary.exportIndex].setDigests(digests)
+	}
 }
 
 func (b *PreparedBatch) getSummary(index int) *messageSummary {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -31,6 +32,24 @@ func (l *Ledger) loadView(id receipt.ID, buffer *record, view *message.ReceiptVi
 	}
 	retired, _ := l.getTombstone(id)
 	view.Status, view.State.ID, view.State.Version, view.MovedTo = retired.status, id, retired.version, retired.movedTo
+}
+
+// fillView sets view to the answer to a read of source, sharing its slices.
+func (l *Ledger) fillView(view *message.ReceiptView, source *record) {
+	view.Status, view.State, view.Label, view.Confirmed = message.StatusActive, source.state, source.label, source.isConfirmed()
+	view.TaintedBy, view.MovedTo, view.OrderID = label.Set{}, 0, receipt.OrderID{}
+	if !l.faulty.IsEmpty() {
+		view.TaintedBy = source.label.Ledgers().Intersect(l.faulty)
+	}
+	if source.isOutgoing {
+		view.Status, view.MovedTo, view.OrderID = message.StatusOutgoing, source.outgoing.destination, source.outgoing.orderID
+	}
+}
+
+// appendView appends the view of source to l.views.
+func (l *Ledger) appendView(source *record) {
+	l.views = extendSlice(l.views)
+	l.fillView(&l.views[len(l.views)-1], source)
 }
 
 func (l *Ledger) readReceipts(ids []receipt.ID) []message.ReceiptView {

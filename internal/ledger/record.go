@@ -5,7 +5,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -23,7 +22,9 @@ const (
 // record is a live receipt.
 type record struct {
 	state receipt.State
-	label label.Label
+	// encodedState is the encoding of state. Its spare capacity is the buffer for the whole record.
+	encodedState []byte
+	label        label.Label
 	// pendingIssuers have not confirmed transit, the digest that state was produced from.
 	pendingIssuers label.Set
 	transit        receipt.Digest
@@ -42,6 +43,11 @@ type outgoingInput struct {
 	position    receipt.Position
 	// returnConfirmedBy holds the issuers whose Confirm arrived before the Return.
 	returnConfirmedBy label.Set
+}
+
+func (r *record) setState(state *receipt.State) {
+	r.encodedState = state.AppendTo(r.encodedState[:0])
+	r.state = *state
 }
 
 func (r *record) isConfirmed() bool { return r.pendingIssuers.IsEmpty() }
@@ -66,19 +72,15 @@ func (l *Ledger) loadRecord(id receipt.ID, destination *record) bool {
 }
 
 func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
-	reader := codec.NewReader(l.joinRecord(&id, head))
-	destination.state.Decode(&reader)
-	destination.decodeAfterState(&reader, head[0])
-}
-
-// joinRecord returns the whole encoding of a record, in l.recordBuffer.
-func (l *Ledger) joinRecord(id *receipt.ID, head []byte) []byte {
-	l.recordBuffer = append(append(l.recordBuffer[:0], id[:]...), head[1:]...)
+	encoded := append(append(destination.encodedState[:0], id[:]...), head[1:]...)
 	if head[0]&flagHasTail != 0 {
 		tail, _ := l.receiptTails.Get(id[:])
-		l.recordBuffer = append(l.recordBuffer, tail...)
+		encoded = append(encoded, tail...)
 	}
-	return l.recordBuffer
+	reader := codec.NewReader(encoded)
+	destination.state.Decode(&reader)
+	destination.encodedState = encoded[:reader.Offset()]
+	destination.decodeAfterState(&reader, head[0])
 }
 
 func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
@@ -98,12 +100,10 @@ func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
 	checkStoredValue("receipt", reader.Err())
 }
 
-func (l *Ledger) storeRecord(source *record) {
-	l.storeEncodedRecord(source.label.AppendTo(source.state.AppendTo(l.recordBuffer[:0])), source)
-}
-
-// storeEncodedRecord is storeRecord for a buffer that has the state and label of source.
-func (l *Ledger) storeEncodedRecord(buffer []byte, source *record) {
+// storeRecord returns a part of the encoding, which is valid until source changes.
+func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
+	stateAndLabel = source.label.AppendTo(source.encodedState)
+	buffer := stateAndLabel
 	var head [recordHeadSize]byte
 	if !source.isConfirmed() {
 		head[0] |= flagUnconfirmed
@@ -115,7 +115,7 @@ func (l *Ledger) storeEncodedRecord(buffer []byte, source *record) {
 		buffer = codec.AppendCount(codec.AppendCount(buffer, outgoing.position.Item), outgoing.position.Index)
 		buffer = outgoing.returnConfirmedBy.AppendTo(buffer)
 	}
-	l.recordBuffer = buffer
+	source.encodedState = buffer[:len(source.encodedState)]
 	key, body := buffer[:idSize], buffer[idSize:]
 	if tail := body[copy(head[1:], body):]; len(tail) > 0 {
 		head[0] |= flagHasTail
@@ -124,58 +124,5 @@ func (l *Ledger) storeEncodedRecord(buffer []byte, source *record) {
 		l.receiptTails.Delete(key)
 	}
 	l.receipts.Put(key, head[:])
-}
-
-const tombstoneSize = 10
-
-// tombstone is what remains of a receipt ID that is no longer live here.
-type tombstone struct {
-	status  message.Status
-	movedTo label.LedgerID
-	version uint64
-}
-
-func (t tombstone) appendTo(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, byte(t.status), byte(t.movedTo)), t.version)
-}
-
-func decodeTombstone(value []byte) tombstone {
-	return tombstone{message.Status(value[0]), label.LedgerID(value[1]), binary.BigEndian.Uint64(value[2:])}
-}
-
-func (l *Ledger) getTombstone(id receipt.ID) (tombstone, bool) {
-	value, found := l.tombstones.Get(id[:])
-	if !found {
-		return tombstone{}, false
-	}
-	return decodeTombstone(value), true
-}
-
-// retireReceipt replaces any record of id by a tombstone.
-func (l *Ledger) retireReceipt(id receipt.ID, retired tombstone) {
-	l.receipts.Delete(id[:])
-	l.receiptTails.Delete(id[:])
-	l.tombstones.Put(id[:], retired.appendTo(make([]byte, 0, tombstoneSize)))
-}
-
-func (l *Ledger) hasAnyRecord(id receipt.ID) bool {
-	return hasKey(l.receipts, id[:]) || hasKey(l.tombstones, id[:])
-}
-
-// fillView sets view to the answer to a read of source, sharing its slices.
-func (l *Ledger) fillView(view *message.ReceiptView, source *record) {
-	view.Status, view.State, view.Label, view.Confirmed = message.StatusActive, source.state, source.label, source.isConfirmed()
-	view.TaintedBy, view.MovedTo, view.OrderID = label.Set{}, 0, receipt.OrderID{}
-	if !l.faulty.IsEmpty() {
-		view.TaintedBy = source.label.Ledgers().Intersect(l.faulty)
-	}
-	if source.isOutgoing {
-		view.Status, view.MovedTo, view.OrderID = message.StatusOutgoing, source.outgoing.destination, source.outgoing.orderID
-	}
-}
-
-// appendView appends the view of source to l.views.
-func (l *Ledger) appendView(source *record) {
-	l.views = extendSlice(l.views)
-	l.fillView(&l.views[len(l.views)-1], source)
+	return stateAndLabel
 }

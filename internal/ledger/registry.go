@@ -133,19 +133,27 @@ func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) 
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
 }
 
+// hashOwnOutputs sets s.ownDigests. It runs early, so that the settlement hides their cache misses.
+func (l *Ledger) hashOwnOutputs(s *settlement) {
+	s.ownDigests = s.ownDigests[:0]
+	for index := range s.records {
+		if output := &s.records[index]; output.state.Backing.Contains(l.id) {
+			digest := receipt.HashEncodedState(output.encodedState)
+			l.registry.PrefetchAbsentNow(digest[:])
+			s.ownDigests = append(s.ownDigests, digest)
+		}
+	}
+}
+
 // registerOwnSettlement applies this ledger's own Settle. Its steps cannot
 // park, because the destination waited for their transit digests.
 func (l *Ledger) registerOwnSettlement(s *settlement) {
-	for index := range s.inputs {
-		if s.states[index].Backing.Contains(l.id) {
-			l.registry.Delete(s.inputs[index].step.Produced[0][:])
+	for index := range s.transits {
+		if transit := &s.transits[index]; transit.issuers.Contains(l.id) {
+			l.registry.Delete(transit.digest[:])
 		}
 	}
-	for index := range s.outputs {
-		if s.outputs[index].Backing.Contains(l.id) {
-			l.registerDigests([]receipt.Digest{s.outputs[index].Digest()})
-		}
-	}
+	l.registerDigests(s.ownDigests)
 	l.retryReadySteps()
 }
 

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -11,71 +11,45 @@ import (
 
 // settlement holds the order that the destination is deciding.
 type settlement struct {
+	*settlementPlan
 	orderID receipt.OrderID
-	order   *receipt.Order
-	// inputs and states are parallel, in input order.
-	inputs  []settlementInput
-	states  []receipt.State
-	outputs []receipt.State
-
-	mergedStates []receipt.State
-	records      []record
-	eventInputs  []message.SettledInput
+	// records holds the outputs.
+	records []record
+	// ownDigests are those of the outputs that carry this ledger's backing.
+	ownDigests []receipt.Digest
 }
 
-type settlementInput struct {
-	// step is the input's Export step, which produces its transit digest.
-	step         *message.Step
-	label        *label.Label
-	sourceHeight uint64
-	// pendingIssuers have not confirmed the transit digest.
-	pendingIssuers label.Set
+func (s *settlement) decodeOutputs() {
+	s.records = s.records[:0]
+	for reader := codec.NewReader(s.outputs); reader.Len() > 0; {
+		s.records = extendSlice(s.records)
+		output, start := &s.records[len(s.records)-1], reader.Offset()
+		output.state.Decode(&reader)
+		output.encodedState, output.isOutgoing = append(output.encodedState[:0], reader.SliceFrom(start)...), false
+		output.label.Decode(&reader)
+		checkStoredValue("planned output", reader.Err())
+	}
 }
 
-// applyItems computes s.outputs.
-func (s *settlement) applyItems() (err error) {
-	s.outputs = s.outputs[:0]
-	for index, states := 0, s.states; index < len(s.order.Items) && err == nil; index++ {
-		item := &s.order.Items[index]
-		s.outputs, err = receipt.ApplyDecodedItem(s.outputs, s.orderID, &s.order.Header, index, item, states[:len(item.Inputs)])
-		states = states[len(item.Inputs):]
-	}
-	return err
+// hasNewID distinguishes the output of a merge or split from that of a transfer.
+func hasNewID(output *record) bool { return output.state.Version == 0 }
+
+// planSettlement returns a plan that is valid until the next call.
+func (l *Ledger) planSettlement(exports []heldExport) *settlementPlan {
+	l.planMemory.reset()
+	l.planner.planSettlement(&l.plan, &l.planMemory, exports)
+	return &l.plan
 }
 
-// collectExports fills s from the Exports of all the order's sources.
-func (s *settlement) collectExports(exports []heldExport) {
-	first := exports[0]
-	s.orderID, s.order, s.states = first.OrderID, &first.Order.Order, first.States
-	s.inputs = s.inputs[:0]
-	for _, export := range exports {
-		for index := range export.Steps {
-			s.inputs = append(s.inputs, settlementInput{step: &export.Steps[index], label: &export.Labels[index], sourceHeight: export.sourceHeight})
-		}
-	}
-	if len(exports) == 1 {
-		return
-	}
-	slices.SortFunc(s.inputs, func(a, b settlementInput) int {
-		return cmp.Or(a.step.Position.Item-b.step.Position.Item, a.step.Position.Index-b.step.Position.Index)
-	})
-	s.mergedStates = s.mergedStates[:0]
-	for _, input := range s.inputs {
-		s.mergedStates = append(s.mergedStates, input.step.States[0])
-	}
-	s.states = s.mergedStates
-}
-
-// maybeSettleOrder settles an order, given the Exports of all its sources,
-// which have passed checkExport. Otherwise it returns a reason for refusal, or
-// records in waiting what the order waits for.
-func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (isSettled bool, reason message.Reason) {
-	s := &l.settlement
-	s.collectExports(exports)
-	if s.applyItems() != nil {
+// maybeSettleOrder settles an order whose Exports have all passed checkExport.
+// Otherwise it returns a reason for refusal, or records in waiting what the order waits for.
+func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan, waiting *waitingOrder) (isSettled bool, reason message.Reason) {
+	if plan.hasInvalidItem {
 		return false, message.ReasonInvalidItem
 	}
-	if len(s.states) > 1 || len(s.outputs) > 1 {
+	s := &l.settlement
+	s.settlementPlan, s.orderID = plan, *orderID
+	if s.decodeOutputs(); len(s.inputs) > 1 || len(s.records) > 1 {
 		l.prefetchSettlement(s)
 	}
 	hasConflict, isBlocked := l.findConflict(s)
@@ -94,23 +68,22 @@ func (l *Ledger) maybeSettleOrder(exports []heldExport, waiting *waitingOrder) (
 // is OUTGOING under another order, it registers a wake-up on that order's outcome.
 func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 	var blockingOrder receipt.OrderID
-	for index := range s.states {
-		state := &s.states[index]
-		if state.Controller == l.id {
+	for index := range s.inputs {
+		input := &s.inputs[index]
+		if input.Source == l.id {
 			continue
 		}
-		if l.loadRecord(state.ID, &l.record) {
+		if l.loadRecord(input.ID, &l.record) {
 			if !l.record.isOutgoing {
 				return true, false
 			}
 			isBlocked, blockingOrder = true, l.record.outgoing.orderID
-		} else if l.isSpentHere(state) {
+		} else if retired, found := l.getTombstone(input.ID); found && retired.version >= input.Version {
 			return true, false
 		}
 	}
-	for index := range s.outputs {
-		// Only the outputs of merges and splits, which have new IDs, have version 0.
-		if output := &s.outputs[index]; output.Version == 0 && l.hasAnyRecord(output.ID) {
+	for index := range s.records {
+		if output := &s.records[index]; hasNewID(output) && l.hasAnyRecord(output.state.ID) {
 			return true, false
 		}
 	}
@@ -120,12 +93,6 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 	return false, isBlocked
 }
 
-// isSpentHere reports whether this ledger has consumed the version of state, or a later one.
-func (l *Ledger) isSpentHere(state *receipt.State) bool {
-	retired, found := l.getTombstone(state.ID)
-	return found && retired.version >= state.Version
-}
-
 // needsConfirmation reports whether an order's destination waits for all
 // issuers of an input from source.
 func (l *Ledger) needsConfirmation(mode receipt.Mode, source, destination label.LedgerID) bool {
@@ -133,92 +100,58 @@ func (l *Ledger) needsConfirmation(mode receipt.Mode, source, destination label.
 		l.knownLedgers.Contains(destination) && l.manifest.Ledgers[destination].Policies.RequireConfirmed)
 }
 
+// collectConfirmations sets the outputs' pending issuers, and the confirmations that waiting lacks.
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}
 	for index := range s.inputs {
-		input, state := &s.inputs[index], &s.states[index]
-		transit := &input.step.Produced[0]
-		input.pendingIssuers = state.Backing.Issuers().Subtract(l.getEarlyConfirms(&s.orderID, transit))
-		if state.Controller == l.id && l.loadRecord(state.ID, &l.record) && l.record.isConfirmed() {
-			input.pendingIssuers = label.Set{}
+		input, transit := &s.inputs[index], &s.transits[index]
+		pendingIssuers := transit.issuers.Subtract(l.getEarlyConfirms(&s.orderID, &transit.digest))
+		if input.Source == l.id && l.loadRecord(input.ID, &l.record) && l.record.isConfirmed() {
+			pendingIssuers = label.Set{}
 		}
 		// This ledger's own confirmation is the transit digest in its registry.
-		var missing label.Set
-		input.pendingIssuers.Remove(l.id)
-		if state.Backing.Contains(l.id) && !hasKey(l.registry, transit[:]) {
-			missing.Add(l.id)
+		pendingIssuers.Remove(l.id)
+		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
+			waiting.addMissingIssuers(label.NewSet(l.id))
 		}
-		if l.needsConfirmation(s.order.Header.Mode, state.Controller, l.id) {
-			missing = missing.Union(input.pendingIssuers)
+		if l.needsConfirmation(s.mode, input.Source, l.id) {
+			waiting.addMissingIssuers(pendingIssuers)
 		}
-		waiting.missingConfirmCount += uint32(missing.Len())
-		waiting.missingIssuers = waiting.missingIssuers.Union(missing)
+		// Only an item with one input can settle unconfirmed.
+		for outputIndex := range input.OutputCount {
+			output := &s.records[input.FirstOutput+outputIndex]
+			output.transit = transit.digest
+			output.setPendingIssuers(pendingIssuers.Intersect(output.state.Backing.Issuers()))
+		}
 	}
 }
 
 // settleOrder is the commit point of an order.
 func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight uint64) {
+	l.hashOwnOutputs(s)
 	l.putDecision(l.orderDecisions, &s.orderID, DecisionSettled, message.ReasonNone)
 	l.scheduleDecisionPruning(s.orderID, sources)
-	s.records, s.eventInputs = s.records[:0], s.eventInputs[:0]
-	var adopted label.Set
-	for index := range s.order.Items {
-		l.settleItem(s, &s.order.Items[index])
-		adopted = adopted.Union(s.records[len(s.records)-1].label.Removed)
+	var issuers, adopted label.Set
+	for index := range s.inputs {
+		input := &s.inputs[index]
+		output := &s.records[input.FirstOutput]
+		issuers, adopted = issuers.Union(s.transits[index].issuers), adopted.Union(output.label.Removed)
+		if hasNewID(output) {
+			l.retireReceipt(input.ID, tombstone{status: message.StatusConsumed, movedTo: l.id, version: input.Version})
+		} else {
+			l.tombstones.Delete(input.ID[:])
+		}
 	}
-	l.activateRecords(s.records, receivedHeight, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.eventInputs, Ledgers: adopted})
+	l.activateRecords(s.records, receivedHeight, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.inputs, Ledgers: adopted})
 
-	issuers := collectIssuers(s.states)
 	if issuers.Contains(l.id) {
 		l.registerOwnSettlement(s)
 		issuers.Remove(l.id)
 	}
-	settle := &message.Message{Kind: message.KindSettle, OrderID: s.orderID, Order: receipt.PartialOrder{Order: *s.order}, States: s.states}
-	l.sendToIssuers(settle, issuers, false)
+	settle := &message.Message{Kind: message.KindSettle, OrderID: s.orderID}
+	l.sendToIssuers(cmp.Or(s.basket, settle), s.encodedOrder, issuers, false)
 	settle.Kind = message.KindSettleNotice
 	for source := range sources.Subtract(issuers).All() {
 		l.sendMessage(source, settle, false)
-	}
-}
-
-// addInputLedgers adds an input's issuers and source, whether or not the sender put them in its label.
-func (l *Ledger) addInputLedgers(joined *label.Label, state *receipt.State) {
-	joined.AddLedgers(state.Backing.Issuers())
-	joined.AddEdge(state.Controller, l.id)
-}
-
-// settleItem appends the next item's outputs to s.records and its inputs to
-// s.eventInputs, and updates the inputs' tombstones.
-func (l *Ledger) settleItem(s *settlement, item *receipt.Item) {
-	firstInput, firstOutput := len(s.eventInputs), len(s.records)
-	for range item.OutputCount() {
-		s.records = extendSlice(s.records)
-	}
-	joined := &s.records[firstOutput].label
-	joined.Reset()
-	for index := firstInput; index < firstInput+len(item.Inputs); index++ {
-		state := &s.states[index]
-		joined.Join(s.inputs[index].label)
-		l.addInputLedgers(joined, state)
-		s.eventInputs = append(s.eventInputs, message.SettledInput{
-			ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version},
-			OwnerPrefix:    [12]byte(state.Owner[:]), Source: state.Controller,
-			SourceHeight: s.inputs[index].sourceHeight, FirstOutput: firstOutput, OutputCount: item.OutputCount(),
-		})
-		if item.Type == receipt.Transfer {
-			l.tombstones.Delete(state.ID[:])
-		} else {
-			l.retireReceipt(state.ID, tombstone{status: message.StatusConsumed, movedTo: l.id, version: state.Version})
-		}
-	}
-	// Only an item with one input can settle unconfirmed. The first output goes last because the others copy its label.
-	input := &s.inputs[firstInput]
-	for index := len(s.records) - 1; index >= firstOutput; index-- {
-		output := &s.records[index]
-		if index > firstOutput {
-			output.label.CopyFrom(joined)
-		}
-		output.state, output.transit, output.isOutgoing = s.outputs[index], input.step.Produced[0], false
-		output.setPendingIssuers(input.pendingIssuers.Intersect(output.state.Backing.Issuers()))
 	}
 }

@@ -13,16 +13,18 @@ const maxExportLabelEntries = 64 * receipt.MaxInputs
 
 // exportBuffers holds this source's inputs of the current order.
 type exportBuffers struct {
-	records []record
-	states  []receipt.State
-	labels  []label.Label
+	records      []record
+	states       []receipt.State
+	labels       []label.Label
+	encodedOrder []byte
 	// ownStatement shares the slices above, so nothing is decoded into it.
 	ownStatement preparedMessage
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
-func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) {
-	order := &request.Order
+func (l *Ledger) handleOrder(prepared *PreparedRequest) {
+	checkStoredValue("order", l.order.Parse(prepared.Encoded))
+	orderID, order := prepared.ID, &l.order.Order
 	if order.InputCount() > 1 {
 		l.prefetchInputs(order)
 	}
@@ -34,29 +36,32 @@ func (l *Ledger) handleOrder(orderID receipt.OrderID, request *message.Request) 
 	states, labels := l.export.states[:0], l.export.labels[:0]
 	for index := range l.export.records {
 		input := &l.export.records[index]
-		l.storeRecord(input)
 		states, labels = append(states, input.state), append(labels, input.label)
 	}
+	issuers := collectIssuers(states)
+	issuers.Remove(destination)
 	l.export.states, l.export.labels = states, labels
 	l.recordExport(&orderID, destination, order.Items, l.export.records)
 
 	export := &message.Message{
 		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
-		States: states, Labels: labels, Signatures: request.Signatures,
+		States: states, Labels: labels, Signatures: l.order.Signatures,
 	}
-	l.sendMessage(destination, export, true)
+	l.export.encodedOrder = export.Order.AppendWithStates(l.export.encodedOrder[:0], states)
+	l.sendStatement(destination, export, l.export.encodedOrder, true)
 	export.Labels = nil
-	issuers := collectIssuers(states)
-	issuers.Remove(destination)
 	if issuers.Contains(l.id) {
-		l.registerOwnExport(export)
+		l.registerOwnExport(export, prepared)
 		issuers.Remove(l.id)
 	}
-	l.sendToIssuers(export, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
+	l.sendToIssuers(export, l.export.encodedOrder, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
 }
 
-// recordExport opens and decides an order whose inputs are stored as OUTGOING.
+// recordExport stores the OUTGOING inputs, then opens and decides their order.
 func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
+	for index := range inputs {
+		l.storeRecord(&inputs[index])
+	}
 	l.openExport(orderID, destination, items, inputs)
 	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
@@ -68,7 +73,13 @@ func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.Ledger
 }
 
 // registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
-func (l *Ledger) registerOwnExport(export *message.Message) {
+func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedRequest) {
+	if header, state := &export.Order.Header, &export.States[0]; export.Order.IsSingleTransfer() {
+		l.registerSingleTransfer(l.id, request.ID, &messageSummary{
+			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
+		}, &request.firstStepDigests)
+		return
+	}
 	own := &l.export.ownStatement
 	own.Author, own.Message = l.id, *export
 	own.ComputeSteps()
@@ -124,7 +135,7 @@ func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) mess
 	if !l.loadRecord(input.ID, destination) || destination.isOutgoing {
 		return message.ReasonInputNotActive
 	}
-	if !input.Matches(&destination.state) {
+	if !input.MatchesEncoded(&destination.state, destination.encodedState) {
 		return message.ReasonInputMismatch
 	}
 	return message.ReasonNone
@@ -188,7 +199,7 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 	for index := range l.export.records {
 		input := &l.export.records[index]
 		input.isOutgoing, input.transit = false, returned.Steps[index].Produced[0]
-		input.state = receipt.RestoreState(&input.state, input.transit)
+		input.setState(new(receipt.RestoreState(&input.state, input.transit)))
 		input.label.AddEdge(returned.Author, l.id)
 		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))
 	}
@@ -196,6 +207,6 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 		Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
 	})
 	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}
-	l.sendToIssuers(&restore, returned.issuers, false)
+	l.sendToIssuers(&restore, nil, returned.issuers, false)
 	l.closeExport(returned.OrderID)
 }

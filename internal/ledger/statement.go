@@ -19,29 +19,27 @@ func collectIssuers(states []receipt.State) label.Set {
 }
 
 // sendToIssuers sends each of issuers the items of statement, whose order is
-// complete, in which a state carries that issuer's backing.
-func (l *Ledger) sendToIssuers(statement *message.Message, issuers label.Set, urgent bool) {
+// complete, in which a state carries that issuer's backing. For an order
+// with one item, encodedOrder may replace the statement's Order and States.
+func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, issuers label.Set, urgent bool) {
 	if len(statement.Order.Items) > 1 {
 		l.sendPartsToIssuers(*statement, issuers, urgent)
 		return
 	}
 	for issuer := range issuers.All() {
-		l.sendMessage(issuer, statement, urgent)
+		l.sendStatement(issuer, statement, encodedOrder, urgent)
 	}
 }
 
 func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set, urgent bool) {
+	statement.HashStates() // the Merkle proofs cover them
 	items := statement.Order.Items
 	itemStates := make([][]receipt.State, len(items))
 	states := statement.States
 	for index := range items {
 		count := 0
 		for inputIndex := range items[index].Inputs {
-			if input := &items[index].Inputs[inputIndex]; count < len(states) && states[count].ID == input.ID {
-				// A reloaded statement lacks this digest, which the Merkle proof covers.
-				if input.Digest == (receipt.Digest{}) {
-					input.Digest = states[count].Digest()
-				}
+			if count < len(states) && states[count].ID == items[index].Inputs[inputIndex].ID {
 				count++
 			}
 		}

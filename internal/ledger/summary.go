@@ -24,13 +24,14 @@ func (l *Ledger) handleSummary(batch *PreparedBatch, index int) {
 	case summary.kind == message.KindConfirm:
 		confirm := &l.received
 		confirm.Author, confirm.OrderID, confirm.ReceiptID, confirm.Transit = batch.Sender, *orderID, summary.receiptID, digests[1]
-		if !l.maybeConfirmTransfer(confirm) {
-			l.handleConfirm(confirm)
-		}
+		l.handleConfirm(confirm)
 	case summary.isForSource:
 		l.handleSettle(batch.Sender, *orderID)
-	case summary.isForDestination && !l.maybeSettleTransfer(batch, batch.Encoded[index], orderID, &digests[2]):
-		l.handleExport(l.reloadMessage(batch, index), batch.SenderHeight)
+	case summary.hasPlan:
+		export := &batch.arena.exports[summary.exportIndex]
+		l.handleExport(&export.summary, &export.plan, func() heldExport { return heldExport{l.reloadMessage(batch, index), batch.SenderHeight} })
+	case summary.isForDestination:
+		l.handleDecodedExport(heldExport{l.reloadMessage(batch, index), batch.SenderHeight})
 	}
 }
 

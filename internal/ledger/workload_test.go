@@ -41,6 +41,8 @@ type workload struct {
 	merges     []workloadMerge
 	requests   [][][]byte   // by ledger
 	inboxes    [][][][]byte // by receiver and sender
+	// prepareBlock runs the stateless stage of a block.
+	prepareBlock func(prepare func())
 	// runBlock executes a block, and passes its messages to receiveMessage.
 	runBlock func(id label.LedgerID, execute func(ledger.Output) [32]byte)
 }
@@ -55,7 +57,7 @@ func newWorkload(t testing.TB, policies []proof.Policies) *workload {
 	random := rand.New(rand.NewPCG(1, 2))
 	w := &workload{
 		network: newNetwork(t, policies, label.Set{}, 0), random: random, ledgerRanks: rand.NewZipf(random, 1.1, 1, uint64(len(policies)-1)),
-		requests: make([][][]byte, len(policies)),
+		requests: make([][][]byte, len(policies)), prepareBlock: func(prepare func()) { prepare() },
 	}
 	for range policies {
 		w.inboxes = append(w.inboxes, make([][][]byte, len(policies)))
@@ -194,8 +196,12 @@ func (w *workload) executeInputs(id label.LedgerID) {
 			})
 		}
 	}
-	requests := target.PrepareRequests(packInputs(w.requests[id]), true)
-	target.PrepareBatches(batches)
+	var requests []ledger.PreparedRequest
+	encodedRequests := packInputs(w.requests[id])
+	w.prepareBlock(func() {
+		requests = target.PrepareRequests(encodedRequests, true)
+		target.PrepareBatches(batches)
+	})
 	w.requests[id] = nil
 	clear(w.inboxes[id])
 	target.height++

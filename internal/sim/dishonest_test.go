@@ -47,8 +47,8 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Old: "l.registry.Delete(step.", New: "hasKey(l.registry, step.",
 		},
 		{
-			Name: "label_relies_on_sender", File: "../ledger/settle.go", ExpectedOutput: unsound,
-			Old: "joined.AddEdge(state.Controller, l.id)", New: "joined.AddLedger(l.id)",
+			Name: "label_relies_on_sender", File: "../ledger/settlement_plan.go", ExpectedOutput: unsound,
+			Old: "joined.AddEdge(state.Controller, destination)", New: "joined.AddLedger(destination)",
 		},
 		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && version == state.Version", ExpectedOutput: framed},
 		{Name: "evidence_from_one_export", File: evidenceFile, Old: "first.OrderID == second.OrderID", New: "false", ExpectedOutput: framed},

@@ -76,8 +76,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of fresh_read",
 		},
 		{
-			Name: "settlement_drops_input_labels", File: "../../internal/ledger/settle.go",
-			Old: "joined.Join(s.inputs[index].label)", New: "",
+			Name: "settlement_drops_input_labels", File: "../../internal/ledger/settlement_plan.go",
+			Old: "if index > 0 {", New: "if index == 0 { joined.Reset() } else if false {",
 			TestArguments: arguments, ExpectedOutput: "violation of complete_label",
 		},
 		{

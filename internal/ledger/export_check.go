@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// exportSummary is what a destination checks in one source's Export.
+type exportSummary struct {
+	orderID        receipt.OrderID
+	author         label.LedgerID
+	header         receipt.OrderHeader
+	sources        label.Set
+	highestVersion uint64
+	// These are the unions over the Export's labels.
+	ledgers, removed, disputedBy label.Set
+}
+
+func (s *exportSummary) summarizeExport(export *preparedMessage) {
+	s.orderID = export.OrderID
+	s.header = export.Order.Header
+	s.author, s.sources, s.highestVersion = export.Author, export.sources, 0
+	// The source and the issuers count whether or not the sender put them in a label.
+	s.ledgers = export.issuers.Union(label.NewSet(export.Author, s.header.Destination))
+	s.removed, s.disputedBy = label.Set{}, label.Set{}
+	for index := range export.States {
+		sent := &export.Labels[index]
+		s.highestVersion = max(s.highestVersion, export.States[index].Version)
+		s.ledgers, s.removed, s.disputedBy = s.ledgers.Union(sent.Ledgers()), s.removed.Union(sent.Removed), s.disputedBy.Union(sent.DisputedBy)
+	}
+}
+
+// checkExport returns the reason for refusal that one source's Export gives by itself.
+func (l *Ledger) checkExport(export *exportSummary) message.Reason {
+	switch deadline := export.orderID.Deadline(); {
+	case l.block.Time > deadline:
+		return message.ReasonExpired
+	case l.block.Time.Add(2*message.MaxLifetime) < deadline:
+		// This bounds the part of the archive that must lack a settlement for the order to have expired.
+		return message.ReasonClockSkew
+	case l.faulty.Contains(export.author):
+		return message.ReasonSourceFaulty
+	case export.highestVersion > receipt.MaxInputVersion:
+		return message.ReasonVersionLimit
+	case !export.ledgers.Union(export.removed).IsSubsetOf(l.knownLedgers):
+		return message.ReasonUnknownLedger
+	}
+	return l.checkLabel(&export.header, export.ledgers, export.disputedBy)
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// settlementPlan is what follows from an order's Exports alone, without the ledger's state.
+// PrepareBatches computes that of a single transfer, and execution that of any other order.
+type settlementPlan struct {
+	planLists
+	// lastStateEnd is the offset in outputs of the last label.
+	lastStateEnd   int
+	mode           receipt.Mode
+	hasInvalidItem bool
+	// encodedOrder is the order with all its inputs' states, as a Settle encodes them.
+	encodedOrder []byte
+	// basket is the Settle of an order with several items, of which each issuer gets a part.
+	basket *message.Message
+}
+
+// planLists is compact, so that another thread can read it for less than decoding the Export costs.
+type planLists struct {
+	// inputs and transits are parallel, in input order.
+	inputs   []message.SettledInput
+	transits []inputTransit
+	// outputs holds the encoded state and label of each output.
+	outputs []byte
+}
+
+// inputTransit is the digest that an input's Export produces, and the issuers that confirm it.
+type inputTransit struct {
+	digest  receipt.Digest
+	issuers label.Set
+}
+
+func (p *planLists) reset() {
+	p.inputs, p.transits, p.outputs = p.inputs[:0], p.transits[:0], p.outputs[:0]
+}
+
+// settlementPlanner holds the buffers of planSettlement.
+type settlementPlanner struct {
+	exported     []exportedInput
+	mergedStates []receipt.State
+	mergedOrder  []byte
+	outputs      []receipt.State
+	settle       message.Message
+}
+
+// exportedInput locates an input's state among an order's Exports.
+type exportedInput struct{ exportIndex, stateIndex uint16 }
+
+// planSettlement fills plan from the Exports of all the order's sources, and modifies their
+// labels. The plan's lists are appended to memory. For one Export of one item, it refers
+// to nothing else but that Export's encoding.
+func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLists, exports []heldExport) {
+	first := exports[0]
+	order, states := &first.Order.Order, p.collectStates(exports)
+	plan.mode, plan.encodedOrder, plan.basket = order.Header.Mode, first.EncodedOrder(), nil
+	if len(exports) > 1 {
+		p.mergedOrder = first.Order.AppendWithStates(p.mergedOrder[:0], states)
+		plan.encodedOrder = p.mergedOrder
+	}
+	if len(order.Items) > 1 {
+		p.settle = message.Message{Kind: message.KindSettle, Order: first.Order, States: states}
+		plan.basket = &p.settle
+	}
+	inputStart, outputStart, outputCount, exported := len(memory.inputs), len(memory.outputs), 0, p.exported
+	for index := range order.Items {
+		item := &order.Items[index]
+		var err error
+		p.outputs, err = receipt.ApplyDecodedItem(p.outputs[:0], first.OrderID, &order.Header, index, item, states[:len(item.Inputs)])
+		if plan.hasInvalidItem = err != nil; plan.hasInvalidItem {
+			return
+		}
+		for _, input := range exported[:len(item.Inputs)] {
+			memory.appendInput(&exports[input.exportIndex], input.stateIndex, outputCount, len(p.outputs))
+		}
+		joined := joinLabels(exports, exported[:len(item.Inputs)], order.Header.Destination)
+		for outputIndex := range p.outputs {
+			memory.outputs = p.outputs[outputIndex].AppendTo(memory.outputs)
+			plan.lastStateEnd = len(memory.outputs) - outputStart
+			memory.outputs = joined.AppendTo(memory.outputs)
+		}
+		states, exported, outputCount = states[len(item.Inputs):], exported[len(item.Inputs):], outputCount+len(p.outputs)
+	}
+	plan.inputs, plan.transits, plan.outputs = memory.inputs[inputStart:], memory.transits[inputStart:], memory.outputs[outputStart:]
+}
+
+// collectStates returns the states of all the order's inputs, and sets p.exported.
+func (p *settlementPlanner) collectStates(exports []heldExport) []receipt.State {
+	if p.exported = p.exported[:0]; len(exports) == 1 {
+		for index := range exports[0].States {
+			p.exported = append(p.exported, exportedInput{stateIndex: uint16(index)})
+		}
+		return exports[0].States
+	}
+	var nextInputs [label.MaxLedgers]exportedInput // by source
+	for index, export := range exports {
+		nextInputs[export.Author].exportIndex = uint16(index)
+	}
+	p.mergedStates = p.mergedStates[:0]
+	for _, input := range exports[0].Order.Inputs {
+		next := &nextInputs[input.Source]
+		p.exported, p.mergedStates = append(p.exported, *next), append(p.mergedStates, exports[next.exportIndex].States[next.stateIndex])
+		next.stateIndex++
+	}
+	return p.mergedStates
+}
+
+func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutput, outputCount int) {
+	// Literals would be built on the stack and then copied.
+	p.inputs, p.transits = extendSlice(p.inputs), extendSlice(p.transits)
+	input, transit, state := &p.inputs[len(p.inputs)-1], &p.transits[len(p.transits)-1], &export.States[stateIndex]
+	input.ID, input.Version, input.Source = state.ID, state.Version, state.Controller
+	input.SourceHeight, input.FirstOutput, input.OutputCount = export.sourceHeight, firstOutput, outputCount
+	copy(input.OwnerPrefix[:], state.Owner[:])
+	transit.digest = export.Steps[stateIndex].Produced[0]
+	transit.issuers = state.Backing.Issuers()
+}
+
+// joinLabels turns the label of an item's first input into that of its outputs, and returns it.
+func joinLabels(exports []heldExport, inputs []exportedInput, destination label.LedgerID) *label.Label {
+	joined := &exports[inputs[0].exportIndex].Labels[inputs[0].stateIndex]
+	for index, input := range inputs {
+		export := &exports[input.exportIndex]
+		if index > 0 {
+			joined.Join(&export.Labels[input.stateIndex])
+		}
+		// The issuers and the source count whether or not the sender put them in its label.
+		state := &export.States[input.stateIndex]
+		joined.AddLedgers(state.Backing.Issuers())
+		joined.AddEdge(state.Controller, destination)
+	}
+	return joined
+}
