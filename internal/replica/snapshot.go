@@ -23,7 +23,8 @@ type SnapshotOptions struct {
 	// Period is the length of the windows of block time whose first block may take
 	// a snapshot. It bounds the disk bandwidth of snapshots.
 	Period time.Duration
-	// MinLogBytes and MaxLogBytes bound the growth of the log that makes a snapshot due.
+	// A snapshot is due each time the log has grown by the size of the state,
+	// but at least MinLogBytes and at most MaxLogBytes, which bounds replay time.
 	MinLogBytes, MaxLogBytes int64
 	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
 	ChunkBytes int
@@ -33,17 +34,8 @@ type SnapshotOptions struct {
 
 func defaultSnapshotOptions() SnapshotOptions {
 	return SnapshotOptions{
-		Period: 15 * time.Second, MinLogBytes: 8 << 20, MaxLogBytes: 256 << 20, ChunkBytes: table.ChunkSize, MaxLagBlocks: 256,
+		Period: 15 * time.Second, MinLogBytes: 8 << 20, MaxLogBytes: 96 << 20, ChunkBytes: table.ChunkSize, MaxLagBlocks: 256,
 	}
-}
-
-// computeLogInterval returns the log bytes between snapshots. A small state waits for
-// 1.5 times its size. A large one takes longer to load, which leaves a restart less time
-// for replay, so its interval falls to 3/8 of MaxLogBytes. See journal/disk-congestion.md.
-func (o *SnapshotOptions) computeLogInterval(stateBytes int64) int64 {
-	const loadedBytesPerReplayedByte = 5
-	replayBytes := max(o.MaxLogBytes-stateBytes/loadedBytesPerReplayedByte, o.MaxLogBytes*3/8)
-	return max(min(stateBytes*3/2, replayBytes), o.MinLogBytes)
 }
 
 type snapshotStore interface {
@@ -109,7 +101,7 @@ func (r *Replica) maybeTakeSnapshot(block *consensus.Block) {
 	}
 	previousBytes := s.windowLogBytes
 	s.window, s.windowLogBytes = window, s.getLogBytes()
-	interval := options.computeLogInterval(r.tables.SizeBytes())
+	interval := max(min(r.tables.SizeBytes(), options.MaxLogBytes), options.MinLogBytes)
 	if s.windowLogBytes/interval != previousBytes/interval {
 		s.releaseCaptured()
 		s.captured, s.capturedHeight = r.tables.Snapshot(), block.Height

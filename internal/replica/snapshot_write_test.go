@@ -77,12 +77,3 @@ func TestSnapshotWritePausesOnACongestedDisk(t *testing.T) {
 		}
 	}
 }
-
-func TestLogIntervalRisesAndThenFallsWithTheStateSize(t *testing.T) {
-	options := defaultSnapshotOptions()
-	for stateMiB, expectedMiB := range map[int64]int64{0: 8, 40: 60, 400: 176, 800: 96, 8000: 96} {
-		if actual := options.computeLogInterval(stateMiB << 20); actual != expectedMiB<<20 {
-			t.Errorf("with a state of %d MiB, the interval is %d bytes, expected %d MiB", stateMiB, actual, expectedMiB)
-		}
-	}
-}
