@@ -38,4 +38,18 @@ One comparison at 40 ledgers on 32 cores was stopped before Tessera's half. Come
 p99 727 ms) and failed at 23,063, 24,627 and 28,080/s. There is no ratio from a single run yet.
 
 At 4 ledgers, in one run, the ratio is 1.6. Four ledgers give the peer few of the per-block costs that Tessera avoids, and half of
-all steps pass through the one execution thread of Tessera's busiest ledger. We took no profile of that case.
+all steps pass through the one execution thread of Tessera's busiest ledger.
+
+## What limits the ratio
+
+A profile at 4 ledgers, with 160,000/s offered on 32 cores with IFMA: Tessera saved about 135,000/s while 13 cores were idle. The busiest
+leader's event loop was busy for 91% of the time: 54% in execution, 18% in admission and 8% in commits. Three limits stand before five times the peer:
+
+- **That thread.** Execution alone takes 3.7 µs of it per transfer of the network, which allows 270,000/s. Sharded execution, the redesign
+  that we built, shortens it by a fifth ([ledger-speed.md](ledger-speed.md)).
+- **CPU.** That run took 149 µs per transfer, and [the roofline](roofline.md) has 140 µs. 32 cores then carry at most 230,000/s.
+- **The workload.** With 1 million receipts, 20,000 get three quarters of the transfers, and each moves one hop at a time.
+  At 300,000/s a hop of two synced blocks would have 89 ms.
+
+The peer also does less. Tessera verifies each owner's signature eight times instead of four, because the issuer checks it too, and it
+verifies certificates where the peer trusts its relayer.

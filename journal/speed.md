@@ -139,3 +139,52 @@ function more than 5% of the machine's busy time. The busiest leader's thread sp
 Without IFMA, the slow seconds at 30,000/s came with disk stalls in the one run that we instrumented: 56 s of summed write time
 in one second, while 1.1 GB of old files were discarded. A ledger's replicas now start, and so delete, a second apart. We did not
 measure that change alone.
+
+## Third round: what the backlog at 100,000/s was
+
+We expected a cliff about 25 s into a run, from expiring decisions or from copy-on-write. Neither exists: pruning is 6% of execution,
+and page capture 0.6% of the replicas' CPU time. A timeline showed a backlog starting whenever a snapshot of the busiest ledger met 2 or
+more stolen cores. **The same binary needed 249 µs per transfer on one host and 302 on the next**, with under a core of steal on both.
+Within eight minutes, one host went from 268 to 321 µs. About 25 cores are usable, so 100,000/s holds on a quiet host and not on a busy one.
+
+Timers around each stage of the busiest ledger, in ms per second, in one saturated run each on the slower host:
+
+| Ledgers, saved/s | Leader: propose | Admit | Execute and sync | Commit | Follower: check | Execute and sync |
+|---|---|---|---|---|---|---|
+| 40, 83,427 | 87 | 146 | 463 | 39 | 136 | 476 |
+| 4, 97,579 | 65 | 198 | 542 | 67 | 148 | 531 |
+
+Admission overlaps the followers' check. The rest of each second goes to inputs, deliveries, answers and the wait for two vote rounds.
+
+| Change, by itself | Result |
+|---|---|
+| No preemption signals (`asyncpreemptoff`), 90,000/s, 4 M receipts, five alternating pairs | 297, 290, 263, 260, 268 µs against 307, 305, 274, 269, 269. Kept. `asyncPreempt` was 3% of the profile. |
+| Lazy release of the Go heap (`madvdontneed=0`) | 310, 299 µs against 307, 305. No gain. |
+| The followers' check during execution, on paper | It hides about 90 ms per second but needs a second sync for the lock, about 40. Not built. |
+| Execution in shards, built and measured ([ledger-speed.md](ledger-speed.md)) | The critical path falls by a fifth with 8 threads, at twice the CPU time. Not adopted. |
+| Block interval limited by idle CPU time ([pacing.md](pacing.md)); 100,000/s offered, 8 M receipts | 94,282; 75,860; 89,381/s against 97,256; 76,500; 85,499. No effect here; its gain is at the peak. |
+| Recycled files, in the same series | 69,826; 77,248; 90,093/s, and 3 GiB more disk. Not adopted. |
+
+The idle cores are not caused by a lack of work. At 95,000/s offered, the kernel counted a median of 143 runnable threads and still
+left 4.9 cores idle. It is configured to pack threads onto few virtual CPUs, which may be the reason; we left that setting alone.
+
+### Other mixes
+
+One run each of `scripts/generate_mixed_trace.py` on 40 ledgers, with 2 to 7 cores of steal. No operation failed, and we found no cliff.
+
+| Trace | Completed per second | p99, ms |
+|---|---|---|
+| Baskets of up to 500 among single transfers | 83,000 receipts | 590 |
+| Merges and splits of up to 16 | 2,100 merges, 2,100 splits, 19,000 transfers | 598; merges 860 |
+| Mostly reads | 165,000 reads, 23,000 transfers | 504; reads 197 |
+| Every operation, in one burst of 40,000 steps per second | 15,000 transfers; chains on its 100 hot receipts doubled the duration | 1,040 |
+| The standard workload, in one burst per second | 31,000 transfers | 389 |
+
+A receipt in a basket cost as much as a single transfer, because each issuer gets its own partial order with a Merkle proof. Growing
+slices was 11% of that profile and a second decoding 3%. We removed most of both, and did not time the result.
+
+### Label bytes at hop 500
+
+An endorsed label has the same graph at hop 500 as at hop 5. It grows only by its `removed` set, a bitmap without trailing zero bytes:
+1 byte for the 8 ledgers of the young receipts, and 5 for all 40. The promise to name every removed controller needs those 40 bits.
+A fixed-width bitmap would meet the 10% target by making young labels larger, so we left the miss.
