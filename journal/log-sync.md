@@ -22,7 +22,7 @@ Chosen, against the starting design: direct appends with no preallocation.
 - Zeroing costs more CPU than it saves.
 - `fallocate` was worse in one run and better in two.
 - A recycled segment is the zeroed row without its preparation: 20-30% less. It exists only when retention prunes, and syncs were
-  2.6% of 32 cores in a profile of 40 ledgers, so the gain is under 1%. It was not built.
+  2.6% of 32 cores in a profile of 40 ledgers, so the gain is under 1%. [disk-congestion.md](disk-congestion.md) has a later trial of it.
 - Direct writes also keep the log out of the page cache. Reads are direct too, with a 64 KiB read-ahead for replay.
 
 The `buffered_io` setting selects the first row. It exists for file systems that mishandle direct I/O, and for power-loss tests:

@@ -39,10 +39,36 @@ We kept 16 and 400 ms. We first switched to 6 on the 30,000/s column alone, whic
 29,073 to 37,396/s, against 38,768 to 48,598/s. The offset rule was meant to have both benefits, and still lost at 50,000/s.
 
 The cost is latency on a machine with idle cores: at 30,000/s, about 130 ms of p99 without IFMA and 40 ms with it. The long hold
-saves 0 to 7% of CPU without IFMA and showed no gain with it. A signal that measures CPU shortage directly was not tried.
+saves 0 to 7% of CPU without IFMA and showed no gain with it. The last section removes that cost.
 
 ## A longer interval for large ledgers
 
 Raising the payload that counts as a block's fixed cost from 64 KiB to 192 KiB gave 262 µs per transfer against 288 in one run at
 95,000/s, so we adopted 128 KiB. Alternating runs then showed p99 291 and 283 ms at 30,000/s against 197 and 233, and no higher top
 rate: 275 and 255 µs against 249 and 257. We went back to 64 KiB.
+
+## Slow commits are not always a CPU shortage
+
+At the peak with 20 million receipts, p99 followed the host's steal time while about 10 cores were idle, and the disk's writes per
+second halved. Steal and slow syncs lengthen a commit, and the rule multiplied that by 16. To compare under the same conditions,
+one run without IFMA changed the interval's limit every 4 s. Cells are the median second's p99 in ms, and the number of seconds.
+
+| Limit | Steal of 0-3 cores | 3-6 | 6-9 | Over 9 | Busy cores at low steal |
+|---|---|---|---|---|---|
+| 250 ms | 219 (14) | 467 (2) | | 844 (2) | 15 |
+| 75 ms | 205 (16) | 213 (2) | | | 16 |
+| 50 ms | 154 (15) | 166 (1) | 246 (2) | | 18 |
+
+For two seconds the cell is the worse one. With the data on tmpfs, the first column was 164, 168 and 139 ms.
+
+The limit now rises from 50 to 250 ms as the idle share of the process's CPUs falls from 30% to 15%. It ends above zero because
+this kernel leaves 5 or 6 of 32 cores idle at any load. Run-queue wait was no usable signal: CPU pressure was 42% at 30,000/s and
+49% at 80,000/s. Where the idle share is unknown or misleading (outside Linux, under a cgroup quota, in the simulator), the limit
+stays at 250 ms.
+
+| Load | Before | After |
+|---|---|---|
+| 30,000/s, 20 million receipts: µs per transfer | 462 to 516 | 601; 625 |
+| 80,000/s, 4 million receipts, 20 s, one run each: saved/s, p99, µs | 78,964, 307 ms, 321 | 78,676, 336 ms, 319 |
+
+So the lower latency at the peak costs about three otherwise idle cores. [disk-congestion.md](disk-congestion.md) has whole runs.

@@ -114,7 +114,7 @@ None of that explains a backlog of seconds, so files are neither recycled nor tr
 
 In the restart run above, which predates the change to copy-on-write, p99 was 209 ms over 60 s with four snapshots, and the worst
 second had 274 ms. Disk use peaked at 15.1 GiB, against 20 GiB with 30 s windows. We did not reproduce the backlogs of the
-machine without IFMA, so the slow write is their likely cause, not a proven one.
+machine without IFMA, so the slow write is their likely cause, not a proven one. [disk-congestion.md](disk-congestion.md) later found the causes.
 
 ## The overflow database on a full disk
 
