@@ -36,12 +36,17 @@ few runs give the direction of a gain, not its size.
 |---|---|---|---|---|
 | The pacer's fix alone | 154 (75 s, no slow period); 885 | 42; 332 | 483; 498 | 15.1; 15.7 |
 | Recycled files (lost) | 463 (75 s); 655; 1,008 | 150; 246; 365 | 469; 482; 493 | 21.0; 21.1; 21.4 |
-| Fewer snapshots | 328 | 109 | 452 | 18.0 |
-| **Fewer snapshots, and pauses** | 150; 176; 213 | 37; 56; 74 | 460; 447; 451 | 18.0; 18.3; 18.4 |
+| Fewer snapshots (reverted) | 328 | 109 | 452 | 18.0 |
+| Fewer snapshots, and pauses | 150; 176; 213 | 37; 56; 74 | 460; 447; 451 | 18.0; 18.3; 18.4 |
 
-**Fewer snapshots.** The interval was the state's size, up to 96 MiB of log. Only the largest state needs that limit to restart
-in 10 s. The interval is now 1.5 times the size, up to 256 MiB less a fifth of the size, and still 96 MiB from 800 MiB on. We
-predicted 70 MiB/s less and got 40. On paper, a factor of 4 would come too close to the disk target of 28 GiB.
+**Fewer snapshots** are in `experiments/snapshot_interval`. The interval is the state's size, up to 96 MiB of log, and only the
+largest state needs that limit to restart in 10 s. We tried 1.5 times the size, up to 256 MiB less a fifth of the size. We
+predicted 70 MiB/s less and got 40.
+
+Adopting it was a mistake. State transfer needs two peers with the same latest snapshot. We reasoned that two of three peers
+always run the same release, and forgot that one may be down. In a test of a rolling upgrade, the two running peers had snapshots
+at heights 617 and 228, the lagging third replica stayed at height 0, and the ledger halted. So the interval can change only with
+a replicated version. The change also took a run at 100,000/s to 21.5 GiB of disk.
 
 **Pauses.** The server times its syncs. A sync that exceeds the baseline by over 5 ms pauses the snapshot write for ten times the
 excess, up to 1 s. The write then resumes at its normal rate. On a quiet disk the busiest leader's pauses were 0.1 to 0.5 s per
@@ -51,7 +56,7 @@ snapshot. There are three limits:
 - Nothing pauses while less than a quarter of CPU time is idle, because a sync then also waits for a core.
 - One snapshot pauses for at most 15 s. A restart just then replays that much more log.
 
-One 60 s run with a follower's restart met a long slow period. The busiest leader used all 15 s on one snapshot; p99 was 360 ms
+One 60 s run with both changes and a follower's restart met a long slow period. The busiest leader used all 15 s on one snapshot; p99 was 360 ms
 and read p99 129 ms. The follower was ready after 7.1 s. A restart at the worst moment after a full pause was not measured.
 
 **Recycled files** are in `experiments/file_recycling`. Pruned segments and large snapshots are renamed and overwritten; the salt
