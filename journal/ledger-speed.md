@@ -96,12 +96,11 @@ Later changes, each against its predecessor in the same run:
 | Prefetching an order's registry keys only at its issuer | 6 M | 8.44 to 8.49 | 1.67 to 1.70 | no |
 | No prefetching of keys | 1 M | 10.12 to 13.99 | 1.98 to 3.04 | no |
 
-`experiments/ledger-execution` has three of the losing designs. At 6 million receipts, the first release took 15.0, 14.8 and 14.7 µs and
+`experiments/ledger-execution` has the losing designs. At 6 million receipts, the first release took 15.0, 14.8 and 14.7 µs and
 the final code 9.4, 8.8 and 9.0 µs: 39% less, where the aim was half. The busiest ledger's part fell from 3.33 to 1.78 µs, or by 47%.
 
-The fast path is a second implementation of three steps. It calls the general handlers' checks, and leaves every other outcome to those
-handlers. The scripts and random schedules execute each block both ways and compare all effects. `TestPlantedFastPathBugs` removes 17 of
-its conditions in turn. One of those survived at first, which led to the script `repeated_export`.
+The fast path was a second implementation of three steps. Tests executed each block both ways, and removed 17 of its conditions in turn.
+One of those bugs survived at first, which led to the script `repeated_export`.
 
 ### Wrong guesses
 
@@ -114,10 +113,64 @@ its conditions in turn. One of those survived at first, which led to the script 
 - **The index's directory stays in the cache.** It did in the benchmark. At 20 million receipts on 32 cores, finding the bucket's address
   was 12% of the busiest ledger's execution.
 
+## Removing the fast path
+
+The fast path repeated who may spend, the conflict checks, the label update and the layouts of states, statements and one event. Each
+change of the protocol would have needed two implementations that agree.
+
+Now every order runs through the same handlers, and only the codecs know a layout:
+
+- What a destination derives from the Exports alone (output states, joined labels, the event's inputs) is a `settlementPlan`. One function
+  computes it: in the parallel stage for a single transfer, and during execution for other orders.
+- A record keeps its state's encoding. The encoders of messages and events accept parts that the caller has already encoded.
+
+**This costs speed; the aim was no loss.** Five runs at 4 ledgers and 1 million receipts, with the versions taking turns on one core, in µs per transfer:
+
+| Stage | With the fast path | One set of handlers |
+|---|---|---|
+| Execution, all ledgers | 10.03, 8.89, 6.92, 8.96, 8.59 | 10.71, 9.44, 7.44, 9.55, 9.17 |
+| Execution, busiest ledger | 3.85, 3.43, 2.61, 3.44, 3.29 | 4.17, 3.63, 2.85, 3.65, 3.54 |
+| Parallel stage, without signature checks | 3.66, 3.27, 2.66, 3.53, 3.25 | 4.04, 3.62, 2.95, 3.74, 3.48 |
+
+That is 7% more execution, and 3.5 µs more on four replicas, of the roughly 240 µs that a transfer costs in all.
+
+The steps, as execution time relative to the fast path in the same run. Each "before" is the row's own predecessor in that run. Two processes
+of one binary differed by up to 10% unless they shared a core, so **only differences above about 5% are established**.
+
+| Change | Before | After | Runs | Kept |
+|---|---|---|---|---|
+| Only deleting the fast path | 1 | 1.31, 1.29 | 2 | |
+| Records keep their encoded state; a source that is the issuer uses the prepared digests (together) | 1.29 | 1.25 | 1 | yes |
+| Four entries per set in the cache of kinds | 1.21, in another run | 1.17 | 1 | yes |
+| Reusing the encoded order, no steps at the destination, fewer struct copies (together; `decode-twice.patch`) | 1.17, in another run | 1.19, 1.16 | 2 | in part |
+| Settlement plans in the parallel stage | 1.16 | 1.11 | 1 | yes |
+| Prefetching the memory of appends | 1.090 | 1.065 | 6 | yes |
+| Ledger sets without a loop over bytes | 1.12 | 1.08 | 1 | yes |
+| The event copies the record's encoding | 1.065 | 1.053 | 6 | yes |
+| `label.Set` as a struct | 1.058 | 1.026 | 6 | no: it breaks programs that index the public type |
+| Profile-guided optimization | 1.058 | 1.024 | 6 | no: it gave nothing [on whole networks](speed.md) |
+| Inline hashing of 36- and 40-byte keys | 1.065 | 1.095 | 6 | no |
+| Prefetching the second bucket only after an overflow | 1.07 | 1.08 | 2 | no |
+| Fewer calls per table operation, and 24 inputs per prefetch (together; one core) | 1.067 | 1.057 | 4 | no |
+| A load limit of 50% for small indexes (one core; `sparse-index.patch`) | 1.057 | 1.037 | 4 | no: its memory was not measured at full size |
+
+### Wrong guesses
+
+- **The fast path's gain is in decoding, so a few reused encodings recover it.** The gain was spread over a dozen items of about 0.1 µs.
+- **The fast path was worth 14%**, as first measured. At 4 ledgers the general handlers took 30% longer. A part of that was an accident: two of
+  the benchmark's three kinds had the same index in the direct-mapped cache of kinds, so decoding allocated.
+
+## Does a run get slower after 30 s?
+
+Runs at 100,000/s built a backlog after about 25 s, and orders expire after 30 s. We ran the benchmark once for 42 s of ledger time, with 40
+ledgers, 3 million receipts, that rate and that lifetime. Execution took 10.2 to 12.4 µs per transfer in the first 10 s, 11.7 to 13.1 µs until
+30 s, and 10.5 to 13.9 µs afterwards. The busiest ledger's slowest block of each 2 s took 17 to 28 ms, and 41 ms when pruning began. So the
+ledger has no cliff, but it has two slopes:
+
+- Decisions grow one replica of all ledgers by 22 MB/s for the first 30 s, or by 0.66 GB, which each later snapshot includes.
+- Pruning then adds about 6% to execution. Its due times are whole seconds, so all ledgers prune at the same time.
+
 ## What is left
 
-Table operations and their prefetching are over half of the serial stage. Fewer writes would need a new version of the execution rules.
-
-A second thread was not built. The registry, the only part with few dependencies on the rest, was 23% of the busiest ledger's execution on
-32 cores, its prefetching included. That bounds the gain at 1.3x. Much of it would be lost again: the write digest and each channel need one order of
-all effects, and an issuer that is the destination reads its registry while it settles.
+Table operations and their prefetching are about half of the serial stage. Fewer writes would need a new version of the execution rules.
+[Parallel execution](parallel-execution.md) gains too little for its CPU time.
