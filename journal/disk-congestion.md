@@ -39,7 +39,7 @@ few runs give the direction of a gain, not its size.
 | Fewer snapshots (reverted) | 328 | 109 | 452 | 18.0 |
 | Fewer snapshots, and pauses | 150; 176; 213 | 37; 56; 74 | 460; 447; 451 | 18.0; 18.3; 18.4 |
 
-**Fewer snapshots** are in `experiments/snapshot_interval`. The interval is the state's size, up to 96 MiB of log, and only the
+**Fewer snapshots** are in `experiments/snapshot-interval`. The interval is the state's size, up to 96 MiB of log, and only the
 largest state needs that limit to restart in 10 s. We tried 1.5 times the size, up to 256 MiB less a fifth of the size. We
 predicted 70 MiB/s less and got 40.
 
@@ -59,7 +59,7 @@ snapshot. There are three limits:
 One 60 s run with both changes and a follower's restart met a long slow period. The busiest leader used all 15 s on one snapshot; p99 was 360 ms
 and read p99 129 ms. The follower was ready after 7.1 s. A restart at the worst moment after a full pause was not measured.
 
-**Recycled files** are in `experiments/file_recycling`. Pruned segments and large snapshots are renamed and overwritten; the salt
+**Recycled files** are in `experiments/file-recycling`. Pruned segments and large snapshots are renamed and overwritten; the salt
 invalidates stale records, and a shared lock protects a file that a backup or a peer still reads. In isolation it wins clearly.
 Eight threads wrote and synced 512 KiB at a time into files of 32 MiB:
 

@@ -46,7 +46,7 @@ A profile at 4 ledgers, with 160,000/s offered on 32 cores with IFMA: Tessera sa
 leader's event loop was busy for 91% of the time: 54% in execution, 18% in admission and 8% in commits. Three limits stand before five times the peer:
 
 - **That thread.** Execution alone takes 3.7 µs of it per transfer of the network, which allows 270,000/s. Sharded execution, the redesign
-  that we built, shortens it by a fifth ([ledger-speed.md](ledger-speed.md)).
+  that we built, shortens it by a quarter ([parallel-execution.md](parallel-execution.md)).
 - **CPU.** That run took 149 µs per transfer, and [the roofline](roofline.md) has 140 µs. 32 cores then carry at most 230,000/s.
 - **The workload.** With 1 million receipts, 20,000 get three quarters of the transfers, and each moves one hop at a time.
   At 300,000/s a hop of two synced blocks would have 89 ms.

@@ -161,7 +161,7 @@ Admission overlaps the followers' check. The rest of each second goes to inputs,
 | No preemption signals (`asyncpreemptoff`), 90,000/s, 4 M receipts, five alternating pairs | 297, 290, 263, 260, 268 µs against 307, 305, 274, 269, 269. Kept. `asyncPreempt` was 3% of the profile. |
 | Lazy release of the Go heap (`madvdontneed=0`) | 310, 299 µs against 307, 305. No gain. |
 | The followers' check during execution, on paper | It hides about 90 ms per second but needs a second sync for the lock, about 40. Not built. |
-| Execution in shards, built and measured ([ledger-speed.md](ledger-speed.md)) | The critical path falls by a fifth with 8 threads, at twice the CPU time. Not adopted. |
+| Execution in shards, built and measured ([parallel-execution.md](parallel-execution.md)) | The critical path falls by a quarter with 8 threads, at twice the CPU time. Not adopted. |
 | Block interval limited by idle CPU time ([pacing.md](pacing.md)); 100,000/s offered, 8 M receipts | 94,282; 75,860; 89,381/s against 97,256; 76,500; 85,499. No effect here; its gain is at the peak. |
 | Recycled files, in the same series | 69,826; 77,248; 90,093/s, and 3 GiB more disk. Not adopted. |
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/archive"
@@ -80,4 +81,31 @@ func (s *Store) checkGapEntries(entries []archive.Entry) error {
 		}
 	}
 	return s.err
+}
+
+// FirstHeight returns the lowest height from which the archive has no gap, and
+// that block's time. Height 1 means the whole history. If the block is not
+// committed yet, the time is 0 at height 1 and the maximum otherwise. To prove
+// an absence, call it after FindHeights and before it. It is concurrent.
+func (s *Store) FirstHeight() (height uint64, time int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first, _ := s.findContiguousSuffix()
+	if first.commitCount == 0 && first.firstHeight > 1 {
+		return first.firstHeight, math.MaxInt64
+	}
+	return first.firstHeight, first.firstTime
+}
+
+// findContiguousSuffix returns the first segment above the highest gap, and the
+// first height of that gap. It requires the mutex.
+func (s *Store) findContiguousSuffix() (first *segment, gapHeight uint64) {
+	first = s.active
+	for _, closed := range slices.Backward(s.closedSegments) {
+		if closed.endHeight() != first.firstHeight {
+			return first, closed.endHeight()
+		}
+		first = closed
+	}
+	return first, 1
 }

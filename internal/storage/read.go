@@ -3,8 +3,6 @@ package storage
 import (
 	"bytes"
 	"fmt"
-	"math"
-	"slices"
 	"sort"
 )
 
@@ -149,72 +147,4 @@ func (s *Store) classifyReadError(view segmentView, err error) error {
 	}
 	view.original.needsRescan, s.mayHaveTask = true, true
 	return wrapAsCorrupt(err)
-}
-
-// FindHeights returns, in ascending order, the archived heights that were
-// committed with indexKey, and rarely others. It is concurrent.
-func (s *Store) FindHeights(indexKey uint64) ([]uint64, error) {
-	return s.FindHeightsSince(indexKey, math.MinInt64)
-}
-
-// FindHeightsSince is FindHeights, but may omit blocks whose time is before
-// minTime. Its cost is one page read per segment searched.
-func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error) {
-	var views []segmentView
-	s.mutex.Lock()
-	for _, closed := range s.closedSegments {
-		if closed.lastTime >= minTime {
-			views = append(views, newSegmentView(closed))
-		}
-	}
-	views = append(views, newSegmentView(s.active))
-	s.mutex.Unlock()
-
-	var heights []uint64
-	for _, view := range views {
-		positions, err := view.findPositions(s.directory, computeFingerprint(indexKey))
-		if err != nil {
-			return nil, s.classifyReadError(view, err)
-		}
-		for _, position := range positions {
-			if position < view.commitCount {
-				heights = append(heights, view.firstHeight+uint64(position))
-			}
-		}
-	}
-	return heights, nil
-}
-
-func (v *segmentView) findPositions(directory FS, fingerprint uint32) ([]int, error) {
-	if v.memoryIndex != nil {
-		return v.memoryIndex.findPositions(fingerprint), nil
-	}
-	return v.fileIndex.findPositions(directory, fingerprint)
-}
-
-// FirstHeight returns the lowest height from which the archive has no gap, and
-// that block's time. Height 1 means the whole history. If the block is not
-// committed yet, the time is 0 at height 1 and the maximum otherwise. To prove
-// an absence, call it after FindHeights and before it. It is concurrent.
-func (s *Store) FirstHeight() (height uint64, time int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	first, _ := s.findContiguousSuffix()
-	if first.commitCount == 0 && first.firstHeight > 1 {
-		return first.firstHeight, math.MaxInt64
-	}
-	return first.firstHeight, first.firstTime
-}
-
-// findContiguousSuffix returns the first segment above the highest gap, and the
-// first height of that gap. It requires the mutex.
-func (s *Store) findContiguousSuffix() (first *segment, gapHeight uint64) {
-	first = s.active
-	for _, closed := range slices.Backward(s.closedSegments) {
-		if closed.endHeight() != first.firstHeight {
-			return first, closed.endHeight()
-		}
-		first = closed
-	}
-	return first, 1
 }

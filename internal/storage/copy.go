@@ -1,0 +1,164 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// writeCopy locks target, marks it for recovery, fills it by copyFiles, verifies
+// it and calls finish. After an error it removes the partial copy.
+func writeCopy(target FS, replace bool, copyFiles func() error, finish func(Summary) error) (err error) {
+	s, names, err := lockStore(target, Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.closeFiles()) }()
+	if names = selectContentFiles(names); len(names) > 0 && !replace {
+		return fmt.Errorf("%w: it contains %s", ErrExists, names[0])
+	}
+	if err := writeRecoveryFile(target, "the directory was restored from a copy"); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, removeContentFiles(target))
+		}
+	}()
+	if err := removeContentFiles(target); err != nil {
+		return err
+	}
+	if err := copyFiles(); err != nil {
+		return err
+	}
+	summary, err := s.loadAndVerify()
+	if err != nil {
+		return err
+	}
+	return finish(summary)
+}
+
+// selectContentFiles keeps the names that a copy creates, so that no other file
+// is ever removed.
+func selectContentFiles(names []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		name = strings.TrimSuffix(name, temporarySuffix)
+		for _, suffix := range []string{segmentSuffix, indexSuffix, snapshotSuffix} {
+			if len(parseFileHeights([]string{name}, suffix)) > 0 {
+				return false
+			}
+		}
+		return name != positionFileName && name != backupFileName
+	})
+}
+
+func removeContentFiles(directory FS) error {
+	names, err := directory.List()
+	return errors.Join(err, removeFiles(directory, selectContentFiles(names)...), directory.SyncDirectory())
+}
+
+// copyDirectory copies the latest snapshot and the log. It opens the snapshot
+// first and copies the newest segments first, so that a running replica can only
+// prune history that a restart from the copy does not need.
+func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
+	names, err := source.List()
+	if err != nil {
+		return err
+	}
+	heights := parseFileHeights(names, snapshotSuffix)
+	if len(heights) == 0 {
+		return copySegments(source, target, names, reportBytes)
+	}
+	name := formatFileName(slices.Max(heights), snapshotSuffix)
+	snapshot, err := source.Open(name, ModeDirect)
+	if err != nil {
+		return err
+	}
+	if err = copySegments(source, target, names, reportBytes); err == nil {
+		err = copyFile(snapshot, target, name, reportBytes)
+	}
+	return errors.Join(err, snapshot.Close())
+}
+
+func copySegments(source, target FS, names []string, reportBytes func(int)) error {
+	heights := parseFileHeights(names, segmentSuffix)
+	if len(heights) == 0 {
+		return fmt.Errorf("the source directory has no log segment: %w", fs.ErrNotExist)
+	}
+	for _, height := range slices.Backward(heights) {
+		for _, suffix := range []string{segmentSuffix, indexSuffix} {
+			name := formatFileName(height, suffix)
+			if _, listed := slices.BinarySearch(names, name); !listed {
+				continue // A later index may describe more than was copied.
+			}
+			file, err := source.Open(name, ModeDirect)
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			if err == nil {
+				err = errors.Join(copyFile(file, target, name, reportBytes), file.Close())
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func copyFile(file File, target FS, name string, reportBytes func(int)) (err error) {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	output, err := createAppender(target, name+temporarySuffix)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, output.file.Close()) }()
+	for offset := int64(0); offset < size; offset += copyBlockBytes {
+		block, err := readRange(file, offset, int(min(copyBlockBytes, size-offset)))
+		output.appendBytes(block)
+		if err := errors.Join(err, output.flushBuffer()); err != nil {
+			return err
+		}
+		reportBytes(len(block))
+	}
+	if err := output.file.Truncate(output.size()); err != nil {
+		return err
+	}
+	return output.publishFile(target, name+temporarySuffix, name)
+}
+
+// loadAndVerify opens a locked directory, and checks the snapshot's hashes and
+// every record of the archive's gap-free suffix.
+func (s *Store) loadAndVerify() (summary Summary, err error) {
+	names, err := s.directory.List()
+	if err != nil {
+		return summary, err
+	}
+	if err := s.loadDirectory(names); err != nil {
+		return summary, err
+	}
+	summary = Summary{Identity: s.Identity(), Height: s.CommittedHeight(), SnapshotHeight: s.snapshotHeight}
+	summary.FirstHeight, _ = s.FirstHeight()
+	for height := min(summary.FirstHeight, s.snapshotHeight+1); height <= summary.Height && err == nil; height++ {
+		_, err = s.ReadEntry(height)
+	}
+	if errors.Is(err, ErrPruned) {
+		return summary, fmt.Errorf("%w: the log does not continue the snapshot: %w", ErrCorrupt, err)
+	}
+	if err != nil || s.snapshotHeight == 0 {
+		return summary, err
+	}
+	reader, err := s.OpenSnapshot(s.snapshotHeight)
+	if err != nil {
+		return summary, err
+	}
+	for index := 0; index < len(reader.Snapshot().ChunkHashes) && err == nil; index++ {
+		_, err = reader.ReadChunk(index)
+	}
+	return summary, errors.Join(err, reader.Close())
+}
