@@ -66,6 +66,10 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of order_terms",
 		},
 		{
+			Name: "search_returns_first_answer", File: "../../client/find.go", Old: "return selected, nil", New: "return records[0], nil",
+			TestArguments: arguments, ExpectedOutput: "violation of search",
+		},
+		{
 			Name: "timeout_reported_as_refusal", File: "../../client/retry.go",
 			Old: "Outcome{Cause: s.explainDelay(t.lastError)}", New: "Outcome{Status: Refused}",
 			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",

@@ -46,7 +46,7 @@ func (r *recorder) recordOutages(cluster *chaos.Cluster) error {
 	}
 	err := r.runDuringOutage(cluster, chaos.Kill, label.NewSet(killedLedger), func(group *errgroup.Group) {
 		for _, state := range states {
-			group.Go(func() error { return r.moveAndFindReceipt(state) })
+			group.Go(func() error { return r.findAndMoveReceipt(state) })
 		}
 	})
 	if err != nil {
@@ -109,8 +109,11 @@ func (r *recorder) createReceiptAlong(route []label.LedgerID) (state receipt.Sta
 	return state, nil
 }
 
-// moveAndFindReceipt makes calls that the killed ledger must not block.
-func (r *recorder) moveAndFindReceipt(state receipt.State) error {
+// findAndMoveReceipt makes calls that the killed ledger must not block.
+func (r *recorder) findAndMoveReceipt(state receipt.State) error {
+	for _, via := range allInterfaces {
+		r.findReceipt(call{Interface: via, MustSucceed: true}, outageCallTimeout, state.ID)
+	}
 	signed, err := r.signTransfer(state, destinationLedger, state.Owner, client.Options{Lifetime: outageCallTimeout})
 	if err != nil {
 		return err
@@ -119,8 +122,6 @@ func (r *recorder) moveAndFindReceipt(state receipt.State) error {
 	attempt.terms.MustSucceed = true
 	r.submitOrder(attempt, outageCallTimeout)
 	r.submitUntilFinal(signed, callTimeout)
-	for _, via := range allInterfaces {
-		r.findReceipt(call{Interface: via, MustSucceed: true}, outageCallTimeout, state.ID)
-	}
+	r.findReceipt(call{MustSucceed: true}, outageCallTimeout, state.ID)
 	return nil
 }
