@@ -73,3 +73,15 @@ func TestEachCriterionCanFailATrial(t *testing.T) {
 		}
 	}
 }
+
+func TestDisturbedFirstTrialDoesNotEndTheSearch(t *testing.T) {
+	const capacity = 45_000
+	trialCount := 0
+	rate, err := findHighestRate(20_000, func(rate int) (bool, error) {
+		trialCount++
+		return trialCount > 1 && rate <= capacity, nil
+	})
+	if err != nil || float64(rate) < capacity/(1+rateResolution) {
+		t.Errorf("rate is %d and error is %v, expected a rate near %d", rate, err, capacity)
+	}
+}

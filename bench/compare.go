@@ -135,7 +135,12 @@ func findHighestRate(rate int, runTrial func(rate int) (bool, error)) (int, erro
 	passingRate, failingRate := 0, 0
 	// The first step is within the resolution, so a good start rate needs two trials.
 	for step := 1 + 0.95*rateResolution; rate >= minRate; step += rateResolution {
-		switch hasPassed, err := runTrial(rate); {
+		hasPassed, err := runTrial(rate)
+		if err == nil && !hasPassed && passingRate == 0 {
+			// One disturbed trial would otherwise end the search far below the highest rate.
+			hasPassed, err = runTrial(rate)
+		}
+		switch {
 		case err != nil:
 			return 0, err
 		case hasPassed:

@@ -57,3 +57,12 @@ A history needs two equal answers. All four differed, for two reasons:
 
 Our first guess was the first reason alone. With only a client that skips to the second highest start, 52 of the 60 still failed.
 With replicas that also search only above their highest gap, none did.
+
+## The 30-minute runs after that fix
+
+The same command passed twice, each time with 440 faults, 554,213 saved orders, no violation and no failed operation.
+
+| Commit | Resident MiB, peak per 5 minutes | Open files |
+|---|---|---|
+| `5c680c3` | 1,614, 1,649, 1,599, 1,804, 1,881, 1,800 | 542, 528, 521, 498, 499, 510 |
+| `03dd559` | 1,438, 1,542, 1,423, 1,656, 1,656, 1,590 | 542, 526, 519, 501, 492, 501 |

@@ -53,3 +53,9 @@ leader's event loop was busy for 91% of the time: 54% in execution, 18% in admis
 
 The peer also does less. Tessera verifies each owner's signature eight times instead of four, because the issuer checks it too, and it
 verifies certificates where the peer trusts its relayer.
+
+## The peer is twice as fast at 40 ledgers as we first measured
+
+Without IFMA it passes at 45,330/s. The first of three searches stopped at 19,178/s, because its first trial had p99 1,051 ms, and
+reported a ratio of 4.0. That figure is wrong, and so probably was the earlier 21,051/s. The second search met 3 cores of steal
+and gave 1.06. The third gave 1.96. After these runs we made the search repeat a trial that fails before any has passed.
