@@ -149,6 +149,63 @@ its height. A replica answers each such status with a probe, and the liar's two 
 | `withheld_statement` waits 64 s for a dispute, not 4. | **A weaker promise**, tested as exactly: a liar that silences its channel delays a dispute to 60 s. In exchange, a backlog causes none. |
 | A status carries the complement of its unjoined set. | No test changed, but the simulator's liar inverts single bits and so can no longer lie about that set. `TestFalseJoinRecords` does. |
 
+## The fourth pass
+
+A fourth checker compared the promises with the tool, and found four without a rule:
+
+| Promise | Rule | Planted bug that it catches on real processes |
+|---|---|---|
+| Unrelated receipts keep moving during an outage. `progress` looked only at the end of a run. | `isolation` | A search waits for an earlier controller. |
+| `show` returns the controller's record. | `search` | It returns the first answer. |
+| An answer that could not be verified says so. | `unverified` | A search hides the unavailable ledgers; a fault report never expires. |
+| `require_confirmed` saves nothing unconfirmed. | `order_terms` | The policy is ignored. |
+
+The record has no times of scheduled faults, so the tool now adds two outages of its own. All 12 planted bugs are caught. The one for
+`isolation` survived at first: my client moved the receipt before it searched, which replaced the tombstone that named the killed ledger.
+
+One 8-core machine, shared with a soak. Each run passed both checkers. 2f15760 has the production code of 03dd559, with some functions
+moved between files. The runs at 03dd559 overloaded the machine, and had the weaker `isolation` client.
+
+| Commit | Flags | Calls | Saved background orders |
+|---|---|---|---|
+| a2aa3a3 | 5 ledgers, `degraded.jsonl -seed 901 -workers 24 -double-spend` | 17,186 | |
+| 03dd559 | 40 ledgers, `every_fault.jsonl -seed 911 -rate 100 -late-start -require-confirmed -double-spend` | 16,576 | 6,588 |
+| 03dd559 | 40 ledgers, `catch_up.jsonl -seed 912 -seconds 70 -rate 600 -receipts 1000000 -retention-size 8MiB -workers 24` | 41,161 | 64,031 |
+| 2f15760 | as seed 911, with `-seed 913` | 27,785 | 6,588 |
+| 2f15760 | as seed 912, with `-seed 914 -workers 32`; 84 snapshots written, 53 loaded, one state transfer | 60,708 | 64,029 |
+| 2f15760 | 40 ledgers, `degraded.jsonl -seed 915 -rate 200 -workers 48 -double-spend` | 44,531 | 12,728 |
+
+In both runs under `require_confirmed`, the honest ledgers saved 0 of 39 copies of a sold receipt, and 1 of 39 copies of one that the liar held.
+
+| | Defect | Found by | Fix |
+|---|---|---|---|
+| 18 | A longer snapshot interval halted a ledger in a rolling upgrade. With one replica down and one lagging, an old and a new peer offered the snapshots of heights 228 and 617, and a transfer needs two equal offers. An issuance was `PENDING` after 30 s. Four old replicas recovered. | reading, then a run | Reverted before its release. The lagging replica then installed a snapshot from the mixed peers. A test pins the schedule. |
+| 19 | The first and second release differ in the same way. In one run, the heights were 818 and 1,212. That replica still caught up, probably from an unpruned log. | the same | None; `docs/guarantees.md` states the limit. |
+| 20 | For a redeemed ID, `show` returns a liar's planted `ACTIVE` record without a mark, although all ledgers answer. The code treats a consumed ID alike. | reading, then a test | The documents. The label names the liar, which could as well invent a new ID. |
+
+### Attempts that found nothing
+
+| Target | Method | Size |
+|---|---|---|
+| One set of handlers instead of a fast path | Digests of messages, events, writes and snapshots against the second release, on new seeds with liars and mutated messages | 2,500 seeds with 1,642,367 blocks; workloads on 2, 40, 70 and 200 ledgers |
+| The same | Two old and two new replicas per ledger, an old and a new client, baskets, merges, three issuers per hot receipt, and restarts on the other version's data | 156,780 saved orders |
+| Backpressure, a faulty ledger's quota, history pages | Reading only | |
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `withheld_statement` drops one statement instead of blocking the channel, and `silent_source` has the blocked channel. | The original was wrong: its 3 s rule fails `TestCensoringLeaderCausesNoDispute`, `issuer_restart` and `slow_channel`. The replacements are as exact: a delay of 4.5 s fails, and so do timeouts of 54 s and 66 s. But the new liar answers probes, so **the promise stays weaker** for a silent one. Of the simulator's tests against false disputes, only `source_restart` needs more than 12 s. |
+| `backlogged_issuer` blocks the probe. | **Weaker**: it passes without the backlog rule. `TestLiarPostponesDisputeUpToTimeout` and the new `backlog_restarts_silence_timeout` do not. |
+| `no_dominant_sender` has four small senders instead of one large one. | The old input is a flood by two ledgers, so its result had to change. The new one is stricter: it fails with a threshold of 70%. |
+| Planted bugs of the fast path are now in the common handlers. | As strict: all 17 have a counterpart, three are new, and all are caught. The first release's digests replace the second implementation as the reference, so new inputs have none. |
+| The other planted bugs have new patterns, and the key proof test has a start without the proof. | As strict: the same bugs, and the old assertion remains. |
+
+### As a new user
+
+At 35c6470, with empty module and build caches, all of these worked: `go run ./cmd/tessera demo` (51 s) and `go test ./...` (178 s) in a clone;
+every command of the tutorial; `demo` from a linux/amd64 release archive and from `go install` with a local git URL; and `examples/transfer` as a separate module.
+
 ## Left as limits
 
 A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
