@@ -38,6 +38,7 @@ few runs give the direction of a gain, not its size.
 | Recycled files (lost) | 463 (75 s); 655; 1,008 | 150; 246; 365 | 469; 482; 493 | 21.0; 21.1; 21.4 |
 | Fewer snapshots (reverted) | 328 | 109 | 452 | 18.0 |
 | Fewer snapshots, and pauses | 150; 176; 213 | 37; 56; 74 | 460; 447; 451 | 18.0; 18.3; 18.4 |
+| **Pauses** | 332; 541; 193 | 123; 176; 69 | not measured | 16.1; 16.7; 16.3 |
 
 **Fewer snapshots** are in `experiments/snapshot-interval`. The interval is the state's size, up to 96 MiB of log, and only the
 largest state needs that limit to restart in 10 s. We tried 1.5 times the size, up to 256 MiB less a fifth of the size. We
@@ -72,6 +73,10 @@ In the system it cut discards from about 455 to 95 MiB/s, and the median second'
 But it did not remove the slow periods, it had no gain above the noise at 100,000/s, and the spare files take 5.5 GiB.
 
 ## What remains
+
+Two of three runs with pauses alone miss 250 ms. In both, most slow seconds were the first 8 to 11, and two of them exceeded 1 s.
+We did not sample the disk in those runs. Two earlier runs began with a slow period of the disk, so the set-up's writes may cause
+one. The next step is the longer snapshot interval behind a replicated version.
 
 A read waits for the commit of the replica's last vote, and so for a quorum's syncs. While the disk is slow even for the log
 alone, reads miss 50 ms. Not tried: compressing the log, which would save 40% of its bytes but precede every vote.
