@@ -69,3 +69,6 @@ generators' final reads checked the power loss. No history was recorded, and the
 The block interval and the snapshot schedule changed, and the last power-loss runs recorded no history. Two questions are therefore open
 again: does a power loss at the peak lose nothing, by the history checker too, and does p99 still hold across three sites? One
 copy of the 15 machines answers both.
+
+Both answers are yes; [docs/performance.md](../docs/performance.md) has the figures. The three cuts caused 29,523 retried refusals, nearly
+all for an unresponsive destination. The run across sites had no retry, and its worst second had p99 622 ms.

@@ -62,3 +62,8 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
   replica had just restarted on an old disk, so the key was never installed. It now uses the outcome's proof (`key-change.md`).
 - With a retention size of 32 KiB, an outcome can be pruned before the client has it. The client then takes the outcome from
   the observed blocks, because the checker needs one. A real client is told that the history is pruned.
+
+## The final large runs
+
+At `03dd559`, 100,000 seeds passed with all 72 counters reached, and so did 100,000 with dishonest ledgers. Each set ran as four processes
+of 25,000 seeds. At `7c51735`, 3,000 slow-link and 3,000 large-block seeds passed, and every planted simulator and consensus bug was caught.

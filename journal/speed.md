@@ -188,3 +188,10 @@ slices was 11% of that profile and a second decoding 3%. We removed most of both
 An endorsed label has the same graph at hop 500 as at hop 5. It grows only by its `removed` set, a bitmap without trailing zero bytes:
 1 byte for the 8 ledgers of the young receipts, and 5 for all 40. The promise to name every removed controller needs those 40 bits.
 A fixed-width bitmap would meet the 10% target by making young labels larger, so we left the miss.
+
+### Runs of the final code
+
+[docs/performance.md](../docs/performance.md) has two series. The first host was quiet for one run (100,000/s at p99 565 ms, with the longer
+snapshot interval that we then reverted) and busy from then on. We ended that series after the first leader kill, and repeated all of it on
+another host. Earlier, at `4800a58`, a host that took 10 to 12 cores gave unrelated p99 434 ms with the leader killed and 934 ms with a ledger
+down, and a restart of 10.2 s. On that host the taint demo's unrelated p99 was 1,166 ms over the whole run, and 396 ms after the lie.
