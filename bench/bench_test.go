@@ -6,12 +6,12 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
 func TestPeerReachesExpectedState(t *testing.T) {
 	workload, err := generatePlan(filepath.Join(t.TempDir(), "trace.jsonl"),
-		trace.Workload{LedgerCount: 2, ReceiptCount: 20_000, Rate: 300, Seconds: 3, Seed: 1})
+		workload.Parameters{LedgerCount: 2, ReceiptCount: 20_000, Rate: 300, Seconds: 3, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func TestEachCriterionCanFailATrial(t *testing.T) {
 		result := report{FinalDigest: "digest"}
 		result.Seconds = []secondFigures{{0, 500}, {1, 1000}, {2, 500}}
 		modify(&result)
-		if err := result.checkCriteria(trace.Workload{Rate: 1000, Seconds: 2}, "digest"); (err == nil) != (name == "none") {
+		if err := result.checkCriteria(workload.Parameters{Rate: 1000, Seconds: 2}, "digest"); (err == nil) != (name == "none") {
 			t.Errorf("modification %s: error is %v", name, err)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/loadgen"
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
 const (
@@ -59,7 +59,7 @@ func (r *report) computeFinalRate(secondCount int) float64 {
 }
 
 // checkCriteria returns why a trial does not count, or nil.
-func (r *report) checkCriteria(workload trace.Workload, expectedDigest string) error {
+func (r *report) checkCriteria(workload workload.Parameters, expectedDigest string) error {
 	switch {
 	case r.FailedOperations > 0:
 		return fmt.Errorf("%d operations failed or did not finish", r.FailedOperations)
@@ -74,7 +74,7 @@ func (r *report) checkCriteria(workload trace.Workload, expectedDigest string) e
 }
 
 type comparison struct {
-	workload      trace.Workload
+	workload      workload.Parameters
 	startRates    map[string]int
 	trialTimeout  time.Duration
 	peerArguments []string

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
 // holding says which ledger holds a receipt, and for which owner.
@@ -40,12 +40,12 @@ type plan struct {
 	operations   []operation
 }
 
-func generatePlan(path string, workload trace.Workload) (*plan, error) {
+func generatePlan(path string, workload workload.Parameters) (*plan, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(trace.Generate(file, workload), file.Close()); err != nil {
+	if err := errors.Join(workload.Generate(file, workload), file.Close()); err != nil {
 		return nil, err
 	}
 	return loadPlan(path)
@@ -58,25 +58,25 @@ func loadPlan(path string) (*plan, error) {
 	}
 	defer file.Close()
 	p := &plan{owners: map[int64]bool{}, finalState: map[int64]holding{}}
-	reader, lastOperations := trace.NewReader(file), map[int64]int{}
+	reader, lastOperations := workload.NewReader(file), map[int64]int{}
 	for {
-		var line trace.Operation
+		var line workload.Operation
 		if err := reader.ReadOperation(&line); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
 		if err := p.addLine(&line, lastOperations); err != nil {
-			return nil, fmt.Errorf("%w: line %d: %w", trace.ErrInvalidTrace, line.LineNumber, err)
+			return nil, fmt.Errorf("%w: line %d: %w", workload.ErrInvalidTrace, line.LineNumber, err)
 		}
 	}
 	if len(p.operations) == 0 {
-		return nil, fmt.Errorf("%w: %s has no timed operation", trace.ErrInvalidTrace, path)
+		return nil, fmt.Errorf("%w: %s has no timed operation", workload.ErrInvalidTrace, path)
 	}
 	return p, nil
 }
 
-func (p *plan) addLine(line *trace.Operation, lastOperations map[int64]int) error {
+func (p *plan) addLine(line *workload.Operation, lastOperations map[int64]int) error {
 	if line.IsTimed() && len(p.operations) == 0 {
 		p.initialState = maps.Clone(p.finalState)
 	} else if !line.IsTimed() && len(p.operations) > 0 {
@@ -89,7 +89,7 @@ func (p *plan) addLine(line *trace.Operation, lastOperations map[int64]int) erro
 			return fmt.Errorf("receipt %d is not live", number)
 		}
 		next.inputs = append(next.inputs, input)
-		if line.Type != trace.Read {
+		if line.Type != workload.Read {
 			delete(p.finalState, number)
 		}
 	}
@@ -112,18 +112,18 @@ func (p *plan) addLine(line *trace.Operation, lastOperations map[int64]int) erro
 	return nil
 }
 
-func computeOutputs(line *trace.Operation, inputs []holding) (outputs []holding) {
-	if line.Type == trace.Issue {
+func computeOutputs(line *workload.Operation, inputs []holding) (outputs []holding) {
+	if line.Type == workload.Issue {
 		return []holding{{receipt: line.Receipt, owner: line.Owner, ledger: line.Ledger}}
 	}
 	output, numbers := inputs[0], line.AppendCreated(nil)
-	if line.Type == trace.Transfer {
+	if line.Type == workload.Transfer {
 		numbers = line.Receipts
 	}
-	if line.ToLedger != trace.Absent {
+	if line.ToLedger != workload.Absent {
 		output.ledger = line.ToLedger
 	}
-	if line.ToOwner != trace.Absent {
+	if line.ToOwner != workload.Absent {
 		output.owner = line.ToOwner
 	}
 	for _, output.receipt = range numbers {

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/loadgen"
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
 const (
@@ -85,7 +85,7 @@ func (r *replayer) maybeStartOperation(index int) {
 	}
 	state.startedAt = max(state.startedAt, next.scheduledAt)
 	r.maxLag = max(r.maxLag, time.Since(r.startTime)-next.scheduledAt)
-	if next.kind != trace.Read {
+	if next.kind != workload.Read {
 		r.unsigned <- index
 		return
 	}
@@ -103,7 +103,7 @@ func (o *operation) crossesLedgers() bool {
 
 func (r *replayer) submitOperation(index int) {
 	switch next := &r.operations[index]; {
-	case next.kind == trace.Issue:
+	case next.kind == workload.Issue:
 		r.submitTransactions(index, kindReceive)
 	case next.crossesLedgers():
 		r.submitTransactions(index, kindSend)
@@ -161,7 +161,7 @@ func (r *replayer) finishOperation(index int) {
 	finished, now := &r.operations[index], time.Since(r.startTime)
 	r.finishedCount++
 	r.lastFinishedAt = now
-	if finished.kind == trace.Transfer && finished.crossesLedgers() {
+	if finished.kind == workload.Transfer && finished.crossesLedgers() {
 		r.latencies = append(r.latencies, now-r.progress[index].startedAt)
 		for len(r.seconds) <= int(now/time.Second) {
 			r.seconds = append(r.seconds, secondFigures{Second: len(r.seconds)})

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -36,7 +36,7 @@ func (n *fakeNetwork) setAccusationScript(signer Signer, isAccused *atomic.Bool)
 			return nil
 		},
 		query: func(proof.ReplicaID, *api.Query) []byte {
-			return encodeQuery(auditfeed.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
+			return encodeQuery(auditquery.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
 		},
 		read: func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView { return n.newView(id, 0, sourceLedger) },
 	})

@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/planted"
+	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 )
 
 func TestPlantedBugs(t *testing.T) {

@@ -3,8 +3,8 @@ package client
 import (
 	"crypto/ed25519"
 
-	"github.com/tevora-clearing/tessera/internal/identity"
-	"github.com/tevora-clearing/tessera/internal/signature"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -69,7 +69,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, suspects label.Set) (proven label.Set, err error) {
 	var claimed label.Set
 	var answered replicaSet
-	err = c.collectAnswers(ctx, ledger, auditfeed.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, auditquery.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
 		var faulty label.Set
 		if err := json.Unmarshal(answer, &faulty); err != nil {
 			return err
@@ -99,8 +99,8 @@ func (c *Client) verifyClaims(ctx context.Context, ledger label.LedgerID, claime
 // FetchAccusation returns the verified evidence or declaration that ledger holds
 // against accused, and one replica's claim of when ledger committed it.
 func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.LedgerID) (accusation proof.Accusation, committedAt receipt.Timestamp, err error) {
-	err = c.Query(ctx, ledger, auditfeed.QueryFault, encodeQuery(accused), func(answer []byte) error {
-		var fault auditfeed.Fault
+	err = c.Query(ctx, ledger, auditquery.QueryFault, encodeQuery(accused), func(answer []byte) error {
+		var fault auditquery.Fault
 		if err := json.Unmarshal(answer, &fault); err != nil {
 			return err
 		}

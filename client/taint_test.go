@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -39,10 +39,10 @@ func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
 						return encodeQuery(label.Set{})
 					case replica.Ledger != test.witness:
 						return nil
-					case query.Kind == auditfeed.QueryFaults:
+					case query.Kind == auditquery.QueryFaults:
 						return encodeQuery(label.NewSet(test.controller))
 					}
-					return encodeQuery(auditfeed.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
+					return encodeQuery(auditquery.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
 				},
 				read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
 					if replica.Ledger != test.controller {

@@ -3,7 +3,7 @@ package message
 import (
 	"encoding/binary"
 
-	"github.com/tevora-clearing/tessera/internal/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

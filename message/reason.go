@@ -3,7 +3,7 @@ package message
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
 // Reason says why a ledger rejected a request or refused an order.

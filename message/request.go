@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )

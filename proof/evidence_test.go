@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/prooftest"
-	"github.com/tevora-clearing/tessera/internal/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )

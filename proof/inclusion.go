@@ -3,7 +3,7 @@ package proof
 import (
 	"sync"
 
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"

@@ -3,7 +3,7 @@ package proof
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
 // Links extend a header back to its ancestors. Without links, a header gives

@@ -3,9 +3,9 @@ package receipt
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/hashing"
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/label"
 )
 

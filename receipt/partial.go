@@ -3,8 +3,8 @@ package receipt
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 )
 
 // PartialOrder is an order's header and some of its items, with the Merkle

@@ -1,9 +1,9 @@
 package receipt
 
 import (
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/hashing"
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 )
 
 // TransferDigests are the hashes of an order with a single transfer.

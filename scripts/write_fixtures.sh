@@ -9,13 +9,13 @@ work_directory=$(mktemp -d)
 binary=$work_directory/tessera
 if (($# > 1)); then cp "$2" "$binary"; fi
 cd "$(dirname "$0")/.."
-output_directory=$PWD/internal/e2e/testdata/releases/$name
+output_directory=$PWD/internal/testkit/e2e/testdata/releases/$name
 run_tessera() { "$binary" --dir "$work_directory/profile" "$@"; }
 trap 'run_tessera devnet down >/dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
 
 # Only the simulator's thresholds give a small directory a snapshot and closed segments.
 # It fails if NAME exists, so that no fixture is replaced.
-go test ./internal/sim -run 'TestDataDirectoryFixtures$' -add-data-fixture "$name"
+go test ./internal/testkit/sim -run 'TestDataDirectoryFixtures$' -add-data-fixture "$name"
 
 if (($# == 1)); then go build -o "$binary" ./cmd/tessera; fi
 run_tessera devnet up --ledgers 3 --endorse manual --detach

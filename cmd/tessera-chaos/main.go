@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/tevora-clearing/tessera/internal/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 )
 
 func main() {

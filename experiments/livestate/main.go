@@ -1,4 +1,4 @@
-// Command livestate compares live state in internal/table with live state in
+// Command livestate compares live state in internal/replica/table with live state in
 // Pebble. journal/live-state.md has the results.
 //
 //	go run ./experiments/livestate -backend pebble -receipts 500000

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
 type memoryBackend struct {

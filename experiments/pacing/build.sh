@@ -11,12 +11,12 @@ trap 'rm -r "$scratch"' EXIT
 build_variant() {
   sed -E "s/(\sBlockInterval: +)[0-9]+/\1$2/" internal/replica/options.go >"$scratch/options.go"
   sed -E "s/(intervalPerOverhead = )[0-9]+/\1$3/; s/\*p\.overhead/*(p.overhead-${5:-0}*time.Millisecond)/" internal/replica/pacing.go >"$scratch/pacing.go"
-  sed -E "s/(BusyHoldTime: +)[0-9]+/\1$4/; s/(\sHoldTime: +)[0-9]+/\1$(($4 / 4))/" internal/channel/options.go >"$scratch/channel.go"
+  sed -E "s/(BusyHoldTime: +)[0-9]+/\1$4/; s/(\sHoldTime: +)[0-9]+/\1$(($4 / 4))/" internal/replica/channel/options.go >"$scratch/channel.go"
   cat >"$scratch/overlay.json" <<JSON
 {"Replace": {
   "internal/replica/options.go": "$scratch/options.go",
   "internal/replica/pacing.go": "$scratch/pacing.go",
-  "internal/channel/options.go": "$scratch/channel.go"
+  "internal/replica/channel/options.go": "$scratch/channel.go"
 }}
 JSON
   go build -overlay "$scratch/overlay.json" -ldflags=-w -o "$output_directory/$1" ./cmd/tessera

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/auditor"
+	"github.com/tevora-clearing/tessera/internal/clients/auditor"
 	"github.com/tevora-clearing/tessera/proof"
 )
 

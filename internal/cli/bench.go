@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/loadgen"
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
 const maxTracePartCount = 256
@@ -24,27 +24,27 @@ func newBenchCommand(env *environment) *cobra.Command {
 }
 
 func newBenchGenerateCommand(env *environment) *cobra.Command {
-	var workload trace.Workload
+	var parameters workload.Parameters
 	command := &cobra.Command{
 		Use:     "generate",
 		Short:   "Write the standard workload to standard output as a trace",
 		Example: "  tessera bench generate --ledgers 4 --receipts 100000 --rate 1000 --seconds 30 > trace.jsonl",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			if err := workload.Validate(); err != nil {
+			if err := parameters.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
-			return trace.Generate(env.stdout, workload)
+			return workload.Generate(env.stdout, parameters)
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&workload.LedgerCount, "ledgers", 40, "number of ledgers")
-	flags.IntVar(&workload.ReceiptCount, "receipts", 1_000_000, "number of receipts to issue")
-	flags.IntVar(&workload.Rate, "rate", 5000, "transfers per second")
-	flags.IntVar(&workload.Seconds, "seconds", 60, "duration of the timed part")
-	flags.IntVar(&workload.BasketSize, "basket-size", 1, "receipts per transfer")
-	flags.IntVar(&workload.IssuerCount, "issuers", 1, "issuers per hot receipt")
-	flags.Uint64Var(&workload.Seed, "seed", 1, "random seed")
+	flags.IntVar(&parameters.LedgerCount, "ledgers", 40, "number of ledgers")
+	flags.IntVar(&parameters.ReceiptCount, "receipts", 1_000_000, "number of receipts to issue")
+	flags.IntVar(&parameters.Rate, "rate", 5000, "transfers per second")
+	flags.IntVar(&parameters.Seconds, "seconds", 60, "duration of the timed part")
+	flags.IntVar(&parameters.BasketSize, "basket-size", 1, "receipts per transfer")
+	flags.IntVar(&parameters.IssuerCount, "issuers", 1, "issuers per hot receipt")
+	flags.Uint64Var(&parameters.Seed, "seed", 1, "random seed")
 	return command
 }
 
@@ -69,7 +69,7 @@ func newBenchSplitCommand(env *environment) *cobra.Command {
 			if files.err != nil {
 				return files.closeFiles(nil)
 			}
-			if err := files.closeFiles(trace.Partition(input, outputs)); err != nil {
+			if err := files.closeFiles(workload.Partition(input, outputs)); err != nil {
 				return err
 			}
 			return env.printResult(map[string]any{"traces": paths}, func(output io.Writer) {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/history"
-	"github.com/tevora-clearing/tessera/internal/loadgen"
-	"github.com/tevora-clearing/tessera/internal/offheap"
+	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 )
 
 // benchHeapHeadroom is how far the load generator's heap may grow between collections.
@@ -92,7 +92,7 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 		input = files.addFile(os.Open, run.tracePath)
 	}
 	if run.historyPath != "" {
-		options.History = history.NewWriter(files.createFile(run.historyPath))
+		options.History = calllog.NewWriter(files.createFile(run.historyPath))
 	}
 	if run.partialResultPath != "" {
 		options.PartialResult = files.createFile(run.partialResultPath)

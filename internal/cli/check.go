@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/checker"
+	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
 )
 
 func init() { registerCommand(newCheckCommand) }

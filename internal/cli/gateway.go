@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/gateway"
+	"github.com/tevora-clearing/tessera/internal/clients/gateway"
 )
 
 const (

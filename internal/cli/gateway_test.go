@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/identity"
 )
 
 func requireNoError(t *testing.T, err error) {

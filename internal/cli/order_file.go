@@ -16,9 +16,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/display"
-	"github.com/tevora-clearing/tessera/internal/durable"
-	"github.com/tevora-clearing/tessera/internal/wallet"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/display"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 )
 
 // printOutcome prints outcome and returns the error that selects its exit code.

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/server"
+	"github.com/tevora-clearing/tessera/internal/replica/server"
 )
 
 func init() { registerCommand(newReplicaCommand) }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/rebuild"
-	"github.com/tevora-clearing/tessera/internal/server"
-	"github.com/tevora-clearing/tessera/internal/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
+	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 )
 
 func init() {

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tevora-clearing/tessera/internal/identity"
-	"github.com/tevora-clearing/tessera/internal/server"
-	"github.com/tevora-clearing/tessera/internal/signature"
-	"github.com/tevora-clearing/tessera/internal/storage"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"

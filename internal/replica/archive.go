@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -14,7 +14,7 @@ import (
 // classifyArchiveError returns the code for a failed read. An auditor skips pruned
 // blocks for good, but retries after damage or an I/O error.
 func classifyArchiveError(err error) api.ErrorCode {
-	if errors.Is(err, archive.ErrPruned) {
+	if errors.Is(err, storagetypes.ErrPruned) {
 		return api.ErrorCode_PRUNED
 	}
 	return api.ErrorCode_UNAVAILABLE

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/tevora-clearing/tessera/internal/gossip"
+	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"

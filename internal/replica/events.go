@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/proof"
 )
 

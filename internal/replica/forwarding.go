@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/codec"
-	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 )
 
 // Forwarded requests share a connection with the follower's prepares and votes.

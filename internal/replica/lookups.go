@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -118,7 +118,7 @@ func (r *Replica) finishHeightLookup(lookup heightLookup) {
 		return
 	}
 	for _, w := range lookup.watches {
-		if errors.Is(lookup.err, archive.ErrPruned) {
+		if errors.Is(lookup.err, storagetypes.ErrPruned) {
 			r.respondWithNotFound(w, searchResult{})
 		} else {
 			r.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/channel"
-	"github.com/tevora-clearing/tessera/internal/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 )
 
 // Options holds a replica's timers and limits. Start from DefaultOptions.

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/proof"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/ledger"
-	"github.com/tevora-clearing/tessera/internal/prooftest"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )

@@ -6,7 +6,7 @@ import (
 	"math/big"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -18,11 +18,11 @@ import (
 const maxDecisionBlocks = 1 << 16
 
 func init() {
-	registerQuery(auditfeed.QueryFaults, func(r *Replica, q query) { r.respondWithJSON(q, r.detection.faulty) })
-	registerStateQuery(auditfeed.QueryFault, (*Replica).handleFaultQuery)
-	registerStateQuery(auditfeed.QueryTotals, (*Replica).handleTotalsQuery)
-	registerQuery(auditfeed.QueryDecisions, (*Replica).handleDecisionsQuery)
-	registerQuery(auditfeed.QuerySettlements, (*Replica).handleSettlementsQuery)
+	registerQuery(auditquery.QueryFaults, func(r *Replica, q query) { r.respondWithJSON(q, r.detection.faulty) })
+	registerStateQuery(auditquery.QueryFault, (*Replica).handleFaultQuery)
+	registerStateQuery(auditquery.QueryTotals, (*Replica).handleTotalsQuery)
+	registerQuery(auditquery.QueryDecisions, (*Replica).handleDecisionsQuery)
+	registerQuery(auditquery.QuerySettlements, (*Replica).handleSettlementsQuery)
 }
 
 func (r *Replica) handleFaultQuery(q query) {
@@ -31,7 +31,7 @@ func (r *Replica) handleFaultQuery(q query) {
 		return
 	}
 	if fault, found := r.ledger.FindFault(accused); found {
-		r.respondWithJSON(q, auditfeed.Fault{Kind: fault.Kind, Payload: fault.Payload, Time: fault.Time})
+		r.respondWithJSON(q, auditquery.Fault{Kind: fault.Kind, Payload: fault.Payload, Time: fault.Time})
 	} else {
 		r.respondWithError(q.replyAddress, api.ErrorCode_INVALID, fmt.Errorf("ledger %d has no evidence against ledger %d", r.config.ID.Ledger, accused))
 	}
@@ -41,7 +41,7 @@ func (r *Replica) handleTotalsQuery(q query) {
 	if !r.requireLedgerAccess(q) {
 		return
 	}
-	totals := auditfeed.Totals{Height: r.committed.Header.Height, Outstanding: map[string]*big.Int{}, PeerHeights: r.endpoint.ListPeerHeights()}
+	totals := auditquery.Totals{Height: r.committed.Header.Height, Outstanding: map[string]*big.Int{}, PeerHeights: r.endpoint.ListPeerHeights()}
 	for _, total := range r.ledger.ListIssuerTotals() {
 		totals.Outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
 	}
@@ -64,8 +64,8 @@ func (r *Replica) handleSettlementsQuery(q query) {
 		return
 	}
 	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
-		if len(orders) > auditfeed.MaxSettlementOrders {
-			return nil, api.ErrorCode_INVALID, fmt.Errorf("order count is %d, limit is %d", len(orders), auditfeed.MaxSettlementOrders)
+		if len(orders) > auditquery.MaxSettlementOrders {
+			return nil, api.ErrorCode_INVALID, fmt.Errorf("order count is %d, limit is %d", len(orders), auditquery.MaxSettlementOrders)
 		}
 		heights, err := findSettlementHeights(r.store, orders)
 		if err != nil {

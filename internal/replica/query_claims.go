@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
-	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -24,12 +24,12 @@ type claimCache struct {
 	blocks     [][]byte
 	lastHeight uint64
 	queriedAt  receipt.Timestamp
-	writer     auditfeed.ClaimWriter
+	writer     auditquery.ClaimWriter
 }
 
 func init() {
-	registerQuery(auditfeed.QueryClaims, (*Replica).handleClaimsQuery)
-	registerQuery(auditfeed.QueryEvents, (*Replica).handleAuditEventsQuery)
+	registerQuery(auditquery.QueryClaims, (*Replica).handleClaimsQuery)
+	registerQuery(auditquery.QueryEvents, (*Replica).handleAuditEventsQuery)
 }
 
 func (r *Replica) cacheClaims(height uint64, inputs *blockInputs) {
@@ -46,7 +46,7 @@ func (r *Replica) cacheClaims(height uint64, inputs *blockInputs) {
 }
 
 // encodeClaims reuses the memory of writer. batches holds every batch of deliveries, in order.
-func encodeClaims(writer *auditfeed.ClaimWriter, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) []byte {
+func encodeClaims(writer *auditquery.ClaimWriter, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) []byte {
 	writer.Block = writer.Block[:0]
 	for _, delivery := range deliveries {
 		for sequence := delivery.FirstSequence; sequence < delivery.EndSequence(); sequence, batches = sequence+1, batches[1:] {
@@ -67,19 +67,19 @@ func (r *Replica) readClaims(height uint64) ([]byte, error) {
 		}
 	}
 	r.ledger.PrepareBatches(batches)
-	return encodeClaims(new(auditfeed.ClaimWriter), deliveries, batches), err
+	return encodeClaims(new(auditquery.ClaimWriter), deliveries, batches), err
 }
 
 // parseHeightRange returns the committed part of the range in q, within one page.
-func (r *Replica) parseHeightRange(q query) (heights auditfeed.HeightRange, ok bool) {
+func (r *Replica) parseHeightRange(q query) (heights auditquery.HeightRange, ok bool) {
 	ok = r.requireLedgerAccess(q) && r.parseQuery(q, &heights)
 	heights.After = min(heights.After, r.committed.Header.Height)
-	heights.Through = max(heights.After, min(heights.Through, r.committed.Header.Height, heights.After+auditfeed.MaxPageBlocks))
+	heights.Through = max(heights.After, min(heights.Through, r.committed.Header.Height, heights.After+auditquery.MaxPageBlocks))
 	return heights, ok
 }
 
-func fillPage(page *auditfeed.Page, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) error {
-	for height, size := heights.After+1, 0; height <= heights.Through && size < auditfeed.PageBytes; height++ {
+func fillPage(page *auditquery.Page, heights auditquery.HeightRange, readItem func(height uint64) ([]byte, error)) error {
+	for height, size := heights.After+1, 0; height <= heights.Through && size < auditquery.PageBytes; height++ {
 		item, err := readItem(height)
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func fillPage(page *auditfeed.Page, heights auditfeed.HeightRange, readItem func
 	return nil
 }
 
-func (r *Replica) answerFromArchive(q query, page auditfeed.Page, heights auditfeed.HeightRange, readItem func(height uint64) ([]byte, error)) {
+func (r *Replica) answerFromArchive(q query, page auditquery.Page, heights auditquery.HeightRange, readItem func(height uint64) ([]byte, error)) {
 	r.answerInBackground(q, func() ([]byte, api.ErrorCode, error) {
 		err := fillPage(&page, heights, readItem)
 		return page.Encode(), classifyArchiveError(err), err
@@ -103,7 +103,7 @@ func (r *Replica) handleClaimsQuery(q query) {
 	}
 	cache := &r.detection.claims
 	cache.queriedAt = r.now
-	page := auditfeed.Page{Height: r.committed.Header.Height}
+	page := auditquery.Page{Height: r.committed.Header.Height}
 	beforeCache := cache.lastHeight - uint64(len(cache.blocks))
 	if heights.After < heights.Through && (heights.After < beforeCache || heights.Through > cache.lastHeight) {
 		r.answerFromArchive(q, page, heights, r.readClaims)
@@ -115,7 +115,7 @@ func (r *Replica) handleClaimsQuery(q query) {
 
 func (r *Replica) handleAuditEventsQuery(q query) {
 	if heights, ok := r.parseHeightRange(q); ok {
-		r.answerFromArchive(q, auditfeed.Page{Height: heights.Through}, heights, func(height uint64) ([]byte, error) {
+		r.answerFromArchive(q, auditquery.Page{Height: heights.Through}, heights, func(height uint64) ([]byte, error) {
 			_, events, err := r.store.ReadCommit(height)
 			return events, err
 		})

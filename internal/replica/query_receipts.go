@@ -1,21 +1,21 @@
 package replica
 
 import (
-	"github.com/tevora-clearing/tessera/internal/auditfeed"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/message"
 )
 
 // scanStepSize is the number of table slots between two checks of a page's size.
-const scanStepSize = auditfeed.ScanRangeSize / 128
+const scanStepSize = auditquery.ScanRangeSize / 128
 
-func init() { registerStateQuery(auditfeed.QueryReceipts, (*Replica).handleReceiptScanQuery) }
+func init() { registerStateQuery(auditquery.QueryReceipts, (*Replica).handleReceiptScanQuery) }
 
 func (r *Replica) handleReceiptScanQuery(q query) {
-	var scan auditfeed.ReceiptScan
+	var scan auditquery.ReceiptScan
 	if !r.requireLedgerAccess(q) || !r.parseQuery(q, &scan) {
 		return
 	}
-	page := auditfeed.Page{Height: r.committed.Header.Height, Cursor: scan.Cursor}
+	page := auditquery.Page{Height: r.committed.Header.Height, Cursor: scan.Cursor}
 	var buffer []byte
 	addView := func(view *message.ReceiptView) {
 		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
@@ -27,7 +27,7 @@ func (r *Replica) handleReceiptScanQuery(q query) {
 		start := page.Cursor
 		page.Cursor += scanStepSize - start%scanStepSize
 		page.IsLast = r.ledger.ScanReceiptRange(start, page.Cursor, addView)
-		isFull = page.Cursor%auditfeed.ScanRangeSize == 0 || len(buffer) >= auditfeed.PageBytes
+		isFull = page.Cursor%auditquery.ScanRangeSize == 0 || len(buffer) >= auditquery.PageBytes
 	}
 	r.respondToQuery(q, page.Encode())
 }

@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/consensus"
-	"github.com/tevora-clearing/tessera/internal/statesync"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
 // blockOverheadBytes charges each block for its certificate, its lock and the
@@ -41,11 +41,11 @@ func defaultSnapshotOptions() SnapshotOptions {
 type snapshotStore interface {
 	statesync.Store
 	// CreateSnapshot starts the snapshot of the state after entry, on any thread.
-	CreateSnapshot(entry archive.Entry, epochChain []byte) (archive.SnapshotWriter, error)
+	CreateSnapshot(entry storagetypes.Entry, epochChain []byte) (storagetypes.SnapshotWriter, error)
 	// DiscardSnapshot removes the latest snapshot.
 	DiscardSnapshot() error
 	// SkipToEntry durably commits entry and leaves a gap below it.
-	SkipToEntry(entry archive.Entry) error
+	SkipToEntry(entry storagetypes.Entry) error
 	// SetPruneLimit protects the blocks from height on, and from time on, from pruning.
 	SetPruneLimit(height uint64, time int64)
 	// Err returns the failure of an earlier write or task.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/statesync"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -25,7 +25,7 @@ func (r *Replica) loadSnapshot() error {
 	restorer := r.tables.NewRestorer()
 	defer restorer.Abort()
 	snapshot, err := r.restoreSnapshot(height, restorer)
-	if errors.Is(err, archive.ErrCorrupt) {
+	if errors.Is(err, storagetypes.ErrCorrupt) {
 		r.logger.Error("discarding a corrupt snapshot", "height", height, "error", err)
 		return r.store.DiscardSnapshot()
 	}
@@ -37,7 +37,7 @@ func (r *Replica) loadSnapshot() error {
 }
 
 // restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
-func (r *Replica) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *archive.Snapshot, err error) {
+func (r *Replica) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *storagetypes.Snapshot, err error) {
 	reader, err := r.store.OpenSnapshot(height)
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (r *Replica) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *a
 	return reader.Snapshot(), restorer.Finish()
 }
 
-func (r *Replica) installSnapshot(snapshot *archive.Snapshot, restorer *table.Restorer) (err error) {
+func (r *Replica) installSnapshot(snapshot *storagetypes.Snapshot, restorer *table.Restorer) (err error) {
 	if err := r.config.Keyring.AddEpochChain(snapshot.EpochChain); err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (r *Replica) maybeRestoreFetched() {
 	}
 	s.isRestoring = true
 	restorer := r.tables.NewRestorer()
-	var snapshot *archive.Snapshot
+	var snapshot *storagetypes.Snapshot
 	var err error
 	r.host.RunInBackground(func() { snapshot, err = r.restoreSnapshot(height, restorer) }, func(now receipt.Timestamp) {
 		defer restorer.Abort()
@@ -104,7 +104,7 @@ func (r *Replica) maybeRestoreFetched() {
 	})
 }
 
-func (r *Replica) continueFromSnapshot(snapshot *archive.Snapshot, restorer *table.Restorer) {
+func (r *Replica) continueFromSnapshot(snapshot *storagetypes.Snapshot, restorer *table.Restorer) {
 	r.core.RevertExecution()
 	if r.halt(r.installSnapshot(snapshot, restorer)); r.err != nil {
 		return

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/consensus"
-	"github.com/tevora-clearing/tessera/internal/ledger"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
 type unprunedStore struct{ Store }

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/consensus"
-	"github.com/tevora-clearing/tessera/internal/signature"
-	"github.com/tevora-clearing/tessera/internal/statesync"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -63,7 +63,7 @@ func (h transferHost) AddEpochChain(chain []byte) ([]byte, error) {
 	return h.config.Keyring.EncodeEpochChain(h.config.ID.Ledger), err
 }
 
-func (h transferHost) VerifyCertificates(entries []archive.Entry) error {
+func (h transferHost) VerifyCertificates(entries []storagetypes.Entry) error {
 	var items []signature.Item
 	for _, entry := range entries {
 		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)

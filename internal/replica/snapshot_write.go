@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -49,7 +49,7 @@ type snapshotWrite struct {
 	captured   *table.Snapshot
 	pullChunk  func() ([]byte, error, bool)
 	stopChunks func()
-	file       archive.SnapshotWriter
+	file       storagetypes.SnapshotWriter
 }
 
 func (r *Replica) startSnapshotWrite() *snapshotWrite {
@@ -147,7 +147,7 @@ func (r *Replica) finishSnapshotWrite(now receipt.Timestamp, err error) {
 	switch r.snapshots.write = nil; {
 	case err == nil:
 		r.logger.Info("wrote a snapshot", "height", w.height, "duration", now.Sub(w.startedAt), "paused_duration", w.pausedDuration)
-	case errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrPruned):
+	case errors.Is(err, storagetypes.ErrCorrupt) || errors.Is(err, storagetypes.ErrPruned):
 		r.logger.Warn("skipped a snapshot whose block is unreadable", "height", w.height, "error", err)
 	default:
 		r.halt(fmt.Errorf("write the snapshot at height %d: %w", w.height, err))

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/archive"
-	"github.com/tevora-clearing/tessera/internal/table"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -20,7 +20,7 @@ func (inlineTaskHost) RunInBackground(work func(), done func(receipt.Timestamp))
 }
 
 type countingSnapshotWriter struct {
-	archive.SnapshotWriter
+	storagetypes.SnapshotWriter
 	chunkCount  int
 	isCommitted bool
 }

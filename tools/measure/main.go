@@ -19,7 +19,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 )
 
 var (

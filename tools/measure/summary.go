@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 )
 
 // summary is the output of one run.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/chaos"
-	"github.com/tevora-clearing/tessera/internal/server"
+	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 )
 
 const (

@@ -18,11 +18,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/chaos"
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/cli"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/loadgen"
-	"github.com/tevora-clearing/tessera/internal/trace"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -30,7 +30,7 @@ const maxPrintedViolationsPerRule = 10
 
 type options struct {
 	network        devnet.Options
-	background     trace.Workload
+	background     workload.Parameters
 	workerCount    int
 	schedulePath   string
 	hasDoubleSpend bool
@@ -147,7 +147,7 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 
 func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, o options) ([]call, error) {
 	var background bytes.Buffer
-	if err := trace.Generate(&background, o.background); err != nil {
+	if err := workload.Generate(&background, o.background); err != nil {
 		return nil, err
 	}
 	finishFirstStart := func() error { return nil }

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/planted"
+	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 )
 
 func TestMain(m *testing.M) {
@@ -61,7 +61,7 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{
-			Name: "require_confirmed_is_ignored", File: "../../internal/ledger/settle.go",
+			Name: "require_confirmed_is_ignored", File: "../../internal/replica/ledger/settle.go",
 			Old: "Policies.RequireConfirmed", New: "Policies.ManualEndorsement",
 			TestArguments: outageArguments, ExpectedOutput: "violation of order_terms",
 		},
@@ -80,12 +80,12 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of fresh_read",
 		},
 		{
-			Name: "settlement_drops_input_labels", File: "../../internal/ledger/settlement_plan.go",
+			Name: "settlement_drops_input_labels", File: "../../internal/replica/ledger/settlement_plan.go",
 			Old: "if index > 0 {", New: "if index == 0 { joined.Reset() } else if false {",
 			TestArguments: arguments, ExpectedOutput: "violation of complete_label",
 		},
 		{
-			Name: "listing_ignores_events", File: "../../internal/listing/listing.go", Old: "\tl.readEvents(ctx)\n", New: "",
+			Name: "listing_ignores_events", File: "../../internal/clients/listing/listing.go", Old: "\tl.readEvents(ctx)\n", New: "",
 			TestArguments: arguments, ExpectedOutput: "violation of listing",
 		},
 		{
@@ -97,7 +97,7 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of feed",
 		},
 		{
-			Name: "gateway_ignores_idempotency_key", File: "../../internal/gateway/orders.go", Old: "len(keys) == 0", New: "len(keys) < 2",
+			Name: "gateway_ignores_idempotency_key", File: "../../internal/clients/gateway/orders.go", Old: "len(keys) == 0", New: "len(keys) < 2",
 			TestArguments: arguments, ExpectedOutput: "violation of idempotency",
 		},
 	})

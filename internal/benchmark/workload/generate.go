@@ -1,0 +1,307 @@
+package workload
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Parameters of the standard workload.
+const (
+	ownerCount           = 10_000
+	ledgerExponent       = 1.1
+	ownerExponent        = 1.2
+	hotReceiptDivisor    = 50 // 2% of the receipts are hot
+	hotOperationShare    = 0.75
+	transfersPerRead     = 2
+	transfersPerMerge    = 200
+	mergeInputCount      = 10
+	mergedHopCount       = 3
+	followUpMicroseconds = 500_000 // between the operations on a merged receipt
+	lotGrams             = 25_000_000
+	maxGeneratedCount    = 1 << 31
+)
+
+var kinds = [...]string{
+	`,"commodity":"copper","grade":"A"`, `,"commodity":"aluminium","grade":"P1020"`,
+	`,"commodity":"zinc","grade":"SHG"`, `,"commodity":"nickel","grade":"Class1"`,
+}
+
+// ErrInvalidWorkload matches the errors of Parameters.Validate.
+var ErrInvalidWorkload = errors.New("invalid workload")
+
+// Parameters sets the size of the standard workload.
+type Parameters struct {
+	LedgerCount int
+	// ReceiptCount is the number of issued receipts. If the merges consume more
+	// than half of them, the excess is issued in addition.
+	ReceiptCount int
+	// Rate is the number of transfers per second, without those of merged receipts.
+	Rate    int
+	Seconds int
+	Seed    uint64
+	// BasketSize, if above 1, is the number of receipts that each transfer moves.
+	BasketSize int
+	// IssuerCount, if above 1, makes each hot receipt a merge of that many issuers' receipts.
+	IssuerCount int
+}
+
+// Validate checks the ranges of w's fields.
+func (w Parameters) Validate() error {
+	switch {
+	case w.LedgerCount < 2 || w.LedgerCount > label.MaxLedgers:
+		return fmt.Errorf("%w: ledgers is %d, expected 2 to %d", ErrInvalidWorkload, w.LedgerCount, label.MaxLedgers)
+	case w.BasketSize < 0 || w.BasketSize > receipt.MaxInputs:
+		return fmt.Errorf("%w: basket size is %d, expected 1 to %d", ErrInvalidWorkload, w.BasketSize, receipt.MaxInputs)
+	case w.IssuerCount < 0 || w.IssuerCount >= w.LedgerCount:
+		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount-1)
+	case w.ReceiptCount < 4*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
+		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, 4*max(w.BasketSize, 1), maxGeneratedCount)
+	case w.Rate < 0 || w.Seconds < 0 || float64(w.Rate)*float64(w.Seconds) > maxGeneratedCount:
+		return fmt.Errorf("%w: rate is %d and seconds is %d, expected non-negative values with a product of at most %d",
+			ErrInvalidWorkload, w.Rate, w.Seconds, maxGeneratedCount)
+	}
+	return nil
+}
+
+// zipfDistribution holds the cumulative weights of the ranks.
+type zipfDistribution []float64
+
+func newZipfDistribution(count int, exponent float64) zipfDistribution {
+	cumulative, total := make(zipfDistribution, count), 0.0
+	for rank := range cumulative {
+		total += math.Pow(float64(rank+1), -exponent)
+		cumulative[rank] = total
+	}
+	return cumulative
+}
+
+func (z zipfDistribution) drawRank(random *rand.Rand) int {
+	return sort.SearchFloat64s(z, random.Float64()*z[len(z)-1])
+}
+
+// receiptPool lists the first receipt number of each basket by controller.
+type receiptPool [][]uint32
+
+// followUp is the next operation on a merged receipt.
+type followUp struct {
+	atMicroseconds int64
+	receipt        int
+	ledger         int
+	hopCount       int
+}
+
+type generator struct {
+	Parameters
+	output         *bufio.Writer
+	err            error
+	random         *rand.Rand
+	ledgers        zipfDistribution
+	owners         zipfDistribution
+	hot, cold      receiptPool
+	issuers        []int
+	nextMergeInput int
+	nextReceipt    int
+	followUps      []followUp // in time order, because all have the same delay
+}
+
+// Generate writes the standard workload to output. Equal workloads give equal traces.
+func Generate(output io.Writer, workload Parameters) error {
+	if err := workload.Validate(); err != nil {
+		return err
+	}
+	workload.BasketSize = max(workload.BasketSize, 1)
+	g := &generator{
+		Parameters: workload,
+		output:     bufio.NewWriterSize(output, 1<<18),
+		random:     rand.New(rand.NewPCG(workload.Seed, 0)),
+		ledgers:    newZipfDistribution(workload.LedgerCount, ledgerExponent),
+		owners:     newZipfDistribution(ownerCount, ownerExponent),
+		hot:        make(receiptPool, workload.LedgerCount),
+		cold:       make(receiptPool, workload.LedgerCount),
+	}
+	g.writeSetup()
+	g.writeTimedOperations()
+	return g.output.Flush()
+}
+
+func (g *generator) printf(format string, arguments ...any) {
+	_, g.err = fmt.Fprintf(g.output, format, arguments...)
+}
+
+// writeSetup numbers the hot receipts first, then the cold ones, and then the inputs of merges.
+func (g *generator) writeSetup() {
+	mergeCount := g.Rate * g.Seconds / transfersPerMerge
+	basketCount := (g.ReceiptCount - min(mergeCount*mergeInputCount, g.ReceiptCount/2)) / g.BasketSize
+	hotDestinations := make([]int, max(basketCount/hotReceiptDivisor, 1))
+	issuerCount := max(g.IssuerCount, 1)
+	for index := range hotDestinations {
+		hotDestinations[index] = g.drawLedgerExcept(g.writeIssues(g.BasketSize*issuerCount, issuerCount)...)
+	}
+	for index := len(hotDestinations); index < basketCount && g.err == nil; index++ {
+		first := uint32(g.nextReceipt)
+		issuer := g.writeIssues(g.BasketSize, 1)[0]
+		g.cold[issuer] = append(g.cold[issuer], first)
+	}
+	g.nextMergeInput = g.nextReceipt
+	for range mergeCount {
+		g.writeIssues(mergeInputCount, min(mergeInputCount, g.LedgerCount))
+	}
+	for index, destination := range hotDestinations {
+		first := index * g.BasketSize
+		if issuerCount == 1 {
+			g.writeTransfer(Absent, first, g.BasketSize, destination)
+		} else {
+			for offset := range g.BasketSize {
+				g.writeMerge(Absent, (first+offset)*issuerCount, issuerCount, destination)
+			}
+			first = g.nextReceipt - g.BasketSize
+		}
+		g.hot[destination] = append(g.hot[destination], uint32(first))
+	}
+}
+
+// writeIssues deals count receipts of one owner and kind to issuerCount distinct
+// issuers. The returned issuers are valid until the next call.
+func (g *generator) writeIssues(count, issuerCount int) []int {
+	for g.issuers = g.issuers[:0]; len(g.issuers) < issuerCount; {
+		g.issuers = append(g.issuers, g.drawLedgerExcept(g.issuers...))
+	}
+	owner, kind := g.owners.drawRank(g.random), kinds[g.random.IntN(len(kinds))]
+	for index := range count {
+		// Most lines are issues, and fmt is several times slower.
+		line := appendField(g.output.AvailableBuffer(), `{"op":"issue","receipt":`, g.nextReceipt)
+		line = appendField(appendField(line, `,"ledger":`, g.issuers[index%issuerCount]), `,"owner":`, owner)
+		line = appendField(append(line, kind...), `,"quantity_g":`, lotGrams)
+		_, g.err = g.output.Write(append(line, "}\n"...))
+		g.nextReceipt++
+	}
+	return g.issuers
+}
+
+func appendField(line []byte, prefix string, value int) []byte {
+	return strconv.AppendInt(append(line, prefix...), int64(value), 10)
+}
+
+// writeOrder writes a transfer or merge of count consecutive receipts, whose last field is lastField.
+func (g *generator) writeOrder(now int64, operationType string, first, count, destination int, lastField string, lastValue int) {
+	line := append(g.output.AvailableBuffer(), '{')
+	if now != Absent {
+		line = append(appendField(line, `"at_us":`, int(now)), ',')
+	}
+	line = fmt.Appendf(line, `"op":"%s","receipts":[%d`, operationType, first)
+	for offset := 1; offset < count; offset++ {
+		line = appendField(line, ",", first+offset)
+	}
+	_, g.err = g.output.Write(fmt.Appendf(line, `],"to_ledger":%d,"%s":%d}`+"\n", destination, lastField, lastValue))
+}
+
+func (g *generator) writeTransfer(now int64, first, count, destination int) {
+	g.writeOrder(now, Transfer, first, count, destination, "to_owner", g.owners.drawRank(g.random))
+}
+
+func (g *generator) writeMerge(now int64, first, count, destination int) {
+	g.writeOrder(now, Merge, first, count, destination, "output", g.nextReceipt)
+	g.nextReceipt++
+}
+
+// writeTimedOperations draws the times within each second uniformly, which is a
+// Poisson process conditioned on the exact rate.
+func (g *generator) writeTimedOperations() {
+	offsets := make([]int64, g.Rate)
+	transferCount := 0
+	for second := 0; second < g.Seconds && g.err == nil; second++ {
+		for index := range offsets {
+			offsets[index] = g.random.Int64N(1e6)
+		}
+		slices.Sort(offsets)
+		for _, offset := range offsets {
+			now := int64(second)*1e6 + offset
+			g.writeFollowUps(now)
+			g.writePooledTransfer(now)
+			if transferCount++; transferCount%transfersPerRead == 0 {
+				g.writeRead(now)
+			}
+			if transferCount%transfersPerMerge == 0 {
+				g.writeTimedMerge(now)
+			}
+		}
+	}
+}
+
+func (g *generator) drawLedgerExcept(excluded ...int) int {
+	for {
+		if ledger := g.ledgers.drawRank(g.random); !slices.Contains(excluded, ledger) {
+			return ledger
+		}
+	}
+}
+
+// drawMove redraws both ledgers when they are equal. The flow between two
+// ledgers is then symmetric, so that no ledger's pool drains during a run.
+func (g *generator) drawMove() (pool receiptPool, source, index, destination int) {
+	if pool = g.cold; g.random.Float64() < hotOperationShare {
+		pool = g.hot
+	}
+	for source == destination || len(pool[source]) == 0 {
+		source, destination = g.ledgers.drawRank(g.random), g.ledgers.drawRank(g.random)
+	}
+	return pool, source, g.random.IntN(len(pool[source])), destination
+}
+
+func (g *generator) writePooledTransfer(now int64) {
+	pool, source, index, destination := g.drawMove()
+	number, lastIndex := pool[source][index], len(pool[source])-1
+	pool[source][index] = pool[source][lastIndex]
+	pool[source] = pool[source][:lastIndex]
+	pool[destination] = append(pool[destination], number)
+	g.writeTransfer(now, int(number), g.BasketSize, destination)
+}
+
+func (g *generator) writeRead(now int64) {
+	pool, source, index, _ := g.drawMove()
+	g.printf(`{"at_us":%d,"op":"read","receipt":%d}`+"\n", now, pool[source][index])
+}
+
+func (g *generator) writeTimedMerge(now int64) {
+	destination := g.ledgers.drawRank(g.random)
+	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: destination})
+	g.writeMerge(now, g.nextMergeInput, mergeInputCount, destination)
+	g.nextMergeInput += mergeInputCount
+}
+
+func (g *generator) writeFollowUps(now int64) {
+	for len(g.followUps) > 0 && g.followUps[0].atMicroseconds <= now {
+		next := g.followUps[0]
+		g.followUps = g.followUps[1:]
+		if next.hopCount == mergedHopCount {
+			g.writeSplit(next.atMicroseconds, next.receipt)
+			continue
+		}
+		next.ledger = g.drawLedgerExcept(next.ledger)
+		g.writeTransfer(next.atMicroseconds, next.receipt, 1, next.ledger)
+		next.hopCount++
+		next.atMicroseconds += followUpMicroseconds
+		g.followUps = append(g.followUps, next)
+	}
+}
+
+func (g *generator) writeSplit(now int64, number int) {
+	g.printf(`{"at_us":%d,"op":"split","receipt":%d,"outputs":`, now, number)
+	separator := '['
+	for range mergeInputCount {
+		g.printf(`%c{"receipt":%d,"quantity_g":%d}`, separator, g.nextReceipt, lotGrams)
+		separator = ','
+		g.nextReceipt++
+	}
+	g.printf("]}\n")
+}

@@ -1,0 +1,79 @@
+package workload
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Partition distributes the lines of input over outputs so that each output is
+// a valid trace: receipts that ever share an operation go to the same output.
+// It reads input twice.
+func Partition(input io.ReadSeeker, outputs []io.Writer) error {
+	components := disjointSets{}
+	err := scanOperations(input, func(numbers []int64, _ []byte) error {
+		for _, number := range numbers[1:] {
+			components.uniteSets(numbers[0], number)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	writers := make([]*bufio.Writer, len(outputs))
+	for index, output := range outputs {
+		writers[index] = bufio.NewWriterSize(output, 1<<18)
+	}
+	err = scanOperations(input, func(numbers []int64, line []byte) error {
+		// Multiplicative hashing, because the roots of merge groups share a stride.
+		hash := uint64(components.findRoot(numbers[0])) * 0x9e3779b97f4a7c15 >> 32
+		_, err := fmt.Fprintf(writers[hash%uint64(len(writers))], "%s\n", line)
+		return err
+	})
+	for _, writer := range writers {
+		err = errors.Join(err, writer.Flush())
+	}
+	return err
+}
+
+// scanOperations calls visit with the receipt numbers and the text of each line.
+func scanOperations(input io.ReadSeeker, visit func(numbers []int64, line []byte) error) error {
+	if _, err := input.Seek(0, io.SeekStart); err != nil {
+		return fmt.Errorf("rewind trace: %w", err)
+	}
+	reader := NewReader(input)
+	var operation Operation
+	var numbers []int64
+	for {
+		if err := reader.ReadOperation(&operation); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		numbers = operation.AppendCreated(operation.AppendInputs(numbers[:0]))
+		if err := visit(numbers, reader.scanner.Bytes()); err != nil {
+			return err
+		}
+	}
+}
+
+// disjointSets maps each non-root element to its parent.
+type disjointSets map[int64]int64
+
+func (d disjointSets) findRoot(element int64) int64 {
+	root := element
+	for parent, found := d[root]; found; parent, found = d[root] {
+		root = parent
+	}
+	for element != root {
+		element, d[element] = d[element], root
+	}
+	return root
+}
+
+func (d disjointSets) uniteSets(first, second int64) {
+	if first, second = d.findRoot(first), d.findRoot(second); first != second {
+		d[second] = first
+	}
+}

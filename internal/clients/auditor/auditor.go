@@ -1,0 +1,170 @@
+// Package auditor follows the statements that every ledger receives, and submits
+// evidence of the contradictions that no single honest issuer sees, such as an
+// issuer that spends its own receipt twice. Nobody has to trust it: ledgers
+// verify its evidence like any other.
+package auditor
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// maxQueuedSuspects bounds the claims of one author that wait for an investigation.
+	maxQueuedSuspects = 64
+	// manifestInterval is the period at which the auditor looks for admitted ledgers.
+	manifestInterval = 5 * time.Second
+)
+
+// Options configures an auditor.
+type Options struct {
+	// FirstReplica is the first of the two replicas of each ledger to follow.
+	FirstReplica uint8
+	// HistoryBlocks bounds the blocks before its start that the auditor reads of each ledger.
+	HistoryBlocks uint64
+	// MaxReceipts bounds the receipts whose exported versions and locations are
+	// remembered. At least the MaxReceipts/2 most recent ones stay.
+	MaxReceipts int
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 40_000_000} }
+
+type auditor struct {
+	client    *client.Client
+	options   Options
+	logger    *slog.Logger
+	tracker   *tracker
+	submitter *submitter
+	locations *locationTable
+	alarms    *alarmSet
+	// scanBudgetMutex serializes the delays of the scanners.
+	scanBudgetMutex sync.Mutex
+	// reportedEvictionCount is the value of evictedCount.
+	reportedEvictionCount uint64
+	// suspects has one queue per author, so that one ledger's flood hides no other's conflict.
+	// Those of the backfill wait in oldSuspects until that queue is empty.
+	// conflicts precedes both, and holds the claims of class claimConflicting.
+	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditquery.Claim
+	hasOverflowed                    [label.MaxLedgers]atomic.Bool
+	// refusingCount is the number of ledgers that currently refuse the certificate.
+	refusingCount atomic.Int64
+
+	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
+
+	scanPassCount      *prometheus.CounterVec
+	backfillBlockCount prometheus.Gauge
+}
+
+func newAuditor(connection *client.Client, options Options, logger *slog.Logger, factory promauto.Factory) *auditor {
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	submitToAll := func(ctx context.Context, accusation proof.Accusation) (incident.Submission, error) {
+		return incident.SubmitAccusation(ctx, connection, accusation)
+	}
+	a := &auditor{
+		client: connection, options: options, logger: logger, tracker: newTracker(options.MaxReceipts),
+		submitter: &submitter{submitToAll: submitToAll, logger: logger},
+		locations: newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
+		claimCount:    newCounter("claims_total", "Exports and order outcomes checked."),
+		suspectCount:  newCounter("suspects_total", "Claims that may conflict with an earlier one."),
+		droppedCount:  newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
+		evidenceCount: newCounter("evidence_total", "Ledgers proven dishonest."),
+		alarmCount:    newCounter("alarms_total", "Receipts found live twice without evidence."),
+		evictedCount:  newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
+		scanPassCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "scan_passes_total", Help: "Complete scans of the ledger's live receipts.",
+		}, []string{"ledger"}),
+		backfillBlockCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "backfill_blocks", Help: "Blocks from before the start of the auditor that it has not checked yet.",
+		}),
+	}
+	for author := range a.suspects {
+		a.conflicts[author] = make(chan auditquery.Claim, maxQueuedSuspects)
+		a.suspects[author] = make(chan auditquery.Claim, maxQueuedSuspects)
+		a.oldSuspects[author] = make(chan auditquery.Claim, maxQueuedSuspects)
+	}
+	return a
+}
+
+// Run audits the network of connection, whose certificate must have the auditor
+// role, until ctx ends. It returns early only if the replicas refuse that certificate.
+func Run(ctx context.Context, connection *client.Client, options Options, logger *slog.Logger, registry prometheus.Registerer) error {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tessera_auditor_", registry))
+	a := newAuditor(connection, options, logger, factory)
+	running, stop := context.WithCancelCause(ctx)
+	defer a.submitter.submissions.Wait()
+	defer stop(nil)
+	var group sync.WaitGroup
+	for ledgerCount := 0; running.Err() == nil; sleepFor(running, manifestInterval) {
+		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
+			f := newFollower(a, label.LedgerID(ledgerCount), factory)
+			group.Go(func() { stop(f.followLedger(running)) })
+			group.Go(func() { a.investigateAuthor(running, f.ledger) })
+			group.Go(func() { newScanner(a, f.ledger).scanLedger(running) })
+		}
+		a.reportEvictions()
+	}
+	if group.Wait(); ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (a *auditor) reportEvictions() {
+	totalCount := a.tracker.countEvictedReceipts() + a.locations.countEvictedReceipts()
+	if newCount := totalCount - a.reportedEvictionCount; newCount > 0 {
+		a.reportedEvictionCount = totalCount
+		a.evictedCount.Add(float64(newCount))
+		a.logger.Warn("evicted receipts, whose second export can go undetected; raise --max-receipts",
+			"evicted_count", newCount, "max_receipts", a.options.MaxReceipts)
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) {
+	addBlock, queues := a.tracker.addBlock, &a.suspects
+	if isOld {
+		addBlock, queues = a.tracker.addOldBlock, &a.oldSuspects
+	}
+	claimCount, suspects, err := addBlock(receiver, block)
+	if err != nil {
+		a.logger.Error("two replicas sent the same malformed claims", "ledger", receiver, "height", height, "error", err)
+	}
+	a.claimCount.Add(float64(claimCount))
+	a.suspectCount.Add(float64(len(suspects)))
+	for _, suspect := range suspects {
+		queue := queues[suspect.Author]
+		if suspect.class == claimConflicting {
+			queue = a.conflicts[suspect.Author]
+		}
+		select {
+		case queue <- suspect.Claim:
+		default:
+			a.droppedCount.Inc()
+			if !a.hasOverflowed[suspect.Author].Swap(true) {
+				a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", suspect.Author, "limit", maxQueuedSuspects)
+			}
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package auditor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// backfillDelayFactor times the duration of a query separates it from the next,
+	// so a replica reads its archive for an auditor at most 5% of the time.
+	backfillDelayFactor = 19
+	// A query takes fewer blocks after one that exceeded either of these.
+	backfillQueryDuration = 500 * time.Millisecond
+	backfillQueryBytes    = auditquery.PageBytes / 4
+)
+
+// backfill audits the archived blocks that precede the auditor's start, newest first.
+type backfill struct {
+	*auditor
+	ledger       label.LedgerID
+	firstReplica uint8
+	remaining    auditquery.HeightRange
+	// queryBlockCount is the size of the next query.
+	queryBlockCount uint64
+	// prunedPairCount is the number of successive pairs of replicas that lacked the next block.
+	prunedPairCount int
+}
+
+func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
+	return &backfill{
+		auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, queryBlockCount: 1,
+		remaining: auditquery.HeightRange{After: height - min(height, a.options.HistoryBlocks), Through: height},
+	}
+}
+
+func (b *backfill) countRemainingBlocks() uint64 { return b.remaining.Through - b.remaining.After }
+
+func (b *backfill) getNextRange() auditquery.HeightRange {
+	return auditquery.HeightRange{After: b.remaining.Through - min(b.queryBlockCount, b.countRemainingBlocks()), Through: b.remaining.Through}
+}
+
+func (b *backfill) readArchive(ctx context.Context) {
+	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
+	for ctx.Err() == nil && b.countRemainingBlocks() > 0 {
+		startTime, previousCount := time.Now(), b.countRemainingBlocks()
+		pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, b.getNextRange())
+		delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
+		b.backfillBlockCount.Sub(float64(previousCount - b.countRemainingBlocks()))
+		sleepFor(ctx, delay)
+	}
+}
+
+// handlePages audits the answers for getNextRange if they are complete and
+// equal, and returns the delay before the next query.
+func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration time.Duration) time.Duration {
+	heights, blocks := b.getNextRange(), pages[0].Items
+	if errors.Is(err, client.ErrPruned) && b.queryBlockCount == 1 {
+		b.prunedPairCount++
+	} else {
+		b.prunedPairCount = 0
+	}
+	// A lying replica is in only two of the four pairs.
+	if b.prunedPairCount == proof.ReplicaCount {
+		b.logger.Warn("the backfill ends at pruned blocks", "ledger", b.ledger, "through_height", heights.Through)
+		b.remaining.After = b.remaining.Through
+		return 0
+	}
+	if err != nil || uint64(len(blocks)) != heights.Through-heights.After || !slices.EqualFunc(blocks, pages[1].Items, bytes.Equal) {
+		b.firstReplica++
+		b.queryBlockCount = 1
+		return idlePollInterval + duration
+	}
+	size := 0
+	for _, block := range slices.Backward(blocks) {
+		b.auditBlock(b.ledger, b.remaining.Through, block, true)
+		b.remaining.Through--
+		size += len(block)
+	}
+	if duration > backfillQueryDuration || size > backfillQueryBytes {
+		b.queryBlockCount = max(b.queryBlockCount/2, 1)
+	} else {
+		b.queryBlockCount = min(2*b.queryBlockCount, auditquery.MaxPageBlocks)
+	}
+	return backfillDelayFactor * duration
+}

@@ -1,0 +1,138 @@
+package auditor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// Poll intervals after an answer with new blocks, and without.
+	pollInterval     = 400 * time.Millisecond
+	idlePollInterval = time.Second
+	pollTimeout      = 2 * time.Second
+	// maxHeightDifference is how far apart two replicas may be before the follower asks another pair.
+	maxHeightDifference = 8
+)
+
+// follower reads one ledger's claims. It accepts a block when two replicas give
+// equal claims for it, so a lying replica can neither hide nor invent one.
+type follower struct {
+	*auditor
+	ledger       label.LedgerID
+	firstReplica uint8
+	// height is that of the last audited block, or math.MaxUint64 before the first answer.
+	height uint64
+	// caughtUpAt is the start of the last poll that left no known block unread, in Unix nanoseconds.
+	caughtUpAt atomic.Int64
+}
+
+func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *follower {
+	f := &follower{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, height: math.MaxUint64}
+	f.caughtUpAt.Store(time.Now().UnixNano())
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lag_seconds", Help: "Time since the auditor had checked every committed block of the ledger.",
+		ConstLabels: prometheus.Labels{"ledger": strconv.Itoa(int(ledger))},
+	}, func() float64 { return time.Since(time.Unix(0, f.caughtUpAt.Load())).Seconds() })
+	return f
+}
+
+func (f *follower) followLedger(ctx context.Context) error {
+	var backfills sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer backfills.Wait()
+	defer cancel()
+	isBackfillStarted := false
+	for failureCount := 0; ctx.Err() == nil; {
+		startTime := time.Now()
+		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
+		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
+		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
+			if f.refusingCount.Add(1) == int64(len(f.client.Manifest().Ledgers)) {
+				return errs[0]
+			}
+			// A dishonest ledger must not be able to stop the auditor.
+			sleepFor(ctx, manifestInterval)
+			f.refusingCount.Add(-1)
+		}
+		if err := errors.Join(errs[:]...); err != nil {
+			f.firstReplica++
+			if failureCount++; failureCount == proof.ReplicaCount {
+				f.logger.Warn("cannot follow a ledger", "ledger", f.ledger, "error", err)
+			}
+			if failureCount >= proof.ReplicaCount && isBoth(client.ErrPruned) {
+				f.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", f.ledger, "after_height", f.height)
+				f.height = math.MaxUint64
+			}
+			sleepFor(ctx, min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval))
+			continue
+		}
+		failureCount = 0
+		delay := f.auditPages(&pages[0], &pages[1], startTime)
+		if !isBackfillStarted && f.height != math.MaxUint64 {
+			isBackfillStarted = true
+			b := newBackfill(f.auditor, f.ledger, f.height)
+			backfills.Go(func() { b.readArchive(ctx) })
+		}
+		sleepFor(ctx, delay)
+	}
+	return nil
+}
+
+func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights auditquery.HeightRange) (pages [2]auditquery.Page, errs [2]error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for offset := range uint8(len(pages)) {
+		replica := proof.ReplicaID{Ledger: ledger, Index: (firstReplica + offset) % proof.ReplicaCount}
+		group.Go(func() {
+			pages[offset], errs[offset] = incident.QueryPage(ctx, a.client, replica, auditquery.QueryClaims, heights)
+		})
+	}
+	group.Wait()
+	return pages, errs
+}
+
+// auditPages audits the blocks on which two answers agree, and returns the delay before the next poll.
+func (f *follower) auditPages(first, second *auditquery.Page, startTime time.Time) time.Duration {
+	lowest, highest := min(first.Height, second.Height), max(first.Height, second.Height)
+	if f.height == math.MaxUint64 {
+		// A false low height would move the archive from the backfill to this feed, which has no rate limit.
+		if highest-lowest > maxHeightDifference {
+			f.firstReplica++
+			return pollInterval / proof.ReplicaCount
+		}
+		f.height = lowest
+		return 0
+	}
+	blockCount := 0
+	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
+		f.height++
+		f.auditBlock(f.ledger, f.height, first.Items[blockCount], false)
+	}
+	switch {
+	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
+		f.firstReplica++
+		return pollInterval / proof.ReplicaCount
+	case blockCount == 0:
+		f.caughtUpAt.Store(startTime.UnixNano())
+		return idlePollInterval
+	default:
+		f.caughtUpAt.Store(startTime.UnixNano())
+		return pollInterval
+	}
+}

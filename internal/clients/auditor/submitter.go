@@ -1,0 +1,49 @@
+package auditor
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// resubmissionInterval is the period at which evidence goes to ledgers that have not committed it.
+const resubmissionInterval = 3 * time.Second
+
+// submitter gets evidence committed. It is safe for concurrent use.
+type submitter struct {
+	// submitToAll makes one attempt at every ledger but the accused one. It fails if none commits.
+	submitToAll func(context.Context, proof.Accusation) (incident.Submission, error)
+	logger      *slog.Logger
+	// accused holds the ledgers whose evidence has been taken.
+	accused     sync.Map
+	submissions sync.WaitGroup
+}
+
+// submitEvidence submits the first evidence against a ledger in the background,
+// until every other ledger has committed it. Those that have it so far may
+// collude with the accused one and not forward it.
+func (s *submitter) submitEvidence(ctx context.Context, evidence proof.Accusation) (isFirst bool) {
+	if _, isRepeated := s.accused.LoadOrStore(evidence.Accused(), true); isRepeated {
+		return false
+	}
+	s.submissions.Go(func() {
+		for ctx.Err() == nil {
+			attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
+			result, err := s.submitToAll(attempt, evidence)
+			switch cancel(); {
+			case err != nil:
+				s.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
+				sleepFor(ctx, investigationInterval)
+			case len(result.Failures) > 0:
+				sleepFor(ctx, resubmissionInterval)
+			default:
+				return
+			}
+		}
+	})
+	return true
+}

@@ -1,0 +1,85 @@
+package auditor
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+const (
+	// Sizes of the tracker's tables of orders and of batches.
+	maxTrackedOrders  = 1 << 21
+	maxTrackedBatches = 1 << 19
+)
+
+// suspect is a claim whose class is not claimNew.
+type suspect struct {
+	auditquery.Claim
+	class claimClass
+}
+
+// tracker finds the claims that may conflict with an earlier one. It is safe for concurrent use.
+type tracker struct {
+	mutex sync.Mutex
+	// seed is secret, so that no ledger can choose IDs whose keys collide.
+	seed     maphash.Seed
+	batches  recentMap[struct{}]
+	exports  exportedVersions
+	outcomes recentMap[message.Kind]
+}
+
+func newTracker(maxReceipts int) *tracker {
+	return &tracker{
+		seed: maphash.MakeSeed(), batches: newRecentMap[struct{}](maxTrackedBatches), outcomes: newRecentMap[message.Kind](maxTrackedOrders),
+		exports: exportedVersions{newRecentMap[versionRange](maxReceipts), newRecentMap[uint64](maxTrackedChunks)},
+	}
+}
+
+// addBlock adds the claims of one block of receiver. It returns their count and those that may conflict.
+func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
+	return t.addClaims(receiver, block, false)
+}
+
+// addOldBlock is like addBlock, for a block of the backfill.
+func (t *tracker) addOldBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
+	return t.addClaims(receiver, block, true)
+}
+
+func (t *tracker) addClaims(receiver label.LedgerID, block []byte, isOld bool) (claimCount int, suspects []suspect, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNewBatch := func(encoded []byte) bool {
+		return t.batches.addKey(maphash.Bytes(t.seed, encoded) + uint64(receiver))
+	}
+	err = auditquery.VisitClaims(block, isNewBatch, func(claim auditquery.Claim) {
+		claimCount++
+		if class := t.addClaim(receiver, &claim, isOld); class != claimNew {
+			suspects = append(suspects, suspect{claim, class})
+		}
+	})
+	return claimCount, suspects, err
+}
+
+func (t *tracker) countEvictedReceipts() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.exports.receipts.evictedCount
+}
+
+func (t *tracker) addClaim(receiver label.LedgerID, claim *auditquery.Claim, isOld bool) claimClass {
+	if claim.Kind == message.KindExport {
+		key := maphash.Bytes(t.seed, claim.Subject.Receipt[:])
+		hash := maphash.Comparable(t.seed, [...]uint64{key, claim.Subject.Version, uint64(claim.Author)})
+		return t.exports.addVersion(key, claim.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
+	}
+	key := maphash.Bytes(t.seed, claim.Subject.Order[:]) + uint64(claim.Author)
+	previous, found := t.outcomes.getValue(key)
+	t.outcomes.setValue(key, claim.Kind, isOld)
+	if found && previous != claim.Kind {
+		return claimSuspect
+	}
+	return claimNew
+}

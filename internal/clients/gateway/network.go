@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/health"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	defaultStuckOrderAge = 2 * time.Second
+	// incidentsTimeout keeps a ledger that is down from hiding the others' incidents for long.
+	incidentsTimeout = 3 * time.Second
+)
+
+func (g *gateway) getNetwork(*http.Request) (any, error) {
+	manifest := g.client.Manifest()
+	ledgers := make([]map[string]any, len(manifest.Ledgers))
+	for index, info := range manifest.Ledgers {
+		ledgers[index] = map[string]any{"ledger": index, "operator": info.Operator, "policies": info.Policies}
+	}
+	return map[string]any{"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers}, nil
+}
+
+func (g *gateway) getStatus(request *http.Request) (any, error) {
+	minAge, err := parseDuration(request, "min_age", defaultStuckOrderAge)
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{"ledgers": health.Collect(request.Context(), g.client, nil, minAge)}, nil
+}
+
+func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
+	ctx, cancel := context.WithTimeout(request.Context(), incidentsTimeout)
+	defer cancel()
+	return incident.ListIncidents(ctx, g.client)
+}
+
+func (g *gateway) listIncidents(request *http.Request) (any, error) {
+	return g.collectIncidents(request), nil
+}
+
+func (g *gateway) exportEvidence(request *http.Request) (any, error) {
+	accused, err := g.wallet.ParseLedger(wallet.LedgerName(request.PathValue("ledger")))
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range g.collectIncidents(request).Incidents {
+		if listed.Accused == accused {
+			return json.RawMessage(proof.EncodeEvidenceFile(listed.Accusation)), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: no ledger that answered has evidence against ledger %d", client.ErrNotFound, accused)
+}
+
+func (g *gateway) readEvidenceFile(request *http.Request) (verified incident.Incident, err error) {
+	body, err := readBody(request)
+	if err != nil {
+		return verified, err
+	}
+	accusation, err := proof.ParseEvidenceFile(body)
+	if err == nil {
+		verified, err = incident.VerifyAccusation(g.client.Keyring(), accusation)
+	}
+	if err != nil {
+		return verified, fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
+	}
+	return verified, nil
+}
+
+func (g *gateway) verifyEvidence(request *http.Request) (any, error) {
+	return g.readEvidenceFile(request)
+}
+
+func (g *gateway) submitEvidence(request *http.Request) (any, error) {
+	verified, err := g.readEvidenceFile(request)
+	if err != nil {
+		return nil, err
+	}
+	return incident.SubmitAccusation(request.Context(), g.client, verified.Accusation)
+}
+
+func (g *gateway) getExposure(request *http.Request) (any, error) {
+	ledger, err := g.wallet.ParseLedger(wallet.LedgerName(request.PathValue("ledger")))
+	if err != nil {
+		return nil, err
+	}
+	exposure, selected, err := g.exposures.getPage(request, func() (incident.Exposure, int, error) {
+		exposure := incident.MeasureExposure(request.Context(), g.client, ledger)
+		return exposure, len(exposure.Receipts), nil
+	})
+	exposure.Receipts = exposure.Receipts[selected.start:selected.end]
+	return struct {
+		incident.Exposure
+		page
+	}{exposure, selected}, err
+}
+
+func (g *gateway) getReconciliation(request *http.Request) (any, error) {
+	return incident.Reconcile(request.Context(), g.client)
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 10_000
+	// maxCachedItems bounds the total length of the lists in one snapshotCache, apart from the latest.
+	maxCachedItems = 2_000_000
+)
+
+var errCursorExpired = errors.New("the list of this cursor is no longer kept; start again without a cursor")
+
+// parsePage returns the limit parameter and decodes the cursor parameter, if any, into cursor.
+func parsePage(request *http.Request, cursor any) (limit int, err error) {
+	limit = defaultPageSize
+	if text := request.URL.Query().Get("limit"); text != "" {
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPageSize {
+			return 0, wallet.NewInputError("limit is %.64q, expected 1 to %d", text, maxPageSize)
+		}
+	}
+	return limit, decodeCursor(request.URL.Query().Get("cursor"), cursor)
+}
+
+func decodeCursor(text string, cursor any) error {
+	if text == "" {
+		return nil
+	}
+	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || json.Unmarshal(encoded, cursor) != nil {
+		return wallet.NewInputError("cursor is %.64q, expected the next_cursor of an earlier response", text)
+	}
+	return nil
+}
+
+func encodeCursor(cursor any) *string {
+	encoded, err := json.Marshal(cursor)
+	if err != nil {
+		panic(err) // Cursors hold only numbers and strings.
+	}
+	return new(base64.RawURLEncoding.EncodeToString(encoded))
+}
+
+// page is the part of a list from start up to end.
+type page struct {
+	start, end int
+	NextCursor *string `json:"next_cursor"`
+}
+
+func selectPage(length int, offset uint32, limit int, newCursor func(nextOffset uint32) any) page {
+	selected := page{start: min(int(offset), length), end: min(int(offset)+limit, length)}
+	if selected.end < length {
+		selected.NextCursor = encodeCursor(newCursor(uint32(selected.end)))
+	}
+	return selected
+}
+
+// snapshotCache keeps the most recently paged lists, so that the pages of one
+// list are consistent and it is computed once.
+type snapshotCache[T any] struct {
+	limit     int
+	mutex     sync.Mutex
+	snapshots []*snapshot[T]
+}
+
+type snapshot[T any] struct {
+	id, path string
+	list     T
+	length   int
+}
+
+type snapshotCursor struct {
+	ID     string `json:"id"`
+	Offset uint32 `json:"offset"`
+}
+
+// getPage returns the list of request and the page of it that request selects.
+// It calls compute for the first page.
+func (c *snapshotCache[T]) getPage(request *http.Request, compute func() (list T, length int, err error)) (list T, selected page, err error) {
+	var cursor snapshotCursor
+	limit, err := parsePage(request, &cursor)
+	if err != nil {
+		return list, selected, err
+	}
+	current := &snapshot[T]{id: rand.Text(), path: request.URL.Path}
+	if cursor.ID == "" {
+		current.list, current.length, err = compute()
+	} else {
+		current, err = c.findSnapshot(cursor.ID, request.URL.Path)
+	}
+	if err != nil {
+		return list, selected, err
+	}
+	return current.list, selectPage(current.length, cursor.Offset, limit, func(nextOffset uint32) any {
+		c.keepSnapshot(current)
+		return snapshotCursor{ID: current.id, Offset: nextOffset}
+	}), nil
+}
+
+func (c *snapshotCache[T]) findSnapshot(id, path string) (*snapshot[T], error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, kept := range c.snapshots {
+		if kept.id == id && kept.path == path {
+			return kept, nil
+		}
+	}
+	return nil, errCursorExpired
+}
+
+func (c *snapshotCache[T]) keepSnapshot(current *snapshot[T]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.snapshots = append(slices.DeleteFunc(c.snapshots, func(kept *snapshot[T]) bool { return kept == current }), current)
+	itemCount := -current.length
+	for _, kept := range c.snapshots {
+		itemCount += kept.length
+	}
+	for len(c.snapshots) > c.limit || itemCount > maxCachedItems {
+		itemCount -= c.snapshots[0].length
+		c.snapshots = slices.Delete(c.snapshots, 0, 1)
+	}
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// warrantSearchTimeout keeps a ledger that is down from delaying a search for long.
+const warrantSearchTimeout = 3 * time.Second
+
+func (g *gateway) getReceipt(request *http.Request) (any, error) {
+	found, err := g.wallet.FindReceipts(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	result := display.NewFoundReceipt(&found[0])
+	result.Warrant = g.wallet.LookUpWarrant(request.Context(), &found[0].ReceiptView)
+	return result, nil
+}
+
+func (g *gateway) getHistory(request *http.Request) (any, error) {
+	history, selected, err := g.histories.getPage(request, func() (display.History, int, error) {
+		history, found, err := g.wallet.GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+		return display.NewHistory(g.client.Manifest(), &history, &found), len(history.Events), err
+	})
+	history.Events = history.Events[selected.start:selected.end]
+	return struct {
+		display.History
+		page
+	}{history, selected}, err
+}
+
+func (g *gateway) exportProof(request *http.Request) (any, error) {
+	file, err := g.wallet.ExportProof(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+	return json.RawMessage(file), err
+}
+
+func (g *gateway) verifyProof(request *http.Request) (any, error) {
+	body, err := readBody(request)
+	if err != nil {
+		return nil, err
+	}
+	proven, err := client.VerifyProof(g.client.Manifest(), body)
+	return display.NewProvenReceipt(&proven), err
+}
+
+func (g *gateway) findWarrant(request *http.Request) (any, error) {
+	number := request.URL.Query().Get("number")
+	if number == "" {
+		return nil, wallet.NewInputError("parameter number is missing")
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), warrantSearchTimeout)
+	defer cancel()
+	results, errs := incident.CallLedgers(g.client.Keyring().LedgerCount(), func(issuer label.LedgerID) (client.Event, error) {
+		return g.client.FindWarrant(ctx, issuer, number)
+	})
+	var events []client.Event
+	failures := []incident.Failure{}
+	for issuer, err := range errs {
+		if err == nil {
+			events = append(events, results[issuer])
+		} else if !errors.Is(err, client.ErrNotFound) {
+			failures = append(failures, incident.Failure{Ledger: label.LedgerID(issuer), Error: err.Error()})
+		}
+	}
+	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, nil
+}

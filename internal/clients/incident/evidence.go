@@ -1,0 +1,132 @@
+package incident
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Incident is a faulty ledger with the verified reason.
+type Incident struct {
+	Accused     label.LedgerID `json:"accused"`
+	Kind        string         `json:"kind"`
+	Description string         `json:"description"`
+	// CommittedBy holds the ledgers that show the taint, and CommittedAt is one's claim of when it began.
+	CommittedBy label.Set        `json:"committed_by,omitzero"`
+	CommittedAt time.Time        `json:"committed_at,omitzero"`
+	Accusation  proof.Accusation `json:"-"`
+}
+
+// VerifyAccusation returns the Incident that accusation proves. It needs no network.
+func VerifyAccusation(keyring *proof.Keyring, accusation proof.Accusation) (Incident, error) {
+	description, err := accusation.Explain(keyring)
+	return Incident{Accused: accusation.Accused(), Kind: accusation.KindName(), Description: description, Accusation: accusation}, err
+}
+
+// Incidents lists the faulty ledgers that the reachable ledgers know of.
+type Incidents struct {
+	Incidents []Incident `json:"incidents"`
+	Failures  []Failure  `json:"failures"`
+}
+
+// ListIncidents asks every ledger for its faulty ledgers, and verifies the evidence against each.
+func ListIncidents(ctx context.Context, c *client.Client) Incidents {
+	faultySets, errs := CallLedgers(c.Keyring().LedgerCount(), func(ledger label.LedgerID) (faulty label.Set, err error) {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		answer, err := c.QueryMatching(ctx, ledger, auditquery.QueryFaults, nil)
+		if err == nil {
+			err = json.Unmarshal(answer, &faulty)
+		}
+		return faulty, err
+	})
+	result := Incidents{Incidents: []Incident{}}
+	for accused := range label.NewRangeSet(len(faultySets)).All() {
+		var incident Incident
+		for index, faulty := range faultySets {
+			if !faulty.Contains(accused) {
+				continue
+			}
+			if incident.Accusation == nil {
+				fetched, err := fetchIncident(ctx, c, label.LedgerID(index), accused)
+				if err != nil {
+					errs[index] = err
+					continue
+				}
+				incident = fetched
+			}
+			incident.CommittedBy.Add(label.LedgerID(index))
+		}
+		if incident.Accusation != nil {
+			result.Incidents = append(result.Incidents, incident)
+		}
+	}
+	result.Failures = listFailures(errs)
+	return result
+}
+
+func fetchIncident(ctx context.Context, c *client.Client, ledger, accused label.LedgerID) (incident Incident, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	accusation, committedAt, err := c.FetchAccusation(ctx, ledger, accused)
+	if err != nil {
+		return incident, err
+	}
+	incident, err = VerifyAccusation(c.Keyring(), accusation)
+	incident.CommittedAt = committedAt.Time()
+	return incident, err
+}
+
+// Submission is the result of SubmitAccusation.
+type Submission struct {
+	Incident
+	// AlreadyKnownBy holds the ledgers of CommittedBy at which the accused ledger was faulty before.
+	AlreadyKnownBy label.Set `json:"already_known_by"`
+	Failures       []Failure `json:"failures"`
+}
+
+// SubmitAccusation verifies accusation and submits it to all ledgers but the accused
+// one. It succeeds if one has committed it, since that one forwards it to the others.
+func SubmitAccusation(ctx context.Context, c *client.Client, accusation proof.Accusation) (result Submission, err error) {
+	if result.Incident, err = VerifyAccusation(c.Keyring(), accusation); err != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	payload, deadline := accusation.AppendTo(nil), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
+	kinds, errs := CallLedgers(c.Keyring().LedgerCount(), func(ledger label.LedgerID) (message.EventKind, error) {
+		if ledger == result.Accused && len(c.Manifest().Ledgers) > 1 {
+			return 0, nil
+		}
+		request := message.Request{Kind: accusation.RequestKind(), Ledger: ledger, Deadline: deadline, Payload: payload}
+		outcome, err := c.Submit(ctx, client.NewRequest(c.Network(), request))
+		if err != nil {
+			return 0, err
+		}
+		if outcome.Status != client.Saved {
+			return 0, fmt.Errorf("the request to ledger %d is %v", ledger, outcome.Status)
+		}
+		return outcome.Event().Kind, nil
+	})
+	for index, kind := range kinds {
+		if kind != 0 {
+			result.CommittedBy.Add(label.LedgerID(index))
+		}
+		if kind == message.EventAlreadyFaulty {
+			result.AlreadyKnownBy.Add(label.LedgerID(index))
+		}
+	}
+	if result.Failures = listFailures(errs); result.CommittedBy.IsEmpty() {
+		return result, fmt.Errorf("no ledger has committed the %s: %w", result.Kind, errors.Join(errs...))
+	}
+	return result, nil
+}

@@ -1,0 +1,129 @@
+package incident
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Class says whether an endorsement can remove a ledger from a receipt's label.
+type Class string
+
+// The classes of exposed receipts.
+const (
+	// ClassEndorsable receipts are confirmed, so their controller can endorse them.
+	ClassEndorsable Class = "endorsable"
+	// ClassUnconfirmed receipts become endorsable if their issuers confirm them. A second copy never does.
+	ClassUnconfirmed Class = "unconfirmed"
+	// ClassControlled receipts are at the ledger or on their way to it.
+	ClassControlled Class = "controlled"
+	// ClassIssued receipts have backing from the ledger, which no endorsement removes.
+	ClassIssued Class = "issued"
+)
+
+func classifyReceipt(view *message.ReceiptView, ledger label.LedgerID) Class {
+	switch {
+	case view.State.Backing.Contains(ledger):
+		return ClassIssued
+	case view.State.Controller == ledger || (view.Status == message.StatusOutgoing && view.MovedTo == ledger):
+		return ClassControlled
+	case view.Confirmed:
+		return ClassEndorsable
+	default:
+		return ClassUnconfirmed
+	}
+}
+
+// ExposedReceipt is a live receipt whose label names a ledger.
+type ExposedReceipt struct {
+	ID         receipt.ID        `json:"id"`
+	Version    uint64            `json:"version"`
+	Class      Class             `json:"class"`
+	Kind       string            `json:"kind"`
+	Quantity   uint64            `json:"quantity,string"`
+	Owner      receipt.PublicKey `json:"owner"`
+	Controller label.LedgerID    `json:"controller"`
+	Status     string            `json:"status"`
+}
+
+// Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.
+type Quantity struct{ big.Int }
+
+// MarshalJSON implements json.Marshaler.
+func (q *Quantity) MarshalJSON() ([]byte, error) { return []byte(`"` + q.String() + `"`), nil }
+
+func (q *Quantity) addUint64(value uint64) { q.Add(&q.Int, new(big.Int).SetUint64(value)) }
+
+// Total sums the exposed receipts of one class and kind, and of one owner unless Owner is zero.
+type Total struct {
+	Class        Class             `json:"class"`
+	Kind         string            `json:"kind"`
+	Owner        receipt.PublicKey `json:"owner,omitzero"`
+	ReceiptCount int               `json:"receipt_count"`
+	Quantity     *Quantity         `json:"quantity"`
+}
+
+// Exposure lists the live receipts whose labels name Ledger.
+type Exposure struct {
+	Ledger        label.LedgerID   `json:"ledger"`
+	TotalsByKind  []*Total         `json:"totals_by_kind"`
+	TotalsByOwner []*Total         `json:"totals_by_owner"`
+	Receipts      []ExposedReceipt `json:"receipts"`
+	// Failures lists the controllers whose receipts are missing.
+	Failures []Failure `json:"failures"`
+}
+
+// MeasureExposure lists the receipts of the given controllers, or else of all.
+// A receipt that moves among them during the call is listed once.
+func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers ...label.LedgerID) Exposure {
+	scanned := label.NewSet(controllers...)
+	if scanned.IsEmpty() {
+		scanned = label.NewRangeSet(c.Keyring().LedgerCount())
+	}
+	listed, errs := listing.ListReceipts(ctx, &exposureSource{ledgerClient: c, ledger: ledger}, scanned)
+	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(listed)), Failures: listFailures(errs)}
+	for index, exposed := range listed { // In a loop of their own, the cache misses overlap.
+		exposure.Receipts[index] = *exposed
+	}
+	byOwner, byKind := totalSet{}, totalSet{}
+	var quantity big.Int
+	for index := range exposure.Receipts {
+		exposed := &exposure.Receipts[index]
+		byOwner.addReceipts(Total{Class: exposed.Class, Kind: exposed.Kind, Owner: exposed.Owner}, 1, quantity.SetUint64(exposed.Quantity))
+	}
+	for _, total := range byOwner {
+		byKind.addReceipts(Total{Class: total.Class, Kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
+	}
+	exposure.TotalsByKind, exposure.TotalsByOwner = byKind.listSorted(), byOwner.listSorted()
+	return exposure
+}
+
+// totalSet holds totals by their class, kind and owner.
+type totalSet map[Total]*Total
+
+func (s totalSet) addReceipts(key Total, receiptCount int, quantity *big.Int) {
+	total := s[key]
+	if total == nil {
+		total = &Total{Class: key.Class, Kind: key.Kind, Owner: key.Owner, Quantity: new(Quantity)}
+		s[key] = total
+	}
+	total.ReceiptCount += receiptCount
+	total.Quantity.Add(&total.Quantity.Int, quantity)
+}
+
+func (s totalSet) listSorted() []*Total {
+	sorted := slices.AppendSeq([]*Total{}, maps.Values(s))
+	slices.SortFunc(sorted, func(a, b *Total) int {
+		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Owner[:], b.Owner[:]))
+	})
+	return sorted
+}

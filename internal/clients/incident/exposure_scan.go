@@ -1,0 +1,163 @@
+package incident
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// exposureSource implements listing.Source for the receipts whose labels name ledger.
+type exposureSource struct {
+	ledgerClient
+	ledger label.LedgerID
+	// spareReplicas holds, by controller, the replica that is asked last: the
+	// first leader, and later the one that failed last.
+	spareReplicas [label.MaxLedgers]atomic.Uint32
+}
+
+// rangeAnswer is one replica's claim about one range of its receipt table.
+type rangeAnswer struct {
+	encodedViews [][]byte
+	isLastRange  bool
+	err          error
+}
+
+func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.ReceiptView) (*ExposedReceipt, bool) {
+	if !view.Label.Ledgers().Contains(s.ledger) {
+		return nil, false
+	}
+	state := &view.State
+	return &ExposedReceipt{
+		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, controller, view.Status.String(),
+	}, true
+}
+
+func (s *exposureSource) GetHeight(ctx context.Context, controller label.LedgerID) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	heights, err := s.GetFeedEnd(ctx, label.NewSet(controller))
+	return heights[controller], err
+}
+
+// ScanRange compares two replicas, one of which is honest, and reads from a
+// quorum the receipts on which they differ.
+func (s *exposureSource) ScanRange(ctx context.Context, controller label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
+	first, second, err := s.queryTwoReplicas(ctx, controller, minHeight, rangeIndex)
+	if err != nil {
+		return false, err
+	}
+	common, differing := compareViews(first.encodedViews, second.encodedViews)
+	views, err := s.ReadClaims(ctx, controller, differing...)
+	for index := range views {
+		visit(&views[index])
+	}
+	return first.isLastRange, cmp.Or(err, visitViews(common, visit))
+}
+
+// compareViews returns the encoded views that both lists have, and the IDs of the others.
+func compareViews(first, second [][]byte) (common [][]byte, differing []receipt.ID) {
+	if slices.EqualFunc(first, second, bytes.Equal) {
+		return first, nil
+	}
+	isInList := map[string][2]bool{}
+	for listIndex, list := range [][][]byte{first, second} {
+		for _, encoded := range list {
+			flags := isInList[string(encoded)]
+			flags[listIndex] = true
+			isInList[string(encoded)] = flags
+		}
+	}
+	isDiffering := map[receipt.ID]bool{}
+	for encoded, flags := range isInList {
+		if flags[0] && flags[1] {
+			common = append(common, []byte(encoded))
+		} else if view, err := message.ParseReceiptView([]byte(encoded)); err == nil && !isDiffering[view.State.ID] { // Only a liar's view is malformed.
+			differing, isDiffering[view.State.ID] = append(differing, view.State.ID), true
+		}
+	}
+	return common, differing
+}
+
+// queryTwoReplicas returns the answers of two replicas that agree on isLastRange.
+// After each failure or disagreement it asks another replica.
+func (s *exposureSource) queryTwoReplicas(ctx context.Context, controller label.LedgerID, minHeight uint64, rangeIndex uint32) (first, second rangeAnswer, err error) {
+	spare, answers := &s.spareReplicas[controller], make(chan rangeAnswer, proof.ReplicaCount)
+	spareIndex, queriedCount := uint8(spare.Load()), uint8(0)
+	queryNextReplica := func() {
+		queriedCount++
+		replica := proof.ReplicaID{Ledger: controller, Index: (spareIndex + proof.ReplicaCount - queriedCount) % proof.ReplicaCount}
+		go func() {
+			answer := s.queryRange(ctx, replica, minHeight, rangeIndex)
+			if answer.err != nil {
+				spare.Store(uint32(replica.Index))
+			}
+			answers <- answer
+		}()
+	}
+	queryNextReplica()
+	queryNextReplica()
+	byLastRange := map[bool]rangeAnswer{}
+	for range proof.ReplicaCount {
+		answer := <-answers
+		if answer.err != nil {
+			err = answer.err
+		} else if other, isFound := byLastRange[answer.isLastRange]; isFound {
+			return other, answer, nil
+		} else {
+			byLastRange[answer.isLastRange] = answer
+		}
+		if (answer.err != nil || len(byLastRange) > 1) && queriedCount < proof.ReplicaCount {
+			queryNextReplica()
+		}
+	}
+	return first, second, err
+}
+
+func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID, minHeight uint64, rangeIndex uint32) (answer rangeAnswer) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	scan := auditquery.ReceiptScan{Cursor: uint64(rangeIndex) * auditquery.ScanRangeSize, Ledger: &s.ledger}
+	for end := scan.Cursor + auditquery.ScanRangeSize; scan.Cursor < end && !answer.isLastRange; {
+		page, err := queryReceipts(ctx, s.ledgerClient, replica, scan)
+		if err == nil && page.Height < minHeight {
+			err = fmt.Errorf("replica %s is at height %d, expected at least %d", replica, page.Height, minHeight)
+		}
+		if err != nil {
+			return rangeAnswer{err: err}
+		}
+		answer.encodedViews, answer.isLastRange, scan.Cursor = append(answer.encodedViews, page.Items...), page.IsLast, page.Cursor
+	}
+	return answer
+}
+
+func (s *exposureSource) ReadEvents(ctx context.Context, controller label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	body, _ := json.Marshal(auditquery.HeightRange{After: afterHeight, Through: maxHeight}) // A HeightRange always marshals.
+	for height := afterHeight; ctx.Err() == nil; time.Sleep(overloadDelay) {
+		answer, err := s.QueryMatching(ctx, controller, auditquery.QueryEvents, body)
+		if err != nil {
+			return height, err
+		}
+		page, err := auditquery.ParsePage(answer)
+		for _, block := range page.Items {
+			height++
+			err = cmp.Or(err, visitEvents(block, func(event *message.Event) { visit(height, event) }))
+		}
+		if err != nil || len(page.Items) > 0 { // Two lagging replicas agree on an empty page.
+			return height, err
+		}
+	}
+	return afterHeight, fmt.Errorf("read the events of ledger %d after height %d: %w", controller, afterHeight, ctx.Err())
+}

@@ -1,0 +1,133 @@
+// Package incident answers the questions that follow a taint or a dispute: what
+// the evidence is, which receipts depend on a ledger, and whether the receipts
+// in circulation match what was issued.
+package incident
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// queryTimeout bounds one query, so that a silent replica does not use up a command's timeout.
+	queryTimeout = 5 * time.Second
+	// overloadDelay is the time before a query is repeated to an overloaded replica.
+	overloadDelay = 50 * time.Millisecond
+)
+
+// ledgerClient is the part of client.Client that the scans use.
+type ledgerClient interface {
+	GetFeedEnd(ctx context.Context, ledgers label.Set) (client.FeedCursor, error)
+	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
+	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
+}
+
+// CallLedgers runs call for all ledgers concurrently, and returns the results by ledger.
+func CallLedgers[T any](ledgerCount int, call func(label.LedgerID) (T, error)) ([]T, []error) {
+	results, errs := make([]T, ledgerCount), make([]error, ledgerCount)
+	var group sync.WaitGroup
+	for index := range results {
+		group.Go(func() { results[index], errs[index] = call(label.LedgerID(index)) })
+	}
+	group.Wait()
+	return results, errs
+}
+
+// Failure says why a result lacks one ledger's part.
+type Failure struct {
+	Ledger label.LedgerID `json:"ledger"`
+	Error  string         `json:"error"`
+}
+
+func listFailures(errs []error) []Failure {
+	failures := []Failure{}
+	for ledger, err := range errs {
+		if err != nil {
+			failures = append(failures, Failure{label.LedgerID(ledger), err.Error()})
+		}
+	}
+	return failures
+}
+
+func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	for ; ; time.Sleep(overloadDelay) {
+		if answer, err := c.QueryReplica(ctx, replica, kind, body); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
+			return answer, err
+		}
+	}
+}
+
+func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (result T, err error) {
+	answer, err := queryReplica(ctx, c, replica, kind, parameters)
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, err
+}
+
+// QueryPage returns one replica's answer to a query of package auditfeed.
+func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
+	answer, err := queryReplica(ctx, c, replica, kind, parameters)
+	if err != nil {
+		return auditquery.Page{}, err
+	}
+	return auditquery.ParsePage(answer)
+}
+
+// queryReceipts returns a page of scan that makes progress, and has at most one receipt per table slot.
+func queryReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, scan auditquery.ReceiptScan) (auditquery.Page, error) {
+	page, err := QueryPage(ctx, c, replica, auditquery.QueryReceipts, scan)
+	if minCursor := scan.Cursor + uint64(max(len(page.Items), 1)); err == nil && !page.IsLast && page.Cursor < minCursor {
+		err = fmt.Errorf("replica %s: cursor is %d, expected at least %d", replica, page.Cursor, minCursor)
+	}
+	return page, err
+}
+
+// scanReceipts visits one replica's live receipts, and returns its height at the start of the scan.
+func scanReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, visit func(*message.ReceiptView)) (startHeight uint64, err error) {
+	for scan := (auditquery.ReceiptScan{}); ; {
+		page, err := queryReceipts(ctx, c, replica, scan)
+		if err != nil {
+			return 0, err
+		}
+		if scan.Cursor == 0 {
+			startHeight = page.Height
+		}
+		if err := visitViews(page.Items, visit); err != nil || page.IsLast {
+			return startHeight, err
+		}
+		scan.Cursor = page.Cursor
+	}
+}
+
+// visitViews decodes encodedViews. A view is valid only during the call of visit.
+func visitViews(encodedViews [][]byte, visit func(*message.ReceiptView)) error {
+	var view message.ReceiptView
+	for _, encoded := range encodedViews {
+		reader := codec.NewReader(encoded)
+		if view.Decode(&reader); reader.Finish() != nil {
+			return reader.Err()
+		}
+		visit(&view)
+	}
+	return nil
+}

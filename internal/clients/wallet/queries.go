@@ -1,0 +1,126 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const warrantTimeout = time.Second
+
+// LookUpWarrant returns the warrant that view was issued for. It returns nil for
+// the output of a merge or split, and if the issuer does not answer promptly: a
+// receipt stays readable while its issuer is down.
+func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *message.WarrantDetails {
+	ctx, cancel := context.WithTimeout(ctx, warrantTimeout)
+	defer cancel()
+	warrant, err := w.Client.GetWarrant(ctx, &view.State)
+	if err != nil {
+		return nil
+	}
+	return &warrant
+}
+
+// GetHistory returns the history of the receipt that FindReceipts selects, and that receipt.
+func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText string) (client.History, client.Receipt, error) {
+	found, err := w.findKnownReceipts(ctx, ledger, idText)
+	if err != nil {
+		return client.History{}, client.Receipt{}, err
+	}
+	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	return history, found[0], err
+}
+
+// ExportProof returns a proof file of the receipt that FindReceipts selects.
+func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText string) ([]byte, error) {
+	found, err := w.findKnownReceipts(ctx, ledger, idText)
+	if err != nil {
+		return nil, err
+	}
+	return w.Client.ExportProof(ctx, found[0].Ledger, found[0].State.ID)
+}
+
+// ParseScope resolves whose receipts to list or follow, with the signer if the
+// profile has that key, and where: on one ledger or, if ledger is empty, on all.
+func (w *Wallet) ParseScope(ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
+	if owner.PublicKey, err = w.ParseOwner(ownerText); err != nil {
+		return owner, ledgers, err
+	}
+	if owner.Signer, err = w.FindSigner(owner.PublicKey); err != nil && !errors.Is(err, identity.ErrKeyNotFound) {
+		return owner, ledgers, err
+	}
+	if ledger == "" {
+		return owner, label.NewRangeSet(w.Client.Keyring().LedgerCount()), nil
+	}
+	ledgerID, err := w.ParseLedger(ledger)
+	return owner, label.NewSet(ledgerID), err
+}
+
+// FindReceipts reads receipts at ledger or, if it is empty, at their controllers.
+// It verifies their taint, and returns them also with client.ErrTaintUnverified.
+func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.FindReceipts)
+	if err == nil && ledger != "" {
+		err = w.Client.AddTaint(ctx, found)
+	}
+	return found, err
+}
+
+// readReceipts reads receipts at ledger or, if it is empty, calls search.
+func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string,
+	search func(context.Context, ...receipt.ID) ([]client.Receipt, error),
+) ([]client.Receipt, error) {
+	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
+		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
+	}
+	ids := make([]receipt.ID, len(idTexts))
+	for index, text := range idTexts {
+		var err error
+		if ids[index], err = receipt.ParseID(text); err != nil {
+			return nil, newValueError(err)
+		}
+	}
+	if ledger == "" {
+		return search(ctx, ids...)
+	}
+	ledgerID, err := w.ParseLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	return w.Client.LocateReceiptsAt(ctx, ledgerID, ids...)
+}
+
+func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.LocateReceipts)
+	for _, record := range found {
+		if record.Status == message.StatusUnknown {
+			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
+		}
+	}
+	return found, err
+}
+
+// findInputs returns the current states of receipts. For a spent receipt it
+// returns the last state, so that a double spend gets a certified refusal.
+func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
+	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
+	if err != nil {
+		return nil, err
+	}
+	states := make([]receipt.State, len(found))
+	for index, input := range found {
+		if input.Status.IsLive() {
+			states[index] = input.State
+		} else if states[index], err = w.Client.GetLastState(ctx, &input); err != nil {
+			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
+		}
+	}
+	return states, nil
+}

@@ -1,0 +1,95 @@
+package channel
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// hashingTaskBytes is the size of messages that is worth a thread's wake-up.
+const hashingTaskBytes = 128 << 10
+
+// openBatch collects the messages of the current block to one peer.
+type openBatch struct {
+	// encoded holds each message with a length prefix. The messages alias it or an earlier copy.
+	encoded  []byte
+	messages [][]byte
+	isUrgent bool
+	// digest is zero until the batch is hashed.
+	digest proof.Hash
+}
+
+// Send copies an encoded message into the channel to another ledger. An urgent
+// message, one that a client waits for, is not held.
+func (s *State) Send(to label.LedgerID, encoded []byte, urgent bool) {
+	s.ensurePeer(to)
+	s.changedPeers.Add(to)
+	batch := &s.openBatches[to]
+	if len(batch.encoded)+len(encoded) > s.options.BatchBytes || len(batch.messages) == proof.MaxBatchMessages {
+		s.closeBatch(to)
+	}
+	batch.encoded = codec.AppendBytes(batch.encoded, encoded)
+	batch.messages = append(batch.messages, batch.encoded[len(batch.encoded)-len(encoded):])
+	batch.isUrgent, batch.digest = batch.isUrgent || urgent, proof.Hash{}
+}
+
+// ListHashingTasks returns work that FinishBlock would otherwise do batch by batch.
+// The tasks may run concurrently with each other, but with no other method of s.
+func (s *State) ListHashingTasks() (tasks []func()) {
+	groups, size := make([]label.Set, 1), 0
+	for id := range s.changedPeers.All() {
+		if size >= hashingTaskBytes {
+			groups, size = append(groups, label.Set{}), 0
+		}
+		if open := &s.openBatches[id]; len(open.messages) > 0 {
+			groups[len(groups)-1].Add(id)
+			size += len(open.encoded)
+		}
+	}
+	for index, peers := range groups {
+		if index == len(s.hashers) {
+			s.hashers = append(s.hashers, proof.BatchHasher{})
+		}
+		tasks = append(tasks, func() { s.hashBatches(&s.hashers[index], peers) })
+	}
+	return tasks
+}
+
+func (s *State) hashBatches(hasher *proof.BatchHasher, peers label.Set) {
+	for id := range peers.All() {
+		hasher.AddBatch(&proof.Batch{Time: s.time, Messages: s.openBatches[id].messages}, s.peers[id].sentCount)
+	}
+	digests := hasher.ComputeDigests()
+	for id := range peers.All() {
+		s.openBatches[id].digest, digests = digests[0], digests[1:]
+	}
+}
+
+func (s *State) closeBatch(to label.LedgerID) {
+	peer, open := &s.peers[to], &s.openBatches[to]
+	if len(open.messages) == 0 {
+		return
+	}
+	if peer.acknowledgedCount == peer.sentCount {
+		peer.waitingSince = s.time
+	}
+	if open.digest == (proof.Hash{}) {
+		open.digest = (&proof.Batch{Time: s.time, Messages: open.messages}).ComputeDigest(peer.sentCount)
+	}
+	peer.sentCount++
+	peer.sentBytes += uint64(len(open.encoded))
+	if open.isUrgent {
+		peer.urgentCount = peer.sentCount
+	}
+
+	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: open.digest, before: peer.sent}
+	s.record = proof.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.messages))
+	s.record = append(s.record, open.encoded...)
+	key := makeOutboxKey(to, peer.sentCount)
+	s.outbox.Put(key[:], s.record)
+
+	if peer.sent.addBatch(peer.sentCount, open.digest); countUpdatedLevels(peer.sentCount) > 1 {
+		peer.upperLevels = peer.sent.foldLevels(1)
+	}
+	*open = openBatch{encoded: open.encoded[:0], messages: open.messages[:0]}
+}

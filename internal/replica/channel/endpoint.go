@@ -1,0 +1,113 @@
+package channel
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Config connects an Endpoint to its replica.
+type Config struct {
+	ID      proof.ReplicaID
+	Keyring *proof.Keyring
+	State   *State
+	// FrameKind is the first byte of each frame. The encoded delivery follows.
+	FrameKind byte
+	// Send queues frame for a replica, and may drop it.
+	Send func(to proof.ReplicaID, frame []byte)
+	// RunParallel calls work for each index below count and waits for all calls.
+	RunParallel func(count int, work func(index int))
+}
+
+// Counters count an Endpoint's activity since its creation.
+type Counters struct {
+	// DeliveriesSent includes AcknowledgementsSent, which have no batch, and Retransmissions.
+	DeliveriesSent, AcknowledgementsSent, Retransmissions uint64
+	// DeliveriesRejected were malformed, misaddressed, invalid or over a queue limit.
+	DuplicatesReceived, DeliveriesRejected uint64
+}
+
+// Endpoint is one replica's end of its ledger's channels. It acts only on
+// committed state, so its methods other than HandleCommit may be called while a
+// block is executed but not committed. It is not safe for concurrent use.
+type Endpoint struct {
+	Counters Counters
+
+	config  Config
+	options Options
+	view    uint64
+
+	// certified is the last committed header; peers and leaves are its state.
+	certified proof.CertifiedHeader
+	peers     []peerState
+	leaves    []proof.Hash
+	// tree is over leaves if treeHeight is the committed height. Only a replica that sends builds it.
+	tree       merkle.Tree
+	treeHeight uint64
+
+	senders              []sender // By peer, like queues.
+	nextDue, lastAdvance receipt.Timestamp
+	// extraHoldTime is set once a second, at rateTime, from the growth of DeliveriesSent beyond rateCount.
+	extraHoldTime time.Duration
+	rateTime      receipt.Timestamp
+	rateCount     uint64
+	// outgoing and batchBytes are reused to encode each delivery.
+	outgoing   proof.Delivery
+	batchBytes []byte
+
+	queues       []queue
+	pendingSince receipt.Timestamp
+	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
+	isForwardDue bool
+	// maxForwardBytes is the size of that window.
+	maxForwardBytes int
+	cursors         []cursor // Reused by each selection.
+}
+
+// NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
+// HandleCommit brings it to the last committed block.
+func NewEndpoint(config Config) *Endpoint {
+	return &Endpoint{config: config, options: config.State.options, nextDue: receipt.Never, pendingSince: receipt.Never, maxForwardBytes: forwardWindowBytes}
+}
+
+func (e *Endpoint) getPeer(id label.LedgerID) *peerState {
+	if int(id) < len(e.peers) {
+		return &e.peers[id]
+	}
+	return &emptyPeer
+}
+
+// HandleCommit tells e that State is that of certified, with no open
+// transaction. Heights may be skipped. It sends nothing: Advance does.
+func (e *Endpoint) HandleCommit(now receipt.Timestamp, certified *proof.CertifiedHeader) {
+	state := e.config.State
+	state.refreshCache()
+	isNewView := certified.Certificate.View != e.certified.Certificate.View
+	e.certified = *certified
+	e.peers, e.leaves = append(e.peers[:0], state.peers...), append(e.leaves[:0], state.leaves...)
+	e.updateSenders(now, isNewView)
+	e.pruneQueues(now)
+	e.isForwardDue = true
+}
+
+// ListHeadBlocks returns the heights of the blocks that received each peer's highest header.
+func (e *Endpoint) ListHeadBlocks() (heights []uint64) {
+	for index := range e.peers {
+		if height := e.peers[index].linkedAtHeight; height > 0 {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+// ListPeerHeights returns, by peer, the height of its highest header that delivered batches.
+func (e *Endpoint) ListPeerHeights() []uint64 {
+	heights := make([]uint64, len(e.peers))
+	for index := range e.peers {
+		heights[index] = e.peers[index].linkedHeight
+	}
+	return heights
+}

@@ -1,0 +1,77 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// A verification task ends at either limit. The count fills a batch of 64 signatures.
+const (
+	taskDeliveries = 21
+	taskBytes      = 256 << 10
+)
+
+// verifyEntries marks each entry verified or invalid, and reports whether all are valid.
+func (e *Endpoint) verifyEntries(entries []*entry) bool {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(queued *entry) bool { return queued.isVerified || queued.isInvalid })
+	deliveries := make([]*proof.Delivery, len(entries))
+	for index, queued := range entries {
+		deliveries[index] = queued.Delivery
+	}
+	allValid := true
+	for index, err := range e.verifyEach(deliveries) {
+		if entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil; err != nil {
+			e.Counters.DeliveriesRejected++
+			allValid = false
+		}
+	}
+	return allValid
+}
+
+// VerifyDeliveries checks the proofs and certificates of a proposed block's
+// deliveries. It reads no channel state.
+func (e *Endpoint) VerifyDeliveries(deliveries []*proof.Delivery) error {
+	return errors.Join(e.verifyEach(deliveries)...)
+}
+
+func (e *Endpoint) verifyEach(deliveries []*proof.Delivery) []error {
+	errs := make([]error, len(deliveries))
+	bounds, size := []int{0}, 0
+	for index, delivery := range deliveries {
+		size += len(delivery.Encoded)
+		if end := index + 1; end == len(deliveries) || end-bounds[len(bounds)-1] == taskDeliveries || size >= taskBytes {
+			bounds, size = append(bounds, end), 0
+		}
+	}
+	e.config.RunParallel(len(bounds)-1, func(task int) {
+		start, end := bounds[task], bounds[task+1]
+		verifyBatch(e.config.Keyring, deliveries[start:end], errs[start:end])
+	})
+	return errs
+}
+
+func verifyBatch(keyring *proof.Keyring, deliveries []*proof.Delivery, errs []error) {
+	items := make([]signature.Item, 0, len(deliveries)*proof.QuorumSize)
+	proof.VerifyInclusions(deliveries, errs)
+	for index, delivery := range deliveries {
+		if errs[index] == nil {
+			items, errs[index] = keyring.AppendCertificateItems(items, &delivery.Certified)
+		}
+	}
+	valid := make([]bool, len(items))
+	keyring.Verifier().VerifyBatch(items, valid)
+	for index, delivery := range deliveries {
+		if errs[index] != nil {
+			continue
+		}
+		if slices.Contains(valid[:proof.QuorumSize], false) {
+			errs[index] = fmt.Errorf("%w: delivery from ledger %d at height %d: a vote signature does not verify",
+				proof.ErrInvalidCertificate, delivery.Sender(), delivery.Certified.Header.Height)
+		}
+		valid = valid[proof.QuorumSize:]
+	}
+}

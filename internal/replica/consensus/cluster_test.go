@@ -1,0 +1,207 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const testStartTime = receipt.Timestamp(1_800_000_000_000_000)
+
+type envelope struct {
+	from    *node
+	to      *node
+	message Message
+	frame   []byte
+}
+
+// node is one process. Two nodes with one index are a lying replica.
+type node struct {
+	cluster     *cluster
+	index       uint8
+	log         *memoryLog
+	application *listApplication
+	core        *Core // nil while stopped
+	clockOffset time.Duration
+	isLiar      bool
+	err         error
+}
+
+// cluster runs the Cores of one ledger and checks agreement and signatures.
+type cluster struct {
+	t             testing.TB
+	now           receipt.Timestamp
+	nodes         []*node
+	keyring       *proof.Keyring
+	queue         []envelope
+	onSend        func(envelope)
+	startCount    uint64
+	verifiedCount int
+	headers       map[uint64]proof.Header
+	signatures    map[signaturePosition][64]byte
+}
+
+type signaturePosition struct {
+	kind, index  uint8
+	view, height uint64
+}
+
+func newReplicaSigner(index uint8) symbolic.Signer { return symbolic.NewSigner(fmt.Sprint(index)) }
+
+func newCluster(t testing.TB) *cluster {
+	c := &cluster{t: t, now: testStartTime, headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{}}
+	manifest := &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
+	for index := range uint8(proof.ReplicaCount) {
+		manifest.Ledgers[0].Replicas[index].Key = newReplicaSigner(index).PublicKey()
+		c.nodes = append(c.nodes, &node{cluster: c, index: index, log: &memoryLog{records: []logRecord{{state: GenesisState()}}}})
+	}
+	c.keyring = proof.NewKeyring(manifest, c)
+	for _, n := range c.nodes {
+		n.start()
+	}
+	return c
+}
+
+func (c *cluster) VerifyBatch(items []signature.Item, valid []bool) {
+	c.verifiedCount += len(items)
+	symbolic.Verifier{}.VerifyBatch(items, valid)
+}
+
+func (c *cluster) checkAgreement(certified *proof.CertifiedHeader) {
+	height := certified.Header.Height
+	if known, found := c.headers[height]; found && known != certified.Header {
+		c.t.Fatalf("fork at height %d", height)
+	}
+	if certified.Header.Time < c.headers[height-1].Time {
+		c.t.Fatalf("block time decreases at height %d", height)
+	}
+	c.headers[height] = certified.Header
+}
+
+func (n *node) readClock() receipt.Timestamp { return n.cluster.now.Add(n.clockOffset) }
+
+// start replays the log, which it syncs first, as storage.Open does.
+func (n *node) start() {
+	c := n.cluster
+	c.startCount++
+	n.log.syncedCount = len(n.log.records)
+	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
+	config := Config{
+		ID: proof.ReplicaID{Index: n.index}, Keyring: c.keyring, Signer: newReplicaSigner(n.index),
+		Log: n.log, Network: n, Application: n.application,
+	}
+	binary.BigEndian.PutUint64(config.Seed[:], c.startCount)
+	var block *Block
+	for _, record := range n.log.records {
+		if record.block != nil {
+			block, _ = ParseBlock(record.block)
+		} else if record.certified != nil {
+			config.Committed, _ = proof.ParseCertifiedHeader(record.certified)
+			n.application.payloads = append(n.application.payloads, string(block.Payload))
+		}
+	}
+	if n.core, n.err = New(config, n.readClock()); n.err != nil {
+		c.t.Fatal(n.err)
+	}
+	if n.isLiar {
+		n.core.start.prepareLimit = 0
+	}
+	n.tick()
+}
+
+// cutPower stops the node and keeps keptCount of its unsynced records.
+func (n *node) cutPower(keptCount int) {
+	n.core = nil
+	n.log.records = n.log.records[:min(n.log.syncedCount+keptCount, len(n.log.records))]
+}
+
+func (n *node) tick() {
+	if n.core == nil {
+		return
+	}
+	if n.err = n.core.Tick(n.readClock()); len(n.application.pending) > 0 && n.core.CanPropose() {
+		n.core.Propose(n.readClock())
+	}
+}
+
+func (n *node) Send(to uint8, frame []byte) {
+	message, err := ParseMessage(frame[1:])
+	if err != nil {
+		n.cluster.t.Fatal(err)
+	}
+	if !n.isLiar {
+		n.checkSignature(message)
+	}
+	for _, receiver := range n.cluster.nodes {
+		if receiver.index == to {
+			sent := envelope{n, receiver, message, frame}
+			n.cluster.queue = append(n.cluster.queue, sent)
+			if n.cluster.onSend != nil {
+				n.cluster.onSend(sent)
+			}
+		}
+	}
+}
+
+// checkSignature fails if an honest node signs twice in one round.
+func (n *node) checkSignature(message Message) {
+	var share Share
+	switch message := message.(type) {
+	case *Prepare:
+		share = message.Share
+	case *Vote:
+		share = message.Share
+	case *Proposal:
+		share = Share{message.View, message.Block.Height, newReplicaSigner(n.index).Sign(message.Block.Hash())}
+	default:
+		return
+	}
+	position := signaturePosition{message.kind(), n.index, share.View, share.Height}
+	if known, found := n.cluster.signatures[position]; found && known != share.Signature {
+		n.cluster.t.Fatalf("replica %d signed two %T messages in view %d at height %d", n.index, message, share.View, share.Height)
+	}
+	n.cluster.signatures[position] = share.Signature
+}
+
+func (e envelope) deliver() {
+	if e.to.core != nil {
+		e.to.core.HandleMessage(e.to.readClock(), e.from.index, e.frame[1:])
+	}
+}
+
+// advanceTime moves the clock and ticks the nodes whose timers are due.
+func (c *cluster) advanceTime(step time.Duration) {
+	c.now = c.now.Add(step)
+	for _, n := range c.nodes {
+		if n.core != nil && n.core.NextTimer() <= n.readClock() {
+			n.tick()
+		}
+	}
+}
+
+// runFor delivers, in order and without delay, the messages that isBlocked lets through.
+func (c *cluster) runFor(duration time.Duration, isBlocked func(envelope) bool) {
+	const step, maxMessagesPerStep = 50 * time.Millisecond, 100_000
+	for ; ; duration -= step {
+		for messageCount := 0; len(c.queue) > 0; messageCount++ {
+			if messageCount > maxMessagesPerStep {
+				c.t.Fatalf("more than %d messages without a timer, the last is %T", maxMessagesPerStep, c.queue[0].message)
+			}
+			next := c.queue[0]
+			if c.queue = c.queue[1:]; !isBlocked(next) {
+				next.deliver()
+				next.to.tick()
+			}
+		}
+		if duration <= 0 {
+			return
+		}
+		c.advanceTime(step)
+	}
+}

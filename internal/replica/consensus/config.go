@@ -1,0 +1,125 @@
+// Package consensus orders the blocks of one ledger: PBFT with a stable leader
+// that collects the signatures, one block in flight and one sync per block.
+//
+// A Core is a state machine without I/O, clock or goroutine. HandleMessage only
+// records what a peer said. Tick acts on everything recorded, so a replica that
+// has fallen behind skips the rounds of blocks that are already certified.
+// docs/consensus.md has the rules.
+package consensus
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Log is the durable storage of one replica. Appends copy their arguments and
+// are buffered. After a crash, a prefix of the unsynced appends remains.
+type Log interface {
+	// State returns the latest appended state, or nil if the disk is empty,
+	// damaged or restored.
+	State() []byte
+	AppendState(state []byte)
+	// AppendBlock replaces any uncommitted block at height. lock is empty for
+	// a block that the replica did not vote for.
+	AppendBlock(height uint64, block, lock []byte)
+	// Sync makes every earlier append durable, Application's included.
+	Sync() error
+	// HighestHeight returns the height of the highest block, committed or not.
+	HighestHeight() uint64
+	// FirstHeight returns the lowest height from which all blocks are stored.
+	FirstHeight() (height uint64, time int64)
+	ReadBlock(height uint64) (block, lock []byte, err error)
+	ReadCommit(height uint64) (certified, events []byte, err error)
+}
+
+// Network sends to the other replicas of the ledger.
+type Network interface {
+	// Send may drop, delay, reorder or repeat frame, but the receiver must
+	// learn the true sender. Neither side modifies frame afterwards.
+	Send(to uint8, frame []byte)
+}
+
+// Application is the replicated state machine. Only Tick, Propose and
+// RevertExecution call it. Every block is the successor of the committed one.
+// It may call the Core's accessors, but no method that takes a time.
+type Application interface {
+	// BuildPayload returns the inputs of a new block, possibly none. The leader
+	// executes that payload without CheckBlock.
+	BuildPayload(blockTime receipt.Timestamp) []byte
+	// CheckBlock reports why a follower must not prepare block.
+	CheckBlock(block *Block) error
+	// ExecuteBlock applies block tentatively, with or without an earlier
+	// CheckBlock. The header's InputsDigest must be block.Hash().
+	ExecuteBlock(block *Block) proof.Header
+	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
+	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.
+	DecodeAhead(blocks []*Block, commitNext func() bool)
+	// RunParallel calls first and second, possibly concurrently, and waits for both.
+	RunParallel(first, second func())
+	// RevertBlock undoes the last ExecuteBlock.
+	RevertBlock()
+	// CommitBlock makes the last ExecuteBlock final and appends the commit to
+	// the Log. It adds a key epoch that the block starts to the Keyring.
+	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
+	// OldestPendingTime returns when the oldest uncommitted input arrived or
+	// the ledger's timer became due. It is called on every Tick.
+	OldestPendingTime() (since receipt.Timestamp, found bool)
+}
+
+// Options are the timing parameters. A zero field selects its default.
+type Options struct {
+	// ViewTimeout is the least time without a commit after which a replica
+	// with pending input asks for the next view. Slow commits lengthen it.
+	ViewTimeout time.Duration
+	// MaxViewTimeout caps that adaptation and the backoff.
+	MaxViewTimeout time.Duration
+	// CensorshipTimeout is how much longer than the view timeout one input may
+	// stay pending while other blocks commit, and the blocks of a backlog may
+	// exceed their allowed time.
+	CensorshipTimeout time.Duration
+	// StatusInterval is the period of status messages when nothing is overdue.
+	StatusInterval time.Duration
+	// ClockTolerance bounds the distance of a block's time from a follower's clock.
+	ClockTolerance time.Duration
+	// LargeBlockBytes is the payload size from which a sync takes longer than a round
+	// trip. Execution overlaps the longer of the two (journal/speed.md).
+	LargeBlockBytes int
+}
+
+// DefaultOptions returns the production timing.
+func DefaultOptions() Options { return Options{}.withDefaults() }
+
+func (o Options) withDefaults() Options {
+	return Options{
+		ViewTimeout:       cmp.Or(o.ViewTimeout, time.Second),
+		MaxViewTimeout:    cmp.Or(o.MaxViewTimeout, 8*time.Second),
+		CensorshipTimeout: cmp.Or(o.CensorshipTimeout, 3*time.Second),
+		StatusInterval:    cmp.Or(o.StatusInterval, 2*time.Second),
+		ClockTolerance:    cmp.Or(o.ClockTolerance, 5*time.Second),
+		LargeBlockBytes:   cmp.Or(o.LargeBlockBytes, 256<<10),
+	}
+}
+
+// Config is what New needs.
+type Config struct {
+	ID proof.ReplicaID
+	// Keyring supplies the replica keys of each height and the verifier.
+	Keyring *proof.Keyring
+	Signer  signature.Signer
+	// Seed must be unpredictable and fresh at each start.
+	Seed [32]byte
+	// FramePrefix is the first byte of every frame given to Network.Send.
+	// HandleMessage takes a frame without it.
+	FramePrefix byte
+	// Committed is the last block that Application has committed, or the zero
+	// value at genesis. The Log must be synced up to it.
+	Committed   proof.CertifiedHeader
+	Log         Log
+	Network     Network
+	Application Application
+	Options     Options
+}

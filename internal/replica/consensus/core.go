@@ -1,0 +1,266 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// ErrDiverged matches the halt of a replica that disagrees with a certified header.
+var ErrDiverged = errors.New("replica disagrees with a certified header")
+
+// Core is the consensus state of one replica. It is not safe for concurrent
+// use. After any method that changes it, call Tick, and again at NextTimer.
+type Core struct {
+	index       uint8
+	domain      Domain
+	keyring     *proof.Keyring
+	signer      signature.Signer
+	log         Log
+	network     Network
+	application Application
+	options     Options
+	framePrefix byte
+
+	// state is synced whenever it changes.
+	state         State
+	committed     *proof.CertifiedHeader // nil at genesis
+	committedHash proof.Hash
+	highest       *proof.CertifiedHeader // highest certificate seen; nil at genesis
+	keys          proof.ReplicaKeys      // of the next height
+	// lock and lockedBlock are of the last synced vote above the committed block.
+	lock        *Lock
+	lockedBlock *Block
+	// executed is the block in Application's open transaction.
+	executed       *Block
+	executedHeader proof.Header
+	// unsyncedBytes counts blocks committed without a vote since the last sync.
+	unsyncedBytes int
+	// congestionWindow is in bytes.
+	congestionWindow int
+
+	round    round
+	peers    [proof.ReplicaCount]peer
+	buffer   blockBuffer
+	fetch    fetchState
+	start    startState
+	timers   timers
+	pace     paceState
+	counters Counters
+	// suspension and rejection say why the replica does not prepare.
+	suspension, rejection error
+	// err halts the Core permanently.
+	err error
+}
+
+// peer holds the latest message of each kind from one replica, so that a liar
+// displaces only its own messages.
+type peer struct {
+	proposal     *Proposal
+	proposalTime receipt.Timestamp // local clock at its arrival
+	lock         *Lock
+	report       *Report
+	// isReportVerified is set once the report's signature and lock are checked.
+	isReportVerified bool
+	// nonces are the uncommitted ones that this peer sent, by origin.
+	nonces        [proof.ReplicaCount]pendingNonce
+	requestedView uint64
+	isRecovering  bool
+	// isDisconnected is set until the next message, or until it has caused a timeout.
+	isDisconnected bool
+	// reachableUntil is on the monotonic clock.
+	reachableUntil time.Duration
+	transfer       transferState
+	servedBytes    int // of fetch responses since the last periodic status
+}
+
+// New returns the Core of a replica that has replayed its committed blocks.
+func New(config Config, now receipt.Timestamp) (*Core, error) {
+	disk, err := ReadDisk(config.Log, config.Committed.Header.Height)
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{
+		index:   config.ID.Index,
+		domain:  Domain{Network: config.Keyring.Network(), Ledger: config.ID.Ledger},
+		keyring: config.Keyring, signer: config.Signer,
+		log: config.Log, network: config.Network, application: config.Application,
+		options: config.Options.withDefaults(), framePrefix: config.FramePrefix,
+		state: disk.State, lock: disk.Lock, lockedBlock: disk.LockedBlock,
+		timers: timers{now: now},
+		start:  startState{seed: config.Seed, view: disk.State.View},
+
+		congestionWindow: unlimitedBytes,
+	}
+	if config.Committed.Header.Height > 0 {
+		c.committed, c.committedHash = &config.Committed, config.Committed.Header.Hash()
+		c.highest = c.committed
+	}
+	c.keys, _, _ = c.keyring.KeysAt(c.domain.Ledger, c.getNextHeight())
+	challenge := c.drawNonce()
+	c.start.challenge = binary.BigEndian.Uint64(challenge[:]) | 1
+	c.start.nonce = c.drawNonce()
+	if c.lock != nil {
+		c.counters.StartsWithLock++
+	}
+	if c.state.Recovering {
+		c.counters.StartsRecovering++
+	}
+	if !c.state.Unused {
+		c.markJoined()
+		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
+	}
+	return c, c.err
+}
+
+// HandleMessage records a message from the replica at index from, and keeps
+// encoded. It never calls the Application.
+func (c *Core) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) {
+	if c.err != nil || from >= proof.ReplicaCount || from == c.index {
+		return
+	}
+	c.timers.advance(now)
+	message, err := ParseMessage(encoded)
+	if err != nil {
+		c.counters.MalformedMessages++
+		return
+	}
+	c.peers[from].isDisconnected = false
+	c.peers[from].reachableUntil = c.timers.elapsed + missedStatusLimit*c.options.StatusInterval
+	switch message := message.(type) {
+	case *Proposal:
+		c.handleProposal(from, message)
+	case *Prepare:
+		c.handleShare(from, &message.Share, &c.round.prepares)
+	case *Lock:
+		c.handleLock(from, message)
+	case *Vote:
+		c.handleShare(from, &message.Share, &c.round.votes)
+	case *Commit:
+		c.observeCertificate(&message.CertifiedHeader)
+	case *Report:
+		c.handleReport(from, message)
+	case *Status:
+		c.handleStatus(from, message)
+	case *NonceRequest:
+		c.handleNonceRequest(from, message)
+	case *FetchRequest:
+		c.handleFetchRequest(from, message)
+	case *FetchResponse:
+		c.handleFetchResponse(from, message)
+	}
+}
+
+// HandleCertificate verifies and records a certificate of this ledger that
+// came from another ledger. It never calls the Application.
+func (c *Core) HandleCertificate(now receipt.Timestamp, certified proof.CertifiedHeader) {
+	c.timers.advance(now)
+	c.observeCertificate(&certified)
+}
+
+// HandleDisconnect reports that the process of the replica at index has closed
+// its connection. If that is the leader, the replica times out without waiting.
+func (c *Core) HandleDisconnect(index uint8) {
+	c.peers[index].isDisconnected, c.peers[index].reachableUntil = true, 0
+}
+
+// Tick takes every step that the recorded messages and the time allow. An
+// error is final: the Core sends and commits nothing afterwards.
+func (c *Core) Tick(now receipt.Timestamp) error {
+	c.timers.advance(now)
+	for isChanged := true; isChanged && c.err == nil; {
+		c.commitCertifiedBlocks()
+		c.maybeJoin()
+		c.maybeFinishStart()
+		isChanged = c.runRound() || c.maybeChangeView()
+	}
+	c.maybeFetchBlocks()
+	c.maybeResend()
+	c.scheduleTimer()
+	return c.err
+}
+
+// View returns the current view.
+func (c *Core) View() uint64 { return c.state.View }
+
+// Leader returns the index of the current view's leader.
+func (c *Core) Leader() uint8 { return proof.LeaderIndex(c.state.View) }
+
+// IsLeader reports whether this replica leads the current view.
+func (c *Core) IsLeader() bool { return c.Leader() == c.index }
+
+// CommittedHeight returns the height of the last committed block.
+func (c *Core) CommittedHeight() uint64 { return getHeight(c.committed) }
+
+// CertifiedHeight returns the height of the highest certificate seen.
+func (c *Core) CertifiedHeight() uint64 { return getHeight(c.highest) }
+
+// LastVotedHeight returns the height that must be committed before the replica
+// answers a read that arrives now.
+func (c *Core) LastVotedHeight() uint64 {
+	if c.lock != nil {
+		return c.lock.Height
+	}
+	return c.CommittedHeight()
+}
+
+// Counters returns the branch counters.
+func (c *Core) Counters() Counters { return c.counters }
+
+// SuspendPrepares stops proposals and prepares until it is called with a nil
+// cause. The replica still votes and commits.
+func (c *Core) SuspendPrepares(cause error) { c.suspension = cause }
+
+func (c *Core) getNextHeight() uint64 { return c.CommittedHeight() + 1 }
+
+func getHeight(certified *proof.CertifiedHeader) uint64 {
+	if certified == nil {
+		return 0
+	}
+	return certified.Header.Height
+}
+
+func (c *Core) halt(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *Core) syncLog() {
+	c.measureWork()
+	c.unsyncedBytes = 0
+	if err := c.log.Sync(); err != nil {
+		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.getNextHeight(), err))
+	}
+}
+
+func (c *Core) syncState() {
+	c.log.AppendState(c.state.Encode())
+	c.syncLog()
+}
+
+// sendFrame is the only exit of the Core, so no signature follows a failed sync.
+func (c *Core) sendFrame(to uint8, frame []byte) {
+	if c.err == nil && to != c.index {
+		c.network.Send(to, frame)
+	}
+}
+
+func (c *Core) sendMessage(to uint8, message Message) {
+	if to != c.index {
+		c.sendFrame(to, EncodeFrame(c.framePrefix, message))
+	}
+}
+
+func (c *Core) broadcastMessage(message Message) (frame []byte) {
+	frame = EncodeFrame(c.framePrefix, message)
+	for to := range uint8(proof.ReplicaCount) {
+		c.sendFrame(to, frame)
+	}
+	return frame
+}

@@ -1,0 +1,321 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Message is one of *Proposal, *Prepare, *Lock, *Vote, *Commit, *Report,
+// *Status, *NonceRequest, *FetchRequest and *FetchResponse.
+type Message interface {
+	AppendTo(buffer []byte) []byte
+	Decode(reader *codec.Reader)
+	kind() byte
+}
+
+const (
+	kindProposal byte = iota + 1
+	kindPrepare
+	kindLock
+	kindVote
+	kindCommit
+	kindReport
+	kindStatus
+	kindNonceRequest
+	kindFetchRequest
+	kindFetchResponse
+)
+
+func (*Proposal) kind() byte      { return kindProposal }
+func (*Prepare) kind() byte       { return kindPrepare }
+func (*Lock) kind() byte          { return kindLock }
+func (*Vote) kind() byte          { return kindVote }
+func (*Commit) kind() byte        { return kindCommit }
+func (*Report) kind() byte        { return kindReport }
+func (*Status) kind() byte        { return kindStatus }
+func (*NonceRequest) kind() byte  { return kindNonceRequest }
+func (*FetchRequest) kind() byte  { return kindFetchRequest }
+func (*FetchResponse) kind() byte { return kindFetchResponse }
+
+// EncodeFrame returns prefix followed by what ParseMessage reads.
+func EncodeFrame(prefix byte, message Message) []byte {
+	return message.AppendTo(append(make([]byte, 0, 512), prefix, message.kind()))
+}
+
+// ParseMessage decodes exactly one Message, which aliases encoded.
+func ParseMessage(encoded []byte) (Message, error) {
+	reader := codec.NewReader(encoded)
+	var message Message
+	switch kind := reader.ReadUint8(); kind {
+	case kindProposal:
+		message = new(Proposal)
+	case kindPrepare:
+		message = new(Prepare)
+	case kindLock:
+		message = new(Lock)
+	case kindVote:
+		message = new(Vote)
+	case kindCommit:
+		message = new(Commit)
+	case kindReport:
+		message = new(Report)
+	case kindStatus:
+		message = new(Status)
+	case kindNonceRequest:
+		message = new(NonceRequest)
+	case kindFetchRequest:
+		message = new(FetchRequest)
+	case kindFetchResponse:
+		message = new(FetchResponse)
+	default:
+		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindFetchResponse)
+		return nil, reader.Err()
+	}
+	message.Decode(&reader)
+	return message, reader.Finish()
+}
+
+// Proposal is the leader's block. The leader's prepare arrives in the lock.
+type Proposal struct {
+	View uint64
+	// Parent is nil at height 1. It justifies the proposal if it is of View.
+	Parent *proof.CertifiedHeader
+	// Reports justify the proposal otherwise.
+	Reports []SignedReport
+	Block   *Block
+}
+
+// AppendTo appends the canonical encoding of p, which ends with the block's.
+func (p *Proposal) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(appendOptional(binary.AppendUvarint(buffer, p.View), p.Parent), len(p.Reports))
+	for index := range p.Reports {
+		buffer = p.Reports[index].AppendTo(buffer)
+	}
+	return p.Block.AppendTo(buffer)
+}
+
+// Decode reads p from reader.
+func (p *Proposal) Decode(reader *codec.Reader) {
+	p.View, p.Parent = reader.ReadUvarint(), decodeOptional[proof.CertifiedHeader](reader)
+	p.Reports = make([]SignedReport, reader.ReadCount("report", proof.QuorumSize))
+	for index := range p.Reports {
+		p.Reports[index].Decode(reader)
+	}
+	p.Block = new(Block)
+	p.Block.Decode(reader)
+}
+
+// Share is one replica's signature in one round.
+type Share struct {
+	View, Height uint64
+	Signature    [64]byte
+}
+
+// AppendTo appends the canonical encoding of s.
+func (s *Share) AppendTo(buffer []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, s.View), s.Height), s.Signature[:]...)
+}
+
+// Decode reads s from reader.
+func (s *Share) Decode(reader *codec.Reader) {
+	s.View, s.Height = reader.ReadUvarint(), reader.ReadUvarint()
+	reader.ReadInto(s.Signature[:])
+}
+
+// Prepare is a follower's signature on Domain.PrepareDigest.
+type Prepare struct{ Share }
+
+// Vote is a follower's signature on proof.VoteDigest.
+type Vote struct{ Share }
+
+// Commit announces a certificate.
+type Commit struct{ proof.CertifiedHeader }
+
+// SignedReport is a signature on Domain.ReportDigest. The enclosing message
+// gives the view and the committed height.
+type SignedReport struct {
+	Signer    uint8
+	Lock      *Lock
+	Signature [64]byte
+}
+
+// AppendTo appends the canonical encoding of r.
+func (r *SignedReport) AppendTo(buffer []byte) []byte {
+	return append(appendOptional(append(buffer, r.Signer), r.Lock), r.Signature[:]...)
+}
+
+// Decode reads r from reader.
+func (r *SignedReport) Decode(reader *codec.Reader) {
+	r.Signer, r.Lock = readReplicaIndex(reader), decodeOptional[Lock](reader)
+	reader.ReadInto(r.Signature[:])
+}
+
+// Report tells the leader of View what its sender has committed and locked.
+type Report struct {
+	View uint64
+	// Committed is nil at genesis.
+	Committed *proof.CertifiedHeader
+	Signed    SignedReport
+}
+
+// AppendTo appends the canonical encoding of r.
+func (r *Report) AppendTo(buffer []byte) []byte {
+	return r.Signed.AppendTo(appendOptional(binary.AppendUvarint(buffer, r.View), r.Committed))
+}
+
+// Decode reads r from reader.
+func (r *Report) Decode(reader *codec.Reader) {
+	r.View, r.Committed = reader.ReadUvarint(), decodeOptional[proof.CertifiedHeader](reader)
+	r.Signed.Decode(reader)
+}
+
+// Status is a replica's periodic message, which also carries its timeout.
+type Status struct {
+	// RequestedView is one above the highest view that the sender has timed
+	// out in or left.
+	RequestedView   uint64
+	CommittedHeight uint64
+	// Challenge is not zero while the sender is starting. The reply repeats it
+	// as Response, which proves that the reply is newer than the start.
+	Challenge, Response uint64
+	// Recovering is set while the sender cannot sign.
+	Recovering bool
+	// Highest is the highest certificate that the sender has seen, if any.
+	Highest *proof.CertifiedHeader
+	// Unjoined is that of the sender's synced State. It is encoded with its
+	// complement, since the receiver turns a cleared bit into a permanent record.
+	Unjoined proof.SignerSet
+}
+
+// AppendTo appends the canonical encoding of s.
+func (s *Status) AppendTo(buffer []byte) []byte {
+	for _, field := range [...]uint64{s.RequestedView, s.CommittedHeight, s.Challenge, s.Response} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	buffer = appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest)
+	if s.Unjoined == 0 {
+		return buffer
+	}
+	return append(buffer, byte(s.Unjoined), ^byte(s.Unjoined))
+}
+
+// Decode reads s from reader.
+func (s *Status) Decode(reader *codec.Reader) {
+	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
+	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
+	s.Recovering, s.Highest = reader.ReadBool(), decodeOptional[proof.CertifiedHeader](reader)
+	if s.Unjoined = readTrailingSet(reader, 0); s.Unjoined != 0 {
+		if complement := reader.ReadUint8(); complement != ^byte(s.Unjoined) {
+			reader.Failf("complement of the unjoined replicas is %#b, expected %#b", complement, ^byte(s.Unjoined))
+		}
+	}
+}
+
+// NonceRequest asks for a block that contains the nonce of replica Origin.
+type NonceRequest struct {
+	Origin uint8
+	Nonce  Nonce
+}
+
+// AppendTo appends the canonical encoding of n.
+func (n *NonceRequest) AppendTo(buffer []byte) []byte {
+	return append(append(buffer, n.Origin), n.Nonce[:]...)
+}
+
+// Decode reads n from reader.
+func (n *NonceRequest) Decode(reader *codec.Reader) {
+	n.Origin = readReplicaIndex(reader)
+	reader.ReadInto(n.Nonce[:])
+}
+
+// FetchRequest asks for the blocks from Height on.
+type FetchRequest struct{ Height uint64 }
+
+// AppendTo appends the canonical encoding of f.
+func (f *FetchRequest) AppendTo(buffer []byte) []byte { return binary.AppendUvarint(buffer, f.Height) }
+
+// Decode reads f from reader.
+func (f *FetchRequest) Decode(reader *codec.Reader) { f.Height = reader.ReadUvarint() }
+
+// FetchedBlock is a committed block or, without Certified, the sender's locked one.
+type FetchedBlock struct {
+	Certified *proof.CertifiedHeader
+	Block     *Block
+}
+
+// FetchResponse answers a FetchRequest.
+type FetchResponse struct {
+	// Pruned is set if the sender no longer has the requested block.
+	Pruned bool
+	Blocks []FetchedBlock
+}
+
+// AppendTo appends the canonical encoding of f.
+func (f *FetchResponse) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(codec.AppendBool(buffer, f.Pruned), len(f.Blocks))
+	for _, fetched := range f.Blocks {
+		buffer = fetched.Block.AppendTo(appendOptional(buffer, fetched.Certified))
+	}
+	return buffer
+}
+
+// Decode reads f from reader.
+func (f *FetchResponse) Decode(reader *codec.Reader) {
+	f.Pruned = reader.ReadBool()
+	f.Blocks = make([]FetchedBlock, reader.ReadCount("fetched block", maxBufferedHeights))
+	for index := range f.Blocks {
+		f.Blocks[index] = FetchedBlock{Certified: decodeOptional[proof.CertifiedHeader](reader), Block: new(Block)}
+		f.Blocks[index].Block.Decode(reader)
+	}
+}
+
+type encodable[T any] interface {
+	*T
+	AppendTo(buffer []byte) []byte
+	Decode(reader *codec.Reader)
+}
+
+func appendOptional[T any, P encodable[T]](buffer []byte, value P) []byte {
+	if buffer = codec.AppendBool(buffer, value != nil); value == nil {
+		return buffer
+	}
+	return value.AppendTo(buffer)
+}
+
+func decodeOptional[T any, P encodable[T]](reader *codec.Reader) *T {
+	if !reader.ReadBool() {
+		return nil
+	}
+	value := new(T)
+	P(value).Decode(reader)
+	return value
+}
+
+// appendTrailingSet appends the last field of an encoding, unless it is defaultSet.
+func appendTrailingSet(buffer []byte, set, defaultSet proof.SignerSet) []byte {
+	if set == defaultSet {
+		return buffer
+	}
+	return append(buffer, byte(set))
+}
+
+func readTrailingSet(reader *codec.Reader, defaultSet proof.SignerSet) proof.SignerSet {
+	if reader.Len() == 0 {
+		return defaultSet
+	}
+	set := proof.SignerSet(reader.ReadUint8())
+	if set == defaultSet || set > allReplicas {
+		reader.Failf("replica set is %#b, expected a subset of %#b other than %#b", set, allReplicas, defaultSet)
+	}
+	return set
+}
+
+func readReplicaIndex(reader *codec.Reader) uint8 {
+	index := reader.ReadUint8()
+	if index >= proof.ReplicaCount {
+		reader.Failf("replica index is %d, expected less than %d", index, proof.ReplicaCount)
+	}
+	return index
+}

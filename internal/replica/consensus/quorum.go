@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// collector holds the signatures of one round: the replica's own and, at the
+// leader, those of the followers.
+type collector struct {
+	digest     proof.Hash // set with the replica's own signature
+	signatures [proof.ReplicaCount][64]byte
+	// checked and valid are subsets of received.
+	received, checked, valid proof.SignerSet
+}
+
+// add keeps the first signature of each replica, so a liar costs one verification.
+func (s *collector) add(index uint8, signed [64]byte) {
+	if !s.received.Contains(index) {
+		s.received |= 1 << index
+		s.signatures[index] = signed
+	}
+}
+
+func (c *Core) hasSigned(shares *collector) bool { return shares.received.Contains(c.index) }
+
+func (c *Core) signShare(shares *collector, digest proof.Hash) {
+	shares.digest = digest
+	shares.add(c.index, c.signer.Sign(digest))
+	shares.checked |= 1 << c.index
+	shares.valid |= 1 << c.index
+}
+
+func (c *Core) getOwnShare(shares *collector) Share {
+	return Share{View: c.state.View, Height: c.getNextHeight(), Signature: shares.signatures[c.index]}
+}
+
+func (c *Core) handleShare(from uint8, share *Share, shares *collector) {
+	if c.IsLeader() && share.View == c.state.View && share.Height == c.getNextHeight() {
+		shares.add(from, share.Signature)
+	}
+}
+
+// collectQuorum returns a quorum that includes the replica's own signature. It
+// verifies nothing until one is possible, and then only as many as it needs.
+func (c *Core) collectQuorum(shares *collector) (quorum proof.Certificate, found bool) {
+	if !c.hasSigned(shares) {
+		return quorum, false
+	}
+	for shares.valid.Len() < proof.QuorumSize {
+		unchecked, missingCount := shares.received&^shares.checked, proof.QuorumSize-shares.valid.Len()
+		if unchecked.Len() < missingCount {
+			return quorum, false
+		}
+		items, signers := make([]signature.Item, 0, missingCount), make([]uint8, 0, proof.QuorumSize)
+		for index := uint8(0); len(items) < missingCount; index++ {
+			if unchecked.Contains(index) {
+				items = append(items, signature.Item{PublicKey: c.keys[index], Digest: shares.digest, Signature: shares.signatures[index]})
+				signers = append(signers, index)
+			}
+		}
+		valid := make([]bool, len(items))
+		c.keyring.Verifier().VerifyBatch(items, valid)
+		for position, index := range signers {
+			shares.checked |= 1 << index
+			if valid[position] {
+				shares.valid |= 1 << index
+			} else {
+				c.counters.InvalidSignatures++
+			}
+		}
+	}
+	quorum.View = c.state.View
+	for index := range uint8(proof.ReplicaCount) {
+		if shares.valid.Contains(index) {
+			quorum.AddSignature(index, shares.signatures[index])
+		}
+	}
+	return quorum, true
+}
+
+// verifyQuorum checks quorum's signatures on digest. If the replica has signed
+// digest in own, its signature replaces one of the three, which saves a verification.
+func (c *Core) verifyQuorum(quorum *proof.Certificate, digest proof.Hash, keys *proof.ReplicaKeys, own *collector) bool {
+	verified := proof.Certificate{View: quorum.View}
+	if c.hasSigned(own) && own.digest == digest {
+		verified.AddSignature(c.index, own.signatures[c.index])
+	}
+	items := make([]signature.Item, 0, proof.QuorumSize)
+	for index, signed := range quorum.All {
+		if !verified.Signers.IsQuorum() && !verified.Signers.Contains(index) {
+			verified.AddSignature(index, signed)
+			items = append(items, signature.Item{PublicKey: keys[index], Digest: digest, Signature: signed})
+		}
+	}
+	if !verified.Signers.IsQuorum() || !c.verifySignatures(items) {
+		return false
+	}
+	*quorum = verified
+	return true
+}
+
+func (c *Core) verifySignatures(items []signature.Item) bool {
+	isValid := signature.VerifyAll(c.keyring.Verifier(), items)
+	if !isValid {
+		c.counters.InvalidSignatures++
+	}
+	return isValid
+}
+
+// verifyLock checks that lock is a valid lock of the next height.
+func (c *Core) verifyLock(lock *Lock) bool {
+	digest := c.domain.PrepareDigest(lock.View(), lock.Height, lock.BlockHash)
+	return lock.Height == c.getNextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, &c.round.prepares)
+}
+
+func (c *Core) verifyCertificate(certified *proof.CertifiedHeader) bool {
+	header := &certified.Header
+	keys, epoch, found := c.keyring.KeysAt(c.domain.Ledger, header.Height)
+	return found && header.Epoch == epoch && header.Network == c.domain.Network && header.Ledger == c.domain.Ledger &&
+		c.verifyQuorum(&certified.Certificate, proof.VoteDigest(certified.Certificate.View, header.Hash()), &keys, &c.round.votes)
+}

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// ErrNotIntact matches the refusal to rebuild replicas from a recovering disk.
+var ErrNotIntact = errors.New("disk is empty, damaged, restored or recovering")
+
+// rebuildViewStep puts a rebuilt ledger beyond every view that a lost replica
+// can have signed in.
+const rebuildViewStep = 1 << 32
+
+const allReplicas proof.SignerSet = 1<<proof.ReplicaCount - 1
+
+// State is what a replica keeps on disk besides blocks, locks and certificates.
+type State struct {
+	View uint64
+	// RequestedView is above View once the replica has timed out in View.
+	RequestedView uint64
+	// RebuildView is the view of the last rebuild. The replica's own votes of
+	// lower views do not start recovery.
+	RebuildView uint64
+	// Recovering is set while the replica may have forgotten its signatures.
+	// The restore command sets it.
+	Recovering bool
+	// Unused is set on a new disk until the peers have confirmed that it does
+	// not replace one that has signed.
+	Unused bool
+	// Unjoined are the replicas that are not known to have left the Unused state.
+	Unjoined proof.SignerSet
+}
+
+// GenesisState returns the encoded State of a replica of a new ledger.
+func GenesisState() []byte { return State{Unused: true, Unjoined: allReplicas}.Encode() }
+
+// getDefaultUnjoined returns the Unjoined of an encoding without that field.
+func (s State) getDefaultUnjoined() proof.SignerSet {
+	if s.Unused {
+		return allReplicas
+	}
+	return 0
+}
+
+// Encode returns the argument for Log.AppendState.
+func (s State) Encode() []byte {
+	var buffer []byte
+	for _, field := range [...]uint64{s.View, s.RequestedView, s.RebuildView} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	buffer = codec.AppendBool(codec.AppendBool(buffer, s.Recovering), s.Unused)
+	return appendTrailingSet(buffer, s.Unjoined, s.getDefaultUnjoined())
+}
+
+// ParseState decodes the result of Log.State. No state means recovering, never genesis.
+func ParseState(encoded []byte) (State, error) {
+	if len(encoded) == 0 {
+		return State{Recovering: true, Unjoined: allReplicas}, nil
+	}
+	reader := codec.NewReader(encoded)
+	state := State{
+		View: reader.ReadUvarint(), RequestedView: reader.ReadUvarint(), RebuildView: reader.ReadUvarint(),
+		Recovering: reader.ReadBool(), Unused: reader.ReadBool(),
+	}
+	state.Unjoined = readTrailingSet(&reader, state.getDefaultUnjoined())
+	return state, reader.Finish()
+}
+
+// Disk summarizes what a Log holds of consensus.
+type Disk struct {
+	State           State
+	CommittedHeight uint64
+	// Lock and LockedBlock are of the last vote above CommittedHeight, if any.
+	Lock        *Lock
+	LockedBlock *Block
+}
+
+// ReadDisk summarizes log, whose highest committed block is at committedHeight.
+func ReadDisk(log Log, committedHeight uint64) (Disk, error) {
+	state, err := ParseState(log.State())
+	if err != nil {
+		return Disk{}, fmt.Errorf("read consensus state: %w", err)
+	}
+	disk := Disk{State: state, CommittedHeight: committedHeight}
+	if state.Recovering || log.HighestHeight() <= committedHeight {
+		return disk, nil
+	}
+	encodedBlock, encodedLock, err := log.ReadBlock(committedHeight + 1)
+	if err == nil && len(encodedLock) > 0 {
+		reader := codec.NewReader(encodedLock)
+		disk.Lock = new(Lock)
+		disk.Lock.Decode(&reader)
+		disk.LockedBlock, err = ParseBlock(encodedBlock)
+		err = errors.Join(err, reader.Finish())
+	}
+	if err != nil {
+		return Disk{}, fmt.Errorf("read locked block at height %d: %w", committedHeight+1, err)
+	}
+	return disk, nil
+}
+
+// PlanRebuild plans the rebuild of two lost replicas from the disks of the two
+// others, with all four stopped. The caller appends and syncs state on both
+// intact disks, and then copies intact[sourceIndex] to both lost replicas.
+func PlanRebuild(intact [2]Disk) (sourceIndex int, state State, err error) {
+	for index, disk := range intact {
+		if disk.State.Recovering {
+			return 0, State{}, fmt.Errorf("%w: source disk %d of %d", ErrNotIntact, index+1, len(intact))
+		}
+	}
+	first, second := intact[0], intact[1]
+	if second.CommittedHeight > first.CommittedHeight ||
+		second.CommittedHeight == first.CommittedHeight && second.Lock.outranks(first.Lock) {
+		sourceIndex = 1
+	}
+	view := max(first.State.View, second.State.View) + rebuildViewStep
+	return sourceIndex, State{View: view, RequestedView: view, RebuildView: view}, nil
+}

@@ -1,0 +1,274 @@
+package gossip
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Ledgers 0 to 2 run nodes. The third party only sends them deliveries.
+const thirdParty label.LedgerID = 3
+
+type testNetwork struct {
+	t            *testing.T
+	now          receipt.Timestamp
+	replicas     []*testReplica
+	events       []func()
+	messageCount int
+	silent       []proof.ReplicaID
+}
+
+type testReplica struct {
+	*Node
+	network     *testNetwork
+	clockOffset time.Duration
+	archive     []Segment
+	accusations []proof.Accusation
+	ownHeight   uint64
+}
+
+func (r *testReplica) getTime() receipt.Timestamp { return r.network.now.Add(r.clockOffset) }
+
+func (r *testReplica) SendGossip(to proof.ReplicaID, encoded []byte) {
+	n := r.network
+	if to.Ledger >= thirdParty || slices.Contains(n.silent, r.id) || slices.Contains(n.silent, to) {
+		return
+	}
+	n.messageCount++
+	n.events = append(n.events, func() {
+		receiver := n.getLedger(to.Ledger)[to.Index]
+		if err := receiver.HandleMessage(receiver.getTime(), r.id, encoded); err != nil {
+			n.t.Fatal(err)
+		}
+	})
+}
+
+func (r *testReplica) SubmitAccusation(accusation proof.Accusation) {
+	if _, err := accusation.Explain(prooftest.NewKeyring(4)); err != nil {
+		r.network.t.Fatal(err)
+	}
+	r.accusations = append(r.accusations, accusation)
+}
+
+func (r *testReplica) IsAccused(label.LedgerID) bool { return len(r.accusations) > 0 }
+
+func (r *testReplica) HandleOwnCertificate(certified proof.CertifiedHeader) {
+	r.ownHeight = certified.Header.Height
+}
+
+func (r *testReplica) FindSegment(_ label.LedgerID, height uint64, done func(*Segment)) {
+	var found *Segment
+	if index := slices.IndexFunc(r.archive, func(segment Segment) bool { return segment.Covers(height) }); index >= 0 {
+		found = &r.archive[index]
+	}
+	r.network.events = append(r.network.events, func() { done(found) })
+}
+
+func newTestNetwork(t *testing.T) *testNetwork {
+	n := &testNetwork{t: t, now: 1e15}
+	for index := range uint8(thirdParty) * proof.ReplicaCount {
+		replica := &testReplica{network: n}
+		replica.Node = NewNode(proof.ReplicaID{Ledger: label.LedgerID(index / 4), Index: index % 4}, prooftest.NewKeyring(4), replica, DefaultOptions(), n.now)
+		n.replicas = append(n.replicas, replica)
+	}
+	n.runFor(10 * time.Second)
+	return n
+}
+
+func (n *testNetwork) getLedger(ledger label.LedgerID) []*testReplica {
+	return n.replicas[ledger*4:][:4]
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for end := n.now.Add(duration); n.now < end; {
+		n.now = n.now.Add(10 * time.Millisecond)
+		for _, replica := range n.replicas {
+			replica.Advance(replica.getTime())
+		}
+		for ; len(n.events) > 0; n.events = n.events[1:] {
+			n.events[0]()
+		}
+	}
+}
+
+func (n *testNetwork) deliverBlock(chain *prooftest.Chain, to label.LedgerID) {
+	delivery := chain.SendMessages(to, []byte("message"))
+	for _, replica := range n.getLedger(to) {
+		replica.archive = append(replica.archive, Segment{delivery.Certified, delivery.Links})
+		replica.ObserveDelivery(delivery)
+	}
+}
+
+func (n *testNetwork) expectEvidence(expected bool) {
+	n.t.Helper()
+	if found := slices.ContainsFunc(n.replicas, func(replica *testReplica) bool { return replica.IsAccused(thirdParty) }); found != expected {
+		n.t.Fatalf("evidence found is %v, expected %v", found, expected)
+	}
+}
+
+func TestForkIsFoundWithinOneInterval(t *testing.T) {
+	// The last distances put the fork outside the chain in memory.
+	for _, distance := range []int{0, 1, 2, 100, 300, 2000} {
+		for secondReceiver := range label.LedgerID(2) {
+			t.Run(fmt.Sprintf("distance_%d_receiver_%d", distance, secondReceiver), func(t *testing.T) {
+				network, first := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+				network.deliverBlock(&first, 1)
+				second := first
+				for remaining := distance; remaining >= 0; remaining -= 150 {
+					first.AddEmptyBlocks(min(remaining, 150))
+					network.deliverBlock(&first, 0)
+				}
+				network.runFor(10 * time.Second)
+				network.expectEvidence(false)
+				network.deliverBlock(&second, secondReceiver)
+				network.deliverBlock(&second, 1)
+				network.runFor(time.Second)
+				// In the remaining case the second block equals the first, so there is no fork.
+				network.expectEvidence(distance > 0 || secondReceiver == 1)
+			})
+		}
+	}
+}
+
+func TestSilentReplicasCannotHideFork(t *testing.T) {
+	for choice := range uint8(16) {
+		network, first := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+		network.silent = []proof.ReplicaID{{Ledger: 0, Index: choice / 4}, {Ledger: 1, Index: choice % 4}}
+		second := first
+		network.deliverBlock(&first, 0)
+		network.deliverBlock(&second, 1)
+		network.runFor(3 * time.Second)
+		network.expectEvidence(true)
+	}
+}
+
+func TestFalseHeadsAreNotEvidence(t *testing.T) {
+	network, chain := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+	network.deliverBlock(&chain, 0)
+	victim := network.replicas[0]
+	forged := victim.archive[0]
+	forged.Certified.Header.Time++
+	lie := summary{time: network.now, heads: []head{{thirdParty, 1, forged.Certified.Header.Hash()}, {ledger: 200, height: 1}}, segment: &forged}
+	if err := victim.HandleMessage(network.now, proof.ReplicaID{Ledger: 1}, lie.appendTo(nil)); err != nil {
+		t.Fatal(err)
+	}
+	network.runFor(5 * time.Second)
+	network.expectEvidence(false)
+}
+
+func TestKeysSpreadAfterPartitionAndThenNothingIsSent(t *testing.T) {
+	network, chain := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+	source := network.replicas[0]
+	network.silent = []proof.ReplicaID{source.id}
+	if err := errors.Join(source.keyring.AddEpochChange(chain.ChangeKeys()), source.keyring.UpdateManifest(prooftest.NewManifest(5))); err != nil {
+		t.Fatal(err)
+	}
+	network.deliverBlock(&chain, 0)
+	network.runFor(time.Minute)
+	network.silent = nil
+	network.runFor(4 * time.Second)
+	for _, replica := range network.replicas {
+		if count, epoch := replica.keyring.LedgerCount(), replica.keyring.CurrentEpoch(thirdParty); count != 5 || epoch != 1 {
+			t.Fatalf("replica %s knows %d ledgers and epoch %d, expected 5 and 1", replica.id, count, epoch)
+		}
+	}
+	network.runFor(10 * time.Second)
+	network.messageCount = 0
+	if network.runFor(time.Minute); network.messageCount > 0 {
+		t.Fatalf("an idle network sent %d messages", network.messageCount)
+	}
+}
+
+func (n *testNetwork) expectReadiness(ledger label.LedgerID, expected error) {
+	n.t.Helper()
+	for _, replica := range n.getLedger(ledger) {
+		if err := replica.CheckReady(replica.getTime()); !errors.Is(err, expected) {
+			n.t.Fatalf("readiness of replica %s is %v, expected %v", replica.id, err, expected)
+		}
+	}
+}
+
+func TestRestartedLedgerLearnsItsCertificate(t *testing.T) {
+	network, chain := newTestNetwork(t), prooftest.Chain{}
+	chain.AddEmptyBlocks(6)
+	network.deliverBlock(&chain, 1)
+	network.runFor(20 * time.Second)
+	for _, replica := range network.getLedger(0) {
+		replica.Node, replica.ownHeight = NewNode(replica.id, replica.keyring, replica, DefaultOptions(), network.now), 0
+	}
+	network.runFor(10 * time.Millisecond)
+	for _, replica := range network.getLedger(0) {
+		if replica.ownHeight != 7 {
+			t.Fatalf("replica %s got its certificate of height %d, expected 7", replica.id, replica.ownHeight)
+		}
+	}
+	network.expectReadiness(0, ErrWaitingForLedgers)
+	network.runFor(DefaultOptions().ProbeTimeout)
+	network.expectReadiness(0, nil)
+}
+
+func TestClockSkew(t *testing.T) {
+	for offset, expected := range map[time.Duration]error{10 * time.Second: nil, 24 * time.Hour: ErrClockAhead, -24 * time.Hour: nil} {
+		network, chain := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = offset
+		}
+		if expected != nil {
+			network.expectReadiness(0, ErrWaitingForLedgers)
+		}
+		for range 200 {
+			network.deliverBlock(&chain, 0)
+			network.runFor(100 * time.Millisecond)
+			network.expectReadiness(0, expected)
+		}
+		network.expectReadiness(1, nil)
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = 0
+		}
+		network.runFor(10 * time.Millisecond) // A step forward needs another ledger's confirmation.
+		network.expectReadiness(0, nil)
+	}
+}
+
+func FuzzParseSummary(f *testing.F) {
+	chain := prooftest.Chain{}
+	chain.AddEmptyBlocks(2)
+	delivery := chain.SendMessages(1)
+	f.Add((&summary{epochs: []uint64{1}, heads: []head{{height: 3}}, segment: &Segment{delivery.Certified, delivery.Links}}).appendTo(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if parsed, err := parseSummary(encoded); err == nil && !bytes.Equal(parsed.appendTo(nil), encoded) {
+			t.Fatalf("summary %x encodes as %x", encoded, parsed.appendTo(nil))
+		}
+		replica := &testReplica{network: &testNetwork{t: t}}
+		replica.Node = NewNode(proof.ReplicaID{Ledger: 1}, prooftest.NewKeyring(4), replica, DefaultOptions(), 1e15)
+		replica.ObserveDelivery(delivery)
+		_ = replica.HandleMessage(1e15, proof.ReplicaID{Ledger: 2}, encoded)
+	})
+}
+
+func TestPartitionDoesNotAdmitClockThatIsAhead(t *testing.T) {
+	for _, partitionDelay := range []time.Duration{0, 3 * time.Second} {
+		network := newTestNetwork(t)
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = 24 * time.Hour
+		}
+		network.runFor(partitionDelay)
+		for _, replica := range network.getLedger(0) {
+			network.silent = append(network.silent, replica.id)
+		}
+		network.runFor(30 * time.Second)
+		network.expectReadiness(0, ErrWaitingForLedgers)
+		for _, replica := range network.getLedger(0) {
+			replica.clockOffset = 0
+		}
+		network.expectReadiness(0, nil)
+	}
+}

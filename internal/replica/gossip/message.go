@@ -1,0 +1,86 @@
+package gossip
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// head is the highest header of one ledger that a replica holds.
+type head struct {
+	ledger label.LedgerID
+	height uint64
+	hash   proof.Hash
+}
+
+// summary is the only gossip message.
+type summary struct {
+	// isProbe asks for an immediate reply with all heads.
+	isProbe bool
+	// needsAcknowledgement is false if the summary only acknowledges, so that exchanges end.
+	needsAcknowledgement bool
+	// isClockTrusted is true if the sender has no reason to doubt time.
+	isClockTrusted bool
+	time           receipt.Timestamp
+	// version identifies the sender's knowledge; acknowledged is the receiver's last version that it got.
+	version, acknowledged uint64
+	manifestVersion       uint64
+	// epochs holds the sender's latest key epoch of each ledger.
+	epochs []uint64
+	// heads are those that changed since the receiver's last acknowledgement.
+	heads []head
+	// manifest and epochChain are what the receiver's last summary lacked.
+	manifest, epochChain []byte
+	// segment contradicts a head of the receiver, or is the latest header of the
+	// receiver's own ledger. segmentEpochs leads to its keys.
+	segment       *Segment
+	segmentEpochs []byte
+}
+
+func (s *summary) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, s.isProbe), s.needsAcknowledgement), s.isClockTrusted)
+	for _, value := range []uint64{uint64(s.time), s.version, s.acknowledged, s.manifestVersion, uint64(len(s.epochs))} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	for _, epoch := range s.epochs {
+		buffer = binary.AppendUvarint(buffer, epoch)
+	}
+	buffer = codec.AppendCount(buffer, len(s.heads))
+	for _, head := range s.heads {
+		buffer = append(binary.AppendUvarint(append(buffer, byte(head.ledger)), head.height), head.hash[:]...)
+	}
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.manifest), s.epochChain)
+	if buffer = codec.AppendBool(buffer, s.segment != nil); s.segment != nil {
+		buffer = codec.AppendBytes(s.segment.Links.AppendTo(s.segment.Certified.AppendTo(buffer)), s.segmentEpochs)
+	}
+	return buffer
+}
+
+func parseSummary(encoded []byte) (*summary, error) {
+	reader := codec.NewReader(encoded)
+	s := &summary{
+		isProbe: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), isClockTrusted: reader.ReadBool(),
+		time:    receipt.Timestamp(reader.ReadUvarint()),
+		version: reader.ReadUvarint(), acknowledged: reader.ReadUvarint(), manifestVersion: reader.ReadUvarint(),
+	}
+	s.epochs = make([]uint64, reader.ReadCount("epoch", label.MaxLedgers))
+	for index := range s.epochs {
+		s.epochs[index] = reader.ReadUvarint()
+	}
+	s.heads = make([]head, reader.ReadCount("head", label.MaxLedgers))
+	for index := range s.heads {
+		s.heads[index] = head{ledger: label.LedgerID(reader.ReadUint8()), height: reader.ReadUvarint()}
+		reader.ReadInto(s.heads[index].hash[:])
+	}
+	s.manifest, s.epochChain = reader.ReadBytes(), reader.ReadBytes()
+	if reader.ReadBool() {
+		s.segment = new(Segment)
+		s.segment.Certified.Decode(&reader)
+		s.segment.Links.Decode(&reader, proof.MaxDeliveryLinks)
+		s.segmentEpochs = reader.ReadBytes()
+	}
+	return s, reader.Finish()
+}

@@ -1,0 +1,48 @@
+package gossip
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// All clocks step forward, and the first isolatedCount replicas of ledger 0 reach no other ledger.
+func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		isolatedCount uint8
+		clockLead     time.Duration
+		expectedReady bool
+	}{
+		"three_confirmations": {1, 0, true},
+		"two_confirmations":   {2, 0, true},
+		"one_confirmation":    {3, 0, false},
+		"no_confirmation":     {4, 0, false},
+		"clock_ahead":         {1, time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			for index := range test.isolatedCount {
+				network.silent = append(network.silent, proof.ReplicaID{Ledger: 1, Index: index}, proof.ReplicaID{Ledger: 2, Index: index})
+			}
+			network.now = network.now.Add(3 * time.Hour)
+			replica := network.replicas[0]
+			replica.clockOffset = test.clockLead
+			network.runFor(10 * time.Second)
+			if err := replica.CheckReady(replica.getTime()); (err == nil) != test.expectedReady {
+				t.Fatalf("CheckReady returned %v, expected ready to be %t", err, test.expectedReady)
+			}
+		})
+	}
+}
+
+func TestSlowStartStillWaitsForOtherLedgers(t *testing.T) {
+	const createdAt = receipt.Timestamp(1e15)
+	node := NewNode(proof.ReplicaID{}, prooftest.NewKeyring(3), nil, DefaultOptions(), createdAt)
+	if err := node.CheckReady(createdAt.Add(10 * time.Second)); !errors.Is(err, ErrWaitingForLedgers) {
+		t.Fatalf("error is %v, expected %v", err, ErrWaitingForLedgers)
+	}
+}

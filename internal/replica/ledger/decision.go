@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Errors of PreparedRequest.Err and CheckRequest, besides message.ErrMalformedRequest.
+var (
+	ErrWrongLedger      = errors.New("request is for another ledger")
+	ErrInvalidSignature = errors.New("missing or invalid signature")
+	ErrInvalidProof     = errors.New("invalid proof")
+	ErrUnknownLedger    = errors.New("ledger is not in the manifest")
+	ErrAlreadyDecided   = errors.New("request is already decided")
+	ErrDeadlinePassed   = errors.New("deadline has passed")
+	ErrDeadlineTooFar   = errors.New("deadline is too far in the future")
+)
+
+// DecisionState is how far a ledger has taken a request.
+type DecisionState uint8
+
+// The decision states.
+const (
+	// DecisionNone means that replicated state has no record. Records are pruned after the deadline.
+	DecisionNone DecisionState = iota
+	// DecisionExported means that this source exported the order. It has no outcome event so far.
+	DecisionExported
+	// DecisionRejected has an EventRejected.
+	DecisionRejected
+	// DecisionCompleted has the outcome event of a request that is not an order.
+	DecisionCompleted
+	// DecisionSettled has an EventSettled.
+	DecisionSettled
+	// DecisionRefused has an EventRefused.
+	DecisionRefused
+)
+
+const decisionSize = 10
+
+type decision struct {
+	state  DecisionState
+	reason message.Reason
+	height uint64
+}
+
+func getDecision(decisions *table.Table, id *receipt.OrderID) decision {
+	value, found := decisions.Get(id[:])
+	if !found {
+		return decision{}
+	}
+	return decision{DecisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
+}
+
+func (l *Ledger) putDecision(decisions *table.Table, id *receipt.OrderID, state DecisionState, reason message.Reason) {
+	value := [decisionSize]byte{byte(state), byte(reason)}
+	binary.BigEndian.PutUint64(value[2:], l.block.Height)
+	decisions.Put(id[:], value[:])
+}
+
+// FindDecision returns this ledger's decision on a request and the height of
+// its block. A destination's decision takes precedence over a source's.
+func (l *Ledger) FindDecision(id receipt.OrderID) (height uint64, state DecisionState) {
+	found := getDecision(l.orderDecisions, &id)
+	if found.state == DecisionNone {
+		found = getDecision(l.requestDecisions, &id)
+	}
+	return found.height, found.state
+}
+
+// FindRequestHeight returns the height of the block that had the request as an
+// input, or 0. The destination's decision on an order can be in a later block.
+func (l *Ledger) FindRequestHeight(id receipt.OrderID) uint64 {
+	return getDecision(l.requestDecisions, &id).height
+}
+
+// CheckRequest returns why a block with time now would drop request without an
+// event, or nil if it would decide it.
+func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) error {
+	if request.Err != nil {
+		return request.Err
+	}
+	l.refreshCache()
+	switch deadline := request.ID.Deadline(); {
+	case hasKey(l.requestDecisions, request.ID[:]):
+		return ErrAlreadyDecided
+	case deadline < now:
+		return fmt.Errorf("%w: deadline is %v, ledger time is %v", ErrDeadlinePassed, deadline, now)
+	case deadline > now.Add(message.MaxLifetime):
+		return fmt.Errorf("%w: deadline is %v, ledger time is %v, limit is %v", ErrDeadlineTooFar, deadline, now, message.MaxLifetime)
+	case !l.knownLedgers.Contains(request.highestLedger):
+		return fmt.Errorf("%w: ledger is %d, expected less than %d", ErrUnknownLedger, request.highestLedger, l.knownLedgers.Len())
+	}
+	return nil
+}
+
+// decideRequest makes retries of the request no-ops until its deadline, after
+// which CheckRequest drops them anyway.
+func (l *Ledger) decideRequest(id *receipt.OrderID, state DecisionState, reason message.Reason) {
+	l.putDecision(l.requestDecisions, id, state, reason)
+	l.retention.addTimer(id.Deadline(), timerRequestDecision, id[:])
+}
+
+func (l *Ledger) rejectRequest(id receipt.OrderID, reason message.Reason) {
+	l.decideRequest(&id, DecisionRejected, reason)
+	l.emitEvent(&message.Event{Kind: message.EventRejected, ID: id, Reason: reason})
+}
+
+func (l *Ledger) completeRequest(outcome *message.Event) {
+	l.decideRequest(&outcome.ID, DecisionCompleted, message.ReasonNone)
+	l.emitEvent(outcome)
+}

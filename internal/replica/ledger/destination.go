@@ -1,0 +1,247 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// waitingOrder is an undecided order for which this destination holds an Export.
+type waitingOrder struct {
+	sources, exported label.Set
+	// firstHeight is the block that received the first Export. It is pinned until the decision.
+	firstHeight uint64
+	// The remaining fields are set once all sources have exported. The order
+	// is evaluated again when missingConfirmCount reaches 0.
+	missingConfirmCount uint32
+	missingIssuers      label.Set
+}
+
+func (w *waitingOrder) addMissingIssuers(issuers label.Set) {
+	w.missingConfirmCount += uint32(issuers.Len())
+	w.missingIssuers = w.missingIssuers.Union(issuers)
+}
+
+// heldExport is one source's Export with the height of the block that certified it.
+type heldExport struct {
+	*preparedMessage
+	sourceHeight uint64
+}
+
+func makeHeldExportKey(orderID *receipt.OrderID, source label.LedgerID) *[orderIDSize + 1]byte {
+	key := &[orderIDSize + 1]byte{orderIDSize: byte(source)}
+	copy(key[:], orderID[:])
+	return key
+}
+
+// isAdmissible reports whether this ledger, as the destination, considers an
+// Export or Decline from source. The channel's clock never goes back, so an order
+// whose decision was pruned cannot be reopened.
+func (l *Ledger) isAdmissible(source label.LedgerID, orderID *receipt.OrderID) bool {
+	clock, deadline := l.channelStates[source].clock, orderID.Deadline()
+	return clock <= deadline && deadline.Add(-message.MaxLifetime) <= clock
+}
+
+func (l *Ledger) handleDecodedExport(export heldExport) {
+	if export.isForDestination {
+		var summary exportSummary
+		summary.summarizeExport(export.preparedMessage)
+		l.handleExport(&summary, nil, func() heldExport { return export })
+	}
+}
+
+// handleExport decides an order, or holds the Export until it can. An Export that
+// has a plan and settles at once needs no call of getStatement. plan may be nil.
+func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getStatement func() heldExport) {
+	orderID := export.orderID
+	if !l.isAdmissible(export.author, &orderID) {
+		return
+	}
+	waiting, isWaiting := l.getWaitingOrder(orderID)
+	if waiting.exported.Contains(export.author) {
+		return
+	}
+	if decided := getDecision(l.orderDecisions, &orderID); decided.state != DecisionNone {
+		if decided.state == DecisionRefused && isWaiting {
+			waiting.exported.Add(export.author)
+			l.putWaitingOrder(orderID, &waiting)
+			statement := getStatement().preparedMessage
+			l.indexStatement(statement)
+			l.sendReturn(statement, decided.reason)
+		}
+		return
+	}
+	if !isWaiting {
+		waiting.sources, waiting.firstHeight = export.sources, l.block.Height
+	}
+	reason := l.checkExport(export)
+	if reason == message.ReasonNone && export.sources.Len() == 1 {
+		// Most orders settle here, without a round trip through the tables of waiting orders.
+		if plan == nil {
+			plan = l.planSettlement([]heldExport{getStatement()})
+		}
+		var isSettled bool
+		if isSettled, reason = l.maybeSettleOrder(&orderID, plan, &waiting); isSettled {
+			return
+		}
+	}
+	if !isWaiting {
+		l.pinHeight(waiting.firstHeight)
+	}
+	waiting.exported.Add(export.author)
+	l.holdExport(getStatement())
+	if reason != message.ReasonNone {
+		l.refuseOrder(orderID, &waiting, reason)
+		return
+	}
+	l.putWaitingOrder(orderID, &waiting)
+	if !isWaiting {
+		l.deadlines.addTimer(orderID.Deadline(), timerWaitingOrder, orderID[:])
+	}
+	if waiting.exported == waiting.sources && export.sources.Len() > 1 {
+		l.readyOrders = append(l.readyOrders, orderID)
+	}
+}
+
+func (l *Ledger) handleDecline(decline *preparedMessage) {
+	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
+		waiting, _ := l.getWaitingOrder(decline.OrderID)
+		waiting.sources = decline.sources
+		l.refuseOrder(decline.OrderID, &waiting, decline.Reason)
+	}
+}
+
+// evaluateWaitingOrder decides the order if it is still waiting and can be decided.
+func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
+	waiting, isWaiting := l.getWaitingOrder(orderID)
+	if !isWaiting || hasKey(l.orderDecisions, orderID[:]) {
+		return
+	}
+	if l.block.Time > orderID.Deadline() {
+		l.refuseOrder(orderID, &waiting, message.ReasonExpired)
+		return
+	}
+	if waiting.exported != waiting.sources {
+		return
+	}
+	exports := l.loadHeldExports(orderID, waiting.exported)
+	defer releaseHeldExports(exports)
+	if l.store.Err() != nil {
+		return // a spilled Export may be missing, and the block cannot commit
+	}
+	for _, export := range exports {
+		var summary exportSummary
+		summary.summarizeExport(export.preparedMessage)
+		if reason := l.checkExport(&summary); reason != message.ReasonNone {
+			l.refuseOrder(orderID, &waiting, reason)
+			return
+		}
+	}
+	switch isSettled, reason := l.maybeSettleOrder(&orderID, l.planSettlement(exports), &waiting); {
+	case isSettled:
+		l.deleteHeldExports(orderID, &waiting)
+		l.waitingOrders.Delete(orderID[:])
+	case reason != message.ReasonNone:
+		l.refuseOrder(orderID, &waiting, reason)
+	default:
+		l.putWaitingOrder(orderID, &waiting)
+	}
+}
+
+// refuseOrder returns every held Export. The waitingOrder record stays while
+// other sources may still export, so that each of them gets one Return.
+func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, reason message.Reason) {
+	l.putDecision(l.orderDecisions, &orderID, DecisionRefused, reason)
+	l.scheduleDecisionPruning(orderID, waiting.exported)
+	l.emitEvent(&message.Event{Kind: message.EventRefused, ID: orderID, Reason: reason})
+	exports := l.loadHeldExports(orderID, waiting.exported)
+	for _, export := range exports {
+		l.sendReturn(export.preparedMessage, reason)
+	}
+	releaseHeldExports(exports)
+	l.deleteHeldExports(orderID, waiting)
+	if waiting.exported == waiting.sources {
+		l.waitingOrders.Delete(orderID[:])
+	} else {
+		l.putWaitingOrder(orderID, waiting)
+	}
+}
+
+func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
+	returned := message.Message{Kind: message.KindReturn, Order: export.Order, States: export.States, Reason: reason}
+	l.sendMessage(export.Author, &returned, true)
+	l.sendToIssuers(&returned, nil, export.issuers.Subtract(label.NewSet(export.Author)), false)
+}
+
+func (l *Ledger) holdExport(export heldExport) {
+	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], export.sourceHeight), export.encoded...)
+	l.heldExports.Put(makeHeldExportKey(&export.OrderID, export.Author)[:], l.valueBuffer)
+	l.indexStatement(export.preparedMessage)
+}
+
+func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []heldExport {
+	exports := make([]heldExport, 0, sources.Len())
+	for source := range sources.All() {
+		l.heldExports.Prefetch(makeHeldExportKey(&orderID, source)[:])
+	}
+	l.store.FinishPrefetches()
+	for source := range sources.All() {
+		if value, found := l.heldExports.Get(makeHeldExportKey(&orderID, source)[:]); found {
+			exports = append(exports, heldExport{l.parseHeldExport(source, orderID, value[8:]), binary.BigEndian.Uint64(value)})
+		}
+	}
+	return exports
+}
+
+// parseHeldExport is parseOwnMessage without hashing and validating the order again, which each source's Export repeats.
+func (l *Ledger) parseHeldExport(source label.LedgerID, orderID receipt.OrderID, encoded []byte) *preparedMessage {
+	export, reader := messagePool.Get().(*preparedMessage), codec.NewReader(encoded)
+	export.Decode(&reader)
+	checkStoredValue("held Export", reader.Finish())
+	export.Author, export.OrderID = source, orderID
+	export.ComputeSteps()
+	l.assignRoles(export, nil)
+	return export
+}
+
+func releaseHeldExports(exports []heldExport) {
+	for _, export := range exports {
+		export.release()
+	}
+}
+
+func (l *Ledger) deleteHeldExports(orderID receipt.OrderID, waiting *waitingOrder) {
+	if !waiting.exported.IsEmpty() {
+		l.unpinHeight(waiting.firstHeight)
+	}
+	for source := range waiting.exported.All() {
+		l.heldExports.Delete(makeHeldExportKey(&orderID, source)[:])
+	}
+}
+
+func (l *Ledger) getWaitingOrder(orderID receipt.OrderID) (waitingOrder, bool) {
+	value, found := l.waitingOrders.Get(orderID[:])
+	if !found {
+		return waitingOrder{}, false
+	}
+	return decodeWaitingOrder(value), true
+}
+
+func decodeWaitingOrder(value []byte) waitingOrder {
+	reader := codec.NewReader(value)
+	waiting := waitingOrder{missingConfirmCount: reader.ReadUint32(), firstHeight: reader.ReadUvarint()}
+	waiting.sources.Decode(&reader)
+	waiting.exported.Decode(&reader)
+	waiting.missingIssuers.Decode(&reader)
+	checkStoredValue("waiting order", reader.Finish())
+	return waiting
+}
+
+func (l *Ledger) putWaitingOrder(orderID receipt.OrderID, waiting *waitingOrder) {
+	buffer := binary.AppendUvarint(binary.BigEndian.AppendUint32(l.valueBuffer[:0], waiting.missingConfirmCount), waiting.firstHeight)
+	l.valueBuffer = waiting.missingIssuers.AppendTo(waiting.exported.AppendTo(waiting.sources.AppendTo(buffer)))
+	l.waitingOrders.Put(orderID[:], l.valueBuffer)
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// IssuerTotal is the quantity of one kind that this ledger has issued and redeemed.
+type IssuerTotal struct {
+	Kind             string
+	Issued, Redeemed *big.Int
+}
+
+// handleIssue creates a registered, confirmed receipt for each new warrant number.
+func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
+	l.prefetchIssuedStates(request.issued)
+	for index := range request.issued {
+		if l.hasAnyRecord(request.issued[index].state.ID) {
+			l.rejectRequest(id, message.ReasonConflict)
+			return
+		}
+	}
+	event := message.Event{Kind: message.EventIssued, ID: id, Warrants: make([]message.WarrantDetails, 0, len(request.issued))}
+	created := record{label: label.New(l.id)}
+	totals := map[string]IssuerTotal{}
+	var quantity big.Int
+	l.views = l.views[:0]
+	for index := range request.issued {
+		issued, warrant := &request.issued[index], &request.Warrants[index]
+		if hasKey(l.warrants, issued.warrantHash[:warrantKeySize]) {
+			event.AlreadyIssued = append(event.AlreadyIssued, index)
+			continue
+		}
+		l.warrants.Put(issued.warrantHash[:warrantKeySize], nil)
+		l.registry.Put(issued.digest[:], nil)
+		created.setState(issued.state)
+		l.storeRecord(&created)
+		l.appendView(&created)
+		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(issued.warrantHash))
+		event.Warrants = append(event.Warrants, warrant.Details())
+		total, found := totals[warrant.Kind]
+		if !found {
+			total = l.getIssuerTotal(warrant.Kind)
+			totals[warrant.Kind] = total
+		}
+		total.Issued.Add(total.Issued, quantity.SetUint64(warrant.Quantity))
+	}
+	if len(l.views) == 0 {
+		l.rejectRequest(id, message.ReasonWarrantIssued)
+		return
+	}
+	for _, kind := range slices.Sorted(maps.Keys(totals)) {
+		l.putIssuerTotal(totals[kind])
+	}
+	event.Receipts = l.views
+	l.completeRequest(&event)
+}
+
+// handleRedeem retires a confirmed, ACTIVE receipt at its only issuer.
+func (l *Ledger) handleRedeem(id receipt.OrderID, input *receipt.Input) {
+	if reason := l.checkRedeem(input); reason != message.ReasonNone {
+		l.rejectRequest(id, reason)
+		return
+	}
+	state := &l.record.state
+	l.registry.Delete(input.Digest[:])
+	l.retireReceipt(input.ID, tombstone{status: message.StatusRedeemed, version: state.Version})
+	total := l.getIssuerTotal(state.Kind)
+	total.Redeemed.Add(total.Redeemed, new(big.Int).SetUint64(state.Backing.Total()))
+	l.putIssuerTotal(total)
+	l.completeRequest(&message.Event{Kind: message.EventRedeemed, ID: id, Receipts: l.readReceipts([]receipt.ID{input.ID})})
+}
+
+// checkRedeem loads the input into l.record and returns why it cannot be redeemed.
+func (l *Ledger) checkRedeem(input *receipt.Input) message.Reason {
+	switch reason := l.loadActiveInput(input, &l.record); {
+	case reason != message.ReasonNone:
+		return reason
+	case l.record.state.Backing.Issuers() != label.NewSet(l.id):
+		return message.ReasonNotOnlyIssuer
+	case !l.record.isConfirmed() || !hasKey(l.registry, input.Digest[:]):
+		return message.ReasonNotConfirmed
+	}
+	return message.ReasonNone
+}
+
+func (l *Ledger) getIssuerTotal(kind string) IssuerTotal {
+	key := hashing.Sum256([]byte(kind))
+	if value, found := l.totals.Get(key[:]); found {
+		return decodeIssuerTotal(value)
+	}
+	return IssuerTotal{Kind: kind, Issued: new(big.Int), Redeemed: new(big.Int)}
+}
+
+func decodeIssuerTotal(value []byte) IssuerTotal {
+	reader := codec.NewReader(value)
+	total := IssuerTotal{
+		Kind:   string(reader.ReadBytes()),
+		Issued: new(big.Int).SetBytes(reader.ReadBytes()), Redeemed: new(big.Int).SetBytes(reader.ReadBytes()),
+	}
+	checkStoredValue("issuer total", reader.Finish())
+	return total
+}
+
+func (l *Ledger) putIssuerTotal(total IssuerTotal) {
+	key := hashing.Sum256([]byte(total.Kind))
+	value := codec.AppendBytes(codec.AppendString(nil, total.Kind), total.Issued.Bytes())
+	l.totals.Put(key[:], codec.AppendBytes(value, total.Redeemed.Bytes()))
+}

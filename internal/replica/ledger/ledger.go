@@ -1,0 +1,224 @@
+// Package ledger is the deterministic state machine of one ledger: its source,
+// destination and issuer roles, as docs/protocol.md describes them. All its
+// replicated state is in a table.Store, and it performs no I/O.
+//
+// PrepareRequests and PrepareBatches decode, hash and verify without state and
+// are safe for concurrent use. Every other method needs the caller's one thread.
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Config identifies a ledger. Except for Keyring, it must be equal on all the
+// ledger's replicas, at every start.
+type Config struct {
+	ID label.LedgerID
+	// Genesis is the manifest that the ledger was created with.
+	Genesis *proof.Manifest
+	// Keyring verifies evidence and relay proofs in PrepareRequests. Execution never uses it.
+	Keyring *proof.Keyring
+	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
+	// tables; older records move to the store's overflow. 0 selects the default.
+	// The limits of waiting orders, decisions, early confirmations and timers
+	// are multiples of ParkedStepMemoryBytes.
+	TombstoneMemoryBytes  int
+	ParkedStepMemoryBytes int
+}
+
+// BlockContext holds the inputs of a block besides its requests and batches.
+type BlockContext struct {
+	Height uint64
+	Time   receipt.Timestamp
+	// Unresponsive holds the ledgers that have stopped acknowledging their channels.
+	Unresponsive label.Set
+	// RulesVersion applies from this block on, if it is above the one in effect.
+	RulesVersion uint8
+}
+
+// Ledger executes blocks and answers reads.
+type Ledger struct {
+	preparer
+	tables
+	cache
+
+	block  BlockContext
+	output Output
+	// localMessages holds the encoded messages to this ledger that are not yet applied.
+	localMessages [][]byte
+	// readyOrders holds the waiting orders to evaluate again.
+	readyOrders []receipt.OrderID
+	// pinChanges holds the block's changes to archivePins, sorted by height.
+	pinChanges []pinChange
+	// stepCheckCount counts toward maxBlockStepChecks.
+	stepCheckCount int
+	secondSpends   secondSpendFilter
+
+	// Reused buffers. None keeps its contents from one step to the next.
+	record       record
+	valueBuffer  []byte
+	encodeBuffer []byte
+	views        []message.ReceiptView
+	versions     []message.ReceiptVersion
+	export       exportBuffers
+	settlement   settlement
+	planner      settlementPlanner
+	plan         settlementPlan
+	planMemory   planLists
+	step         registryStep
+	readySteps   []byte
+	received     preparedMessage
+	order        message.Request
+}
+
+// New declares the ledger's tables in store and returns the ledger.
+func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger {
+	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, verifier}, tables: declareTables(&config, store)}
+}
+
+// ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
+// The caller has opened a transaction on the store. A request for which
+// CheckRequest fails is dropped without an event. The arguments are not
+// modified, so they can be executed again after a rollback.
+func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
+	l.refreshCache()
+	l.block, l.output = block, output
+	l.maybeRaiseRulesVersion(block.RulesVersion)
+	l.advanceChannelClock(l.id, block.Time)
+	messageCount := l.applyBatches(batches)
+	for index := range requests {
+		if index%prefetchWindow == 0 {
+			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
+		}
+		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
+			l.handleRequest(request)
+			l.drainLocalWork()
+		}
+	}
+	l.fireTimers(messageCount + len(requests))
+	l.flushChannels()
+	l.flushPinChanges()
+	l.output = nil
+}
+
+func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
+	var next messagePosition
+	for batchIndex := range batches {
+		batch := &batches[batchIndex]
+		l.advanceChannelClock(batch.Sender, batch.SendTime)
+		for index := range batch.Encoded {
+			if messageCount%prefetchWindow == 0 {
+				next = l.prefetchMessages(batches, next)
+			}
+			messageCount++
+			switch summary := batch.getSummary(index); {
+			case summary.isMalformed:
+				if summary.kind.IsStatement() {
+					l.recordInvalidStatement(batch.Sender)
+				}
+			case summary.needsDecoding():
+				l.handleMessage(l.reloadMessage(batch, index), batch.SenderHeight)
+			default:
+				l.handleSummary(batch, index)
+			}
+			l.drainLocalWork()
+		}
+	}
+	return messageCount
+}
+
+func (l *Ledger) reloadMessage(batch *PreparedBatch, index int) *preparedMessage {
+	batch.reloadStatement(index, &l.received.Statement)
+	l.assignRoles(&l.received, batch.Encoded[index])
+	return &l.received
+}
+
+func (l *Ledger) handleRequest(prepared *PreparedRequest) {
+	id, request := prepared.ID, prepared.body
+	switch request.Kind {
+	case message.RequestOrder:
+		l.handleOrder(prepared)
+	case message.RequestIssue:
+		l.handleIssue(id, request)
+	case message.RequestRedeem:
+		l.handleRedeem(id, &request.Input)
+	case message.RequestEndorse:
+		l.handleEndorse(id, request.ReceiptIDs)
+	case message.RequestRead:
+		l.completeRequest(&message.Event{Kind: message.EventReadResult, ID: id, Receipts: l.readReceipts(request.ReceiptIDs)})
+	case message.RequestEvidence, message.RequestDeclareFaulty:
+		l.handleAccusation(id, request)
+	case message.RequestRelay:
+		l.handleRelay(id, request.relayed)
+	case message.RequestUpdateManifest:
+		l.handleUpdateManifest(id, request)
+	case message.RequestChangeReplicaKeys:
+		l.handleChangeReplicaKeys(id, request)
+	}
+}
+
+func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
+	for index := range received.Steps {
+		if received.Steps[index].Err != nil {
+			l.recordInvalidStatement(received.Author)
+		}
+	}
+	// The registry goes first, so that the other roles see this ledger's own confirmations.
+	if received.issuers.Contains(l.id) {
+		l.registerStatement(received)
+	}
+	switch received.Kind {
+	case message.KindExport:
+		l.handleDecodedExport(heldExport{received, senderHeight})
+	case message.KindDecline:
+		l.handleDecline(received)
+	case message.KindSettle, message.KindSettleNotice:
+		l.handleSettle(received.Author, received.OrderID)
+	case message.KindReturn:
+		l.handleReturn(received)
+	case message.KindConfirm:
+		l.handleConfirm(received)
+	case message.KindDispute:
+		l.handleDispute(received)
+	case message.KindProbe:
+		l.handleProbe(received)
+	case message.KindProbeReply:
+		l.handleProbeReply(received)
+	case message.KindFault:
+		l.handleFault(received)
+	default:
+	}
+}
+
+// drainLocalWork applies the messages to this ledger and evaluates the orders
+// that the last step made ready. Running them between steps keeps the handlers
+// from being reentered.
+func (l *Ledger) drainLocalWork() {
+	for len(l.localMessages) > 0 || len(l.readyOrders) > 0 {
+		for index := 0; index < len(l.localMessages); index++ {
+			prepared := l.parseOwnMessage(l.id, l.localMessages[index])
+			l.handleMessage(prepared, l.block.Height)
+			prepared.release()
+		}
+		l.localMessages = l.localMessages[:0]
+		for index := 0; index < len(l.readyOrders); index++ {
+			l.evaluateWaitingOrder(l.readyOrders[index])
+		}
+		l.readyOrders = l.readyOrders[:0]
+	}
+}
+
+// extendSlice lengthens values by one element. An element within the old capacity
+// keeps its contents, so that its slices can be reused.
+func extendSlice[T any](values []T) []T {
+	if len(values) < cap(values) {
+		return values[:len(values)+1]
+	}
+	var zero T
+	return append(values, zero)
+}

@@ -1,0 +1,138 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const pinnedMutationSeedCount = 30
+
+var mutationSeedCount = flag.Uint64("mutation-seeds", pinnedMutationSeedCount, "number of seeds of TestMutatedMessagesMatchFirstRelease")
+
+// TestMutatedMessagesMatchFirstRelease executes altered copies of each message of a
+// random schedule, with and without their summaries, and rolls them back. Both ways
+// share their parsing and hashing, so the first release's results are the reference for those.
+func TestMutatedMessagesMatchFirstRelease(t *testing.T) {
+	results, blockCount := resultHash{sha256.New()}, 0
+	for seed := range *mutationSeedCount {
+		s, random := newSchedule(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
+		s.onMessage = func(from label.LedgerID, sent sentMessage) {
+			for range 10 {
+				mutated := mutateMessage(random, from, sent.encoded)
+				other := label.LedgerID(random.IntN(len(s.nodes)))
+				channel := drawElement(random, route{from, sent.to}, route{from, sent.to}, route{from, sent.to}, route{other, sent.to}, route{from, other})
+				if channel.from != channel.to {
+					results.addBlock(s.executeAndRollBack(channel, sent.sendTime, mutated, sent.encoded, mutated))
+					blockCount++
+				}
+			}
+		}
+		for range scheduleStepCount {
+			s.runStep()
+		}
+		s.deliverMessages()
+	}
+	if t.Logf("%d blocks have the digest %x", blockCount, results.Sum(nil)); *mutationSeedCount == pinnedMutationSeedCount {
+		results.requireDigest(t, "2c0a9dc490a249457fc0f43ac880f48d4e7f688c64c74bee0bcefbc9fa05d713")
+	}
+}
+
+func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, messages ...[]byte) *blockOutput {
+	target := n.nodes[channel.to]
+	batches := []ledger.PreparedBatch{{Sender: channel.from, SendTime: sendTime, SenderHeight: n.nodes[channel.from].height, Encoded: messages}}
+	target.PrepareBatches(batches)
+	defer batches[0].Release()
+	execute := func(batches []ledger.PreparedBatch) *blockOutput {
+		output := new(blockOutput)
+		target.store.Begin()
+		defer target.store.Rollback()
+		target.ExecuteBlock(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches, output)
+		var err error
+		output.writeDigest, err = target.store.WriteDigest()
+		n.requireNoError(err)
+		return output
+	}
+	output := execute(batches)
+	if !reflect.DeepEqual(output, execute(ledger.CopyWithoutSummaries(batches))) {
+		n.t.Fatalf("messages %x on channel %v have different effects with summaries", messages, channel)
+	}
+	return output
+}
+
+func mutateMessage(random *rand.Rand, author label.LedgerID, encoded []byte) []byte {
+	parsed, err := message.ParseStatement(networkID, author, encoded)
+	if err == nil && len(parsed.States) > 0 && random.IntN(2) == 0 {
+		mutateStatement(random, &parsed.Message)
+		return parsed.AppendTo(nil)
+	}
+	mutated, offset := slices.Clone(encoded), random.IntN(len(encoded))
+	switch random.IntN(6) {
+	case 0:
+		mutated[0] = byte(random.IntN(16))
+	case 1: // a padded varint
+		return slices.Replace(mutated, offset, offset+1, mutated[offset]|0x80, 0)
+	case 2:
+		return slices.Insert(mutated, drawElement(random, offset, len(mutated)), byte(random.IntN(3)))
+	case 3:
+		return slices.Delete(mutated, offset, drawElement(random, offset+1, len(mutated)))
+	case 4:
+		mutated[offset] = byte(random.IntN(6))
+	default:
+		mutated[offset] ^= 1 << random.IntN(8)
+	}
+	return mutated
+}
+
+// mutateStatement keeps a single transfer's order and signature consistent with its altered state.
+func mutateStatement(random *rand.Rand, m *message.Message) {
+	state, header, other := &m.States[0], &m.Order.Header, label.LedgerID(drawElement(random, 0, 1, 2, 3, 4, 5, 255))
+	for range 2 {
+		switch random.IntN(12) {
+		case 0:
+			state.Version = drawElement(random, state.Version+1, 127, 1<<14-1, receipt.MaxInputVersion, receipt.MaxInputVersion+1, math.MaxUint64)
+		case 1:
+			state.Kind = strings.Repeat("k", drawElement(random, 0, 1, 64, 65, 128))
+		case 2:
+			state.Backing[0].Issuer = other
+		case 3:
+			state.Backing[0].Quantity = drawElement[uint64](random, 0, math.MaxUint64)
+		case 4:
+			state.Controller = other
+		case 5:
+			header.Destination = other
+		case 6:
+			header.Trusted = label.NewRangeSet(5).Subtract(label.NewSet(other))
+		case 7:
+			header.Reference = strings.Repeat("r", drawElement(random, 0, 128, 256, 257))
+		}
+	}
+	if item := &m.Order.Items[0]; len(m.Order.Items) == 1 && item.Type == receipt.Transfer {
+		item.Inputs[0] = state.AsInput()
+		if _, signed := signOrder(&m.Order.Order); len(m.Signatures) > 0 {
+			m.Signatures = signed.Signatures
+		}
+	}
+	switch choice := random.IntN(12); {
+	case choice == 0:
+		m.Signatures = slices.Repeat(m.Signatures, 2*random.IntN(2))
+	case choice == 1:
+		m.Labels = make([]label.Label, random.IntN(3))
+	case choice == 2 && len(m.Labels) > 0:
+		m.Labels[0].AddEdge(other, state.Controller)
+	case choice == 3 && len(m.Labels) > 0:
+		m.Labels[0] = label.Label{Removed: label.NewSet(other, header.Destination)}
+	case choice == 4 && len(m.Labels) > 0:
+		m.Labels[0].DisputedBy.Add(other)
+	}
+}

@@ -1,0 +1,241 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+var (
+	startTime = receipt.NewTimestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	authority = symbolic.NewSigner("authority")
+	networkID = receipt.NetworkID{1}
+)
+
+func newOperator(id label.LedgerID) symbolic.Signer {
+	return symbolic.NewSigner(fmt.Sprint("operator", id))
+}
+
+func newManifest(policies []proof.Policies) *proof.Manifest {
+	manifest := &proof.Manifest{Network: networkID, Version: uint64(len(policies)), Ledgers: make([]proof.LedgerInfo, len(policies))}
+	for index := range policies {
+		info := &manifest.Ledgers[index]
+		info.Operator, info.OperatorKey, info.Policies = fmt.Sprint("operator", index), newOperator(label.LedgerID(index)).PublicKey(), policies[index]
+		for replica := range info.Replicas {
+			address := fmt.Sprintf("ledger%d.invalid:%d", index, replica+1)
+			info.Replicas[replica] = proof.ReplicaInfo{Key: symbolic.NewSigner(address).PublicKey(), Address: address}
+		}
+	}
+	manifest.Sign(authority)
+	return manifest
+}
+
+type sentMessage struct {
+	to       label.LedgerID
+	encoded  []byte
+	urgent   bool
+	sendTime receipt.Timestamp
+}
+
+// blockOutput records the effects of one block.
+type blockOutput struct {
+	messages    []sentMessage
+	events      [][]byte
+	indexKeys   []uint64
+	writeDigest [32]byte
+}
+
+func (o *blockOutput) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
+	o.messages = append(o.messages, sentMessage{to: to, encoded: bytes.Clone(encoded), urgent: urgent})
+}
+func (o *blockOutput) EmitEvent(encoded []byte) { o.events = append(o.events, bytes.Clone(encoded)) }
+func (o *blockOutput) AddIndexKey(key uint64)   { o.indexKeys = append(o.indexKeys, key) }
+
+type node struct {
+	*ledger.Ledger
+	store        *table.Store
+	height       uint64
+	clockOffset  time.Duration
+	blockTime    receipt.Timestamp
+	unresponsive label.Set
+	rulesVersion uint8
+}
+
+type route struct{ from, to label.LedgerID }
+
+// network joins ledgers by FIFO queues, without consensus. It executes every
+// block with its summaries and, after a rollback, without them. It checks soundness after each.
+type network struct {
+	t         testing.TB
+	now       receipt.Timestamp
+	nodes     []*node
+	queues    map[route][]sentMessage
+	blocked   map[route]bool
+	honest    soundness.Ledgers
+	checker   *soundness.Checker
+	onEvent   func(at label.LedgerID, event *message.Event)
+	onMessage func(from label.LedgerID, sent sentMessage)
+	onBlock   func(output *blockOutput)
+}
+
+func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, memoryBytes int) *network {
+	n := &network{
+		t: t, now: startTime, queues: map[route][]sentMessage{}, blocked: map[route]bool{},
+		honest: soundness.Ledgers{}, checker: soundness.NewChecker(),
+		onEvent: func(label.LedgerID, *message.Event) {}, onMessage: func(label.LedgerID, sentMessage) {}, onBlock: func(*blockOutput) {},
+	}
+	manifest := newManifest(policies)
+	for index := range policies {
+		n.addLedger(manifest, !dishonest.Contains(label.LedgerID(index)), memoryBytes)
+	}
+	return n
+}
+
+func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
+	id, store := label.LedgerID(len(n.nodes)), table.NewStore(table.Options{})
+	n.t.Cleanup(store.Close)
+	created := ledger.New(ledger.Config{
+		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
+		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
+	}, store, symbolic.Verifier{})
+	if n.nodes = append(n.nodes, &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion}); isHonest {
+		n.honest[id] = created
+	}
+}
+
+func (n *network) requireNoError(err error) {
+	if err != nil {
+		n.t.Helper()
+		n.t.Fatal(err)
+	}
+}
+
+func (n *network) getBlockTime(id label.LedgerID) receipt.Timestamp {
+	return max(n.nodes[id].blockTime, n.now.Add(n.nodes[id].clockOffset))
+}
+
+func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) {
+	target := n.nodes[id]
+	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
+	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
+	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
+		output := new(blockOutput)
+		target.store.Begin()
+		target.ExecuteBlock(block, requests, batches, output)
+		var err error
+		output.writeDigest, err = target.store.WriteDigest()
+		n.requireNoError(err)
+		return output
+	}
+	reverted := execute(requests, batches)
+	target.store.Rollback()
+	output := execute(requests, ledger.CopyWithoutSummaries(batches))
+	n.requireNoError(target.store.Commit())
+	if !reflect.DeepEqual(reverted, output) {
+		n.t.Errorf("ledger %d, height %d: the block has different effects with summaries or after a rollback", id, target.height)
+	}
+	n.onBlock(output)
+	for _, sent := range output.messages {
+		sent.sendTime = block.Time
+		n.enqueueMessage(id, sent)
+	}
+	for _, encoded := range output.events {
+		event, err := message.ParseEvent(encoded)
+		n.requireNoError(err)
+		if event.Kind == message.EventSettled {
+			n.checker.RecordSettlement(event.ID)
+		}
+		n.onEvent(id, &event)
+	}
+	n.requireNoError(n.checker.CheckSafety(n.honest))
+}
+
+func (n *network) enqueueMessage(from label.LedgerID, sent sentMessage) {
+	n.queues[route{from, sent.to}] = append(n.queues[route{from, sent.to}], sent)
+}
+
+// submitRequest executes request in a block of its own, even if CheckRequest fails, and returns that error.
+func (n *network) submitRequest(id label.LedgerID, request *message.Request, verify bool) error {
+	prepared := n.nodes[id].PrepareRequests([][]byte{request.AppendTo(nil)}, verify)
+	err := n.nodes[id].CheckRequest(&prepared[0], n.getBlockTime(id))
+	n.executeBlock(id, prepared, nil)
+	return err
+}
+
+// addressRequest completes a request that is not an order, signs it as the operator and returns its ID.
+func (n *network) addressRequest(id label.LedgerID, request *message.Request) receipt.OrderID {
+	request.Ledger, request.Deadline, request.Reference = id, n.getBlockTime(id).Add(30*time.Second), fmt.Sprint(n.nodes[id].height)
+	requestID := request.ComputeID(networkID)
+	request.OperatorSignature = newOperator(id).Sign(requestID)
+	return requestID
+}
+
+// signOrder returns the request for order with the signatures of all its owners.
+func signOrder(order *receipt.Order) (receipt.OrderID, *message.Request) {
+	orderID, request := order.ComputeID(networkID), &message.Request{Kind: message.RequestOrder, Order: *order}
+	for _, owner := range order.AppendOwners(nil) {
+		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(orderID)})
+	}
+	return orderID, request
+}
+
+// deliverRoute applies the first count messages of a channel in one block.
+func (n *network) deliverRoute(channel route, count int) {
+	batches := make([]ledger.PreparedBatch, count)
+	for index, sent := range n.queues[channel][:count] {
+		batches[index] = ledger.PreparedBatch{
+			Sender: channel.from, SendTime: sent.sendTime, SenderHeight: n.nodes[channel.from].height, Encoded: [][]byte{sent.encoded},
+		}
+		n.onMessage(channel.from, sent)
+	}
+	n.queues[channel] = n.queues[channel][count:]
+	n.nodes[channel.to].PrepareBatches(batches)
+	n.executeBlock(channel.to, nil, batches)
+	for index := range batches {
+		batches[index].Release()
+	}
+}
+
+// deliverMessages empties every channel that is not blocked.
+func (n *network) deliverMessages() {
+	ledgers := label.NewRangeSet(len(n.nodes))
+	for isActive := true; isActive; {
+		isActive = false
+		for from := range ledgers.All() {
+			for to := range ledgers.All() {
+				if channel := (route{from, to}); len(n.queues[channel]) > 0 && !n.blocked[channel] {
+					n.deliverRoute(channel, len(n.queues[channel]))
+					isActive = true
+				}
+			}
+		}
+	}
+}
+
+// advanceTime fires each timer of the ledgers that are not stalled when it is
+// due, and calls afterBlock after each resulting block.
+func (n *network) advanceTime(duration time.Duration, stalled label.Set, afterBlock func()) {
+	for end := n.now.Add(duration); ; afterBlock() {
+		due, next := end+1, label.LedgerID(0)
+		for id := range label.NewRangeSet(len(n.nodes)).Subtract(stalled).All() {
+			if timer := n.nodes[id].NextTimer(); timer != receipt.Never && timer.Add(-n.nodes[id].clockOffset) < due {
+				due, next = timer.Add(-n.nodes[id].clockOffset), id
+			}
+		}
+		if n.now = min(max(n.now, due), end); due > end {
+			return
+		}
+		n.executeBlock(next, nil, nil)
+	}
+}

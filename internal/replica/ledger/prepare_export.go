@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// plannedExport is the Export of a single transfer to this destination.
+type plannedExport struct {
+	summary exportSummary
+	plan    settlementPlan
+}
+
+// planExport appends to a.exports, and reports whether the plan is valid. It still needs setDigests.
+func (a *batchArena) planExport(planner *settlementPlanner, export heldExport) bool {
+	a.exports = extendSlice(a.exports)
+	planned := &a.exports[len(a.exports)-1]
+	planned.summary.summarizeExport(export.preparedMessage)
+	planner.planSettlement(&planned.plan, &a.planMemory, []heldExport{export})
+	if spare := a.exports[len(a.exports):cap(a.exports)]; len(spare) > 0 {
+		table.PrefetchValue(&spare[0])
+	}
+	table.PrefetchSpare(a.planMemory.inputs)
+	table.PrefetchSpare(a.planMemory.transits)
+	table.PrefetchSpare(a.planMemory.outputs)
+	return !planned.plan.hasInvalidItem
+}
+
+// setDigests sets the fields that ParseTransfer leaves undefined.
+func (e *plannedExport) setDigests(digests *receipt.TransferDigests) {
+	e.summary.orderID = digests.OrderID
+	e.plan.transits[0].digest = digests.Transit
+	receipt.SetEncodedOrigin(e.plan.outputs[:e.plan.lastStateEnd], digests.OrderID.Origin())
+}

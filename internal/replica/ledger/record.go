@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// recordHeadSize fits a confirmed ACTIVE receipt with one issuer. The rest of a
+// longer record is in a second table, so that the head never moves and a
+// resumed scan visits every receipt that stays live.
+const recordHeadSize = 88
+
+const (
+	flagOutgoing byte = 1 << iota
+	flagUnconfirmed
+	flagHasTail
+)
+
+// record is a live receipt.
+type record struct {
+	state receipt.State
+	// encodedState is the encoding of state. Its spare capacity is the buffer for the whole record.
+	encodedState []byte
+	label        label.Label
+	// pendingIssuers have not confirmed transit, the digest that state was produced from.
+	pendingIssuers label.Set
+	transit        receipt.Digest
+	// pinnedHeight is set while the receipt is unconfirmed. The statement that
+	// produced transit arrived no earlier. An open export takes the pin over.
+	pinnedHeight uint64
+
+	isOutgoing bool
+	outgoing   outgoingInput
+}
+
+// outgoingInput ties an OUTGOING receipt to its open order.
+type outgoingInput struct {
+	orderID     receipt.OrderID
+	destination label.LedgerID
+	position    receipt.Position
+	// returnConfirmedBy holds the issuers whose Confirm arrived before the Return.
+	returnConfirmedBy label.Set
+}
+
+func (r *record) setState(state *receipt.State) {
+	r.encodedState = state.AppendTo(r.encodedState[:0])
+	r.state = *state
+}
+
+func (r *record) isConfirmed() bool { return r.pendingIssuers.IsEmpty() }
+
+func (r *record) isOutgoingUnder(orderID *receipt.OrderID) bool {
+	return r.isOutgoing && r.outgoing.orderID == *orderID
+}
+
+// setPendingIssuers also clears the disputes of all other ledgers.
+func (r *record) setPendingIssuers(issuers label.Set) {
+	r.pendingIssuers = issuers
+	r.label.DisputedBy = r.label.DisputedBy.Intersect(issuers)
+}
+
+// loadRecord reads the receipt id into destination and reports whether it is live.
+func (l *Ledger) loadRecord(id receipt.ID, destination *record) bool {
+	head, found := l.receipts.Get(id[:])
+	if found {
+		l.decodeRecord(id, head, destination)
+	}
+	return found
+}
+
+func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
+	encoded := append(append(destination.encodedState[:0], id[:]...), head[1:]...)
+	if head[0]&flagHasTail != 0 {
+		tail, _ := l.receiptTails.Get(id[:])
+		encoded = append(encoded, tail...)
+	}
+	reader := codec.NewReader(encoded)
+	destination.state.Decode(&reader)
+	destination.encodedState = encoded[:reader.Offset()]
+	destination.decodeAfterState(&reader, head[0])
+}
+
+func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
+	r.label.Decode(reader)
+	if r.pendingIssuers = (label.Set{}); flags&flagUnconfirmed != 0 {
+		r.pendingIssuers.Decode(reader)
+		reader.ReadInto(r.transit[:])
+		r.pinnedHeight = reader.ReadUvarint()
+	}
+	if r.isOutgoing = flags&flagOutgoing != 0; r.isOutgoing {
+		outgoing := &r.outgoing
+		reader.ReadInto(outgoing.orderID[:])
+		outgoing.destination = label.LedgerID(reader.ReadUint8())
+		outgoing.position = receipt.Position{Item: int(reader.ReadUvarint()), Index: int(reader.ReadUvarint())}
+		outgoing.returnConfirmedBy.Decode(reader)
+	}
+	checkStoredValue("receipt", reader.Err())
+}
+
+// storeRecord returns a part of the encoding, which is valid until source changes.
+func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
+	stateAndLabel = source.label.AppendTo(source.encodedState)
+	buffer := stateAndLabel
+	var head [recordHeadSize]byte
+	if !source.isConfirmed() {
+		head[0] |= flagUnconfirmed
+		buffer = binary.AppendUvarint(append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...), source.pinnedHeight)
+	}
+	if outgoing := &source.outgoing; source.isOutgoing {
+		head[0] |= flagOutgoing
+		buffer = append(append(buffer, outgoing.orderID[:]...), byte(outgoing.destination))
+		buffer = codec.AppendCount(codec.AppendCount(buffer, outgoing.position.Item), outgoing.position.Index)
+		buffer = outgoing.returnConfirmedBy.AppendTo(buffer)
+	}
+	source.encodedState = buffer[:len(source.encodedState)]
+	key, body := buffer[:idSize], buffer[idSize:]
+	if tail := body[copy(head[1:], body):]; len(tail) > 0 {
+		head[0] |= flagHasTail
+		l.receiptTails.Put(key, tail)
+	} else {
+		l.receiptTails.Delete(key)
+	}
+	l.receipts.Put(key, head[:])
+	return stateAndLabel
+}

@@ -1,0 +1,143 @@
+package ledger_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// printLine prints the fields that are not empty.
+func (s *script) printLine(fields ...string) {
+	fmt.Fprintln(&s.text, strings.Join(slices.DeleteFunc(fields, func(field string) bool { return field == "" }), " "))
+}
+
+func formatLedger(id label.LedgerID) string { return string(rune('A' + id)) }
+
+func formatSet(name string, ledgers label.Set) string {
+	if ledgers.IsEmpty() {
+		return ""
+	}
+	var names []string
+	for id := range ledgers.All() {
+		names = append(names, formatLedger(id))
+	}
+	return name + "={" + strings.Join(names, ",") + "}"
+}
+
+func (s *script) printEvent(at label.LedgerID, event *message.Event) {
+	fields := []string{formatLedger(at) + ":", event.Kind.String(), s.names[event.ID], event.Reason.String()}
+	switch event.Kind {
+	case message.EventSettled:
+		fields = append(fields, formatSet("adopted", event.Ledgers))
+	case message.EventEndorsed:
+		fields = append(fields, s.names[event.Versions[0].ID], formatSet("dropped", event.Ledgers), formatSet("confirmed_by", event.ConfirmedBy))
+	case message.EventDisputed:
+		fields = append(fields, s.names[event.Versions[0].ID], "issuer="+formatLedger(event.Ledger))
+	case message.EventLedgerFaulty, message.EventAlreadyFaulty:
+		fields = append(fields, formatLedger(event.Ledger))
+	case message.EventKeysChanged:
+		fields = append(fields, fmt.Sprint("epoch=", event.Epoch))
+	case message.EventIssued, message.EventRedeemed, message.EventReadResult:
+		for _, view := range event.Receipts {
+			fields = append(fields, s.names[view.State.ID])
+		}
+		if len(event.AlreadyIssued) > 0 {
+			fields = append(fields, fmt.Sprint("already_issued=", event.AlreadyIssued))
+		}
+	default:
+	}
+	s.printLine(fields...)
+}
+
+func (s *script) printMessage(from label.LedgerID, sent sentMessage) {
+	parsed, err := message.ParseStatement(networkID, from, sent.encoded)
+	s.requireNoError(err)
+	fields := []string{formatLedger(from) + ">" + formatLedger(sent.to), parsed.Kind.String(), s.names[parsed.OrderID], s.names[parsed.ReceiptID]}
+	for _, state := range parsed.States {
+		fields = append(fields, s.names[state.ID])
+	}
+	if sent.urgent {
+		fields = append(fields, "urgent")
+	}
+	s.printLine(fields...)
+}
+
+// printReceipts takes references such as r1@B.
+func (s *script) printReceipts(a *arguments) {
+	for _, reference := range a.values {
+		name, ledgerName, _ := strings.Cut(reference, "@")
+		view := s.nodes[parseLedger(ledgerName)].ReadReceipt(s.receiptIDs[name])
+		fields := []string{reference, view.Status.String()}
+		if view.Status != message.StatusUnknown {
+			fields = append(fields, fmt.Sprint("version=", view.State.Version))
+		}
+		if view.Status >= message.StatusOutgoing && view.Status <= message.StatusConsumed {
+			fields = append(fields, "to="+formatLedger(view.MovedTo))
+		}
+		if view.Status.IsLive() {
+			fields = append(fields, s.formatLiveFields(&view)...)
+		}
+		if a.getBool("edges") {
+			for _, edge := range view.Label.Edges() {
+				fields = append(fields, formatLedger(edge.From)+">"+formatLedger(edge.To))
+			}
+		}
+		s.printLine(fields...)
+	}
+}
+
+func (s *script) formatLiveFields(view *message.ReceiptView) []string {
+	var shares []string
+	for _, share := range view.State.Backing {
+		shares = append(shares, fmt.Sprint(formatLedger(share.Issuer), share.Quantity))
+	}
+	return []string{
+		s.names[view.State.Owner], strings.Join(shares, "+"), fmt.Sprint("confirmed=", view.Confirmed),
+		formatSet("label", view.Label.Ledgers()), formatSet("removed", view.Label.Removed),
+		formatSet("tainted_by", view.TaintedBy), formatSet("disputed_by", view.Label.DisputedBy),
+	}
+}
+
+// printRecordCounts prints the nonzero counts of each given ledger.
+func (s *script) printRecordCounts(a *arguments) {
+	for _, name := range a.values {
+		fields := []string{name + ":"}
+		for field, value := range reflect.ValueOf(s.nodes[parseLedger(name)].CountRecords()).Fields() {
+			if !value.IsZero() {
+				fields = append(fields, fmt.Sprint(field.Name, "=", value))
+			}
+		}
+		s.printLine(fields...)
+	}
+}
+
+func (s *script) printPendingWork(a *arguments) {
+	for _, name := range a.values {
+		target, prefix := s.nodes[parseLedger(name)], name+":"
+		target.ScanOpenExports(0, func(export ledger.OpenExport) bool {
+			s.printLine(prefix, "open export", s.names[export.OrderID], "to="+formatLedger(export.Destination), fmt.Sprint("inputs=", export.InputCount))
+			return true
+		})
+		target.ScanWaitingOrders(0, func(order ledger.WaitingOrder) bool {
+			s.printLine(prefix, "waiting order", s.names[order.OrderID], formatSet("sources", order.MissingSources), formatSet("issuers", order.MissingIssuers))
+			return true
+		})
+		target.ScanParkedSteps(0, func(step ledger.ParkedStep) bool {
+			s.printLine(prefix, "parked", step.Kind.String(), s.names[step.OrderID], s.names[step.Input.ID], "author="+formatLedger(step.Author))
+			return true
+		})
+		target.ScanInvalidStatements(func(author label.LedgerID, _ uint64) bool {
+			s.printLine(prefix, "invalid statement", "author="+formatLedger(author))
+			return true
+		})
+		target.ScanForwardedFaults(func(sender label.LedgerID, fault ledger.Fault) bool {
+			s.printLine(prefix, "forwarded", fault.Kind.String(), formatLedger(fault.Accused), "sender="+formatLedger(sender))
+			return true
+		})
+	}
+}

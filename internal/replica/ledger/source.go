@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxExportLabelEntries keeps an Export within proof.MaxDeliveryBytes. Only a
+// network of over 64 ledgers can reach it.
+const maxExportLabelEntries = 64 * receipt.MaxInputs
+
+// exportBuffers holds this source's inputs of the current order.
+type exportBuffers struct {
+	records      []record
+	states       []receipt.State
+	labels       []label.Label
+	encodedOrder []byte
+	// ownStatement shares the slices above, so nothing is decoded into it.
+	ownStatement preparedMessage
+}
+
+// handleOrder exports all of this source's inputs of an order, or none.
+func (l *Ledger) handleOrder(prepared *PreparedRequest) {
+	checkStoredValue("order", l.order.Parse(prepared.Encoded))
+	orderID, order := prepared.ID, &l.order.Order
+	if order.InputCount() > 1 {
+		l.prefetchInputs(order)
+	}
+	destination := order.Header.Destination
+	if reason := l.loadOrderInputs(orderID, order); reason != message.ReasonNone {
+		l.rejectOrder(orderID, order, reason)
+		return
+	}
+	states, labels := l.export.states[:0], l.export.labels[:0]
+	for index := range l.export.records {
+		input := &l.export.records[index]
+		states, labels = append(states, input.state), append(labels, input.label)
+	}
+	issuers := collectIssuers(states)
+	issuers.Remove(destination)
+	l.export.states, l.export.labels = states, labels
+	l.recordExport(&orderID, destination, order.Items, l.export.records)
+
+	export := &message.Message{
+		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
+		States: states, Labels: labels, Signatures: l.order.Signatures,
+	}
+	l.export.encodedOrder = export.Order.AppendWithStates(l.export.encodedOrder[:0], states)
+	l.sendStatement(destination, export, l.export.encodedOrder, true)
+	export.Labels = nil
+	if issuers.Contains(l.id) {
+		l.registerOwnExport(export, prepared)
+		issuers.Remove(l.id)
+	}
+	l.sendToIssuers(export, l.export.encodedOrder, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
+}
+
+// recordExport stores the OUTGOING inputs, then opens and decides their order.
+func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
+	for index := range inputs {
+		l.storeRecord(&inputs[index])
+	}
+	l.openExport(orderID, destination, items, inputs)
+	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
+	l.scheduleTick(destination, orderID.Deadline())
+	l.versions = codec.Resize(l.versions, len(inputs))
+	for index := range inputs {
+		l.versions[index].ID, l.versions[index].Version = inputs[index].state.ID, inputs[index].state.Version
+	}
+	l.emitEvent(&message.Event{Kind: message.EventExported, ID: *orderID, Ledger: destination, Versions: l.versions})
+}
+
+// registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
+func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedRequest) {
+	if header, state := &export.Order.Header, &export.States[0]; export.Order.IsSingleTransfer() {
+		l.registerSingleTransfer(l.id, request.ID, &messageSummary{
+			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
+		}, &request.firstStepDigests)
+		return
+	}
+	own := &l.export.ownStatement
+	own.Author, own.Message = l.id, *export
+	own.ComputeSteps()
+	l.registerStatement(own)
+}
+
+// loadOrderInputs fills l.export.records with this source's inputs as they
+// would be after the export, or returns why the order is rejected.
+func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) message.Reason {
+	if reason := l.checkDestination(order.Header.Destination); reason != message.ReasonNone {
+		return reason
+	}
+	l.export.records = l.export.records[:0]
+	entryCount := 0
+	for position, input := range order.Inputs {
+		if input.Source != l.id {
+			continue
+		}
+		l.export.records = extendSlice(l.export.records)
+		loaded := &l.export.records[len(l.export.records)-1]
+		if reason := l.loadActiveInput(input, loaded); reason != message.ReasonNone {
+			return reason
+		}
+		if reason := l.markOutgoing(loaded, &orderID, &order.Header, position); reason != message.ReasonNone {
+			return reason
+		}
+		if entryCount += loaded.label.Size(); entryCount > maxExportLabelEntries {
+			return message.ReasonLabelsTooLarge
+		}
+	}
+	return message.ReasonNone
+}
+
+func (l *Ledger) checkDestination(destination label.LedgerID) message.Reason {
+	switch {
+	case l.faulty.Contains(destination):
+		return message.ReasonDestinationFaulty
+	case l.block.Unresponsive.Contains(destination):
+		return message.ReasonDestinationUnresponsive
+	}
+	return message.ReasonNone
+}
+
+// markOutgoing makes input the order's OUTGOING input at position, and checks its label.
+func (l *Ledger) markOutgoing(input *record, orderID *receipt.OrderID, header *receipt.OrderHeader, position receipt.Position) message.Reason {
+	input.label.AddEdge(l.id, header.Destination)
+	input.isOutgoing = true
+	input.outgoing = outgoingInput{orderID: *orderID, destination: header.Destination, position: position}
+	return l.checkLabel(header, input.label.Ledgers(), input.label.DisputedBy)
+}
+
+func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) message.Reason {
+	if !l.loadRecord(input.ID, destination) || destination.isOutgoing {
+		return message.ReasonInputNotActive
+	}
+	if !input.MatchesEncoded(&destination.state, destination.encodedState) {
+		return message.ReasonInputMismatch
+	}
+	return message.ReasonNone
+}
+
+// checkLabel applies an order's trust terms to the ledgers of an input's label.
+func (l *Ledger) checkLabel(header *receipt.OrderHeader, ledgers, disputedBy label.Set) message.Reason {
+	switch {
+	case !header.Trusts(ledgers):
+		return message.ReasonUntrusted
+	case header.AllowTainted:
+		return message.ReasonNone
+	case ledgers.Intersects(l.faulty):
+		return message.ReasonTainted
+	case !disputedBy.IsEmpty():
+		return message.ReasonDisputed
+	}
+	return message.ReasonNone
+}
+
+func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, reason message.Reason) {
+	hasOtherSources := order.Sources().Len() > 1
+	if hasOtherSources {
+		decline := message.Message{Kind: message.KindDecline, Order: receipt.PartialOrder{Order: *order}, Reason: reason}
+		l.sendMessage(order.Header.Destination, &decline, true)
+	}
+	if hasOtherSources && order.Header.Destination == l.id {
+		// The refusal that follows the Decline is this ledger's one outcome event.
+		l.decideRequest(&orderID, DecisionRejected, reason)
+		return
+	}
+	l.rejectRequest(orderID, reason)
+}
+
+// handleSettle replaces the order's OUTGOING inputs by tombstones.
+func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderID) {
+	inputs := l.findOpenExport(orderID, destination)
+	if inputs == nil {
+		return
+	}
+	// The destination role has already replaced the inputs of a same-ledger order.
+	for ; destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
+		l.retireReceipt(receipt.ID(inputs), decodeTombstone(inputs[idSize:]))
+	}
+	l.closeExport(orderID)
+}
+
+// handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.
+func (l *Ledger) handleReturn(returned *preparedMessage) {
+	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
+	if len(l.findOpenExport(returned.OrderID, returned.Author)) != len(returned.Steps)*openInputSize || !returned.Order.IsComplete() {
+		return
+	}
+	l.export.records = l.export.records[:0]
+	for index := range returned.Steps {
+		l.export.records = extendSlice(l.export.records)
+		if input := &l.export.records[index]; !l.loadRecord(returned.States[index].ID, input) || !input.isOutgoingUnder(&returned.OrderID) {
+			return
+		}
+	}
+	for index := range l.export.records {
+		input := &l.export.records[index]
+		input.isOutgoing, input.transit = false, returned.Steps[index].Produced[0]
+		input.setState(new(receipt.RestoreState(&input.state, input.transit)))
+		input.label.AddEdge(returned.Author, l.id)
+		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))
+	}
+	l.activateRecords(l.export.records, l.block.Height, &message.Event{
+		Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
+	})
+	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}
+	l.sendToIssuers(&restore, nil, returned.issuers, false)
+	l.closeExport(returned.OrderID)
+}

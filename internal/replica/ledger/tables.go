@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	defaultTombstoneMemoryBytes  = 256 << 20
+	defaultParkedStepMemoryBytes = 64 << 20
+	// decisionMemoryFactor scales ParkedStepMemoryBytes for the tables that every order
+	// uses. The default holds 12 million decisions: 30 s of 400,000 orders per second.
+	decisionMemoryFactor = 8
+
+	idSize      = len(receipt.ID{})
+	digestSize  = len(receipt.Digest{})
+	orderIDSize = len(receipt.OrderID{})
+	timeSize    = 8
+	// warrantKeySize truncates the hash of a warrant number. Only the operator chooses numbers.
+	warrantKeySize = 16
+)
+
+// Keys of the settings table.
+const (
+	settingFaulty byte = iota
+	settingManifest
+	settingKeyEpoch
+	settingRulesVersion
+	settingProbes
+)
+
+// tables is the replicated state. Each comment gives the key and the value.
+type tables struct {
+	store    *table.Store
+	settings *table.Table // setting -> its encoding
+	channels *table.Table // peer ledger -> channelState
+
+	receipts     *table.Table // receipt ID -> the start of its record
+	receiptTails *table.Table // receipt ID -> the rest of a long record
+	tombstones   *table.Table // receipt ID -> tombstone
+
+	requestDecisions *table.Table // request ID, or order ID at a source -> decision
+	openExports      *table.Table // order ID -> see openExportPrefixSize
+
+	orderDecisions *table.Table // order ID at its destination -> decision
+	waitingOrders  *table.Table // order ID -> waitingOrder
+	heldExports    *table.Table // order ID, source -> source height, encoded Export
+	earlyConfirms  *table.Table // deadline, transit digest -> the ledgers that confirmed it
+	blockedOrders  multimap     // open order ID -> waiting orders that need one of its receipt IDs
+
+	registry     *table.Table // unconsumed digest; the digest itself commits to its holder
+	warrants     *table.Table // hash of an issued warrant number
+	totals       *table.Table // hash of a kind -> IssuerTotal
+	parkedSteps  *table.Table // StepKey -> registryStep
+	stepWaiters  multimap     // missing digest -> keys of the parked steps; flagged if pending
+	relayedSteps *table.Table // StepKey of a step applied by relay
+
+	faults            *table.Table // faulty ledger -> Fault
+	forwardedFaults   *table.Table // accused ledger, sender -> Fault
+	invalidStatements *table.Table // author -> height of its first invalid statement
+
+	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
+
+	deadlines timerQueue // timers that need a block when they are due
+	retention timerQueue // pruning, which can wait for a block
+}
+
+func declareTables(config *Config, store *table.Store) tables {
+	parkedBytes := cmp.Or(config.ParkedStepMemoryBytes, defaultParkedStepMemoryBytes)
+	decisionBytes := decisionMemoryFactor * parkedBytes
+	return tables{
+		store:    store,
+		settings: store.NewBlobTable("settings", 1),
+		channels: store.NewTable("channel_clocks", 1, channelStateSize),
+
+		receipts:     store.NewTable("receipts", idSize, recordHeadSize),
+		receiptTails: store.NewBlobTable("receipt_tails", idSize),
+		tombstones: store.NewTable("tombstones", idSize, tombstoneSize).
+			SpillAbove(cmp.Or(config.TombstoneMemoryBytes, defaultTombstoneMemoryBytes)),
+
+		requestDecisions: store.NewTable("request_decisions", orderIDSize, decisionSize),
+		openExports:      store.NewBlobTable("open_exports", orderIDSize),
+
+		orderDecisions: store.NewTable("order_decisions", orderIDSize, decisionSize).SpillAbove(decisionBytes),
+		waitingOrders:  store.NewBlobTable("waiting_orders", orderIDSize).SpillAbove(decisionBytes),
+		heldExports:    store.NewBlobTable("held_exports", orderIDSize+1).SpillAbove(parkedBytes),
+		earlyConfirms:  store.NewBlobTable("early_confirms", timeSize+digestSize).SpillAbove(parkedBytes),
+		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
+
+		registry:     store.NewTable("registry", digestSize, 0),
+		warrants:     store.NewTable("warrants", warrantKeySize, 0),
+		totals:       store.NewBlobTable("totals", digestSize),
+		parkedSteps:  store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
+		stepWaiters:  declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
+		relayedSteps: store.NewTable("relayed_steps", len(StepKey{}), 0).SpillAbove(parkedBytes),
+
+		faults:            store.NewBlobTable("faults", 1),
+		forwardedFaults:   store.NewBlobTable("forwarded_faults", 2),
+		invalidStatements: store.NewTable("invalid_statements", 1, 8),
+
+		archivePins: store.NewTable("archive_pins", 8, 8),
+
+		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution, decisionBytes, parkedBytes),
+		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
+	}
+}
+
+func (l *Ledger) getSetting(key byte) []byte {
+	value, _ := l.settings.Get([]byte{key})
+	return value
+}
+
+// decodeSet decodes a stored set. An absent value is the empty set.
+func decodeSet(value []byte) label.Set {
+	var set label.Set
+	if len(value) > 0 {
+		reader := codec.NewReader(value)
+		set.Decode(&reader)
+		checkStoredValue("ledger set", reader.Finish())
+	}
+	return set
+}
+
+// checkStoredValue stops the replica if a value that it wrote itself does not
+// decode, because its memory is then corrupt.
+func checkStoredValue(name string, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("ledger: stored %s is corrupt: %v", name, err))
+	}
+}
+
+func appendTime(buffer []byte, value receipt.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(value))
+}
+
+func readTime(reader *codec.Reader) receipt.Timestamp { return receipt.Timestamp(reader.ReadUint64()) }
+
+func hasKey(source *table.Table, key []byte) bool {
+	_, found := source.Get(key)
+	return found
+}

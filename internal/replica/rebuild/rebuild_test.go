@@ -1,0 +1,63 @@
+package rebuild
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+)
+
+func openStore(t *testing.T, disk Disk) *storage.Store {
+	t.Helper()
+	store, err := storage.Open(disk.Directory, storage.Options{Identity: "ledger"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func createDisk(t *testing.T, state consensus.State, committedHeight uint64) Disk {
+	disk := Disk{Directory: memfs.New(1)}
+	store := openStore(t, disk)
+	store.AppendState(state.Encode())
+	for height := uint64(1); height <= committedHeight; height++ {
+		store.AppendBlock(height, (&consensus.Block{Height: height}).Encoded(), nil)
+		store.AppendCommit(height, 0, nil, nil, nil)
+	}
+	if err := store.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+func TestRecreateReplicas(t *testing.T) {
+	behind, ahead := createDisk(t, consensus.State{View: 9}, 4), createDisk(t, consensus.State{View: 7}, 5)
+	empty, recovering := Disk{Directory: memfs.New(1)}, createDisk(t, consensus.State{Recovering: true}, 2)
+	running := createDisk(t, consensus.State{Recovering: true}, 0)
+	openStore(t, running)
+	for _, test := range []struct {
+		intact, lost [2]Disk
+		identity     string
+		expected     error
+	}{
+		{[2]Disk{ahead, recovering}, [2]Disk{empty, behind}, "ledger", consensus.ErrNotIntact},
+		{[2]Disk{behind, ahead}, [2]Disk{empty, createDisk(t, consensus.State{}, 6)}, "ledger", ErrNotLost},
+		{[2]Disk{behind, ahead}, [2]Disk{empty, running}, "ledger", storage.ErrLocked},
+		{[2]Disk{behind, ahead}, [2]Disk{empty, recovering}, "other", storage.ErrIdentity},
+		{[2]Disk{behind, ahead}, [2]Disk{empty, recovering}, "ledger", nil},
+	} {
+		if _, err := RecreateReplicas(test.intact, test.lost, test.identity, func(int) {}); !errors.Is(err, test.expected) {
+			t.Fatalf("error is %v, expected %v", err, test.expected)
+		}
+	}
+	for disk, expectedHeight := range map[Disk]uint64{behind: 4, ahead: 5, empty: 5, recovering: 5} {
+		disk.Directory.(*memfs.FS).Crash()
+		store := openStore(t, disk)
+		state, err := consensus.ParseState(store.State())
+		if err != nil || state.Recovering || state.View != 9+1<<32 || store.CommittedHeight() != expectedHeight {
+			t.Errorf("state is %+v at height %d with error %v, expected view 9+2^32 at height %d", state, store.CommittedHeight(), err, expectedHeight)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package resolver
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Overload parks honest steps and enlarges blocks. These limits keep the searches
+// that follow from adding to it.
+const (
+	// maxLagDelay bounds how long lag postpones a step's examination.
+	maxLagDelay = 10 * time.Second
+	// A channel that has delivered nothing for stallTimeout is silent, not lagging.
+	stallTimeout = time.Second
+
+	// Archive bytes per second for first attempts (and as many for second spends), for the
+	// deeper searches of retries, and for the requests of each other ledger. None starves another.
+	firstAttemptBytesPerSecond = 4 << 20
+	retryBytesPerSecond        = 1 << 20
+	servedBytesPerSecond       = 256 << 10
+	// burstDuration is how much unused time a readBudget accumulates.
+	burstDuration = 16 * time.Second
+)
+
+// readBudget is the time at which the rate limit allows the bytes read so far. A search is
+// charged afterwards and never truncated, so an old conflict is still found.
+type readBudget receipt.Timestamp
+
+func (b readBudget) isAvailable(now receipt.Timestamp) bool { return receipt.Timestamp(b) <= now }
+
+func (b readBudget) addBytes(now receipt.Timestamp, count, bytesPerSecond int) readBudget {
+	return readBudget(max(receipt.Timestamp(b), now.Add(-burstDuration)).Add(computeReadDuration(count, bytesPerSecond)))
+}
+
+func computeReadDuration(count, bytesPerSecond int) time.Duration {
+	return time.Duration(count) * (time.Second / time.Duration(bytesPerSecond))
+}
+
+type servedBudgetKey struct {
+	requester label.LedgerID
+	isUrgent  bool
+}
+
+type throttle struct {
+	// now is the time of the last Advance.
+	now                       receipt.Timestamp
+	isBacklogged              bool
+	retryBudget, urgentBudget readBudget
+	servedBudgets             map[servedBudgetKey]readBudget
+	// lagExplainsUntil is, by author, until when a lagging channel explains its parked Exports.
+	lagExplainsUntil map[label.LedgerID]receipt.Timestamp
+}
+
+func newThrottle() throttle {
+	return throttle{
+		servedBudgets:    map[servedBudgetKey]readBudget{},
+		lagExplainsUntil: map[label.LedgerID]receipt.Timestamp{},
+	}
+}
+
+// isExplainedByLag reports whether the statement that step lacks is probably in transit.
+func (r *Resolver) isExplainedByLag(step *ledger.ParkedStep, registry Registry) bool {
+	switch {
+	case r.now.Sub(step.ParkedAt) >= maxLagDelay:
+		return false
+	case r.isBacklogged:
+		return true
+	case step.Kind == message.KindExport || step.Kind == message.KindRestore:
+		// These follow a Settle or Return that is itself parked.
+		return r.now < r.lagExplainsUntil[step.Author]
+	}
+	if clock, appliedAt := registry.ChannelProgress(step.Source); clock >= step.ParkedAt || r.now.Sub(appliedAt) >= stallTimeout {
+		return false
+	}
+	r.lagExplainsUntil[step.Author] = r.now.Add(stallTimeout)
+	return true
+}
+
+// runSearch calls search in the background, and then done with the bytes that it read.
+func (r *Resolver) runSearch(search func(Archive), done func(readBytes int)) {
+	archive, readBytes := r.archive, 0
+	archive.ReadBlock = func(height uint64) ([]*proof.Delivery, []proof.StatementProof, error) {
+		deliveries, relayed, err := r.archive.ReadBlock(height)
+		for _, delivery := range deliveries {
+			readBytes += len(delivery.Encoded)
+		}
+		return deliveries, relayed, err
+	}
+	r.host.RunInBackground(func() { search(archive) }, func() { done(readBytes) })
+}
+
+func (r *Resolver) chargeAttempt(current examination, readBytes int) {
+	if current.isUrgent {
+		r.urgentBudget = r.urgentBudget.addBytes(r.now, readBytes, firstAttemptBytesPerSecond)
+	} else if current.attempt > 0 {
+		r.retryBudget = r.retryBudget.addBytes(r.now, readBytes, retryBytesPerSecond)
+	} else if excess := computeReadDuration(readBytes, firstAttemptBytesPerSecond) - r.options.StepInterval; excess > 0 {
+		r.budgetTime = r.budgetTime.Add(excess)
+	}
+}

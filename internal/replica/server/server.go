@@ -1,0 +1,213 @@
+// Package server runs one replica as a process: the event loop around package
+// replica, the gRPC service, the configuration file and the monitoring endpoints.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/offheap"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/replica/transport"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// heapBallastBytes sets the least allocation between two garbage collections.
+// The tables are outside the Go heap, which would otherwise be so small that
+// the collector ran every few blocks. The ballast itself is never resident.
+const heapBallastBytes = 8 << 20
+
+// hugeHeapBytes is the part of the Go heap that may use huge pages.
+const hugeHeapBytes = 512 << 20
+
+// allocationSampleBytes makes the heap profile cheap. Go's default rate costs 1% of CPU here.
+const allocationSampleBytes = 16 << 20
+
+func init() { runtime.MemProfileRate = allocationSampleBytes }
+
+// Machine is what the server calls on a *replica.Replica, one call at a time.
+type Machine interface {
+	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandlePeerDisconnect(peer proof.ReplicaID)
+	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
+	HandleClientClose(client replica.ClientID)
+	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
+	Status() replica.Status
+	Statistics() replica.Statistics
+	Close()
+}
+
+// Dependencies are what a server takes from its process. A nil field selects
+// the production one.
+type Dependencies struct {
+	// FS replaces Config.DataDirectory.
+	FS    storage.FS
+	Clock func() time.Time
+	// Logger replaces JSON lines on standard error.
+	Logger *slog.Logger
+	// NewReplica replaces replica.New. The Host's Send and Respond are safe for
+	// concurrent use.
+	NewReplica func(replica.Config, replica.Host, *storage.Store, receipt.Timestamp) (Machine, error)
+}
+
+func (d Dependencies) applyDefaults(config Config) Dependencies {
+	if d.FS == nil {
+		d.FS = storage.NewDirectoryFS(config.DataDirectory)
+	}
+	if d.Clock == nil {
+		d.Clock = time.Now
+	}
+	if d.Logger == nil {
+		d.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	}
+	if d.NewReplica == nil {
+		d.NewReplica = func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (Machine, error) {
+			return replica.New(config, host, store, now)
+		}
+	}
+	return d
+}
+
+type server struct {
+	identity  *identity.Replica
+	logger    *slog.Logger
+	loop      *eventLoop
+	transport *transport.Transport
+	streams   streamTable
+
+	backgroundTasks sync.WaitGroup
+	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
+
+	// Only the event loop uses these.
+	store         *storage.Store
+	machine       Machine
+	keyringFile   keyringFile
+	threads       *threadGovernor
+	adaptsThreads bool
+}
+
+// Run serves as the configured replica until ctx ends or the replica fails. An
+// empty data directory never means a new ledger: the replica then recovers from
+// its peers. CreateDataDirectory creates a ledger.
+func Run(ctx context.Context, config Config, dependencies Dependencies) (err error) {
+	ballast := make([]byte, heapBallastBytes)
+	defer runtime.KeepAlive(ballast)
+	offheap.AdviseHugeHeap(hugeHeapBytes)
+
+	dependencies = dependencies.applyDefaults(config)
+	self, genesis, err := config.loadIdentity()
+	if err != nil {
+		return err
+	}
+	disk := &syncMonitor{FS: dependencies.FS}
+	// The lock precedes the listener, so that a second process reports the lock.
+	store, err := storage.Open(disk, config.StorageOptions(genesis))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, store.Close()) }()
+	spilled, err := overflow.New(filepath.Join(config.DataDirectory, "overflow"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, spilled.Close()) }()
+
+	s := &server{identity: self, store: store, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	s.threads, s.adaptsThreads = newThreadGovernor(), config.SharedMachine
+	s.checkKeyProof(config.KeyFile)
+	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
+	if err := s.keyringFile.load(); err != nil {
+		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
+	}
+	closeListeners, err := s.startListeners(config)
+	if err != nil {
+		return err
+	}
+	defer closeListeners()
+	defer s.loop.stop()
+
+	replicaConfig := replica.Config{
+		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key),
+		Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
+	}
+	idle := idleSampler{readTimes: readCPUTimes}
+	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
+	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
+	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
+	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
+		return fmt.Errorf("start replica %s: %w", self.ID, err)
+	}
+	return s.runMachine(ctx)
+}
+
+func (s *server) runMachine(ctx context.Context) (err error) {
+	s.logger.Info("replica started", "height", s.machine.Status().Height)
+	defer context.AfterFunc(ctx, s.loop.stop)()
+	if err = s.loop.run(s.advance); err != nil {
+		s.logger.Error("replica failed", "error", err)
+	} else {
+		s.logger.Info("replica is stopping")
+	}
+	s.backgroundTasks.Wait()
+	s.machine.Close()
+	return err
+}
+
+func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
+	next, err := s.machine.Advance(now)
+	if s.adaptsThreads {
+		s.threads.adjustThreads()
+	}
+	if s.keyringFile.checkForChange() {
+		keyring := s.identity.Keyring
+		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
+		s.streams.endRevokedStreams(keyring.Manifest(), now.Time())
+		err = cmp.Or(err, s.keyringFile.save())
+	}
+	return next, err
+}
+
+func (s *server) startListeners(config Config) (closeListeners func(), err error) {
+	id := s.identity.ID
+	address := cmp.Or(config.ListenAddress, s.identity.Keyring.Manifest().Ledgers[id.Ledger].Replicas[id.Index].Address)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
+	}
+	clients := newClientListener(s, listener.Addr())
+	s.transport = transport.New(transport.Config{
+		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, HandleDisconnect: s.handleDisconnect,
+		AcceptClient: clients.addConnection, Logger: s.logger,
+	})
+	closeMonitor, err := s.startMonitor(config)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	service := s.newGRPCServer()
+	go s.transport.Serve()
+	go func() { _ = service.Serve(clients) }() // It returns only once it is stopped.
+	s.logger.Info("listening", "address", address, "monitor_address", config.MonitorAddress)
+	return func() {
+		_ = s.transport.Close()
+		service.Stop()
+		closeMonitor()
+	}, nil
+}

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/api/service"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	maxStreamsPerConnection = 16
+	// flowControlWindowBytes is fixed, which also turns off gRPC's bandwidth
+	// probes: a ping and two wake-ups for most messages.
+	flowControlWindowBytes = 4 << 20
+	maxMetadataBytes       = 16 << 10
+)
+
+var replicaRoles = map[identity.Role]replica.Role{
+	identity.RoleParticipant: replica.RoleParticipant,
+	identity.RoleOperator:    replica.RoleOperator,
+	identity.RoleAuditor:     replica.RoleAuditor,
+}
+
+type replicaService struct {
+	service.UnimplementedReplicaServer
+	server *server
+}
+
+func (s *server) newGRPCServer() *grpc.Server {
+	grpcServer := grpc.NewServer(
+		grpc.Creds(completedHandshake{credentials.NewTLS(nil)}),
+		grpc.ForceServerCodec(service.Codec{}),
+		grpc.MaxRecvMsgSize(api.MaxRequestBatchBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxMetadataBytes),
+		grpc.StaticStreamWindowSize(flowControlWindowBytes),
+		grpc.StaticConnWindowSize(flowControlWindowBytes),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	service.RegisterReplicaServer(grpcServer, &replicaService{server: s})
+	return grpcServer
+}
+
+// Exchange serves one client stream.
+func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
+	s := r.server
+	remote, _ := peer.FromContext(stream.Context())
+	connection := remote.AuthInfo.(*clientConnection)
+	if connection.authenticationErr != nil {
+		return newAuthenticationError(connection.authenticationErr)
+	}
+	id, queue, err := s.streams.addStream(&connection.client)
+	if err != nil {
+		return err
+	}
+	go func() {
+		if err := s.receiveRequests(stream, id, queue); !errors.Is(err, io.EOF) {
+			queue.end(err)
+		}
+		// A client that has closed its sending side still gets its responses.
+		<-stream.Context().Done()
+		queue.end(stream.Context().Err())
+		s.streams.removeStream(id)
+		s.loop.submit(func(receipt.Timestamp) { s.machine.HandleClientClose(id) })
+	}()
+	return queue.sendAll(stream.Send)
+}
+
+func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id replica.ClientID, queue *responseQueue) error {
+	client := replica.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger, Key: queue.client.PublicKey}
+	var quota sourceQuota
+	for {
+		if err := queue.waitForCapacity(); err != nil {
+			return err
+		}
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := queue.client.CheckValidity(s.identity.Keyring.Manifest(), s.loop.clock()); err != nil {
+			return newAuthenticationError(err)
+		}
+		s.loop.submitFrom(&quota, batch.SizeVT(), func(now receipt.Timestamp) { s.machine.HandleClientRequests(now, client, batch) })
+	}
+}
+
+func newAuthenticationError(cause error) error {
+	return status.Error(codes.Unauthenticated, cause.Error())
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// CreateDataDirectory initializes the data directory of a replica of a new
+// ledger. If its peers know that it has run before, the replica recovers.
+func CreateDataDirectory(config Config) error {
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return err
+	}
+	if err := storage.Create(storage.NewDirectoryFS(config.DataDirectory), config.StorageOptions(genesis), replica.GenesisState()); err != nil {
+		return fmt.Errorf("create %s: %w", config.DataDirectory, err)
+	}
+	return nil
+}
+
+// LoadGenesis reads the manifest that the ledger was created with.
+func (c Config) LoadGenesis() (*proof.Manifest, error) {
+	genesis, err := identity.ReadManifestFile(c.GenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	if !genesis.HasLedger(c.ID().Ledger) {
+		return nil, fmt.Errorf("%w: key \"ledger\" is %d, but %s has %d ledgers", ErrInvalidConfig, c.Ledger, c.GenesisFile, len(genesis.Ledgers))
+	}
+	return genesis, nil
+}
+
+// StorageOptions returns the options with which the data directory is opened.
+func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
+	return storage.Options{
+		RetentionBytes: int64(c.RetentionSize),
+		BufferedIO:     c.BufferedIO,
+		Identity:       fmt.Sprintf("network %s, ledger %d, genesis version %d", genesis.Network, c.Ledger, genesis.Version),
+	}
+}
+
+func (c Config) loadIdentity() (self *identity.Replica, genesis *proof.Manifest, err error) {
+	if genesis, err = c.LoadGenesis(); err != nil {
+		return nil, nil, err
+	}
+	self = &identity.Replica{Keyring: proof.NewKeyring(genesis, nil), ID: c.ID()}
+	if self.Key, err = identity.ReadKeyFile(c.KeyFile); err != nil {
+		return nil, nil, fmt.Errorf("key_file: %w", err)
+	}
+	if err := loadKeyProof(self.Keyring, c.KeyFile+identity.KeyProofSuffix); err != nil {
+		return nil, nil, err
+	}
+	if c.ManifestFile == "" {
+		return self, genesis, nil
+	}
+	latest, err := identity.ReadManifestFile(c.ManifestFile)
+	if err == nil {
+		err = self.Keyring.UpdateManifest(latest)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("manifest_file: %w", err)
+	}
+	return self, genesis, nil
+}

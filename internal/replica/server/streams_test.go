@@ -1,0 +1,48 @@
+package server
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestSlowClientIsPausedAndThenDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, queue, _ := new(streamTable).addStream(&identity.Client{})
+		batch := &api.ResponseBatch{Queries: []*api.QueryResult{{Body: make([]byte, pauseResponseBytes)}}}
+		queue.push(batch)
+		var code atomic.Value
+		go func() { code.Store(status.Code(queue.waitForCapacity())) }()
+		if synctest.Wait(); code.Load() != nil {
+			t.Fatalf("waitForCapacity returned %v, expected it to block", code.Load())
+		}
+		for range maxResponseBytes / pauseResponseBytes {
+			queue.push(batch)
+		}
+		if synctest.Wait(); code.Load() != codes.Unavailable || len(queue.batches) != 0 {
+			t.Errorf("code is %v with %d queued batches, expected Unavailable and none", code.Load(), len(queue.batches))
+		}
+	})
+}
+
+func TestStreamLimitIsPerCertificate(t *testing.T) {
+	var table streamTable
+	for index := range maxStreamsPerCertificate + 1 {
+		if _, _, err := table.addStream(&identity.Client{}); (err == nil) != (index < maxStreamsPerCertificate) {
+			t.Fatalf("stream %d: error is %v, expected an error only past %d streams", index, err, maxStreamsPerCertificate)
+		}
+	}
+	table.removeStream(1)
+	for _, key := range []receipt.PublicKey{{}, {1}} {
+		if _, _, err := table.addStream(&identity.Client{PublicKey: key}); err != nil {
+			t.Errorf("key %s: error is %v, expected none", key, err)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package statesync
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const testChunkCount = 100
+
+type event struct {
+	time   receipt.Timestamp
+	action func()
+}
+
+// cluster runs four Syncers on real Stores. Replica 0 starts with an empty disk.
+type cluster struct {
+	t      *testing.T
+	random *rand.Rand
+	now    receipt.Timestamp
+	events []event
+	nodes  [proof.ReplicaCount]*node
+	// filter may alter a message, and drops it by returning false.
+	filter func(from uint8, message *Message) bool
+	// chunkInterval is the time that each chunk occupies its sender's link.
+	chunkInterval  receipt.Timestamp
+	sentChunkCount int
+}
+
+type node struct {
+	*cluster
+	index        uint8
+	directory    *memfs.FS
+	store        *storage.Store
+	syncer       *Syncer
+	timer        receipt.Timestamp
+	linkFreeTime receipt.Timestamp
+	err          error
+}
+
+func newCluster(t *testing.T, seed uint64) *cluster {
+	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), filter: func(uint8, *Message) bool { return true }}
+	for index := range uint8(proof.ReplicaCount) {
+		c.startNode(index, memfs.New(seed))
+	}
+	c.commitAndSnapshot(40)
+	return c
+}
+
+func (c *cluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) startNode(index uint8, directory *memfs.FS) {
+	directory.Kill()
+	store, err := storage.Open(directory, storage.Options{})
+	c.requireNoError(err)
+	c.nodes[index] = &node{cluster: c, index: index, directory: directory, store: store}
+	c.nodes[index].syncer = New(index, store, c.nodes[index])
+	c.scheduleEvent(0, c.nodes[index].advanceSyncer)
+}
+
+func (c *cluster) commitAndSnapshot(lastHeight uint64) {
+	for _, peer := range c.nodes[1:] {
+		for height := peer.store.CommittedHeight() + 1; height <= lastHeight; height++ {
+			peer.store.AppendBlock(height, fmt.Append(nil, "block", height), nil)
+			peer.store.AppendCommit(height, int64(height), fmt.Append(nil, "signed", peer.index), []byte("events"), []uint64{height})
+		}
+		c.requireNoError(peer.store.Sync())
+		peer.writeSnapshot(lastHeight, "honest")
+	}
+}
+
+func (n *node) writeSnapshot(height uint64, content string) {
+	entry, err := n.store.ReadEntry(n.store.CommittedHeight())
+	n.requireNoError(err)
+	entry.Height = height
+	writer, err := n.store.CreateSnapshot(entry, []byte("signed chain"))
+	n.requireNoError(err)
+	for index := range testChunkCount {
+		n.requireNoError(writer.AppendChunk(fmt.Appendf(nil, "%s %d %03d", content, height, index)))
+	}
+	n.requireNoError(errors.Join(writer.Commit(), writer.Close()))
+}
+
+func (c *cluster) scheduleEvent(delay receipt.Timestamp, action func()) {
+	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].time > c.now+delay })
+	c.events = slices.Insert(c.events, index, event{c.now + delay, action})
+}
+
+// runUntil reports whether condition became true within the simulated timeout.
+func (c *cluster) runUntil(timeout receipt.Timestamp, condition func() bool) bool {
+	for deadline := c.now + timeout; !condition(); {
+		if len(c.events) == 0 || c.events[0].time > deadline {
+			return false
+		}
+		next := c.events[0]
+		c.now, c.events = next.time, c.events[1:]
+		next.action()
+	}
+	return true
+}
+
+// advanceSyncer does the replica's part: it installs a fetched snapshot.
+func (n *node) advanceSyncer() {
+	if n.nodes[n.index] != n {
+		return
+	}
+	if height := n.store.SnapshotHeight(); height > n.store.CommittedHeight() {
+		reader, err := n.store.OpenSnapshot(height)
+		n.requireNoError(err)
+		n.requireNoError(errors.Join(n.store.SkipToEntry(reader.Snapshot().Entry), reader.Close()))
+	}
+	var minHeight uint64
+	if n.store.CommittedHeight() == 0 {
+		minHeight = 1
+	}
+	next, err := n.syncer.Advance(n.now, minHeight)
+	if n.err = err; next != receipt.Never && next != n.timer {
+		n.timer = next
+		n.scheduleEvent(next-n.now, n.advanceSyncer)
+	}
+}
+
+func (n *node) Send(to uint8, message *Message) {
+	message, err := ParseMessage(message.AppendTo(nil))
+	n.requireNoError(err)
+	if !n.filter(n.index, message) {
+		return
+	}
+	delay := receipt.Timestamp(n.random.IntN(5000))
+	if message.Kind == KindChunk {
+		n.sentChunkCount++
+		n.linkFreeTime = max(n.linkFreeTime, n.now) + n.chunkInterval
+		delay += n.linkFreeTime - n.now
+	}
+	n.scheduleEvent(delay, func() {
+		n.nodes[to].syncer.HandleMessage(n.now, n.index, message.AppendTo(nil))
+		n.nodes[to].advanceSyncer()
+	})
+}
+
+func (n *node) RunInBackground(work func(), done func(receipt.Timestamp)) {
+	n.scheduleEvent(receipt.Timestamp(n.random.IntN(2000)), func() {
+		if n.nodes[n.index] == n {
+			work()
+			done(n.now)
+			n.advanceSyncer()
+		}
+	})
+}
+
+func (*node) AddEpochChain(chain []byte) ([]byte, error) {
+	return chain, verifySymbolicSignature(chain)
+}
+
+func (*node) VerifyCertificates(entries []storagetypes.Entry) (err error) {
+	for _, entry := range entries {
+		err = errors.Join(err, verifySymbolicSignature(entry.CertifiedHeader))
+	}
+	return err
+}
+
+func verifySymbolicSignature(data []byte) error {
+	if !bytes.HasPrefix(data, []byte("signed")) {
+		return proof.ErrInvalidCertificate
+	}
+	return nil
+}
+
+// requireRebuilt waits until replica 0 has an honest snapshot and the whole archive.
+func (c *cluster) requireRebuilt(timeout receipt.Timestamp, height uint64) {
+	c.t.Helper()
+	rebuilt := c.nodes[0]
+	if !c.runUntil(timeout, func() bool {
+		firstHeight, _ := rebuilt.store.FirstHeight()
+		return rebuilt.store.CommittedHeight() == height && firstHeight == 1
+	}) {
+		c.t.Fatalf("not rebuilt to height %d at %d s: committed height %d, error %v", height, c.now/second, rebuilt.store.CommittedHeight(), rebuilt.err)
+	}
+	reader, err := rebuilt.store.OpenSnapshot(height)
+	c.requireNoError(err)
+	for index := range testChunkCount {
+		if chunk, err := reader.ReadChunk(index); string(chunk) != fmt.Sprintf("honest %d %03d", height, index) {
+			c.t.Fatalf("chunk %d is %q with error %v", index, chunk, err)
+		}
+	}
+	for ; height > 0; height-- {
+		entry, err := rebuilt.store.ReadEntry(height)
+		expected, peerErr := c.nodes[3].store.ReadEntry(height)
+		c.requireNoError(errors.Join(err, peerErr, verifySymbolicSignature(entry.CertifiedHeader)))
+		if entry.Digest() != expected.Digest() {
+			c.t.Fatalf("entry is %+v, expected %+v", entry, expected)
+		}
+	}
+}
+
+func (c *cluster) runUntilChunksStored(count int) {
+	c.t.Helper()
+	if !c.runUntil(1000*second, func() bool {
+		_, storedCount, _ := c.nodes[0].syncer.Progress()
+		return storedCount >= count
+	}) {
+		c.t.Fatalf("fewer than %d chunks were stored", count)
+	}
+}

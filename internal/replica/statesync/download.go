@@ -1,0 +1,138 @@
+package statesync
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// maxChunksInFlight bounds the unanswered chunk requests to one peer.
+	maxChunksInFlight = 4
+	// chunkWindow bounds the chunks in memory that await their predecessors or the disk.
+	chunkWindow = 32
+)
+
+// download is the transfer of one snapshot from all peers that offer it.
+type download struct {
+	target       Offer
+	pollCount    int
+	snapshot     *storagetypes.Snapshot // nil until a peer has described it
+	writer       storagetypes.SnapshotWriter
+	isWriting    bool
+	storedCount  int
+	chunks       map[int][]byte // verified, not yet stored
+	sources      [proof.ReplicaCount]chunkSource
+	progressTime receipt.Timestamp
+}
+
+// chunkSource tracks the requests to one peer. A timeout only repeats them, and
+// a late response still counts, so a slow peer never aborts the download.
+type chunkSource struct {
+	inFlight     []int
+	activityTime receipt.Timestamp
+	responseTime receipt.Timestamp
+	timeout      receipt.Timestamp
+	// hasTimedOut limits inFlight to one, because the earlier responses may be queued.
+	hasTimedOut bool
+}
+
+func (d *download) computeWindowEnd() int {
+	return min(d.storedCount+chunkWindow, len(d.snapshot.ChunkHashes))
+}
+
+// selectChunk returns the first missing chunk that nobody was asked for. An idle
+// source otherwise repeats the first missing one, so that a peer that withholds
+// chunks cannot stall the window.
+func (d *download) selectChunk(source *chunkSource) (selected int, found bool) {
+	for index := d.storedCount; index < d.computeWindowEnd(); index++ {
+		if d.chunks[index] != nil {
+			continue
+		}
+		if !slices.ContainsFunc(d.sources[:], func(other chunkSource) bool { return slices.Contains(other.inFlight, index) }) {
+			return index, true
+		}
+		if !found && len(source.inFlight) == 0 {
+			selected, found = index, true
+		}
+	}
+	return selected, found
+}
+
+func (f *fetcher) requestChunks(now receipt.Timestamp) {
+	d := f.download
+	for peer := range f.iteratePeers {
+		source := &d.sources[peer]
+		if d.writer == nil || !slices.Contains(f.offers[peer], d.target) {
+			*source = chunkSource{}
+			continue
+		}
+		source.timeout = max(source.timeout, minRequestTimeout)
+		if len(source.inFlight) > 0 && now >= source.activityTime+source.timeout {
+			source.inFlight, source.hasTimedOut, source.timeout = nil, true, min(2*source.timeout, maxRequestTimeout)
+		}
+		if len(source.inFlight) == 0 || now < source.activityTime {
+			source.activityTime = now
+		}
+		for len(source.inFlight) == 0 || (!source.hasTimedOut && len(source.inFlight) < maxChunksInFlight) {
+			index, found := d.selectChunk(source)
+			if !found {
+				break
+			}
+			source.inFlight = append(source.inFlight, index)
+			f.host.Send(peer, &Message{Kind: KindChunkRequest, Height: d.target.Height, Index: uint32(index)})
+		}
+	}
+}
+
+func (f *fetcher) handleChunk(now receipt.Timestamp, from uint8, response *Message) {
+	d, index := f.download, int(response.Index)
+	if d == nil || d.writer == nil || index >= d.computeWindowEnd() || sha256.Sum256(response.Data) != d.snapshot.ChunkHashes[index] {
+		return
+	}
+	source := &d.sources[from]
+	source.inFlight = slices.DeleteFunc(source.inFlight, func(requested int) bool { return requested == index })
+	source.timeout = min(max(source.timeout/2, 2*(now-cmp.Or(source.responseTime, now))), maxRequestTimeout)
+	source.activityTime, source.responseTime, source.hasTimedOut = now, now, false
+	if index >= d.storedCount && d.chunks[index] == nil {
+		d.chunks[index], d.progressTime = response.Data, now
+	}
+}
+
+// storeChunks opens the file, appends the chunks that are next in order, and
+// commits it after the last one.
+func (f *fetcher) storeChunks() {
+	d := f.download
+	if d.isWriting || (d.writer != nil && d.chunks[d.storedCount] == nil) {
+		return
+	}
+	var chunks [][]byte
+	for index := d.storedCount; d.chunks[index] != nil; index++ {
+		chunks = append(chunks, d.chunks[index])
+	}
+	writer := d.writer
+	isComplete := func() bool { return writer.ChunkCount() == len(d.snapshot.ChunkHashes) }
+	f.writeInBackground(&d.isWriting, func() (err error) {
+		if writer == nil {
+			writer, err = f.store.ResumeSnapshot(d.snapshot)
+		}
+		for index := 0; err == nil && index < len(chunks); index++ {
+			err = writer.AppendChunk(chunks[index])
+		}
+		if err == nil && isComplete() {
+			err = writer.Commit()
+		}
+		return err
+	}, func(now receipt.Timestamp) {
+		for d.writer, d.progressTime = writer, now; d.storedCount < writer.ChunkCount(); d.storedCount++ {
+			delete(d.chunks, d.storedCount)
+		}
+		if isComplete() {
+			f.closeDownload()
+		}
+	})
+}

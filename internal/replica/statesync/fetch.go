@@ -1,0 +1,120 @@
+package statesync
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// offerInterval is the period of offer requests, which also renew the leases.
+	offerInterval = second / 2
+	// stallTimeout ends a download that has had no chunk for this long and that
+	// only possible liars still offer.
+	stallTimeout = 30 * second
+)
+
+// fetcher selects a snapshot from the peers' offers and downloads it.
+type fetcher struct {
+	*Syncer
+	offers        [proof.ReplicaCount][]Offer
+	nextOfferTime receipt.Timestamp
+	download      *download
+}
+
+func (f *fetcher) handleOffers(from uint8, offers []Offer) { f.offers[from] = offers }
+
+func (f *fetcher) countAttestations(offer Offer) (count int) {
+	for _, offers := range f.offers {
+		if slices.Contains(offers, offer) {
+			count++
+		}
+	}
+	return count
+}
+
+// selectTarget returns the highest offer that an honest replica vouches for.
+func (f *fetcher) selectTarget() (target Offer) {
+	for _, offers := range f.offers {
+		for _, offer := range offers {
+			if offer.Height > target.Height && f.countAttestations(offer) >= attestationQuorum {
+				target = offer
+			}
+		}
+	}
+	return target
+}
+
+func (f *fetcher) isObsolete(target Offer) bool {
+	return target.Height <= max(f.store.CommittedHeight(), f.store.SnapshotHeight())
+}
+
+func (f *fetcher) isUnavailable(now receipt.Timestamp, d *download) bool {
+	count := f.countAttestations(d.target)
+	return d.chunks[d.storedCount] == nil && (count == 0 || (count < attestationQuorum && now >= d.progressTime+stallTimeout))
+}
+
+func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight uint64) receipt.Timestamp {
+	if d := f.download; d != nil && !d.isWriting && (f.isObsolete(d.target) || f.isUnavailable(now, d)) {
+		f.closeDownload()
+	}
+	if f.download == nil {
+		if minHeight == 0 {
+			clear(f.offers[:])
+			return receipt.Never
+		}
+		if target := f.selectTarget(); target.Height >= minHeight && !f.isObsolete(target) {
+			f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now
+		}
+	}
+	if now >= f.nextOfferTime || f.nextOfferTime > now+offerInterval {
+		f.nextOfferTime = now + offerInterval
+		f.pollPeers()
+	}
+	if f.download != nil && f.download.snapshot != nil {
+		f.storeChunks()
+		f.requestChunks(now)
+	}
+	return f.nextOfferTime
+}
+
+func (f *fetcher) pollPeers() {
+	var height uint64
+	if f.download != nil {
+		height = f.download.target.Height
+	}
+	for peer := range f.iteratePeers {
+		f.host.Send(peer, &Message{Kind: KindOfferRequest, Height: height})
+	}
+	// A description contains a block, so it is requested at polls 1, 2, 4, 8, 16, 32, 48...
+	if d := f.download; d != nil && d.snapshot == nil {
+		if d.pollCount++; d.pollCount&(d.pollCount-1) == 0 || d.pollCount%16 == 0 {
+			for peer := range f.iteratePeers {
+				f.host.Send(peer, &Message{Kind: KindDescriptionRequest, Height: height})
+			}
+		}
+	}
+}
+
+func (f *fetcher) handleDescription(now receipt.Timestamp, response *Message) {
+	d := f.download
+	if d == nil || d.snapshot != nil || response.Snapshot.Digest() != d.target.Digest {
+		return
+	}
+	var err error
+	response.Snapshot.EpochChain, err = f.host.AddEpochChain(response.Snapshot.EpochChain)
+	if err == nil && f.host.VerifyCertificates([]storagetypes.Entry{response.Snapshot.Entry}) == nil {
+		d.snapshot, d.progressTime = response.Snapshot, now
+	}
+}
+
+func (f *fetcher) closeDownload() {
+	if f.download.writer != nil {
+		if err := f.download.writer.Close(); err != nil {
+			f.err = err
+		}
+	}
+	f.download = nil
+}

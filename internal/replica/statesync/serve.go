@@ -1,0 +1,138 @@
+package statesync
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// leaseDuration is how long a snapshot stays open after a peer last asked for it.
+	leaseDuration = 60 * second
+	// maxReadsPerPeer bounds one peer's requests in progress. The excess is dropped.
+	maxReadsPerPeer = maxChunksInFlight + 2
+)
+
+// lease keeps a snapshot readable after a later one has replaced it.
+type lease struct {
+	offer  Offer
+	reader storagetypes.SnapshotReader
+}
+
+// session is what this replica holds for one requesting peer.
+type session struct {
+	leases     []lease // at most maxOffers, ascending
+	expiryTime receipt.Timestamp
+	readCount  int
+}
+
+func (s *session) findReader(height uint64) storagetypes.SnapshotReader {
+	for _, held := range s.leases {
+		if held.offer.Height == height {
+			return held.reader
+		}
+	}
+	return nil
+}
+
+// retainLeases releases the leases at all other heights.
+func (s *session) retainLeases(heights ...uint64) {
+	s.leases = slices.DeleteFunc(s.leases, func(held lease) bool {
+		if slices.Contains(heights, held.offer.Height) {
+			return false
+		}
+		_ = held.reader.Close() // The file is read-only.
+		return true
+	})
+}
+
+func (s *Syncer) expireLeases(now receipt.Timestamp) receipt.Timestamp {
+	next, leasedHeight := receipt.Never, uint64(math.MaxUint64)
+	for index := range s.sessions {
+		if peer := &s.sessions[index]; now >= peer.expiryTime {
+			peer.retainLeases()
+		} else if len(peer.leases) > 0 {
+			next, leasedHeight = min(next, peer.expiryTime), min(leasedHeight, peer.leases[0].offer.Height)
+		}
+	}
+	s.store.SetLeasedHeight(leasedHeight)
+	return next
+}
+
+// handleRequest leaves unanswered what it cannot read: the peer asks the others.
+func (s *Syncer) handleRequest(now receipt.Timestamp, from uint8, request *Message) {
+	peer := &s.sessions[from]
+	if request.Kind == KindOfferRequest {
+		peer.expiryTime = now + leaseDuration
+		s.host.Send(from, &Message{Kind: KindOffers, Offers: s.renewLeases(peer, request.Height)})
+		return
+	}
+	if peer.readCount == maxReadsPerPeer {
+		return
+	}
+	peer.readCount++
+	reader := peer.findReader(request.Height)
+	var response *Message
+	s.host.RunInBackground(func() { response = s.readResponse(request, reader) }, func(receipt.Timestamp) {
+		if peer.readCount--; response != nil {
+			s.host.Send(from, response)
+		}
+	})
+}
+
+func (s *Syncer) renewLeases(peer *session, fetchedHeight uint64) (offers []Offer) {
+	latestHeight := s.store.SnapshotHeight()
+	peer.retainLeases(fetchedHeight, latestHeight)
+	if latestHeight > 0 && peer.findReader(latestHeight) == nil {
+		if reader, err := s.store.OpenSnapshot(latestHeight); err == nil {
+			peer.leases = append(peer.leases, lease{Offer{latestHeight, reader.Snapshot().Digest()}, reader})
+		}
+	}
+	for _, held := range peer.leases {
+		offers = append(offers, held.offer)
+	}
+	return offers
+}
+
+// readResponse runs in the background. reader is nil without a lease on the height.
+func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotReader) *Message {
+	response := &Message{Kind: request.Kind + 1, Height: request.Height, Index: request.Index}
+	switch {
+	case request.Kind == KindEntriesRequest:
+		response.Entries = s.readEntries(request)
+	case request.Kind == KindDigestsRequest:
+		response.Digests = computeDigests(s.readEntries(request))
+	case reader == nil:
+		return nil
+	case request.Kind == KindDescriptionRequest:
+		response.Snapshot = reader.Snapshot()
+	default:
+		var err error
+		if response.Data, err = reader.ReadChunk(int(request.Index)); err != nil {
+			return nil
+		}
+	}
+	return response
+}
+
+func (s *Syncer) readEntries(request *Message) (entries []storagetypes.Entry) {
+	sizeBytes := 0
+	for len(entries) < int(min(request.Count, maxEntriesPerFetch)) && sizeBytes < entryBytesPerFetch {
+		entry, err := s.store.ReadEntry(request.Height - uint64(len(entries)))
+		if err != nil {
+			break
+		}
+		entries, sizeBytes = append(entries, entry), sizeBytes+entry.SizeBytes()
+	}
+	return entries
+}
+
+func computeDigests(entries []storagetypes.Entry) [][32]byte {
+	digests := make([][32]byte, len(entries))
+	for index := range entries {
+		digests[index] = entries[index].Digest()
+	}
+	return digests
+}

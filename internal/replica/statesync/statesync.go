@@ -1,0 +1,146 @@
+// Package statesync copies snapshots and archive entries between the replicas of
+// one ledger. It accepts data only if f+1 peers vouch for its digest, so at
+// least one honest replica does. It has no I/O, clock or goroutine.
+package statesync
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	second = receipt.Timestamp(time.Second / time.Microsecond)
+
+	// A request is repeated after a timeout that doubles between these bounds.
+	minRequestTimeout = second
+	maxRequestTimeout = 16 * second
+
+	// attestationQuorum is the number of peers that must agree on a digest.
+	attestationQuorum = proof.MaxFaultyReplicas + 1
+)
+
+// Store is the replica's disk. Its methods are safe for concurrent use.
+type Store interface {
+	CommittedHeight() uint64
+	SnapshotHeight() uint64
+	OpenSnapshot(height uint64) (storagetypes.SnapshotReader, error)
+	// ResumeSnapshot keeps the matching chunks of an interrupted download.
+	ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.SnapshotWriter, error)
+	// SetLeasedHeight delays the pruning of height and all higher ones.
+	SetLeasedHeight(height uint64)
+	ReadEntry(height uint64) (storagetypes.Entry, error)
+	FindGap() (firstHeight, lastHeight uint64, found bool)
+	// FillGap durably stores ascending, consecutive entries.
+	FillGap(entries []storagetypes.Entry) error
+}
+
+// Host is the replica around a Syncer.
+type Host interface {
+	// Send may drop, delay, reorder or repeat message.
+	Send(to uint8, message *Message)
+	// RunInBackground calls work on any thread, and then done and Advance on the
+	// Syncer's thread.
+	RunInBackground(work func(), done func(now receipt.Timestamp))
+	// AddEpochChain learns the ledger's key changes, and returns all verified ones.
+	AddEpochChain(chain []byte) (verified []byte, err error)
+	// VerifyCertificates checks that each entry's CertifiedHeader is valid and
+	// certifies its Block. It is called on any thread.
+	VerifyCertificates(entries []storagetypes.Entry) error
+}
+
+// Syncer serves peers, fetches a snapshot into the Store when asked to, and fills
+// the gaps of the archive. It is not safe for concurrent use.
+type Syncer struct {
+	ownIndex uint8
+	store    Store
+	host     Host
+	err      error
+
+	sessions [proof.ReplicaCount]session
+	fetcher  fetcher
+	backfill backfill
+}
+
+// New returns the Syncer of the replica at ownIndex.
+func New(ownIndex uint8, store Store, host Host) *Syncer {
+	s := &Syncer{ownIndex: ownIndex, store: store, host: host}
+	s.fetcher.Syncer = s
+	s.backfill = backfill{Syncer: s, source: s.selectNextPeer(ownIndex), timeout: minRequestTimeout}
+	return s
+}
+
+// HandleMessage handles a message from the replica at index from, and keeps
+// encoded. It ignores a malformed one. Call Advance afterwards.
+func (s *Syncer) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) {
+	message, err := ParseMessage(encoded)
+	if err != nil || from == s.ownIndex || from >= proof.ReplicaCount {
+		return
+	}
+	switch message.Kind {
+	case KindOffers:
+		s.fetcher.handleOffers(from, message.Offers)
+	case KindDescription:
+		s.fetcher.handleDescription(now, message)
+	case KindChunk:
+		s.fetcher.handleChunk(now, from, message)
+	case KindEntries, KindDigests:
+		s.backfill.handleResponse(from, message)
+	default:
+		s.handleRequest(now, from, message)
+	}
+}
+
+// Advance sends what is due, and returns when it must be called again. It fetches
+// a snapshot at minSnapshotHeight or above, unless that is 0; the caller sees the
+// result in Store.SnapshotHeight. An error is a failed write, and is final.
+func (s *Syncer) Advance(now receipt.Timestamp, minSnapshotHeight uint64) (receipt.Timestamp, error) {
+	if s.err != nil {
+		return receipt.Never, s.err
+	}
+	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight), s.backfill.advanceBackfill(now)), nil
+}
+
+// Progress reports on the snapshot that is being fetched. Without one, height is 0.
+func (s *Syncer) Progress() (height uint64, storedChunks, totalChunks int) {
+	if d := s.fetcher.download; d != nil && d.snapshot != nil {
+		return d.target.Height, d.storedCount, len(d.snapshot.ChunkHashes)
+	}
+	return 0, 0, 0
+}
+
+// Close releases the snapshots that peers lease. It leaves a partial download
+// for the next start.
+func (s *Syncer) Close() { s.expireLeases(receipt.Never) }
+
+func (s *Syncer) selectNextPeer(index uint8) uint8 {
+	if index = (index + 1) % proof.ReplicaCount; index == s.ownIndex {
+		return s.selectNextPeer(index)
+	}
+	return index
+}
+
+// iteratePeers yields the indexes of the other replicas.
+func (s *Syncer) iteratePeers(yield func(uint8) bool) {
+	for index := range uint8(proof.ReplicaCount) {
+		if index != s.ownIndex && !yield(index) {
+			return
+		}
+	}
+}
+
+// writeInBackground sets *isBusy while write runs. It calls done after a success,
+// and stops the Syncer after a failure.
+func (s *Syncer) writeInBackground(isBusy *bool, write func() error, done func(now receipt.Timestamp)) {
+	var err error
+	*isBusy = true
+	s.host.RunInBackground(func() { err = write() }, func(now receipt.Timestamp) {
+		if *isBusy = false; err != nil {
+			s.err = err
+		} else {
+			done(now)
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// ReadEntry returns the entry at a committed height. It is concurrent.
+func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
+	if committed := s.CommittedHeight(); height > committed {
+		return storagetypes.Entry{}, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, committed)
+	}
+	block, _, err := s.ReadBlock(height)
+	if err != nil {
+		return storagetypes.Entry{}, err
+	}
+	commit, err := s.readRecord(height, recordCommit)
+	return storagetypes.Entry{
+		Height: height, Time: commit.time, Block: block,
+		CertifiedHeader: commit.fields[0], Events: commit.fields[1], Fingerprints: commit.fields[2],
+	}, err
+}
+
+func appendEntries(target *segment, output *appender, entries []storagetypes.Entry) {
+	for _, entry := range entries {
+		block := record{kind: recordBlock, height: entry.Height, fields: [3][]byte{entry.Block}}
+		commit := record{recordCommit, entry.Height, entry.Time, [3][]byte{entry.CertifiedHeader, entry.Events, entry.Fingerprints}}
+		target.addCommit(commitLocation{appendRecord(output, target.salt, block), appendRecord(output, target.salt, commit)}, commit)
+	}
+}
+
+// FindGap returns the highest range of heights that the archive lacks, unless
+// the retention size would prune it again. It is concurrent.
+func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	above, firstHeight := s.findContiguousSuffix()
+	firstHeight = max(firstHeight, s.prunedHeight)
+	if s.options.RetentionBytes > 0 && s.sumSegmentBytes()+s.computeSegmentBytes() > s.options.RetentionBytes {
+		firstHeight = max(firstHeight, min(s.pruneLimit, s.snapshotHeight))
+	}
+	return firstHeight, above.firstHeight - 1, firstHeight < above.firstHeight
+}
+
+// FillGap durably adds one segment with entries, which must be consecutive,
+// verified, and missing from the archive. It is concurrent.
+func (s *Store) FillGap(entries []storagetypes.Entry) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	if err := s.checkGapEntries(entries); err != nil {
+		return err
+	}
+	created, output, err := createSegment(s.directory, entries[0].Height, s.options.Identity)
+	if err != nil {
+		return err
+	}
+	appendEntries(created, output, entries)
+	if err := errors.Join(publishSegment(s.directory, created, output), output.file.Close()); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.mayHaveTask = true
+	s.closedSegments = slices.Insert(s.closedSegments, s.searchClosedSegments(created.firstHeight), created)
+	return nil
+}
+
+func (s *Store) checkGapEntries(entries []storagetypes.Entry) error {
+	if len(entries) == 0 || len(entries) > MaxSegmentCommits {
+		return fmt.Errorf("%w: entry count is %d, expected 1 to %d", ErrSequence, len(entries), MaxSegmentCommits)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, entry := range entries {
+		if entry.Height == 0 || entry.Height != entries[0].Height+uint64(index) || s.findSegment(entry.Height) != nil {
+			return fmt.Errorf("%w: entry %d has height %d, expected consecutive missing heights", ErrSequence, index, entry.Height)
+		}
+	}
+	return s.err
+}
+
+// FirstHeight returns the lowest height from which the archive has no gap, and
+// that block's time. Height 1 means the whole history. If the block is not
+// committed yet, the time is 0 at height 1 and the maximum otherwise. To prove
+// an absence, call it after FindHeights and before it. It is concurrent.
+func (s *Store) FirstHeight() (height uint64, time int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first, _ := s.findContiguousSuffix()
+	if first.commitCount == 0 && first.firstHeight > 1 {
+		return first.firstHeight, math.MaxInt64
+	}
+	return first.firstHeight, first.firstTime
+}
+
+// findContiguousSuffix returns the first segment above the highest gap, and the
+// first height of that gap. It requires the mutex.
+func (s *Store) findContiguousSuffix() (first *segment, gapHeight uint64) {
+	first = s.active
+	for _, closed := range slices.Backward(s.closedSegments) {
+		if closed.endHeight() != first.firstHeight {
+			return first, closed.endHeight()
+		}
+		first = closed
+	}
+	return first, 1
+}

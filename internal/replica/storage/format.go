@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// FormatVersion is the version of the files that this package reads and writes.
+const FormatVersion = 1
+
+// Errors of a Store, for errors.Is.
+var (
+	ErrLocked   = errors.New("data directory is locked by another process")
+	ErrExists   = errors.New("data directory is not empty")
+	ErrVersion  = errors.New("unsupported storage format version")
+	ErrIdentity = errors.New("data directory belongs to another ledger")
+	ErrCorrupt  = storagetypes.ErrCorrupt
+	ErrNotFound = storagetypes.ErrNotFound
+	ErrPruned   = storagetypes.ErrPruned
+	ErrSequence = errors.New("height is out of sequence")
+)
+
+// A file's magic string names its type.
+const (
+	segmentMagic  = "TSRL"
+	indexMagic    = "TSRI"
+	snapshotMagic = "TSRS"
+	positionMagic = "TSRP"
+	recoveryMagic = "TSRR"
+)
+
+const (
+	segmentSuffix  = ".log"
+	indexSuffix    = ".index"
+	snapshotSuffix = ".snapshot"
+
+	downloadFileName = "snapshot.download"
+
+	checksumBytes       = 4
+	envelopePrefixBytes = 12
+	envelopeBytes       = envelopePrefixBytes + checksumBytes
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func formatFileName(height uint64, suffix string) string {
+	return fmt.Sprintf("%020d%s", height, suffix)
+}
+
+// parseFileHeights returns the heights in those names that have suffix.
+func parseFileHeights(names []string, suffix string) []uint64 {
+	var heights []uint64
+	for _, name := range names {
+		height, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
+		if err == nil && height > 0 && name == formatFileName(height, suffix) {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+// appendChecksum appends the checksum of buffer[start:].
+func appendChecksum(buffer []byte, start int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
+}
+
+// stripChecksum reverses appendChecksum.
+func stripChecksum(data []byte) (body []byte, valid bool) {
+	if len(data) < checksumBytes {
+		return nil, false
+	}
+	body = data[:len(data)-checksumBytes]
+	return body, crc32.Checksum(body, castagnoliTable) == binary.BigEndian.Uint32(data[len(body):])
+}
+
+// encodeEnvelope returns what every file starts with: magic, version, body
+// length, body and checksum. This layout is the same in all versions.
+func encodeEnvelope(magic string, body []byte) []byte {
+	buffer := binary.BigEndian.AppendUint32([]byte(magic), FormatVersion)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(body)))
+	return appendChecksum(append(buffer, body...), 0)
+}
+
+// parseEnvelope returns the body of the envelope at the start of data, which is
+// from the file called name.
+func parseEnvelope(name, magic string, data []byte) ([]byte, error) {
+	if len(data) >= envelopeBytes && string(data[:len(magic)]) == magic {
+		size := min(envelopeBytes+int(binary.BigEndian.Uint32(data[8:])), len(data))
+		if envelope, valid := stripChecksum(data[:size]); valid {
+			if version := binary.BigEndian.Uint32(data[4:]); version != FormatVersion {
+				return nil, fmt.Errorf("%w: %s has version %d, expected %d", ErrVersion, name, version, FormatVersion)
+			}
+			return envelope[envelopePrefixBytes:], nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %s has an invalid header", ErrCorrupt, name)
+}
+
+// wrapAsCorrupt makes err match ErrCorrupt.
+func wrapAsCorrupt(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}

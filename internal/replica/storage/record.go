@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+)
+
+type recordKind uint8
+
+const (
+	// recordMarker states that everything before it was synced. Its height field
+	// holds the segment's salt, so a scan can find it after a damaged record.
+	recordMarker recordKind = iota + 1
+	recordState             // fields: state
+	recordBlock             // fields: block, lock
+	recordCommit            // fields: certified header, events, fingerprints
+)
+
+const (
+	// MaxRecordBytes limits the fields of one append.
+	MaxRecordBytes = 1 << 30
+	// A record starts with checksum (4 bytes), size (4), kind (1) and height (8).
+	recordHeightOffset = 9
+	recordHeaderBytes  = recordHeightOffset + 8
+)
+
+type record struct {
+	kind   recordKind
+	height uint64
+	time   int64
+	fields [3][]byte
+}
+
+// extent locates a record in its segment.
+type extent struct{ offset, size uint32 }
+
+func (e extent) end() int64 { return int64(e.offset) + int64(e.size) }
+
+func (r *record) countFieldBytes() int { return len(r.fields[0]) + len(r.fields[1]) + len(r.fields[2]) }
+
+// computeRecordChecksum depends on the salt and the offset, so a record is valid
+// only where it was written, and a client cannot embed one in a request.
+func computeRecordChecksum(encoded []byte, salt uint64, offset uint32) uint32 {
+	return crc32.Update(uint32(salt)^offset, castagnoliTable, encoded[checksumBytes:])
+}
+
+func appendRecord(output *appender, salt uint64, r record) extent {
+	output.reserveBytes(recordHeaderBytes + 4*binary.MaxVarintLen64 + r.countFieldBytes())
+	offset, start := uint32(output.size()), len(output.buffer)
+	buffer := append(binary.BigEndian.AppendUint64(output.buffer, 0), byte(r.kind))
+	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, r.height), uint64(r.time))
+	for _, field := range r.fields {
+		buffer = codec.AppendBytes(buffer, field)
+	}
+	output.buffer = buffer
+	encoded := buffer[start:]
+	binary.BigEndian.PutUint32(encoded[checksumBytes:], uint32(len(encoded)))
+	binary.BigEndian.PutUint32(encoded, computeRecordChecksum(encoded, salt, offset))
+	return extent{offset, uint32(len(encoded))}
+}
+
+// parseRecord decodes the record at the start of data, which was read at offset.
+// The fields alias data.
+func parseRecord(data []byte, salt uint64, offset uint32) (r record, location extent, valid bool) {
+	if len(data) < recordHeaderBytes {
+		return r, location, false
+	}
+	size := binary.BigEndian.Uint32(data[checksumBytes:])
+	if size < recordHeaderBytes || int(size) > len(data) ||
+		binary.BigEndian.Uint32(data) != computeRecordChecksum(data[:size], salt, offset) {
+		return r, location, false
+	}
+	reader := codec.NewReader(data[recordHeightOffset-1 : size])
+	r.kind, r.height, r.time = recordKind(reader.ReadUint8()), reader.ReadUint64(), int64(reader.ReadUvarint())
+	for index := range r.fields {
+		if field := reader.ReadBytes(); len(field) > 0 {
+			r.fields[index] = field
+		}
+	}
+	return r, extent{offset, size}, reader.Finish() == nil
+}

@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+)
+
+// MaxSegmentCommits limits a segment, so that its index can use 16-bit positions.
+const MaxSegmentCommits = 1 << 16
+
+// segment describes one log file, which commits consecutive heights. Once it is
+// in a Store, the Store's mutex guards it.
+type segment struct {
+	firstHeight         uint64
+	commitCount         int
+	firstTime, lastTime int64
+	salt                uint64
+	sizeBytes           int64
+	// Exactly one of the two indexes is set.
+	memoryIndex *memoryIndex
+	fileIndex   *fileIndex
+	// needsRescan is set when a read finds damage in the segment or its index.
+	needsRescan bool
+	// needsScrub is set if the segment was neither written nor verified since Open.
+	needsScrub bool
+}
+
+// commitLocation locates the two records of a committed height.
+type commitLocation struct{ block, commit extent }
+
+func (s *segment) logName() string   { return formatFileName(s.firstHeight, segmentSuffix) }
+func (s *segment) indexName() string { return formatFileName(s.firstHeight, indexSuffix) }
+
+// endHeight returns the height after the segment's last commit.
+func (s *segment) endHeight() uint64 { return s.firstHeight + uint64(s.commitCount) }
+
+func (s *segment) addCommit(location commitLocation, commit record) {
+	if s.commitCount == 0 {
+		s.firstTime = commit.time
+	}
+	s.lastTime = commit.time
+	s.commitCount++
+	s.memoryIndex.addCommit(location, commit.fields[2])
+}
+
+// createSegment starts a segment under its temporary name.
+func createSegment(directory FS, firstHeight uint64, identity string) (*segment, *appender, error) {
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // It never fails, and no behavior depends on the value.
+	created := &segment{firstHeight: firstHeight, salt: binary.BigEndian.Uint64(salt[:]), memoryIndex: &memoryIndex{}}
+	output, err := createAppender(directory, created.logName()+temporarySuffix)
+	if err != nil {
+		return nil, nil, err
+	}
+	header := codec.AppendString(binary.BigEndian.AppendUint64(salt[:], firstHeight), identity)
+	output.appendBytes(encodeEnvelope(segmentMagic, header))
+	return created, output, nil
+}
+
+// publishSegment gives a segment from createSegment its final name.
+func publishSegment(directory FS, created *segment, output *appender) error {
+	created.sizeBytes = output.size()
+	return output.publishFile(directory, created.logName()+temporarySuffix, created.logName())
+}
+
+// segmentScan is the content of the valid prefix of a segment file.
+type segmentScan struct {
+	segment       *segment
+	identity      string
+	state         []byte
+	pendingBlocks map[uint64]extent
+	// damaged reports that the file itself proves that synced data follows the prefix.
+	damaged bool
+}
+
+func scanSegmentFile(directory FS, firstHeight uint64) (*segmentScan, error) {
+	data, err := readFile(directory, formatFileName(firstHeight, segmentSuffix), ModeDirect)
+	if err != nil {
+		return nil, err
+	}
+	return scanSegment(data, firstHeight)
+}
+
+func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
+	scanned := &segment{firstHeight: firstHeight, memoryIndex: &memoryIndex{}}
+	scan := &segmentScan{segment: scanned, pendingBlocks: map[uint64]extent{}, damaged: true}
+	header, err := parseEnvelope(scanned.logName(), segmentMagic, data)
+	if errors.Is(err, ErrVersion) {
+		return nil, err
+	}
+	reader := codec.NewReader(header)
+	salt, headerHeight, identity := reader.ReadUint64(), reader.ReadUint64(), reader.ReadBytes()
+	if reader.Finish() == nil && headerHeight == firstHeight {
+		scanned.salt, scanned.sizeBytes, scan.identity = salt, int64(envelopeBytes+len(header)), string(identity)
+		scan.damaged = !scan.applyRecords(data) || containsMarker(data, int(scanned.sizeBytes), salt)
+		scan.state = bytes.Clone(scan.state)
+	}
+	return scan, nil
+}
+
+// applyRecords extends the prefix up to the first invalid record. It returns
+// false if a valid record is out of sequence.
+func (s *segmentScan) applyRecords(data []byte) bool {
+	for {
+		r, location, valid := parseRecord(data[s.segment.sizeBytes:], s.segment.salt, uint32(s.segment.sizeBytes))
+		if !valid {
+			return true
+		}
+		switch r.kind {
+		case recordMarker:
+		case recordState:
+			s.state = r.fields[0]
+		case recordBlock:
+			s.pendingBlocks[r.height] = location
+		case recordCommit:
+			block, found := s.pendingBlocks[r.height]
+			if !found || r.height != s.segment.endHeight() || s.segment.commitCount == MaxSegmentCommits {
+				return false
+			}
+			delete(s.pendingBlocks, r.height)
+			s.segment.addCommit(commitLocation{block, location}, r)
+		default:
+			return false
+		}
+		s.segment.sizeBytes = location.end()
+	}
+}
+
+// containsMarker reports whether a valid marker starts at or after offset.
+func containsMarker(data []byte, offset int, salt uint64) bool {
+	pattern := binary.BigEndian.AppendUint64(nil, salt)
+	for ; offset+recordHeaderBytes <= len(data); offset++ {
+		distance := bytes.Index(data[offset+recordHeightOffset:], pattern)
+		if distance < 0 {
+			return false
+		}
+		offset += distance
+		if r, _, valid := parseRecord(data[offset:], salt, uint32(offset)); valid && r.kind == recordMarker {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,60 @@
+// Package storagetypes has the types that storage shares with the pure packages:
+// archive entries, snapshot descriptions and the errors of reading them.
+package storagetypes
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+)
+
+// Errors of reading stored data, for errors.Is.
+var (
+	ErrCorrupt  = errors.New("stored data is corrupt")
+	ErrNotFound = errors.New("height is not stored yet")
+	ErrPruned   = errors.New("height is not in this replica's archive")
+)
+
+// Entry is everything that the archive holds for one committed height. Replicas
+// agree on every field except CertifiedHeader, whose signers may differ.
+type Entry struct {
+	Height          uint64
+	Time            int64
+	Block           []byte
+	CertifiedHeader []byte
+	Events          []byte
+	// Fingerprints is the stored form of the index keys.
+	Fingerprints []byte
+}
+
+// AppendTo appends the canonical encoding.
+func (e *Entry) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Time))
+	for _, field := range [...][]byte{e.Block, e.CertifiedHeader, e.Events, e.Fingerprints} {
+		buffer = codec.AppendBytes(buffer, field)
+	}
+	return buffer
+}
+
+// Decode reads the canonical encoding, aliasing the input.
+func (e *Entry) Decode(r *codec.Reader) {
+	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes()}
+}
+
+// SizeBytes returns the total length of the variable fields.
+func (e *Entry) SizeBytes() int {
+	return len(e.Block) + len(e.CertifiedHeader) + len(e.Events) + len(e.Fingerprints)
+}
+
+// Digest covers the fields on which replicas agree.
+func (e *Entry) Digest() [32]byte {
+	hash := sha256.New()
+	hash.Write(binary.AppendUvarint(binary.AppendUvarint([]byte("tessera/entry"), e.Height), uint64(e.Time)))
+	for _, field := range [...][]byte{e.Block, e.Events, e.Fingerprints} {
+		hash.Write(codec.AppendCount(nil, len(field)))
+		hash.Write(field)
+	}
+	return [32]byte(hash.Sum(nil))
+}

@@ -1,0 +1,109 @@
+package byzantine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Lie is an instruction to a dishonest ledger. It travels inside a Read request,
+// so all four replicas apply it in one block and certify the result.
+type Lie struct {
+	// Messages are sent as the ledger's own, without changing its receipts.
+	Messages []Forgery
+	// ForkVictims get Messages under a header that diverges from the ledger's
+	// chain, and then nothing until a Lie with Disclose.
+	ForkVictims label.Set
+	// Policy, unless nil, replaces the ledger's policy.
+	Policy *Policy
+	// Disclose sends every withheld message, and the real chain to the victims of a fork.
+	Disclose bool
+	// Flood exports Flood.Count invented receipts.
+	Flood Flood
+}
+
+// Forgery is an encoded message.Message and its receivers.
+type Forgery struct {
+	To      label.Set
+	Encoded []byte
+}
+
+// Policy alters the messages that a dishonest ledger's honest logic sends.
+type Policy struct {
+	// WithholdFrom get no statement, except an Export to its destination, and no SettleNotice or Confirm.
+	WithholdFrom label.Set
+	// EraseLabels sends each Export with empty labels.
+	EraseLabels bool
+}
+
+// Flood makes Issuer park two steps per receipt, one of them by Destination.
+type Flood struct {
+	Issuer, Destination label.LedgerID
+	Count               uint32
+}
+
+// lieMarker is the first receipt ID of a Read request that carries a Lie.
+var lieMarker = receipt.ID([]byte("dishonest ledger"))
+
+// BuildRequest returns the request that makes liar tell the lie. The caller
+// sets its Deadline and Reference. Its outcome is an EventReadResult. An honest
+// ledger treats it as a read of unknown receipts.
+func (l *Lie) BuildRequest(liar label.LedgerID) (message.Request, error) {
+	encoded := codec.AppendBool(l.ForkVictims.AppendTo(nil), l.Disclose)
+	encoded = codec.AppendCount(append(encoded, byte(l.Flood.Issuer), byte(l.Flood.Destination)), int(l.Flood.Count))
+	if encoded = codec.AppendBool(encoded, l.Policy != nil); l.Policy != nil {
+		encoded = l.Policy.appendTo(encoded)
+	}
+	encoded = codec.AppendCount(encoded, len(l.Messages))
+	for _, forgery := range l.Messages {
+		encoded = codec.AppendBytes(forgery.To.AppendTo(encoded), forgery.Encoded)
+	}
+	if limit := (message.MaxReceiptIDs - 1) * len(lieMarker); len(encoded) > limit {
+		return message.Request{}, fmt.Errorf("lie has %d bytes, limit is %d", len(encoded), limit)
+	}
+	request := message.Request{Kind: message.RequestRead, Ledger: liar, ReceiptIDs: []receipt.ID{lieMarker}}
+	for chunk := range slices.Chunk(encoded, len(lieMarker)) {
+		var id receipt.ID
+		copy(id[:], chunk)
+		request.ReceiptIDs = append(request.ReceiptIDs, id)
+	}
+	return request, nil
+}
+
+func extractLie(request *message.Request) (lie Lie, found bool) {
+	if request.Kind != message.RequestRead || request.ReceiptIDs[0] != lieMarker {
+		return lie, false
+	}
+	var encoded bytes.Buffer
+	for _, id := range request.ReceiptIDs[1:] {
+		encoded.Write(id[:])
+	}
+	reader := codec.NewReader(encoded.Bytes())
+	lie.ForkVictims.Decode(&reader)
+	lie.Disclose = reader.ReadBool()
+	lie.Flood = Flood{label.LedgerID(reader.ReadUint8()), label.LedgerID(reader.ReadUint8()), uint32(reader.ReadUvarint())}
+	if reader.ReadBool() {
+		lie.Policy = new(Policy)
+		lie.Policy.decode(&reader)
+	}
+	lie.Messages = make([]Forgery, reader.ReadCount("forgery", encoded.Len()))
+	for index := range lie.Messages {
+		lie.Messages[index].To.Decode(&reader)
+		lie.Messages[index].Encoded = reader.ReadBytes()
+	}
+	return lie, reader.Err() == nil
+}
+
+func (p *Policy) appendTo(buffer []byte) []byte {
+	return codec.AppendBool(p.WithholdFrom.AppendTo(buffer), p.EraseLabels)
+}
+
+func (p *Policy) decode(reader *codec.Reader) {
+	p.WithholdFrom.Decode(reader)
+	p.EraseLabels = reader.ReadBool()
+}

@@ -1,0 +1,218 @@
+package chaos
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// blockTracker follows the block of one breakpoint inside one replica, and selects
+// the frames that would take it past its phase. It only ever drops frames, as a
+// network may, so the replica's own behavior is unchanged.
+type blockTracker struct {
+	breakpoint
+	observed  observation
+	ownLedger label.LedgerID
+	network   receipt.NetworkID
+
+	// These hold the senders of the selected message kind, by how far the replica has taken their messages.
+	receivedSenders, executedSenders, committedSenders label.Set
+	appendedHeight                                     uint64
+	// syncedHeight is that of the last synced block, which a follower may sync before it executes it.
+	syncedHeight   uint64
+	hasCertificate bool
+	// isSilent is set once this leader has reached a phase that a quorum must not reach. It then
+	// sends its peers nothing, so they can complete only one more view change.
+	isSilent bool
+}
+
+func (t *blockTracker) isTarget() bool { return t.ownLedger == t.Ledger }
+
+func (t *blockTracker) isAboutOrder(author label.LedgerID, encoded []byte) bool {
+	statement, err := message.ParseStatement(t.network, author, encoded)
+	return err == nil && statement.OrderID == t.OrderID
+}
+
+func (t *blockTracker) hasSelectedMessage(author label.LedgerID, messages [][]byte) bool {
+	return slices.ContainsFunc(messages, func(encoded []byte) bool {
+		return message.PeekKind(encoded) == t.Block.Message && t.isAboutOrder(author, encoded)
+	})
+}
+
+// recordExecution may be called again for a height, if a view change replaces its block.
+func (t *blockTracker) recordExecution(height uint64, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output *trackedOutput) {
+	if !t.isTarget() || t.observed.IsCommitted {
+		return
+	}
+	t.executedSenders = t.committedSenders
+	for index := range batches {
+		if batch := &batches[index]; t.hasSelectedMessage(batch.Sender, batch.Encoded) {
+			t.executedSenders.Add(batch.Sender)
+		}
+	}
+	var isSelected bool
+	switch {
+	case t.Block.IsDecision:
+		isSelected = output.hasDecision
+	case t.Block.Message != 0:
+		isSelected = t.executedSenders.Len() >= t.Block.SenderCount
+	default:
+		isSelected = slices.ContainsFunc(requests, func(request ledger.PreparedRequest) bool { return request.ID == t.OrderID })
+	}
+	if t.observed.Height, t.observed.Receivers = 0, (label.Set{}); isSelected {
+		t.observed.Height, t.observed.Receivers = height, output.receivers
+	}
+	t.observed.IsSynced = isSelected && t.syncedHeight >= height
+}
+
+func (t *blockTracker) recordSync() {
+	t.syncedHeight = t.appendedHeight
+	t.observed.IsSynced = t.observed.Height > 0 && t.syncedHeight >= t.observed.Height
+}
+
+func (t *blockTracker) recordCommit(height uint64) {
+	t.committedSenders = t.executedSenders
+	if height == t.observed.Height {
+		t.observed.IsCommitted, t.hasCertificate = true, true
+	}
+}
+
+// filterRequests reports whether the replica gets batch.
+func (t *blockTracker) filterRequests(batch *api.RequestBatch) bool {
+	hasInput := t.isTarget() && t.Block == blockSelector{} && slices.ContainsFunc(batch.Submits, func(submit *api.Submit) bool {
+		request, err := message.ParseRequest(submit.Request)
+		return err == nil && request.ComputeID(t.network) == t.OrderID
+	})
+	t.observed.HasInput = t.observed.HasInput || hasInput
+	return !hasInput || t.Phase != phaseReceived
+}
+
+// filterDelivery reports whether the replica gets delivery.
+func (t *blockTracker) filterDelivery(delivery *proof.Delivery) bool {
+	sender, senders := delivery.Sender(), t.receivedSenders.Union(t.committedSenders)
+	for _, batch := range delivery.Batches {
+		if sender == t.Ledger && slices.ContainsFunc(batch.Messages, func(encoded []byte) bool { return t.isAboutOrder(sender, encoded) }) {
+			t.observed.DeliveredHeight = max(t.observed.DeliveredHeight, delivery.Certified.Header.Height)
+		}
+		if t.isTarget() && t.hasSelectedMessage(sender, batch.Messages) {
+			senders.Add(sender)
+		}
+	}
+	if !senders.IsEmpty() && senders.Len() >= t.Block.SenderCount {
+		if t.observed.HasInput = true; t.Phase == phaseReceived {
+			return false
+		}
+	}
+	t.receivedSenders = senders
+	return true
+}
+
+// filterIncomingFrame reports whether the replica gets frame.
+func (t *blockTracker) filterIncomingFrame(frame []byte) bool {
+	if frame[0] == replica.FrameDelivery {
+		delivery, err := proof.ParseDelivery(frame[1:])
+		return err != nil || t.filterDelivery(delivery)
+	}
+	if frame[0] == replica.FrameDetection {
+		// The receivers' heads would give the followers the certificate.
+		// Before the block, a replica may need these frames to confirm its clock.
+		return t.observed.Height == 0 || t.Phase != phaseLeaderDelivered
+	}
+	switch t.parseRoundFrame(frame).(type) {
+	case *consensus.Prepare:
+		return t.Phase != phaseProposed
+	case *consensus.Vote:
+		return t.Phase != phaseSynced
+	}
+	return true
+}
+
+// filterOutgoingFrame reports whether frame leaves the replica.
+func (t *blockTracker) filterOutgoingFrame(to proof.ReplicaID, frame []byte) bool {
+	if to.Ledger != t.ownLedger {
+		return t.mayDiscloseResults()
+	}
+	switch t.parseRoundFrame(frame).(type) {
+	case *consensus.Lock:
+		t.isSilent = t.isSilent || t.Phase == phaseLeaderSynced
+	case *consensus.Commit:
+		t.hasCertificate = true
+		t.isSilent = t.isSilent || t.Phase == phaseCertified || t.Phase == phaseLeaderDelivered
+	}
+	return !t.isSilent
+}
+
+// mayDiscloseResults reports whether the replica may send to clients and other ledgers.
+func (t *blockTracker) mayDiscloseResults() bool {
+	return !t.hasCertificate || (t.Phase != phaseCertified && t.Phase != phaseCommitted)
+}
+
+// parseRoundFrame returns nil unless the replica has executed the block and frame is a consensus message.
+func (t *blockTracker) parseRoundFrame(frame []byte) consensus.Message {
+	if t.observed.Height == 0 || frame[0] != replica.FrameConsensus {
+		return nil
+	}
+	parsed, _ := consensus.ParseMessage(frame[1:]) // An honest replica has encoded it.
+	return parsed
+}
+
+// trackerSlot holds the blockTracker of a replica's current breakpoint, if any, and
+// keeps its observation file up to date. It is safe for concurrent use.
+type trackerSlot struct {
+	ledger  label.LedgerID
+	network receipt.NetworkID
+	path    string
+	// stopReplica receives the error of a write to path.
+	stopReplica func(error)
+
+	mutex   sync.Mutex
+	tracker *blockTracker
+	saved   observation
+}
+
+// setBreakpoint removes the tracker if point is nil.
+func (s *trackerSlot) setBreakpoint(point *breakpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if point == nil {
+		s.tracker = nil
+	} else if s.tracker == nil || s.tracker.breakpoint != *point {
+		s.tracker = &blockTracker{breakpoint: *point, observed: observation{OrderID: point.OrderID}, ownLedger: s.ledger, network: s.network}
+		s.saved = s.tracker.observed
+	}
+}
+
+// updateTracker calls update if a breakpoint is set.
+func (s *trackerSlot) updateTracker(update func(*blockTracker)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tracker != nil {
+		update(s.tracker)
+		s.saveObservation()
+	}
+}
+
+// applyFilter returns the result of filter, or true if no breakpoint is set.
+func (s *trackerSlot) applyFilter(filter func(*blockTracker) bool) bool {
+	isAllowed := true
+	s.updateTracker(func(tracker *blockTracker) { isAllowed = filter(tracker) })
+	return isAllowed
+}
+
+func (s *trackerSlot) saveObservation() {
+	if s.tracker.observed == s.saved {
+		return
+	}
+	s.saved = s.tracker.observed
+	if err := writeJSONFile(s.path, s.saved); err != nil {
+		s.stopReplica(err)
+	}
+}

@@ -1,0 +1,176 @@
+package chaos
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// The roles of the honest ledgers in every lie.
+const (
+	honestIssuer label.LedgerID = iota
+	firstBuyer
+	secondBuyer
+	minHonestLedgerCount = 3
+)
+
+// lieScript runs one DishonestLedger fault on receipts of its own, which are not
+// in the history. After the first error, its methods have no effect.
+type lieScript struct {
+	ctx     context.Context
+	client  *client.Client
+	profile identity.Profile
+	owner   client.Signer
+	// colluder equals liar unless the fault has two target ledgers.
+	liar, colluder label.LedgerID
+	honestLedgers  label.Set
+	printProgress  func(format string, arguments ...any)
+	faultEnd       time.Time
+	floodCount     uint32
+	err            error
+}
+
+// runLie tells the lie of fault and returns an error unless the honest ledgers react as the protocol requires.
+func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.LedgerID) error {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	faultEnd := e.start.Add(fault.At.Duration + fault.Duration.Duration)
+	ctx, cancel := context.WithDeadline(ctx, faultEnd.Add(recoveryTimeout))
+	defer cancel()
+	script := &lieScript{
+		ctx: ctx, client: e.client, profile: identity.Profile{Directory: e.cluster.Directory}, owner: client.NewSigner(key),
+		liar: liars[0], colluder: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
+		honestLedgers: collectLedgers(e.cluster.ListReplicas()).Subtract(e.cluster.dishonest), printProgress: e.printProgress,
+	}
+	e.printProgress("begin %v", fault)
+	if lieScripts[fault.Lie](script); script.err == nil {
+		e.printProgress("end lie %s: the honest ledgers reacted as required", fault.Lie)
+	}
+	return script.err
+}
+
+// lieOptions keep a script's orders valid once the liar is suspected, and across overlapping faults.
+var lieOptions = client.Options{AllowTainted: true, Lifetime: 10 * time.Minute}
+
+// requireSaved calls wait, which is Submit or Watch, and returns the first output of request.
+func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (client.Outcome, error), request *client.Request) message.ReceiptView {
+	if s.err != nil {
+		return message.ReceiptView{}
+	}
+	outcome, err := wait(s.ctx, request)
+	if s.err = err; err == nil && outcome.Status != client.Saved {
+		s.err = fmt.Errorf("%v request %v is %v with reason %v, expected SAVED", request.Kind, request.ID, outcome.Status, outcome.Reason)
+	}
+	if s.err != nil {
+		return message.ReceiptView{}
+	}
+	return outcome.Receipts[0]
+}
+
+func (s *lieScript) issueReceipt(issuer label.LedgerID) receipt.State {
+	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: s.owner.PublicKey()}
+	return s.submitAsOperator(s.client.BuildIssue(issuer, []message.Warrant{warrant}, lieOptions))
+}
+
+func (s *lieScript) submitAsOperator(request *client.Request) receipt.State {
+	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[request.Ledger].OperatorKey)
+	if err != nil {
+		s.err = err
+		return receipt.State{}
+	}
+	request.SignAsOperator(client.NewSigner(operator.Key))
+	return s.requireSaved(s.client.Submit, request).State
+}
+
+func (s *lieScript) signTransfer(state receipt.State, destination label.LedgerID) *client.Request {
+	return s.signTransferWithOptions(state, destination, lieOptions)
+}
+
+func (s *lieScript) signTransferWithOptions(state receipt.State, destination label.LedgerID, options client.Options) *client.Request {
+	if s.err != nil {
+		return new(client.Request)
+	}
+	request, err := s.client.BuildTransfer([]receipt.State{state}, destination, state.Owner, options)
+	if s.err = err; err != nil {
+		return new(client.Request)
+	}
+	request.Sign(s.owner)
+	return request
+}
+
+func (s *lieScript) transferReceipt(state receipt.State, destination label.LedgerID) message.ReceiptView {
+	return s.requireSaved(s.client.Submit, s.signTransfer(state, destination))
+}
+
+// acquireReceipt returns a receipt of the honest issuer that the liar controls.
+func (s *lieScript) acquireReceipt() receipt.State {
+	return s.transferReceipt(s.issueReceipt(honestIssuer), s.liar).State
+}
+
+func (s *lieScript) buildLieRequest(liar label.LedgerID, lie byzantine.Lie) *client.Request {
+	content, err := lie.BuildRequest(liar)
+	if err != nil {
+		s.err = err
+	}
+	content.Deadline, content.Reference = receipt.NewTimestamp(time.Now().Add(lieOptions.Lifetime)), rand.Text()
+	return client.NewRequest(s.client.Network(), content)
+}
+
+func (s *lieScript) commitLie(liar label.LedgerID, lie byzantine.Lie) {
+	s.requireSaved(s.client.Submit, s.buildLieRequest(liar, lie))
+}
+
+func (s *lieScript) sendForgeries(forgeries ...byzantine.Forgery) {
+	s.commitLie(s.liar, byzantine.Lie{Messages: forgeries})
+}
+
+func forgeExport(order *client.Request, receivers ...label.LedgerID) byzantine.Forgery {
+	return byzantine.ForgeStatement(message.KindExport, &order.Request, order.InputStates, label.NewSet(receivers...))
+}
+
+func (s *lieScript) waitForFaultEnd() {
+	if s.err == nil {
+		s.err = sleepUntil(s.ctx, s.faultEnd)
+	}
+}
+
+// waitForView polls the controller of state until its view is as expected.
+func (s *lieScript) waitForView(state receipt.State, expected string, isExpected func(*message.ReceiptView) bool) {
+	for s.err == nil {
+		views, err := s.client.ReadClaims(s.ctx, state.Controller, state.ID)
+		if err == nil && isExpected(&views[0]) {
+			return
+		}
+		if err = errors.Join(err, sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval))); err != nil {
+			s.err = fmt.Errorf("ledger %d shows %+v, expected receipt %v to be %s: %w", state.Controller, views, state.ID, expected, err)
+		}
+	}
+}
+
+func (s *lieScript) waitForTaint(state receipt.State) {
+	s.waitForView(state, "tainted by the liar only", func(view *message.ReceiptView) bool { return view.TaintedBy == label.NewSet(s.liar) })
+}
+
+func (s *lieScript) waitForDispute(state receipt.State) {
+	s.waitForView(state, "unconfirmed and disputed by its issuer only", func(view *message.ReceiptView) bool {
+		return !view.Confirmed && view.Label.DisputedBy == label.NewSet(honestIssuer)
+	})
+}
+
+func (s *lieScript) waitForConfirmation(state receipt.State) {
+	s.waitForView(state, "confirmed and untainted", func(view *message.ReceiptView) bool {
+		return view.Confirmed && view.TaintedBy.Union(view.Label.DisputedBy).IsEmpty()
+	})
+}

@@ -1,0 +1,312 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
+	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
+	"github.com/tevora-clearing/tessera/internal/clients/health"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	stepCaseTimeout  = recoveryTimeout
+	stepPollInterval = 150 * time.Millisecond
+	// outageRoundCount rounds of reads outlast the hold time of a channel, so the other ledgers act on what they have.
+	outageRoundCount = 3
+)
+
+// stepResult describes one step case.
+type stepResult struct {
+	Name string `json:"name"`
+	// Progress is the state of the block when the fault took effect. It is nil unless that was the case's phase.
+	Progress *blockProgress `json:"progress"`
+	Outcome  string         `json:"outcome"`
+	// ReadCount is the number of answers about one receipt in the history.
+	ReadCount int    `json:"read_count"`
+	Error     string `json:"error,omitempty"`
+}
+
+// stepRun is one execution of a stepCase.
+type stepRun struct {
+	stepCase
+	recordingClient
+	result  *stepResult
+	control controlCheck
+	order   *client.Request
+	// submission sets outcome.
+	submission errgroup.Group
+	outcome    client.Outcome
+}
+
+// runStepCase runs one case on new receipts and fills result. After an error the cluster may still have faults.
+func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected stepCase, result *stepResult) error {
+	historyFile, err := os.Create(filepath.Join(c.Directory, historyFileName))
+	if err != nil {
+		return err
+	}
+	run := &stepRun{stepCase: selected, result: result, recordingClient: recordingClient{
+		sdk: sdk, cluster: c, owner: client.NewSigner(identity.GenerateKey()), history: calllog.NewWriter(historyFile),
+	}}
+	runErr := run.runStages(ctx)
+	exits, err := c.RestartExited()
+	if len(exits) > 0 {
+		runErr = errors.Join(runErr, errors.New(strings.Join(exits, "\n")))
+	}
+	if err = errors.Join(err, run.history.Flush(), historyFile.Close()); err != nil {
+		return errors.Join(runErr, err)
+	}
+	verdict, err := checker.CheckFiles(historyFile.Name())
+	if err != nil {
+		return errors.Join(runErr, err)
+	}
+	result.Outcome, result.ReadCount = run.outcome.Status.String(), verdict.ReadCount
+	if verdict.ViolationCount > 0 {
+		first := verdict.Violations[0]
+		err = fmt.Errorf("the history has %d violations, first at %s: %v: %s", verdict.ViolationCount, first.Location, first.Promise, first.Description)
+	}
+	return errors.Join(runErr, err)
+}
+
+func (r *stepRun) runStages(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepCaseTimeout)
+	for _, runStage := range []func(context.Context) error{r.prepareOrder, r.waitUntilIdle, r.failAtStep, r.waitForOutcome, r.checkFinalState} {
+		if err = runStage(ctx); err != nil {
+			break
+		}
+	}
+	cancel()
+	_ = r.submission.Wait() // waitForOutcome has returned its error, unless an earlier one caused it.
+	return err
+}
+
+func (r *stepRun) listLedgers() label.Set { return label.NewRangeSet(r.scenario.getLedgerCount()) }
+
+// prepareOrder creates the inputs and signs the order. In a merge, every ledger but stepSource issues its own input.
+func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
+	sources := []label.LedgerID{stepSource}
+	if r.scenario.isMerge {
+		sources = r.listLedgers().Members()
+	}
+	inputs := make([]receipt.State, len(sources))
+	var group errgroup.Group
+	for index, source := range sources {
+		group.Go(func() (err error) {
+			issuer := source
+			if source == stepSource {
+				issuer = stepIssuer
+			}
+			if inputs[index], err = r.createReceipt(ctx, issuer, source); err == nil && source == stepSource && r.scenario.refusal == staleInput {
+				_, err = r.transferReceipts(ctx, inputs[index:index+1], source, client.Saved)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	buildOrder := r.sdk.BuildTransfer
+	if r.scenario.isMerge {
+		buildOrder = r.sdk.BuildMerge
+	}
+	if r.order, err = buildOrder(inputs, stepDestination, r.owner.PublicKey(), r.getOptions(r.scenario.isConfirmed)); err != nil {
+		return err
+	}
+	r.order.Sign(r.owner)
+	outputs, err := receipt.ApplyOrder(r.order.ID, &r.order.Order, inputs)
+	if err == nil {
+		r.control = controlCheck{inputs: inputs, outputID: outputs[0].ID}
+	}
+	return err
+}
+
+func (r *stepRun) startSubmission(ctx context.Context) {
+	r.submission.Go(func() (err error) {
+		r.outcome, err = r.submitRequest(ctx, r.order)
+		return err
+	})
+}
+
+// failAtStep holds the case's block in its phase, fails the ledger, and ends the fault after some reads.
+func (r *stepRun) failAtStep(ctx context.Context) error {
+	point := &breakpoint{OrderID: r.order.ID, Ledger: r.block.ledger, Block: r.block.selector, Phase: r.phase}
+	if err := r.runToBreakpoint(ctx, point); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, time.Now().Add(r.holdTime)); err != nil {
+		return err
+	}
+	endFault, err := r.injectFault(ctx, Fault{Kind: r.fault, Target: selectLedger(point.Ledger)})
+	if err != nil {
+		return err
+	}
+	progress, err := r.cluster.checkPhase(point)
+	if err != nil {
+		return fmt.Errorf("after the fault began: %w", err)
+	}
+	r.result.Progress = &progress
+	if err := r.cluster.updateConditions(ctx, func(common *conditions) { common.Breakpoint = nil }); err != nil {
+		return err
+	}
+	if r.phase == phaseUnsubmitted {
+		r.startSubmission(ctx)
+	}
+	if err := r.readDuringOutage(ctx); err != nil {
+		return err
+	}
+	if r.isLong {
+		if err := errors.Join(r.advanceClocks(ctx), r.readDuringOutage(ctx)); err != nil {
+			return err
+		}
+	}
+	return endFault()
+}
+
+// injectFault returns once fault is in force in every replica.
+func (r *stepRun) injectFault(ctx context.Context, fault Fault) (endFault func() error, err error) {
+	if endFault, err = r.cluster.InjectFault(ctx, fault); err != nil {
+		return nil, err
+	}
+	return endFault, r.cluster.waitUntilLoaded(ctx)
+}
+
+func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error {
+	err := r.cluster.updateConditions(ctx, func(common *conditions) { common.Breakpoint = point })
+	if err != nil || r.phase == phaseUnsubmitted {
+		return err
+	}
+	if r.scenario.refusal != lateExport {
+		r.startSubmission(ctx)
+	} else if err := r.submitWithLateExport(ctx); err != nil {
+		return err
+	}
+	return pollUntilSuccess(ctx, filePollInterval, func() error {
+		_, err := r.cluster.checkPhase(point)
+		return err
+	})
+}
+
+// submitWithLateExport lets the deadline pass once only the last input's Export to the destination is outstanding.
+func (r *stepRun) submitWithLateExport(ctx context.Context) error {
+	lateSource := r.control.inputs[len(r.control.inputs)-1].Controller
+	endFault, err := r.injectFault(ctx, Fault{Kind: Partition, Target: selectLedger(lateSource), Peers: selectLedger(stepDestination)})
+	if err != nil {
+		return err
+	}
+	r.startSubmission(ctx)
+	err = r.waitForSources(ctx, func(status message.Status) bool { return status == message.StatusOutgoing })
+	if err == nil {
+		err = r.waitForHealth(ctx, "no backlog but the late Export", func(ledger *health.Ledger) bool {
+			return !slices.ContainsFunc(ledger.Channels, func(backlog api.ChannelBacklog) bool {
+				return ledger.Ledger != lateSource || backlog.Peer != stepDestination
+			})
+		})
+	}
+	return errors.Join(err, r.advanceClocks(ctx), endFault())
+}
+
+// advanceClocks moves the clocks of all replicas past the order's deadline.
+func (r *stepRun) advanceClocks(ctx context.Context) error {
+	return r.cluster.updateConditions(ctx, func(common *conditions) { common.ClockOffset += stepOrderLifetime })
+}
+
+func (r *stepRun) readRound(ctx context.Context, ledgers label.Set, isFinal bool) ([][]message.ReceiptView, error) {
+	views, err := r.readReceipts(ctx, ledgers, r.control.listIDs(), isFinal)
+	if err != nil {
+		return nil, err
+	}
+	return views, r.control.checkRound(views)
+}
+
+// readDuringOutage also reads a partitioned ledger, which clients still reach.
+func (r *stepRun) readDuringOutage(ctx context.Context) error {
+	ledgers := r.listLedgers()
+	if r.fault == Kill {
+		ledgers.Remove(r.block.ledger)
+	}
+	for range outageRoundCount {
+		time.Sleep(stepPollInterval)
+		if _, err := r.readRound(ctx, ledgers, false); err != nil {
+			return fmt.Errorf("during the fault: %w", err)
+		}
+	}
+	return nil
+}
+
+// waitForSources reads all ledgers until each input's status at its source is as expected.
+func (r *stepRun) waitForSources(ctx context.Context, isExpected func(message.Status) bool) error {
+	for ; ; time.Sleep(stepPollInterval) {
+		views, err := r.readRound(ctx, r.listLedgers(), false)
+		if err != nil {
+			return err
+		}
+		sourceViews := r.control.listSourceViews(views)
+		index := slices.IndexFunc(sourceViews, func(view message.ReceiptView) bool { return !isExpected(view.Status) })
+		if index < 0 {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("input %d is still %v: %w", index, sourceViews[index].Status, ctx.Err())
+		}
+	}
+}
+
+// waitForOutcome reads during the recovery, and checks the outcome against the scenario.
+func (r *stepRun) waitForOutcome(ctx context.Context) error {
+	err := r.waitForSources(ctx, func(status message.Status) bool { return status != message.StatusOutgoing })
+	if err = errors.Join(err, r.submission.Wait()); err != nil {
+		return err
+	}
+	isSaved, isRefusalExpected := r.outcome.Status == client.Saved, r.scenario.refusal != noRefusal
+	if hasExpired := r.isLong && r.outcome.Reason == message.ReasonExpired; isSaved == isRefusalExpected && !hasExpired {
+		return fmt.Errorf("the order is %v with reason %v, which the case does not explain", r.outcome.Status, r.outcome.Reason)
+	}
+	return r.waitUntilIdle(ctx)
+}
+
+// checkFinalState shows that exactly one ledger can spend the metal, and that its issuers agree.
+func (r *stepRun) checkFinalState(ctx context.Context) error {
+	if _, err := r.requireOutcome(ctx, r.order, r.outcome.Status); err != nil {
+		return fmt.Errorf("second submission: %w", err)
+	}
+	views, err := r.readRound(ctx, r.listLedgers(), false)
+	if err != nil {
+		return err
+	}
+	spendable, err := r.control.findSpendableStates(views, r.outcome.Status == client.Saved)
+	if err != nil {
+		return err
+	}
+	if _, err := r.transferReceipts(ctx, spendable, stepIssuer, client.Saved); err != nil {
+		return fmt.Errorf("onward transfer: %w", err)
+	}
+	var group errgroup.Group
+	for index := range r.control.inputs {
+		group.Go(func() error {
+			_, err := r.transferReceipts(ctx, r.control.inputs[index:index+1], stepDestination, client.Refused)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("double spend: %w", err)
+	}
+	if err := r.waitUntilIdle(ctx); err != nil {
+		return err
+	}
+	_, err = r.readReceipts(ctx, r.listLedgers(), r.control.listIDs(), true)
+	return err
+}

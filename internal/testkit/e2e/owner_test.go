@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func (p profile) openClient() *client.Client {
+	p.t.Helper()
+	sdk, err := client.Open(p.directory)
+	requireNoError(p.t, err)
+	p.t.Cleanup(sdk.Close)
+	return sdk
+}
+
+// owner moves its own receipts through the SDK.
+type owner struct {
+	profile
+	sdk    *client.Client
+	signer client.Signer
+}
+
+func (p profile) newOwner() owner {
+	return owner{profile: p, sdk: p.openClient(), signer: client.NewSigner(identity.GenerateKey())}
+}
+
+func (o owner) requireSaved(request *client.Request) client.Outcome {
+	o.t.Helper()
+	outcome, err := o.sdk.Submit(newContext(o.t), request)
+	if err != nil || outcome.Status != client.Saved {
+		o.t.Fatalf("outcome is %v (reason %v, cause %v, error %v), expected SAVED", outcome.Status, outcome.Reason, outcome.Cause, err)
+	}
+	return outcome
+}
+
+func (o owner) buildIssue(ledger label.LedgerID, count int) *client.Request {
+	warrants := make([]message.Warrant, count)
+	for index := range warrants {
+		warrants[index] = message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25e9, Owner: o.signer.PublicKey()}
+	}
+	return o.sdk.BuildIssue(ledger, warrants, client.Options{Lifetime: waitTimeout})
+}
+
+func (o owner) issueReceipt(ledger label.LedgerID) receipt.State {
+	o.t.Helper()
+	return o.issueReceipts(ledger, 1)[0].State
+}
+
+func (o owner) issueReceipts(ledger label.LedgerID, count int) []message.ReceiptView {
+	o.t.Helper()
+	operator, err := identity.Profile{Directory: o.directory}.FindKey(o.sdk.Manifest().Ledgers[ledger].OperatorKey)
+	requireNoError(o.t, err)
+	request := o.buildIssue(ledger, count)
+	request.SignAsOperator(client.NewSigner(operator.Key))
+	return o.requireSaved(request).Receipts
+}
+
+func (o owner) buildTransfer(state receipt.State, destination label.LedgerID) *client.Request {
+	o.t.Helper()
+	request, err := o.sdk.BuildTransfer([]receipt.State{state}, destination, state.Owner, client.Options{Lifetime: waitTimeout})
+	requireNoError(o.t, err)
+	return request
+}
+
+func (o owner) signTransfer(state receipt.State, destination label.LedgerID) *client.Request {
+	o.t.Helper()
+	request := o.buildTransfer(state, destination)
+	request.Sign(o.signer)
+	return request
+}
+
+func (o owner) transferReceipt(state receipt.State, destination label.LedgerID) message.ReceiptView {
+	o.t.Helper()
+	return o.requireSaved(o.signTransfer(state, destination)).Receipts[0]
+}
+
+func (o owner) readReceipt(ledger label.LedgerID, id receipt.ID) message.ReceiptView {
+	o.t.Helper()
+	views, err := o.sdk.Read(newContext(o.t), ledger, id)
+	requireNoError(o.t, err)
+	return views[0]
+}
+
+func (o owner) requireActive(state receipt.State) {
+	o.t.Helper()
+	if view := o.readReceipt(state.Controller, state.ID); view.Status != message.StatusActive || !view.State.Equal(&state) {
+		o.t.Fatalf("receipt is %v with state %+v, expected ACTIVE with %+v", view.Status, view.State, state)
+	}
+}
+
+func (o owner) waitForStatus(ledger label.LedgerID, id receipt.ID, expected message.Status) {
+	o.t.Helper()
+	waitUntil(o.t, func() error {
+		if actual := o.readReceipt(ledger, id).Status; actual != expected {
+			return fmt.Errorf("receipt %s is %v at ledger %d, expected %v", id, actual, ledger, expected)
+		}
+		return nil
+	})
+}
+
+// exportReceipt leaves an open order to a destination that cannot commit. No
+// client retries it afterwards.
+func (o owner) exportReceipt(state receipt.State, destination label.LedgerID) *client.Request {
+	o.t.Helper()
+	request, submitter := o.signTransfer(state, destination), o.openClient()
+	defer submitter.Close()
+	submitter.SubmitAsync(o.t.Context(), request, func(client.Outcome, error) {})
+	o.waitForStatus(state.Controller, state.ID, message.StatusOutgoing)
+	return request
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// The size of one random run with dishonest ledgers.
+const (
+	dishonestLedgerCount   = 4
+	dishonestOrderCount    = 50
+	maxLieCount            = 12
+	maxDishonestFaultCount = 3
+	safetyCheckInterval    = 200 * time.Millisecond
+)
+
+// dishonestNetwork is a Simulation in which the ledgers in Dishonest tell the
+// lies that they are sent. It inspects the ledgers' state directly.
+type dishonestNetwork struct {
+	*Simulation
+	honest   label.Set
+	checker  *soundness.Checker
+	ledgers  map[*Node]*ledger.Ledger
+	observer *channelObserver
+	orders   []*knownOrder
+	// provedFaulty holds the ledgers that every honest ledger must end up holding faulty.
+	provedFaulty label.Set
+	// recordedEventCounts is, per ledger, how many events the checker has seen.
+	recordedEventCounts map[label.LedgerID]int
+}
+
+func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork {
+	d := &dishonestNetwork{
+		honest: label.NewRangeSet(options.LedgerCount).Subtract(dishonest), checker: soundness.NewChecker(),
+		ledgers: map[*Node]*ledger.Ledger{}, recordedEventCounts: map[label.LedgerID]int{},
+	}
+	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
+		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor { return honest }
+		if dishonest.Contains(node.ID.Ledger) {
+			var signers [proof.ReplicaCount]signature.Signer
+			for index, member := range node.simulation.Replicas(node.ID.Ledger) {
+				signers[index] = member.Signer
+			}
+			host = byzantine.MakeDishonest(config, host, signers)
+		}
+		newExecutor := config.NewExecutor
+		config.NewExecutor = func(created *ledger.Ledger, store *table.Store) replica.Executor {
+			d.ledgers[node] = created
+			return newExecutor(created, store)
+		}
+		return host
+	}
+	d.Simulation = New(options)
+	d.Dishonest, d.observer = dishonest, newChannelObserver(d)
+	return d
+}
+
+// RunDishonestSeed runs random orders, lies and faults in a network with seed
+// modulo 3 dishonest ledgers, and a lying replica in each honest one. It checks
+// the soundness statement throughout, and detection at the end. trace may be nil.
+func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
+	defer convertPanic(seed, &err)
+	options, dishonest := drawOptions(seed), label.NewRangeSet(int(seed%3))
+	options.Trace, options.LedgerCount = trace, dishonestLedgerCount
+	for id := range options.Liars {
+		if dishonest.Contains(id.Ledger) {
+			delete(options.Liars, id)
+		}
+	}
+	d := newDishonestNetwork(options, dishonest)
+	defer d.Close()
+	d.observer.isAuditor = d.drawOneIn(2)
+	for id := range d.Ledgers().All() {
+		d.issueReceipts(id, receiptsPerLedger/2)
+	}
+	d.scheduleActions(dishonestOrderCount, d.submitRandomOrder)
+	if !dishonest.IsEmpty() {
+		d.scheduleActions(1+d.Random.IntN(maxLieCount), d.submitRandomLie)
+	}
+	targets := d.drawTargets()
+	d.scheduleActions(d.Random.IntN(maxDishonestFaultCount+1), func() { drawElement(d.Random, targets...).injectFault(func() {}) })
+	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
+		d.checkSafety()
+	}
+	enableRecovery(targets)
+	return d.Coverage, d.finish()
+}
+
+func (d *dishonestNetwork) scheduleActions(count int, action func()) {
+	for range count {
+		d.Schedule(d.DrawDuration(0, faultPhase), action)
+	}
+}
+
+// findCurrentLedger returns the state of a replica of id that has every committed block, or nil.
+func (d *dishonestNetwork) findCurrentLedger(id label.LedgerID) *ledger.Ledger {
+	for _, node := range d.Replicas(id) {
+		if node.IsRunning() && node.Status().Height >= d.Height(id) {
+			return d.ledgers[node]
+		}
+	}
+	return nil
+}
+
+// checkSafety checks the soundness statement and returns the honest ledgers. It
+// returns nil if the current state of one of them is on no running replica.
+func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
+	current := soundness.Ledgers{}
+	for id := range d.honest.All() {
+		if current[id] = d.findCurrentLedger(id); current[id] == nil {
+			return nil
+		}
+		for _, event := range d.Events(id)[d.recordedEventCounts[id]:] {
+			if d.Coverage["event."+event.Kind.String()]++; event.Kind == message.EventSettled {
+				d.checker.RecordSettlement(event.ID)
+			}
+		}
+		d.recordedEventCounts[id] = len(d.Events(id))
+	}
+	// A replica's state can include one executed block whose events are not yet committed.
+	for _, order := range d.orders {
+		if destination := current[order.request.Order.Header.Destination]; destination != nil {
+			if _, state := destination.FindDecision(order.id); state == ledger.DecisionSettled {
+				d.checker.RecordSettlement(order.id)
+			}
+		}
+	}
+	if err := d.checker.CheckSafety(current); err != nil {
+		d.Failf("%v", err)
+	}
+	return current
+}
+
+// finish is the healed phase. It returns the first failed check.
+func (d *dishonestNetwork) finish() error {
+	for id := range d.honest.All() {
+		ApplyToNodes(d.Replicas(id), (*Node).Start)
+	}
+	d.WaitUntil(LivenessTimeout, d.checkConvergence)
+	return d.err
+}
+
+// checkConvergence checks that the orders between honest ledgers are resolved,
+// that they agree on the faulty ledgers, and that no second copy is unmarked.
+func (d *dishonestNetwork) checkConvergence() error {
+	current := d.checkSafety()
+	if current == nil {
+		return errors.New("an honest ledger has no current replica")
+	}
+	for _, call := range d.Client.calls {
+		if !call.IsDone() && call.sources.IsSubsetOf(d.honest) && d.honest.Contains(call.decider) {
+			return fmt.Errorf("%s request %x between honest ledgers has no outcome", call.Request.Kind, call.ID[8:12])
+		}
+	}
+	for id := range d.honest.All() {
+		d.provedFaulty = d.provedFaulty.Union(current[id].FaultyLedgers())
+	}
+	var err error
+	for id := range d.honest.All() {
+		if faulty := current[id].FaultyLedgers(); faulty != d.provedFaulty {
+			return fmt.Errorf("ledger %d holds ledgers %v faulty, expected %v", id, faulty, d.provedFaulty)
+		}
+		current[id].ScanOpenExports(0, func(export ledger.OpenExport) bool {
+			if d.honest.Contains(export.Destination) {
+				err = fmt.Errorf("ledger %d has an open export to an honest ledger: %+v", id, export)
+			}
+			return true
+		})
+	}
+	return errors.Join(err, d.checker.CheckDetection(current))
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const dishonestOrderLifetime = 10 * time.Second
+
+// knownOrder is an order that a client submitted or a dishonest ledger forged.
+type knownOrder struct {
+	id      receipt.OrderID
+	request message.Request
+	states  []receipt.State
+}
+
+func (d *dishonestNetwork) issueReceipts(issuer label.LedgerID, count int) []receipt.State {
+	states := d.Issue(issuer, count)
+	d.checker.RecordIssue(states)
+	return states
+}
+
+// createOrder returns an unsigned order.
+func (d *dishonestNetwork) createOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) *knownOrder {
+	order := &knownOrder{request: d.NewOrder(destination, dishonestOrderLifetime, items...), states: states}
+	order.request.Order.Header.Reference = fmt.Sprint(len(d.orders))
+	order.id = order.request.ComputeID(d.Manifest.Network)
+	d.orders = append(d.orders, order)
+	return order
+}
+
+func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
+	order.id = order.request.ComputeID(d.Manifest.Network)
+	for _, owner := range order.request.Order.AppendOwners(nil) {
+		order.request.Signatures = append(order.request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(order.id)})
+	}
+	d.checker.RecordSignedOrder(order.id, &order.request.Order, order.states)
+	return order
+}
+
+func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...receipt.State) *knownOrder {
+	order := d.createOrder(destination, states, (&Workload{simulation: d.Simulation}).drawItems(states)...)
+	header := &order.request.Order.Header
+	if header.AllowTainted = d.drawOneIn(2); len(states) == 1 && !d.drawOneIn(4) {
+		header.Mode = receipt.ModeFast
+	}
+	if d.drawOneIn(8) {
+		header.Deadline = d.Now().Add(d.DrawDuration(0, 50*time.Millisecond))
+	}
+	order.id = order.request.ComputeID(d.Manifest.Network)
+	return order
+}
+
+// drawActiveStates returns up to count ACTIVE states, forgeries included, with distinct IDs.
+func (d *dishonestNetwork) drawActiveStates(count int) (states []receipt.State) {
+	for range count {
+		holder := d.findCurrentLedger(d.drawLedger())
+		if holder == nil {
+			continue
+		}
+		var candidates []receipt.State
+		holder.ScanReceipts(0, func(view *message.ReceiptView) bool {
+			isDrawn := slices.ContainsFunc(states, func(state receipt.State) bool { return state.ID == view.State.ID })
+			if view.Status == message.StatusActive && !isDrawn {
+				candidates = append(candidates, view.State.Clone())
+			}
+			return true
+		})
+		if len(candidates) > 0 {
+			states = append(states, drawElement(d.Random, candidates...))
+		}
+	}
+	return states
+}
+
+func (d *dishonestNetwork) submitRandomOrder() {
+	if states := d.drawActiveStates(drawElement(d.Random, 1, 1, 1, 2)); len(states) > 0 {
+		d.Client.Submit(d.signOrder(d.drawOrder(d.drawLedger(), states...)).request, states)
+	}
+}

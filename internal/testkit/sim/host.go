@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxInboxLength models the transport's bounded queues: later packets are dropped.
+const maxInboxLength = 1024
+
+// host implements replica.Host.
+type host struct{ *Node }
+
+func (h host) Send(to proof.ReplicaID, frame []byte) {
+	if h.beginEffect() {
+		h.simulation.observeFrame(h.Node, frame)
+		h.simulation.SendFrame(h.Node, to, frame)
+	}
+}
+
+func (h host) Respond(_ replica.ClientID, batch *api.ResponseBatch) {
+	if h.beginEffect() {
+		h.simulation.transmit(&Packet{From: h.Node}, func() { h.simulation.Client.handleResponses(h.Node, batch) })
+	}
+}
+
+func (h host) RunParallel(count int, work func(index int)) {
+	if count == 1 {
+		work(0)
+		return
+	}
+	var workers sync.WaitGroup
+	for index := range count {
+		workers.Go(func() { work(index) })
+	}
+	workers.Wait()
+}
+
+// RunInBackground runs work and done at two later times, between calls of the replica.
+func (h host) RunInBackground(work func(), done func(now receipt.Timestamp)) {
+	s, startCount := h.simulation, h.startCount
+	scheduleInProcess := func(action func()) {
+		s.Schedule(s.DrawDuration(0, 20*time.Millisecond), func() {
+			if h.IsRunning() && h.startCount == startCount {
+				action()
+			}
+		})
+	}
+	scheduleInProcess(func() {
+		work()
+		scheduleInProcess(func() {
+			h.inbox = append(h.inbox, done)
+			h.requestWakeup(0)
+		})
+	})
+}
+
+// beginEffect reports whether the node still has power for its next send or sync.
+func (n *Node) beginEffect() bool {
+	if n.simulation.OnEffect != nil && n.isInCall && n.deferredStop == nil {
+		n.simulation.OnEffect(n)
+	}
+	return n.deferredStop == nil
+}
+
+// timedFS makes the syncs of the replica's thread take time.
+type timedFS struct {
+	storage.FS
+	node *Node
+}
+
+func (f timedFS) Open(name string, mode storage.OpenMode) (storage.File, error) {
+	file, err := f.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{file, f.node}, nil
+}
+
+type timedFile struct {
+	storage.File
+	node *Node
+}
+
+func (f timedFile) Sync() error {
+	if n := f.node; n.isInCall && n.beginEffect() {
+		n.busyUntil = max(n.busyUntil, n.simulation.elapsed) + n.SyncDuration
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/planted"
+)
+
+// TestPlantedBugs requires random seeds, or the named scenario, to catch each bug.
+func TestPlantedBugs(t *testing.T) {
+	const randomSeeds = "TestSeeds"
+	var bugs []planted.Bug
+	for _, bug := range []struct{ name, test, file, correct, defective string }{
+		{"vote_before_sync", randomSeeds, "../../replica/consensus/round.go", "lock.AppendTo(nil))\n\tc.syncLog()", "lock.AppendTo(nil))"},
+		{"unlock_on_timer", randomSeeds, "../../replica/consensus/view.go", "*cause++", "*cause++; c.lock = nil"},
+		{"wiped_replica_votes", randomSeeds, "../../replica/consensus/restart.go",
+			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
+		{"no_prepare_limit", randomSeeds, "../../replica/consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
+		{"reported_lock_ignored", randomSeeds, "../../replica/consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
+		{"certificate_not_verified", randomSeeds, "../../replica/consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},
+		{"no_censorship_timer", randomSeeds, "../../replica/consensus/timers.go",
+			"c.timers.oldestStart, c.timers.viewStart", "c.timers.oldestStart, c.timers.viewStart, c.timers.lastCommit"},
+		{"no_follower_share", "TestBacklogs/honest_leader/requests", "../../replica/forwarding.go", "if !entry.isForwarded {", "if true {"},
+		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../../replica/consensus/view.go", "c.pace.excess >= c.getCensorshipTimeout()", "false"},
+		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../../replica/consensus/probe.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
+		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
+		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
+		{"expiry_from_one_replica", randomSeeds, "call.go", "c.covered.Len() >= proof.QuorumSize", "c.covered.Len() >= 1"},
+		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/reads.go",
+			"return r.executed == nil && r.committed.Header.Height >= read.height &&", "r.core.RevertExecution(); return"},
+		{"label_omits_source", randomSeeds, "../../../label/label.go", "func (l *Label) AddEdge(from, to LedgerID) {",
+			"func (l *Label) AddEdge(from, to LedgerID) { l.Entries = slices.DeleteFunc(l.Entries, " +
+				"func(e Entry) bool { return e.Ledger == from && len(l.Entries) > 1 }); from = to"},
+		{"label_omits_returning_ledger", randomSeeds, "../../replica/ledger/source.go", "input.label.AddEdge(returned.Author, l.id)",
+			"input.label = label.New(l.id); input.label.AddLedgers(input.state.Backing.Issuers())"},
+	} {
+		bugs = append(bugs, planted.Bug{
+			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,
+			TestArguments: []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000"}, ExpectedOutput: ErrViolation.Error(),
+		})
+	}
+	planted.Run(t, bugs)
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"testing"
+)
+
+var (
+	firstSeed           = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount           = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
+	slowLinkSeedCount   = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
+	largeBlockSeedCount = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds")
+	maxFailureCount     = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	printsTrace         = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+)
+
+// fullCoverageSeedCount is the size from which a run must reach every counted branch.
+const fullCoverageSeedCount = 5000
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) { testSeeds(t, RunSeed, *seedCount) }
+
+func TestSlowLinkSeeds(t *testing.T) { testSeeds(t, RunSlowLinkSeed, *slowLinkSeedCount) }
+
+func TestLargeBlockSeeds(t *testing.T) {
+	testSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return RunSeed(FirstLargeBlockSeed+seed, trace) }, *largeBlockSeedCount)
+}
+
+func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
+	if *printsTrace {
+		if _, err := runSeed(*firstSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	summary := RunSeeds(runSeed, *firstSeed, count, *maxFailureCount)
+	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
+		if testing.Verbose() {
+			t.Logf("%s %d", name, summary.Coverage[name])
+		}
+	}
+	for _, err := range summary.Failures {
+		t.Error(err)
+	}
+	if t.Failed() {
+		t.Logf("replay with: go test ./internal/testkit/sim -run %s -print-trace -seed SEED", t.Name())
+	}
+	unreached := summary.Coverage.ListUnreached()
+	t.Logf("%d seeds passed, %d failed; %d counters, unreached: %v", summary.PassedCount, len(summary.Failures), len(summary.Coverage), unreached)
+	if summary.PassedCount >= fullCoverageSeedCount && len(unreached) > 0 {
+		t.Fail()
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(4) {
+		var traces [2]bytes.Buffer
+		for index := range traces {
+			if _, err := RunSeed(seed, &traces[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
+			t.Errorf("two runs of seed %d have different traces", seed)
+		}
+	}
+}

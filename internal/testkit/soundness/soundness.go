@@ -1,0 +1,169 @@
+// Package soundness checks the protocol's soundness statement on the state of
+// the honest ledgers of a simulated network. Its ground truth is what the
+// simulation's owners and operators signed, not what any ledger recorded.
+package soundness
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// ErrViolation matches every error of a Checker.
+var ErrViolation = errors.New("soundness violation")
+
+// Ledgers holds the honest ledgers, at a consistent cut: none has applied a
+// message that its sender's state has not sent.
+type Ledgers map[label.LedgerID]*ledger.Ledger
+
+func (l Ledgers) collectIDs() label.Set { return label.NewSet(slices.Collect(maps.Keys(l))...) }
+
+// Checker accumulates the ground truth of one run.
+type Checker struct {
+	// genuineIssuers maps a state digest to the issuers whose share of it
+	// descends from an issuance through orders that the owners signed.
+	genuineIssuers map[receipt.Digest]label.Set
+	settledOrders  map[receipt.OrderID]bool
+}
+
+// NewChecker returns a Checker that knows of no receipt.
+func NewChecker() *Checker {
+	return &Checker{genuineIssuers: map[receipt.Digest]label.Set{}, settledOrders: map[receipt.OrderID]bool{}}
+}
+
+// RecordIssue records states that their issuer's operator has signed.
+func (c *Checker) RecordIssue(states []receipt.State) {
+	for index := range states {
+		c.genuineIssuers[states[index].Digest()] = states[index].Backing.Issuers()
+	}
+}
+
+// RecordSignedOrder records an order that all its owners have signed, with the
+// states of all its inputs. The orders that produced them must be recorded first.
+func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Order, states []receipt.State) {
+	for itemIndex := range order.Items {
+		item := &order.Items[itemIndex]
+		var forgedIssuers label.Set
+		for index, input := range item.Inputs {
+			genuine := c.genuineIssuers[input.Digest]
+			forgedIssuers = forgedIssuers.Union(states[index].Backing.Issuers().Subtract(genuine))
+			transit := receipt.TransitDigest(input.Digest, orderID, receipt.Position{Item: itemIndex, Index: index})
+			restored := receipt.RestoreState(&states[index], receipt.ReturnedDigest(transit))
+			c.genuineIssuers[restored.Digest()] = genuine
+		}
+		// An item that does not apply has no outputs to record.
+		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
+		for index := range outputs {
+			c.genuineIssuers[outputs[index].Digest()] = outputs[index].Backing.Issuers().Subtract(forgedIssuers)
+		}
+		states = states[len(item.Inputs):]
+	}
+}
+
+// RecordSettlement records that an order's destination has settled it.
+func (c *Checker) RecordSettlement(orderID receipt.OrderID) { c.settledOrders[orderID] = true }
+
+// CheckSafety may be called at any time. It checks that no honest ledger is
+// faulty, and the soundness statement: the live receipts whose labels name only
+// honest ledgers are genuine and never exceed what was issued and not redeemed.
+func (c *Checker) CheckSafety(honest Ledgers) error {
+	honestIDs := honest.collectIDs()
+	for id := range honestIDs.All() {
+		if accused := honest[id].FaultyLedgers().Intersect(honestIDs); !accused.IsEmpty() {
+			return fmt.Errorf("%w: ledger %d holds honest ledgers %v faulty", ErrViolation, id, accused)
+		}
+	}
+	return errors.Join(
+		c.checkBacking(honest, "with honest labels", func(view *message.ReceiptView) bool { return view.Label.Ledgers().IsSubsetOf(honestIDs) }),
+		c.checkBacking(honest, "that are confirmed", func(view *message.ReceiptView) bool {
+			return view.Confirmed && (view.Status == message.StatusActive || honestIDs.Contains(view.MovedTo))
+		}),
+	)
+}
+
+// CheckDetection needs a network that has been quiescent for longer than the
+// dispute delay. It checks that every second copy and every forgery of an
+// honest issuer's receipt is tainted or disputed, and that every receipt with
+// an honest label is confirmed.
+func (c *Checker) CheckDetection(honest Ledgers) error {
+	honestIDs := honest.collectIDs()
+	return errors.Join(
+		c.checkBacking(honest, "without taint or dispute", isUnflagged),
+		c.scanLiveReceipts(honest, func(view *message.ReceiptView) error {
+			if view.Label.Ledgers().IsSubsetOf(honestIDs) && !view.Confirmed {
+				return fmt.Errorf("has label %v and is not confirmed", view.Label)
+			}
+			for issuer := range view.State.Backing.Issuers().Intersect(honestIDs).All() {
+				if isUnflagged(view) && !honest[issuer].IsRegistered(view.State.Digest()) {
+					return fmt.Errorf("is not in the registry of issuer %d, and is neither tainted nor disputed", issuer)
+				}
+			}
+			return nil
+		}),
+	)
+}
+
+func isUnflagged(view *message.ReceiptView) bool {
+	return view.Status == message.StatusActive && view.TaintedBy.IsEmpty() && view.Label.DisputedBy.IsEmpty()
+}
+
+// checkBacking checks the honest issuers' shares of the live receipts that isSelected accepts.
+func (c *Checker) checkBacking(honest Ledgers, selection string, isSelected func(*message.ReceiptView) bool) error {
+	type issuerKind struct {
+		issuer label.LedgerID
+		kind   string
+	}
+	remaining := map[issuerKind]*big.Int{}
+	for issuer, issuerLedger := range honest {
+		for _, total := range issuerLedger.ListIssuerTotals() {
+			remaining[issuerKind{issuer, total.Kind}] = total.Issued.Sub(total.Issued, total.Redeemed)
+		}
+	}
+	return c.scanLiveReceipts(honest, func(view *message.ReceiptView) error {
+		if required := view.State.Backing.Issuers().Union(label.NewSet(view.State.Controller)); !required.IsSubsetOf(view.Label.Ledgers()) {
+			return fmt.Errorf("has label %v, which lacks one of its issuers and controller %v", view.Label, required)
+		}
+		if !isSelected(view) {
+			return nil
+		}
+		genuineIssuers := c.genuineIssuers[view.State.Digest()]
+		for _, share := range view.State.Backing {
+			if honest[share.Issuer] == nil {
+				continue
+			}
+			quantity := remaining[issuerKind{share.Issuer, view.State.Kind}]
+			if quantity == nil || quantity.Sub(quantity, new(big.Int).SetUint64(share.Quantity)).Sign() < 0 {
+				return fmt.Errorf("makes the live receipts %s exceed what issuer %d has outstanding", selection, share.Issuer)
+			}
+			if !genuineIssuers.Contains(share.Issuer) {
+				return fmt.Errorf("is among the live receipts %s, but does not descend from issuer %d through signed orders", selection, share.Issuer)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Checker) scanLiveReceipts(honest Ledgers, check func(*message.ReceiptView) error) (err error) {
+	for id := range honest.collectIDs().All() {
+		honest[id].ScanReceipts(0, func(view *message.ReceiptView) bool {
+			if view.Status == message.StatusOutgoing && c.settledOrders[view.OrderID] {
+				return true
+			}
+			if err = check(view); err != nil {
+				err = fmt.Errorf("%w: receipt %v, version %d, at ledger %d %w", ErrViolation, view.State.ID, view.State.Version, id, err)
+			}
+			return err == nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
