@@ -5,8 +5,10 @@ package ledger
 const (
 	// rulesWithProbes disputes a step only after a Probe or a timeout.
 	rulesWithProbes uint8 = 1
+	// rulesVersion2 has the changes that docs/protocol.md lists under "Rules versions".
+	rulesVersion2 uint8 = 2
 	// LatestRulesVersion is the highest version that this package can execute.
-	LatestRulesVersion = rulesWithProbes
+	LatestRulesVersion = rulesVersion2
 )
 
 // RulesVersion returns the version of the rules in effect.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
@@ -32,6 +33,7 @@ type Restorer struct {
 	namespace uint32
 
 	unparsed              []byte
+	tableIDs              []int // by index in the header
 	hasHeader             bool
 	incompleteSlabs       []*slab
 	expectedSpilledCounts []uint64
@@ -162,18 +164,20 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 	if version := reader.ReadUint8(); version != snapshotFormatVersion {
 		reader.Failf("format version is %d, expected %d", version, snapshotFormatVersion)
 	}
-	if count := reader.ReadUvarint(); count != uint64(len(r.tables)) {
-		reader.Failf("table count is %d, expected %d", count, len(r.tables))
-	}
-	for id := range r.tables {
-		layout, target := &r.schemas[id], &r.tables[id]
-		if actual, expected := reader.ReadBytes(), layout.appendDeclaration(nil); !bytes.Equal(actual, expected) {
-			reader.Failf("table %d is declared as %.80q, expected %q", id, actual, expected)
+	r.expectedSpilledCounts = make([]uint64, len(r.tables))
+	for range reader.ReadCount("table", len(r.tables)) {
+		declaration := reader.ReadBytes()
+		id := slices.IndexFunc(r.schemas, func(s schema) bool { return bytes.Equal(declaration, s.appendDeclaration(nil)) })
+		if id < 0 || slices.Contains(r.tableIDs, id) {
+			reader.Failf("table declaration %.80q is unknown or repeated", declaration)
+			return
 		}
+		r.tableIDs = append(r.tableIDs, id)
+		layout, target := &r.schemas[id], &r.tables[id]
 		if reserved := reader.ReadUint8(); reserved != 0 {
 			reader.Failf("reserved byte of table %d is %d, expected 0", id, reserved)
 		}
-		r.expectedSpilledCounts = append(r.expectedSpilledCounts, reader.ReadUvarint())
+		r.expectedSpilledCounts[id] = reader.ReadUvarint()
 		target.slabs = make([]slab, reader.ReadCount("size class", layout.getClass(MaxValueSize)+1))
 		for class := range target.slabs {
 			restored := &target.slabs[class]
@@ -185,6 +189,11 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 				r.incompleteSlabs = append(r.incompleteSlabs, restored)
 				r.memory.expectedBytes += int(restored.slotCount) * restored.slotSize
 			}
+		}
+	}
+	for id, layout := range r.schemas {
+		if !layout.isOptional && !slices.Contains(r.tableIDs, id) {
+			reader.Failf("table %s is missing", layout.name)
 		}
 	}
 }
@@ -199,11 +208,12 @@ func (r *Restorer) decodePage(reader *codec.Reader) {
 }
 
 func (r *Restorer) decodeSpilled(reader *codec.Reader) {
-	id := reader.ReadUvarint()
-	if id >= uint64(len(r.tables)) {
-		reader.Failf("table ID is %d, table count is %d", id, len(r.tables))
+	index := reader.ReadUvarint()
+	if index >= uint64(len(r.tableIDs)) {
+		reader.Failf("table index is %d, table count is %d", index, len(r.tableIDs))
 		return
 	}
+	id := r.tableIDs[index]
 	layout := &r.schemas[id]
 	key, valueSize := reader.ReadFixed(layout.keySize), layout.valueSize
 	if valueSize == variableSize {

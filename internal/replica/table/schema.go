@@ -41,6 +41,9 @@ type schema struct {
 	headerSize int
 	classBits  uint8
 	spillLimit int64 // 0: never spill
+	// digestID identifies the table in the write digest.
+	digestID   uint32
+	isOptional bool
 }
 
 // location identifies a slot: its index in a slab, then classBits of size class.

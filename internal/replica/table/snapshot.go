@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -32,14 +33,15 @@ var ErrSnapshotReleased = errors.New("snapshot is already released")
 // Snapshot is the committed contents of a Store at one time. It may be used from
 // any goroutine while the store changes.
 type Snapshot struct {
-	isConsumed  atomic.Bool
-	sizeBytes   int64
-	header      []byte
-	captures    [][]pageCapture // by slab
-	memory      *arena
-	namespace   uint32
-	scanSpilled func(start, end []byte, visit func(key, value []byte) bool) error
-	releaseView func()
+	isConsumed    atomic.Bool
+	sizeBytes     int64
+	header        []byte
+	headerIndexes []int           // by table ID
+	captures      [][]pageCapture // by slab
+	memory        *arena
+	namespace     uint32
+	scanSpilled   func(start, end []byte, visit func(key, value []byte) bool) error
+	releaseView   func()
 }
 
 // Snapshot captures the store in time proportional to its page count. No
@@ -49,8 +51,11 @@ func (s *Store) Snapshot() *Snapshot {
 	snapshot := &Snapshot{sizeBytes: s.SizeBytes(), memory: s.memory, namespace: s.namespace}
 	s.memory.addReference()
 	snapshot.scanSpilled, snapshot.releaseView = s.overflow.NewView()
-	header := codec.AppendCount([]byte{snapshotFormatVersion}, len(s.tables))
-	for _, t := range s.tables {
+	included := slices.DeleteFunc(slices.Clone(s.tables), func(t *Table) bool { return t.isOptional && t.countUsedClasses() == 0 })
+	snapshot.headerIndexes = make([]int, len(s.tables))
+	header := codec.AppendCount([]byte{snapshotFormatVersion}, len(included))
+	for index, t := range included {
+		snapshot.headerIndexes[t.id] = index
 		header = codec.AppendBytes(header, t.appendDeclaration(nil))
 		header = append(header, 0) // reserved
 		header = codec.AppendCount(header, t.spilledCount)
@@ -103,7 +108,7 @@ func (s *Snapshot) WriteChunks(write func(chunk []byte) error) error {
 	err := s.scanSpilled(start, end, func(key, value []byte) bool {
 		output.writeFrame(frameSpilled, func(buffer []byte) []byte {
 			tableID := uint32(binary.BigEndian.Uint64(key))
-			return append(append(binary.AppendUvarint(buffer, uint64(tableID)), key[overflowPrefixSize:]...), value...)
+			return append(append(binary.AppendUvarint(buffer, uint64(s.headerIndexes[tableID])), key[overflowPrefixSize:]...), value...)
 		})
 		return output.err == nil
 	})

@@ -141,3 +141,33 @@ func TestRollbackRestoresLayout(t *testing.T) {
 		t.Fatal("snapshot differs after a reverted write to a new size class")
 	}
 }
+
+func TestOptionalTableChangesNothingUntilItIsWritten(t *testing.T) {
+	earlier, later := NewStore(Options{}), NewStore(Options{})
+	optional := later.NewTable("optional", 8, 8).SpillAbove(1).MarkOptional()
+	var digests [2][32]byte
+	for index, store := range []*Store{earlier, later} {
+		records := store.NewTable("records", 8, 8).SpillAbove(1)
+		store.Begin()
+		records.Put(encodeNumber(1), encodeNumber(2))
+		digests[index], _ = store.WriteDigest()
+		requireNoError(t, store.Commit())
+	}
+	earlierSnapshot := encodeSnapshot(t, earlier.Snapshot())
+	if digests[0] != digests[1] || !bytes.Equal(earlierSnapshot, encodeSnapshot(t, later.Snapshot())) {
+		t.Fatal("an unwritten optional table changed the write digest or the snapshot")
+	}
+	requireNoError(t, restoreSnapshot(later, earlierSnapshot))
+
+	later.Begin()
+	optional.Put(encodeNumber(3), encodeNumber(4))
+	requireNoError(t, later.Commit())
+	laterSnapshot := encodeSnapshot(t, later.Snapshot())
+	requireNoError(t, restoreSnapshot(later, laterSnapshot))
+	if value, _ := optional.Get(encodeNumber(3)); !bytes.Equal(value, encodeNumber(4)) {
+		t.Errorf("restored value is %x, expected 4", value)
+	}
+	if err := restoreSnapshot(earlier, laterSnapshot); !errors.Is(err, ErrInvalidSnapshot) {
+		t.Errorf("restoring an unknown table returned %v, expected ErrInvalidSnapshot", err)
+	}
+}

@@ -2,6 +2,8 @@ package table
 
 import (
 	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Table maps keys of one size to values.
@@ -45,8 +47,21 @@ func (s *Store) NewBlobTable(name string, keySize int) *Table {
 
 func (s *Store) addTable(declaration schema) *Table {
 	declaration.id = uint32(len(s.tables))
+	for _, earlier := range s.tables {
+		if !earlier.isOptional {
+			declaration.digestID++
+		}
+	}
 	t := &Table{store: s, schema: declaration}
 	s.tables = append(s.tables, t)
+	return t
+}
+
+// MarkOptional marks the table that was just declared as one that stored data may
+// lack. Snapshots omit it until it is written, and the write digest identifies it by
+// name. So adding it changes neither the snapshots nor the digests of earlier blocks.
+func (t *Table) MarkOptional() *Table {
+	t.isOptional, t.digestID = true, uint32(xxhash.Sum64String(t.name))|1<<31
 	return t
 }
 
@@ -75,7 +90,7 @@ func (t *Table) Put(key, value []byte) {
 	s := t.store
 	keyHash := t.hashKey(key)
 	t.beginWrite()
-	s.hashWrite(t.id, operationPut, key, value)
+	s.hashWrite(t.digestID, operationPut, key, value)
 	// The arguments may alias the slot, so the record is assembled elsewhere.
 	record := t.appendRecord(s.slotBuffer[:0], key, value)
 	if cap(record) > cap(s.slotBuffer) {
@@ -106,7 +121,7 @@ func (t *Table) Delete(key []byte) bool {
 	if slot == nil && !t.deleteSpilled(keyHash, key) {
 		return false
 	}
-	t.store.hashWrite(t.id, operationDelete, key, nil)
+	t.store.hashWrite(t.digestID, operationDelete, key, nil)
 	if slot != nil {
 		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
