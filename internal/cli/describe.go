@@ -34,7 +34,7 @@ func (d *describer) describeOwner(owner receipt.PublicKey) string {
 	if name, found := d.keyNames[owner]; found {
 		return name
 	}
-	return owner.String()
+	return owner.Address().String()
 }
 
 func (d *describer) describeStatus(view *message.ReceiptView) string {

@@ -24,7 +24,7 @@ func newKeyCommand(env *environment) *cobra.Command {
 			return env.printResult(result, func(output io.Writer) { writeKeys(output, result) })
 		},
 	}, &cobra.Command{
-		Use: "list", Short: "List the names and public keys", Args: cobra.NoArgs,
+		Use: "list", Short: "List the names and addresses", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			keys, err := env.getProfile().ListKeys()
 			if err != nil {
@@ -40,7 +40,7 @@ func newKeyCommand(env *environment) *cobra.Command {
 func writeKeys(output io.Writer, keys ...display.Key) {
 	rows := make([][]string, len(keys))
 	for index, key := range keys {
-		rows[index] = []string{key.Name, key.PublicKey.String()}
+		rows[index] = []string{key.Name, key.Address.String()}
 	}
-	writeTable(output, []string{"NAME", "PUBLIC KEY"}, rows)
+	writeTable(output, []string{"NAME", "ADDRESS"}, rows)
 }

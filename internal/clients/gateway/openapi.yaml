@@ -573,10 +573,12 @@ components:
         failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
     Key:
       type: object
-      required: [name, public_key]
+      required: [name, public_key, address]
       properties:
         name: {type: string}
         public_key: {$ref: "#/components/schemas/PublicKey"}
+        address: {$ref: "#/components/schemas/Address"}
+    Address: {type: string, pattern: "^tessera1[02-9ac-hj-np-z]{58}$", description: "A public key with a checksum, in Bech32m."}
     KeyPage:
       type: object
       required: [keys, next_cursor]

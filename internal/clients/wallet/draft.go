@@ -47,7 +47,7 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request,
 func (w *Wallet) SignDraft(request *client.Request, owner string) error {
 	candidates := request.Order.AppendOwners(nil)
 	if owner != "" {
-		publicKey, err := w.ParseOwner(owner)
+		publicKey, err := w.parseCurrentOwner(owner)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (w *Wallet) SignDraft(request *client.Request, owner string) error {
 // CheckSignatures returns an error unless every owner has signed the order request.
 func CheckSignatures(request *client.Request) error {
 	if missing := request.ListMissingSigners(); len(missing) > 0 {
-		return NewInputError("order %v lacks the signatures of %v", request.ID, missing)
+		return NewInputError("order %v lacks the signatures of %d owners, such as %v", request.ID, len(missing), missing[0].Address())
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText stri
 // ParseScope resolves whose receipts to list or follow, with the signer if the
 // profile has that key, and where: on one ledger or, if ledger is empty, on all.
 func (w *Wallet) ParseScope(ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
-	if owner.PublicKey, err = w.ParseOwner(ownerText); err != nil {
+	if owner.PublicKey, err = w.parseCurrentOwner(ownerText); err != nil {
 		return owner, ledgers, err
 	}
 	if owner.Signer, err = w.FindSigner(owner.PublicKey); err != nil && !errors.Is(err, identity.ErrKeyNotFound) {

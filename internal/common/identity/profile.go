@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -20,17 +17,18 @@ var ErrKeyNotFound = errors.New("key not found")
 // AuthorityKeyName is the default name of the network authority's key.
 const AuthorityKeyName = "authority"
 
-const keyFileSuffix = ".key"
-
-// A name is shorter than a hexadecimal public key, so the two cannot be confused.
-var keyNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,47}$`)
+const (
+	keyDirectory  = "keys"
+	keyFileSuffix = ".key"
+)
 
 // Profile is a directory with one user's view of a network:
 //
-//	manifest.json   the signed manifest
-//	client.pem      the client certificate
-//	client.key      its private key
-//	keys/NAME.key   owner, operator and authority keys
+//	manifest.json          the signed manifest
+//	client.pem             the client certificate
+//	client.key             its private key
+//	keys/NAME.key          owner, operator and authority keys
+//	contacts/NAME.address  other owners' addresses
 type Profile struct {
 	Directory string
 }
@@ -85,6 +83,9 @@ func (p Profile) CreateKey(name string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkNameUnused(contactDirectory, name, contactFileSuffix); err != nil {
+		return nil, err
+	}
 	key := GenerateKey()
 	if err := WriteKeyFile(path, key); err != nil {
 		return nil, fmt.Errorf("create key %q: %w", name, err)
@@ -107,23 +108,10 @@ func (p Profile) LoadKey(name string) (ed25519.PrivateKey, error) {
 
 // ListKeys reads all keys, ordered by file name.
 func (p Profile) ListKeys() ([]NamedKey, error) {
-	entries, err := os.ReadDir(filepath.Join(p.Directory, "keys"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var keys []NamedKey
-	for _, entry := range entries {
-		name, isKeyFile := strings.CutSuffix(entry.Name(), keyFileSuffix)
-		if !isKeyFile || !keyNamePattern.MatchString(name) {
-			continue
-		}
+	return loadNamedFiles(filepath.Join(p.Directory, keyDirectory), keyFileSuffix, func(name string) (NamedKey, error) {
 		key, err := p.LoadKey(name)
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, NamedKey{Name: name, Key: key})
-	}
-	return keys, nil
+		return NamedKey{Name: name, Key: key}, err
+	})
 }
 
 // FindKey returns the key whose public half is publicKey, such as a ledger's
@@ -138,15 +126,12 @@ func (p Profile) FindKey(publicKey receipt.PublicKey) (NamedKey, error) {
 			return key, nil
 		}
 	}
-	return NamedKey{}, fmt.Errorf("%w: profile %s has no private key for %s", ErrKeyNotFound, p.Directory, publicKey)
+	return NamedKey{}, fmt.Errorf("%w: profile %s has no private key for %s", ErrKeyNotFound, p.Directory, publicKey.Address())
 }
 
 // KeyPath returns the path of the key called name.
 func (p Profile) KeyPath(name string) (string, error) {
-	if !keyNamePattern.MatchString(name) {
-		return "", fmt.Errorf("key name is %q, expected a letter or digit followed by at most 47 letters, digits, '.', '_' or '-'", name)
-	}
-	return filepath.Join(p.Directory, "keys", name+keyFileSuffix), nil
+	return p.getNamedPath(keyDirectory, name, keyFileSuffix)
 }
 
 // EnsureKey returns the key called name, which it generates if it is missing.

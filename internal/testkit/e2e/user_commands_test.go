@@ -29,8 +29,8 @@ func runForResult[Result any](p profile, arguments ...string) (result Result) {
 	return result
 }
 
-func (p profile) createKey(name string) (publicKey string) {
-	return runForResult[display.Key](p, "key", "create", name).PublicKey.String()
+func (p profile) createKey(name string) (address string) {
+	return runForResult[display.Key](p, "key", "create", name).Address.String()
 }
 
 func (p profile) issueCopper(ledger, owner string, flags ...string) (id string) {
@@ -149,7 +149,7 @@ func testSwapAcrossProfiles(t *testing.T, authority profile) {
 	requireContains(t, terms, "owner receives copper/A 25 t at Antwerp")
 	second.runCommand("order", "sign", path)
 	saved := runForResult[display.Outcome](second, "order", "submit", path)
-	requireDeepEqual(t, "owners", []string{saved.Receipts[1].Owner.String(), saved.Receipts[0].Owner.String()}, owners)
+	requireDeepEqual(t, "owners", []string{saved.Receipts[1].Owner.Address().String(), saved.Receipts[0].Owner.Address().String()}, owners)
 	requireDeepEqual(t, "repeated outcome", runForResult[display.Outcome](first, "order", "submit", path), saved)
 }
 

@@ -1,0 +1,70 @@
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// ParseOwner resolves the recipient of a receipt: an address, or the name of a
+// key or contact. Hexadecimal has no checksum, so it must match a key or contact.
+func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
+	publicKey, err := w.parseCurrentOwner(text)
+	if err != nil {
+		return receipt.PublicKey{}, err
+	}
+	if err := publicKey.Validate(); err != nil {
+		return receipt.PublicKey{}, newValueError(fmt.Errorf("%w; use the owner's address (%s...)", err, receipt.AddressPrefix))
+	}
+	if !strings.EqualFold(text, publicKey.String()) {
+		return publicKey, nil
+	}
+	isKnown, err := w.getKeyCache().isKnown(w.Profile, publicKey)
+	if err != nil {
+		return receipt.PublicKey{}, err
+	}
+	if !isKnown {
+		return receipt.PublicKey{}, NewInputError("owner %s is hexadecimal, which has no checksum, and is neither a key nor a contact of the profile: "+
+			"use the owner's address (%s...), which their 'tessera key list' prints", text, receipt.AddressPrefix)
+	}
+	return publicKey, nil
+}
+
+// parseCurrentOwner resolves an owner who receives nothing. It accepts any
+// hexadecimal key, so that receipts that were given to an invalid key can be listed.
+func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
+	if publicKey, err := receipt.ParsePublicKey(text); err == nil {
+		return publicKey, nil
+	}
+	address, addressError := receipt.ParseAddress(text)
+	if addressError == nil {
+		return address.PublicKey(), nil
+	}
+	publicKey, err := w.resolveName(text)
+	switch {
+	case err == nil:
+		return publicKey, nil
+	case strings.Contains(strings.ToLower(text), receipt.AddressPrefix):
+		return publicKey, newValueError(addressError)
+	}
+	return publicKey, NewInputError("owner is neither an address (%s...) nor the name of a key or contact: %w", receipt.AddressPrefix, err)
+}
+
+// resolveName returns the public key of the key or contact called name.
+func (w *Wallet) resolveName(name string) (receipt.PublicKey, error) {
+	key, keyError := w.Profile.LoadKey(name)
+	contact, contactError := w.Profile.LoadContact(name)
+	hasContact := !errors.Is(contactError, identity.ErrContactNotFound)
+	switch {
+	case hasContact && errors.Is(keyError, identity.ErrKeyNotFound):
+		return contact.PublicKey, contactError
+	case keyError != nil:
+		return receipt.PublicKey{}, keyError
+	case hasContact && contact.PublicKey != identity.GetPublicKey(key):
+		return receipt.PublicKey{}, fmt.Errorf("%q names both a key and a different contact", name)
+	}
+	return identity.GetPublicKey(key), nil
+}

@@ -1,0 +1,64 @@
+package wallet
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// ErrSignerNotAllowed matches the error for a key that RestrictSigners has excluded.
+var ErrSignerNotAllowed = fmt.Errorf("%w", client.ErrPermissionDenied)
+
+// RestrictSigners returns a wallet that signs only with those of publicKeys that
+// w can sign with: with none if publicKeys is empty. It resolves the same names as w.
+func (w *Wallet) RestrictSigners(publicKeys ...receipt.PublicKey) *Wallet {
+	allowed := make(map[receipt.PublicKey]bool, len(publicKeys))
+	for _, publicKey := range publicKeys {
+		allowed[publicKey] = true
+	}
+	return &Wallet{Client: w.Client, Profile: w.Profile, parent: w, allowedSigners: allowed}
+}
+
+// FindSigner returns the signer of publicKey, if the profile has its private key and w may use it.
+func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) {
+	switch {
+	case w.parent == nil:
+		return w.keys.findSigner(w.Profile, publicKey)
+	case !w.allowedSigners[publicKey]:
+		return nil, fmt.Errorf("%w: the token may not sign for %v", ErrSignerNotAllowed, publicKey.Address())
+	}
+	return w.parent.FindSigner(publicKey)
+}
+
+func (w *Wallet) signAsOwners(request *client.Request, owners ...receipt.PublicKey) error {
+	for _, owner := range owners {
+		signer, err := w.FindSigner(owner)
+		if err != nil {
+			return fmt.Errorf("sign as owner: %w", err)
+		}
+		request.Sign(signer)
+	}
+	return nil
+}
+
+// signOrder takes the results of one of the client's Build methods.
+func (w *Wallet) signOrder(request *client.Request, err error) (*client.Request, error) {
+	if err != nil {
+		return nil, err
+	}
+	return request, w.signAsOwners(request, request.Order.AppendOwners(nil)...)
+}
+
+func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error) {
+	manifest := w.Client.Manifest()
+	if err := request.Validate(len(manifest.Ledgers)); err != nil {
+		return nil, NewInputError("%w", err)
+	}
+	signer, err := w.FindSigner(manifest.Ledgers[request.Ledger].OperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("sign as operator of %s: %w", manifest.DescribeLedger(request.Ledger), err)
+	}
+	request.SignAsOperator(signer)
+	return request, nil
+}

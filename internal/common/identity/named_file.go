@@ -1,0 +1,55 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// A name is shorter than an address or a hexadecimal public key, so they cannot be confused.
+var keyNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,47}$`)
+
+// getNamedPath returns the path of the key or contact called name.
+func (p Profile) getNamedPath(subdirectory, name, suffix string) (string, error) {
+	if !keyNamePattern.MatchString(name) {
+		return "", fmt.Errorf("key name is %.80q, expected a letter or digit followed by at most 47 letters, digits, '.', '_' or '-'", name)
+	}
+	return filepath.Join(p.Directory, subdirectory, name+suffix), nil
+}
+
+// checkNameUnused returns an error that matches fs.ErrExist if subdirectory has a file for name.
+func (p Profile) checkNameUnused(subdirectory, name, suffix string) error {
+	path, err := p.getNamedPath(subdirectory, name, suffix)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("name %q is in use: %s: %w", name, path, fs.ErrExist)
+	}
+	return nil
+}
+
+// loadNamedFiles calls load for each file NAME+suffix in directory, which may be missing.
+func loadNamedFiles[T any](directory, suffix string, load func(name string) (T, error)) ([]T, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var values []T
+	for _, entry := range entries {
+		name, hasSuffix := strings.CutSuffix(entry.Name(), suffix)
+		if !hasSuffix || !keyNamePattern.MatchString(name) {
+			continue
+		}
+		value, err := load(name)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
