@@ -24,10 +24,16 @@ var decimalPattern = regexp.MustCompile(`^(\d{1,40}\.?|\d{0,40}\.\d{1,40})$`)
 var separatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "")
 
 // parseUnit returns the milligrams per unit. "ton" and "oz" are rejected
-// because each names several different masses.
+// because each names several different masses. So are "Mg", "MG" and "Mt", where
+// the capital is the prefix mega; "MT" is the metal trade's metric ton.
 func parseUnit(unit string) (*big.Rat, error) {
-	normalized := separatorRemover.Replace(strings.ToLower(unit))
-	switch strings.TrimSuffix(normalized, "s") {
+	written := separatorRemover.Replace(unit)
+	normalized := strings.TrimSuffix(strings.ToLower(written), "s")
+	if normalized == "mg" && written[0] == 'M' || normalized == "mt" && strings.HasPrefix(written, "Mt") {
+		return nil, fmt.Errorf("%w: unit %q is ambiguous, because Mg is megagrams and Mt is megatonnes; write mg for milligrams or t for tonnes",
+			ErrInvalidQuantity, unit)
+	}
+	switch normalized {
 	case "t", "mt", "tonne", "metricton", "metrictonne":
 		return big.NewRat(int64(Tonne), 1), nil
 	case "kg", "kilo", "kilogram", "kilogramme":

@@ -51,6 +51,7 @@ func newImportCommand(env *environment) *cobra.Command {
 	flags.StringVar(&c.decimal, "decimal", "", "the decimal mark, point or comma, if the quantities do not determine it")
 	flags.StringVar(&c.options.Encoding, "encoding", "utf-8", "the encoding of a file without a byte-order mark")
 	flags.BoolVar(&c.options.RoundDown, "round-down", false, "round quantities down to whole milligrams")
+	flags.BoolVar(&c.options.LiteralNumbers, "literal-numbers", false, "accept warrant numbers that look like formatted numbers or dates")
 	flags.BoolVar(&c.skipComparison, "skip-comparison", false, "do not compare already issued rows with the issued warrants")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
 	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")
@@ -83,26 +84,49 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 	if file.RoundedCount > 0 {
 		c.printProgress("Quantities rounded down by less than 1 mg each: %d", file.RoundedCount)
 	}
+	totals := importer.ComputeTotals(file.Warrants)
 	if c.dryRun {
-		return c.printWarrants(file.Warrants)
+		return c.printWarrants(file.Warrants, totals)
 	}
-	addProgress, endProgress := c.startProgressBar("Issuing", len(file.Warrants))
-	result, err := importer.IssueWarrants(ctx, file.Warrants, func(ctx context.Context, batch []message.Warrant) (client.Outcome, error) {
+	result, err := c.issueWarrants(ctx, s, ledger, file.Warrants)
+	if err != nil {
+		writeImportTotals(c.stderr, totals)
+		return err
+	}
+	return c.printResult(importResult{result, totals}, func(output io.Writer) {
+		fmt.Fprintf(output, "Issued: %d\nAlready issued, and left unchanged: %d\n", result.Issued, result.AlreadyIssued)
+		writeImportTotals(output, totals)
+	})
+}
+
+type importResult struct {
+	importer.Result
+	Totals []importer.Total `json:"totals"`
+}
+
+func (c *importCommand) issueWarrants(ctx context.Context, s *session, ledger label.LedgerID, warrants []message.Warrant) (importer.Result, error) {
+	addProgress, endProgress := c.startProgressBar("Issuing", len(warrants))
+	result, err := importer.IssueWarrants(ctx, warrants, func(ctx context.Context, batch []message.Warrant) (client.Outcome, error) {
 		ctx, cancel := context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 		return s.wallet.IssueWarrants(ctx, ledger, batch)
 	}, addProgress)
 	endProgress()
-	if err == nil && !c.skipComparison {
-		err := importer.CompareWarrants(ctx, result.Skipped, issuerArchive{s.client, ledger, c.timeout})
-		if errors.Is(err, importer.ErrUncompared) {
-			err = fmt.Errorf("%w\n--skip-comparison matches rows by warrant number only", err)
-		}
-		if err != nil {
-			return fmt.Errorf("%d new warrants were issued, but %w", result.Issued, err)
-		}
+	if err != nil {
+		return result, addOutcomeExitCode(fmt.Errorf("stopped after %d of %d warrants; run the same command to continue: %w",
+			result.Issued+result.AlreadyIssued, len(warrants), err))
 	}
-	return c.printImportResult(result, len(file.Warrants), err)
+	if c.skipComparison {
+		return result, nil
+	}
+	err = importer.CompareWarrants(ctx, result.Skipped, issuerArchive{s.client, ledger, c.timeout})
+	if errors.Is(err, importer.ErrUncompared) {
+		err = fmt.Errorf("%w\n--skip-comparison matches rows by warrant number only", err)
+	}
+	if err != nil {
+		return result, fmt.Errorf("%d new warrants were issued, but %w", result.Issued, err)
+	}
+	return result, nil
 }
 
 // issuerArchive implements importer.Archive.
@@ -138,13 +162,17 @@ func (c *importCommand) parseFile(path string) (*importer.File, error) {
 	return file, errors.Join(err, input.Close())
 }
 
-func (c *importCommand) printImportResult(result importer.Result, warrantCount int, err error) error {
-	if err == nil {
-		return c.printResult(result, func(output io.Writer) {
-			fmt.Fprintf(output, "Issued: %d\nAlready issued, and left unchanged: %d\n", result.Issued, result.AlreadyIssued)
-		})
+func writeImportTotals(output io.Writer, totals []importer.Total) {
+	var cells [][]string
+	for _, total := range totals {
+		cells = append(cells, []string{total.Kind, fmt.Sprint(total.WarrantCount), total.FormatQuantity()})
 	}
-	err = fmt.Errorf("stopped after %d of %d warrants; run the same command to continue: %w", result.Issued+result.AlreadyIssued, warrantCount, err)
+	fmt.Fprintln(output, "\nTotals of the file:")
+	writeTable(output, []string{"KIND", "WARRANTS", "QUANTITY"}, cells)
+}
+
+// addOutcomeExitCode gives an error of importer.CheckOutcome the exit code of its outcome.
+func addOutcomeExitCode(err error) error {
 	switch {
 	case errors.Is(err, importer.ErrPending):
 		return &exitError{code: exitPending, err: err}
@@ -155,7 +183,7 @@ func (c *importCommand) printImportResult(result importer.Result, warrantCount i
 	}
 }
 
-func (c *importCommand) printWarrants(warrants []message.Warrant) error {
+func (c *importCommand) printWarrants(warrants []message.Warrant, totals []importer.Total) error {
 	type warrantRow struct {
 		message.WarrantDetails
 		Kind     string            `json:"kind"`
@@ -166,12 +194,13 @@ func (c *importCommand) printWarrants(warrants []message.Warrant) error {
 	for index, warrant := range warrants {
 		rows[index] = warrantRow{warrant.Details(), warrant.Kind, warrant.Quantity, warrant.Owner}
 	}
-	return c.printResult(map[string]any{"warrants": rows}, func(output io.Writer) {
+	return c.printResult(map[string]any{"warrants": rows, "totals": totals}, func(output io.Writer) {
 		var cells [][]string
 		for _, row := range rows[:min(len(rows), maxPreviewRows)] {
 			cells = append(cells, []string{row.Number, row.Kind, receipt.FormatQuantity(row.Quantity), row.Owner.String()})
 		}
 		writeTable(output, []string{"WARRANT", "KIND", "QUANTITY", "OWNER"}, cells)
+		writeImportTotals(output, totals)
 		fmt.Fprintf(output, "\nValid warrants: %d (%d shown). Nothing was issued.\n", len(rows), len(cells))
 	})
 }

@@ -50,7 +50,8 @@ func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Ar
 			return errors.Join(fmt.Errorf("%w: %q", ErrUncompared, warrant.Number), err, errors.Join(conflicts...))
 		}
 		if conflict := compareWarrant(warrant, &event.Receipts[0].State, event.Warrants[0].Attributes); conflict != nil {
-			if conflicts = append(conflicts, conflict); len(conflicts) == maxReportedErrors {
+			conflicts = append(conflicts, conflict)
+			if len(conflicts) == maxReportedErrors {
 				break
 			}
 		}
@@ -63,7 +64,7 @@ func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Ar
 
 func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttributes []message.Attribute) error {
 	fields := [][3]string{
-		{"kind", warrant.Kind, issued.Kind},
+		{"kind", warrant.Kind, receipt.NormalizeKind(issued.Kind)},
 		{"quantity", receipt.FormatQuantity(warrant.Quantity), receipt.FormatQuantity(issued.Backing.Total())},
 		{"owner", warrant.Owner.String(), issued.Owner.String()},
 		{"attributes", formatAttributes(warrant.Attributes), formatAttributes(issuedAttributes)},

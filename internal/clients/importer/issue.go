@@ -45,7 +45,7 @@ func IssueWarrants(ctx context.Context, warrants []message.Warrant, submit Submi
 		group.Go(func() error {
 			outcome, err := submit(groupContext, batch)
 			if err == nil {
-				err = checkOutcome(&outcome)
+				err = CheckOutcome(&outcome)
 			}
 			if err != nil {
 				return fmt.Errorf("warrants %q to %q: %w", batch[0].Number, batch[len(batch)-1].Number, err)
@@ -76,7 +76,8 @@ var (
 	ErrRefused = errors.New("the outcome is REFUSED")
 )
 
-func checkOutcome(outcome *client.Outcome) error {
+// CheckOutcome returns nil if outcome is saved, or is refused only as already issued.
+func CheckOutcome(outcome *client.Outcome) error {
 	switch {
 	case outcome.Status == client.Pending:
 		return errors.Join(ErrPending, outcome.Cause)

@@ -1,24 +1,18 @@
 package importer
 
 import (
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-
-	"golang.org/x/text/encoding/htmlindex"
-	unicodeencoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 const (
-	// MaxFileBytes limits a file's text, all of which is held in memory.
-	MaxFileBytes = 1 << 30
+	// maxHeaderBytes ends the search for the closing quote of a title row.
+	maxHeaderBytes = 64 << 10
 	// maxHeaderRow is the last row that may be the header. Rows above it are titles.
 	maxHeaderRow = 50
 	separators   = ",;\t|"
@@ -43,6 +37,8 @@ type layout struct {
 	headerRow int
 	names     []string
 	indexes   [columnCount]int
+	// cellCount is how many cells a row needs: up to the last named column.
+	cellCount int
 	body      string
 }
 
@@ -51,19 +47,6 @@ type layout struct {
 type row struct {
 	number int
 	cells  []string
-}
-
-func decodeText(input io.Reader, encodingName string) (string, error) {
-	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
-	if err != nil {
-		return "", fmt.Errorf("encoding is %q, expected a name such as utf-8 or windows-1252: %w", encodingName, err)
-	}
-	decoded := transform.NewReader(input, unicodeencoding.BOMOverride(encoding.NewDecoder()))
-	text, err := io.ReadAll(io.LimitReader(decoded, MaxFileBytes+1))
-	if len(text) > MaxFileBytes {
-		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", ErrInvalidFile, MaxFileBytes)
-	}
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(norm.NFC.String(string(text))), err
 }
 
 func newCSVReader(text string, separator rune) *csv.Reader {
@@ -83,16 +66,14 @@ func cleanCell(cell string) string {
 	return cell
 }
 
-// findLayout finds the first line that has all required columns under some separator.
+// findLayout finds the first row that has all required columns under some separator.
 func findLayout(text string) (*layout, error) {
 	closestErr := fmt.Errorf("none of the first %d rows is a CSV header with the columns %s", maxHeaderRow, strings.Join(columnNames[:], ", "))
 	fewestMissing := columnCount
 	for number := 1; number <= maxHeaderRow && text != ""; number++ {
-		var line string
-		line, text, _ = strings.Cut(text, "\n")
 		for _, separator := range separators {
-			candidate := &layout{separator: separator, headerRow: number, body: text}
-			missing := candidate.parseHeader(line)
+			candidate := &layout{separator: separator, headerRow: number}
+			missing := candidate.parseHeader(text)
 			if len(missing) == 0 {
 				return candidate, candidate.checkNames()
 			}
@@ -101,20 +82,35 @@ func findLayout(text string) (*layout, error) {
 				closestErr = fmt.Errorf("the header in row %d has no column named %s", number, strings.Join(missing, " or "))
 			}
 		}
+		_, text, _ = strings.Cut(text, "\n")
 	}
 	return nil, closestErr
 }
 
-func (l *layout) parseHeader(line string) (missingNames []string) {
-	cells, err := newCSVReader(line, l.separator).Read()
-	if err != nil {
+var lineBreakPattern = regexp.MustCompile(`\s*\n\s*`)
+
+func normalizeColumnName(cell string) string {
+	return strings.ToLower(lineBreakPattern.ReplaceAllString(cleanCell(cell), " "))
+}
+
+// parseHeader reads the header from the start of text. A quoted cell may span lines.
+func (l *layout) parseHeader(text string) (missingNames []string) {
+	reader := newCSVReader(text[:min(len(text), maxHeaderBytes)], l.separator)
+	cells, err := reader.Read()
+	// The reader skips empty lines, which would leave headerRow too low.
+	if err != nil || text[0] == '\n' || reader.InputOffset() == maxHeaderBytes {
 		return columnNames[:]
 	}
-	for _, cell := range cells {
-		l.names = append(l.names, strings.ToLower(cleanCell(cell)))
+	l.body = text[reader.InputOffset():]
+	for index, cell := range cells {
+		l.names = append(l.names, normalizeColumnName(cell))
+		if l.names[index] != "" {
+			l.cellCount = index + 1
+		}
 	}
 	for column, name := range columnNames {
-		if l.indexes[column] = slices.Index(l.names, name); l.indexes[column] < 0 {
+		l.indexes[column] = slices.Index(l.names, name)
+		if l.indexes[column] < 0 {
 			missingNames = append(missingNames, name)
 		}
 	}
@@ -162,12 +158,26 @@ func (l *layout) iterateRows(yield func(row, error) bool) {
 			cells[index] = cleanCell(cell)
 			isEmpty = isEmpty && cells[index] == ""
 		}
-		if isEmpty || slices.EqualFunc(cells, l.names, strings.EqualFold) {
+		if isEmpty || slices.EqualFunc(cells, l.names, func(cell, name string) bool { return normalizeColumnName(cell) == name }) {
 			continue
 		}
 		current.cells = append(cells, make([]string, max(len(l.names)-len(cells), 0))...)
-		if !yield(current, nil) {
+		if !yield(current, l.checkRowEnd(len(cells), l.body[reader.InputOffset()-1])) {
 			return
 		}
 	}
+}
+
+// checkRowEnd rejects a row that may have been cut off. Many programs omit the last line
+// break, so that is an error only where a prefix of the value could be valid too.
+func (l *layout) checkRowEnd(cellCount int, lastByte byte) error {
+	lastIndex := cellCount - 1
+	if cellCount < l.cellCount {
+		return l.wrapCellError(lastIndex, fmt.Errorf("the row ends here, with %d of the header's %d cells; the file may be truncated", cellCount, l.cellCount))
+	}
+	isTerminated := lastByte == '\n' || lastByte == '"'
+	if !isTerminated && slices.Contains(l.indexes[:], lastIndex) && lastIndex != l.indexes[columnOwner] {
+		return l.wrapCellError(lastIndex, errors.New("the file ends in this cell and may be truncated; if the value is complete, add a line break"))
+	}
+	return nil
 }

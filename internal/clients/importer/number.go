@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -41,24 +42,60 @@ func detectDecimalMark(text string) byte {
 	}
 }
 
-// parseNumber is normalizeNumber with errors. If decimalMark is 0, text must have
-// the same value with both marks. markOrigin says what selected the mark.
-func parseNumber(text string, decimalMark byte, markOrigin string) (string, error) {
-	if decimalMark == 0 {
-		withPoint, withComma := normalizeNumber(text, '.'), normalizeNumber(text, ',')
-		if withPoint != withComma {
-			return "", fmt.Errorf("%q is ambiguous; pass --decimal point for %s, or --decimal comma for %s", text, withPoint, withComma)
-		}
-		decimalMark = '.'
+// numberConvention is what is known about the notation of a file's quantities.
+type numberConvention struct {
+	// decimalMark is 0 while it is unknown. origin says, for error messages, what set it.
+	decimalMark byte
+	origin      string
+	// hasGrouping is set once the other mark is known to group digits. A decimal point in
+	// "24.5" does not show that: "24,950" may be from a source that writes decimal commas.
+	hasGrouping bool
+}
+
+func (c *numberConvention) containsGroupMark(text string) bool {
+	return strings.ContainsFunc(text, func(character rune) bool {
+		return (character == '.' || character == ',') && character != rune(c.decimalMark)
+	})
+}
+
+// observeNumber learns from text if it has only one reading.
+func (c *numberConvention) observeNumber(text string, rowNumber int) {
+	if !c.containsGroupMark(text) {
+		return
 	}
-	switch number := normalizeNumber(text, decimalMark); {
+	mark := detectDecimalMark(text)
+	if c.decimalMark == 0 && mark != 0 {
+		c.decimalMark, c.origin = mark, fmt.Sprintf("%q in row %d", text, rowNumber)
+	}
+	if mark != 0 && mark == c.decimalMark && c.containsGroupMark(text) {
+		c.hasGrouping = true
+	}
+}
+
+// parseNumber is normalizeNumber with errors.
+func (c *numberConvention) parseNumber(text string) (string, error) {
+	if !c.hasGrouping && c.containsGroupMark(text) {
+		withPoint, withComma := normalizeNumber(text, '.'), normalizeNumber(text, ',')
+		if withPoint != "" && withComma != "" {
+			return "", c.newAmbiguityError(text, withPoint, withComma)
+		}
+	}
+	switch number := normalizeNumber(text, cmp.Or(c.decimalMark, '.')); {
 	case number != "":
 		return number, nil
 	case detectDecimalMark(text) != 0:
-		return "", fmt.Errorf("%q conflicts with the decimal mark %q of %s", text, decimalMark, markOrigin)
+		return "", fmt.Errorf("%q conflicts with the decimal mark %q of %s", text, c.decimalMark, c.origin)
 	case scientificPattern.MatchString(text):
 		return "", fmt.Errorf("%q is in scientific notation and may be rounded; format the column as a number", text)
 	default:
 		return "", fmt.Errorf("%q is not a positive number such as 24.95", text)
 	}
+}
+
+func (c *numberConvention) newAmbiguityError(text, withPoint, withComma string) error {
+	if c.decimalMark == 0 {
+		return fmt.Errorf("%q is ambiguous; pass --decimal point for %s, or --decimal comma for %s", text, withPoint, withComma)
+	}
+	return fmt.Errorf("%q is ambiguous (%s or %s), because %s has the decimal mark %q; use one mark in all rows, or confirm it with --decimal",
+		text, withPoint, withComma, c.origin, c.decimalMark)
 }

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -23,9 +22,6 @@ const maxReportedErrors = 20
 // ErrInvalidFile matches every error caused by a file's contents.
 var ErrInvalidFile = errors.New("invalid warrant file")
 
-// scientificPattern matches a long number that a spreadsheet has abbreviated.
-var scientificPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]\d+$`)
-
 // Options says how to read a file.
 type Options struct {
 	// Encoding applies to a file without a byte-order mark. Empty means UTF-8.
@@ -34,6 +30,8 @@ type Options struct {
 	DecimalMark byte
 	// RoundDown accepts quantities that are not whole milligrams.
 	RoundDown bool
+	// LiteralNumbers accepts warrant numbers that look as if a spreadsheet had formatted them.
+	LiteralNumbers bool
 	// ResolveOwner converts a cell of the owner column.
 	ResolveOwner func(text string) (receipt.PublicKey, error)
 }
@@ -46,13 +44,12 @@ type File struct {
 }
 
 type parser struct {
-	options Options
-	layout  *layout
-	file    File
-	// decimalMarkOrigin says, for error messages, what set options.DecimalMark.
-	decimalMarkOrigin string
-	owners            map[string]receipt.PublicKey
-	rowsByWarrant     map[string]int
+	options       Options
+	layout        *layout
+	file          File
+	convention    numberConvention
+	owners        map[string]receipt.PublicKey
+	rowsByWarrant map[string]int
 }
 
 // Parse validates a whole file. Its error lists the first invalid rows.
@@ -61,13 +58,12 @@ func Parse(input io.Reader, options Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{options: options, decimalMarkOrigin: "--decimal", owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
-	if p.layout, err = findLayout(text); err != nil {
+	p := parser{options: options, owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
+	p.layout, err = findLayout(norm.NFC.String(text))
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
-	if options.DecimalMark == 0 {
-		p.inferDecimalMark()
-	}
+	p.inferNumberConvention()
 	var reported []error
 	errorCount := 0
 	for current, err := range p.layout.iterateRows {
@@ -75,7 +71,8 @@ func Parse(input io.Reader, options Options) (*File, error) {
 			err = p.addRow(current)
 		}
 		if err != nil {
-			if errorCount++; errorCount <= maxReportedErrors {
+			errorCount++
+			if errorCount <= maxReportedErrors {
 				reported = append(reported, fmt.Errorf("  row %d, %w", current.number, err))
 			}
 		}
@@ -92,14 +89,16 @@ func Parse(input io.Reader, options Options) (*File, error) {
 	return &p.file, nil
 }
 
-func (p *parser) inferDecimalMark() {
+func (p *parser) inferNumberConvention() {
+	if p.options.DecimalMark != 0 {
+		p.convention = numberConvention{decimalMark: p.options.DecimalMark, origin: "--decimal", hasGrouping: true}
+		return
+	}
 	for current, err := range p.layout.iterateRows {
-		if err != nil {
-			continue
+		if err == nil {
+			p.convention.observeNumber(current.cells[p.layout.indexes[columnQuantity]], current.number)
 		}
-		text := current.cells[p.layout.indexes[columnQuantity]]
-		if mark := detectDecimalMark(text); mark != 0 {
-			p.options.DecimalMark, p.decimalMarkOrigin = mark, fmt.Sprintf("%q in row %d", text, current.number)
+		if p.convention.hasGrouping {
 			return
 		}
 	}
@@ -108,11 +107,10 @@ func (p *parser) inferDecimalMark() {
 func (p *parser) addRow(current row) (err error) {
 	var warrant message.Warrant
 	for index, cell := range current.cells {
+		if err := checkCell(cell); err != nil {
+			return p.layout.wrapCellError(index, err)
+		}
 		switch {
-		case strings.ContainsRune(cell, utf8.RuneError):
-			return p.layout.wrapCellError(index, errEncoding)
-		case len(cell) > message.MaxAttributeBytes:
-			return p.layout.wrapCellError(index, fmt.Errorf("the cell has %d bytes, limit is %d", len(cell), message.MaxAttributeBytes))
 		case cell == "" || slices.Contains(p.layout.indexes[:], index):
 		case index >= len(p.layout.names) || p.layout.names[index] == "":
 			return p.layout.wrapCellError(index, fmt.Errorf("%q has no header; quote cells that contain %q", cell, p.layout.separator))
@@ -123,8 +121,12 @@ func (p *parser) addRow(current row) (err error) {
 	slices.SortFunc(warrant.Attributes, func(a, b message.Attribute) int { return strings.Compare(a.Name, b.Name) })
 	var values [columnCount]string
 	for column, index := range p.layout.indexes {
-		if values[column] = current.cells[index]; values[column] == "" {
+		values[column] = current.cells[index]
+		if identifier.Clean(values[column]) == "" {
 			return p.layout.wrapCellError(index, errors.New("the cell is empty"))
+		}
+		if column != columnOwner && missingValuePattern.MatchString(values[column]) {
+			return p.layout.wrapCellError(index, fmt.Errorf("%q is a formula or marks a missing value", values[column]))
 		}
 	}
 	wrapError := func(column int, err error) error { return p.layout.wrapCellError(p.layout.indexes[column], err) }
@@ -132,16 +134,19 @@ func (p *parser) addRow(current row) (err error) {
 	if err := p.registerNumber(warrant.Number, current.number); err != nil {
 		return wrapError(columnWarrant, err)
 	}
-	if warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade]); err != nil {
+	warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade])
+	if err != nil {
 		return wrapError(columnCommodity, err)
 	}
-	if warrant.Quantity, err = p.parseQuantity(values[columnQuantity], values[columnUnit]); err != nil {
+	warrant.Quantity, err = p.parseQuantity(values[columnQuantity], values[columnUnit])
+	if err != nil {
 		if _, _, err := receipt.ConvertQuantity("1", values[columnUnit]); err != nil {
 			return wrapError(columnUnit, err)
 		}
 		return wrapError(columnQuantity, err)
 	}
-	if warrant.Owner, err = p.resolveOwner(values[columnOwner]); err != nil {
+	warrant.Owner, err = p.resolveOwner(values[columnOwner])
+	if err != nil {
 		return wrapError(columnOwner, err)
 	}
 	if err := warrant.Validate(); err != nil {
@@ -152,32 +157,34 @@ func (p *parser) addRow(current row) (err error) {
 }
 
 func (p *parser) registerNumber(number string, rowNumber int) error {
-	key := strings.ToUpper(number)
-	switch firstRow, isDuplicate := p.rowsByWarrant[key]; {
-	case scientificPattern.MatchString(number):
-		return fmt.Errorf("%q has lost digits to scientific notation; format the column as text and enter it again", number)
-	case strings.ContainsFunc(number, func(character rune) bool { return !unicode.IsGraphic(character) }):
-		return fmt.Errorf("%q contains an invisible character", number)
+	if err := message.CheckNewWarrantNumber(number); err != nil {
+		return err
+	}
+	if err := checkNumberFormat(number); err != nil && !p.options.LiteralNumbers {
+		return err
+	}
+	normalized := message.NormalizeWarrantNumber(number)
+	switch firstRow, isDuplicate := p.rowsByWarrant[normalized]; {
 	case isDuplicate:
 		return fmt.Errorf("%q is also in row %d", number, firstRow)
+	case strings.ContainsFunc(number, unicode.IsControl):
+		return fmt.Errorf("%q contains a control character", number)
 	}
-	p.rowsByWarrant[key] = rowNumber
+	p.rowsByWarrant[normalized] = rowNumber
 	return nil
 }
 
-// buildKind normalizes case and width, because only receipts of equal kinds merge.
 func buildKind(commodity, grade string) (string, error) {
-	commodity, grade = norm.NFKC.String(commodity), norm.NFKC.String(grade)
+	commodity = receipt.NormalizeKind(commodity)
 	if strings.Contains(commodity, "/") || strings.TrimRight(commodity, ".,;") != commodity {
 		return "", fmt.Errorf("%q contains a slash or ends with punctuation", commodity)
 	}
-	kind := strings.ToLower(commodity) + "/" + strings.ToUpper(grade)
-	kind = strings.Join(strings.Fields(kind), " ")
+	kind := receipt.NormalizeKind(commodity + "/" + grade)
 	return kind, receipt.ValidateKind(kind)
 }
 
 func (p *parser) parseQuantity(text, unit string) (uint64, error) {
-	number, err := parseNumber(text, p.options.DecimalMark, p.decimalMarkOrigin)
+	number, err := p.convention.parseNumber(text)
 	if err != nil {
 		return 0, err
 	}
@@ -195,7 +202,8 @@ func (p *parser) parseQuantity(text, unit string) (uint64, error) {
 func (p *parser) resolveOwner(text string) (owner receipt.PublicKey, err error) {
 	owner, found := p.owners[text]
 	if !found {
-		if owner, err = p.options.ResolveOwner(text); err == nil {
+		owner, err = p.options.ResolveOwner(text)
+		if err == nil {
 			p.owners[text] = owner
 		}
 	}

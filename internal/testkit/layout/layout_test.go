@@ -43,7 +43,7 @@ var (
 		"message api",
 		"receipt",
 		"label internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
-		"internal/common/codec internal/common/hashing",
+		"internal/common/codec internal/common/hashing internal/common/identifier",
 	}
 	// baseLayers may make system calls, but only to allocate memory.
 	baseLayers = []string{"internal/replica/offheap"}

@@ -1,0 +1,62 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// MaxFileBytes limits a file's text, all of which is held in memory.
+const MaxFileBytes = 1 << 30
+
+// workbookSignatures maps the first bytes of a file to its format.
+var workbookSignatures = map[string]string{
+	"PK\x03\x04":       "a workbook (.xlsx, .ods or .numbers) or another ZIP archive",
+	"\xd0\xcf\x11\xe0": "an Excel workbook (.xls, or an encrypted .xlsx)",
+	"<?xml":            "a workbook or another document in XML",
+	"<html":            "a workbook or another document in HTML",
+}
+
+func decodeText(input io.Reader, encodingName string) (string, error) {
+	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+	if err != nil {
+		return "", fmt.Errorf("encoding is %q, expected a name such as utf-8 or windows-1252: %w", encodingName, err)
+	}
+	buffered := bufio.NewReader(input)
+	for signature, format := range workbookSignatures {
+		start, _ := buffered.Peek(len(signature)) // ReadAll reports a read error.
+		if bytes.Equal(start, []byte(signature)) {
+			return "", fmt.Errorf(`%w: it is %s; save the sheet as "CSV UTF-8"`, ErrInvalidFile, format)
+		}
+	}
+	decoded := transform.NewReader(buffered, unicode.BOMOverride(encoding.NewDecoder()))
+	text, err := io.ReadAll(io.LimitReader(decoded, MaxFileBytes+1))
+	if len(text) > MaxFileBytes {
+		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", ErrInvalidFile, MaxFileBytes)
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
+}
+
+// ParseNumberList reads one warrant number per line. It keeps spaces and invisible
+// characters, because a migration needs the exact spelling.
+func ParseNumberList(input io.Reader) (numbers []string, _ error) {
+	text, err := decodeText(input, "")
+	for index, line := range strings.Split(text, "\n") {
+		if len(line) > message.MaxWarrantNumberBytes {
+			return nil, fmt.Errorf("%w: line %d has %d bytes, limit is %d", ErrInvalidFile, index+1, len(line), message.MaxWarrantNumberBytes)
+		}
+		if line != "" {
+			numbers = append(numbers, line)
+		}
+	}
+	return numbers, err
+}

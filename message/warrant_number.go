@@ -1,0 +1,54 @@
+package message
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/identifier"
+)
+
+// MaxMigratedNumbers limits the numbers of one MigrateWarrants request. That many of
+// the longest numbers fit in MaxPayloadSize.
+const MaxMigratedNumbers = 30_000
+
+// NormalizeWarrantNumber returns the form in which warrant numbers are compared. It
+// ignores letter case, character width, the type of a dash, invisible characters,
+// surrounding or repeated spaces, and the leading zeros of a number that has only digits,
+// which spreadsheets drop. Requests and events keep a number as it was written.
+func NormalizeWarrantNumber(number string) string {
+	number = identifier.Fold(number)
+	if strings.HasPrefix(number, "0") && strings.TrimLeft(number, "0123456789") == "" {
+		return cmp.Or(strings.TrimLeft(number, "0"), "0")
+	}
+	return number
+}
+
+// CheckNewWarrantNumber rejects a blank number. Warrant.Validate cannot do so,
+// because logged blocks may have one.
+func CheckNewWarrantNumber(number string) error {
+	if NormalizeWarrantNumber(number) == "" {
+		return fmt.Errorf("warrant number %+.64q has no visible character", number)
+	}
+	return nil
+}
+
+// EncodeWarrantNumbers returns the payload of a MigrateWarrants request.
+func EncodeWarrantNumbers(numbers []string) []byte {
+	payload := codec.AppendCount(nil, len(numbers))
+	for _, number := range numbers {
+		payload = codec.AppendString(payload, number)
+	}
+	return payload
+}
+
+// ParseWarrantNumbers decodes a result of EncodeWarrantNumbers.
+func ParseWarrantNumbers(payload []byte) ([]string, error) {
+	reader := codec.NewReader(payload)
+	numbers := make([]string, reader.ReadCount("warrant number", MaxMigratedNumbers))
+	for index := range numbers {
+		numbers[index] = string(reader.ReadBytes())
+	}
+	return numbers, reader.Finish()
+}
