@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/label"
@@ -99,8 +100,14 @@ func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, mod
 	return c.buildOrder([]receipt.Item{receipt.NewSplit(&state, outputs)}, []receipt.State{state}, state.Controller, mode, options)
 }
 
-// BuildIssue returns the request that issues warrants at ledger. The operator signs it.
+// BuildIssue returns the request that issues warrants at ledger, with their kinds
+// normalized. The operator signs it.
 func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, options Options) *Request {
+	// Numbers stay as written: a ledger with older rules recognizes only the exact spelling.
+	warrants = slices.Clone(warrants)
+	for index := range warrants {
+		warrants[index].Kind = receipt.NormalizeKind(warrants[index].Kind)
+	}
 	return c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
@@ -16,36 +17,50 @@ func (c *Client) GetWarrant(ctx context.Context, state *receipt.State) (message.
 	if len(state.Backing) != 1 {
 		return message.WarrantDetails{}, fmt.Errorf("%w: receipt %v has %d issuers, expected 1", ErrNotFound, state.ID, len(state.Backing))
 	}
-	issued, err := c.findIssuance(ctx, state.Backing[0].Issuer, api.HistoryQuery{ReceiptIDs: []receipt.ID{state.ID}})
+	issued, err := c.findIssuances(ctx, state.Backing[0].Issuer, api.HistoryQuery{ReceiptIDs: []receipt.ID{state.ID}, FirstOnly: true})
 	if err != nil {
 		return message.WarrantDetails{}, err
 	}
-	return issued.Details.Warrants[0], nil
+	return issued[0].Details.Warrants[0], nil
 }
 
-// FindWarrant returns the event that issued a warrant number at issuer. It needs
-// the certificate of that operator or of an auditor.
+// FindWarrant returns the event that issued a warrant number at issuer, in any spelling.
+// Of several, it prefers the exact spelling. It needs the certificate of that operator
+// or of an auditor.
 func (c *Client) FindWarrant(ctx context.Context, issuer label.LedgerID, number string) (Event, error) {
-	return c.findIssuance(ctx, issuer, api.HistoryQuery{Warrant: number})
-}
-
-func (c *Client) findIssuance(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) (Event, error) {
-	height, err := c.getHeight(ctx, issuer)
+	events, err := c.FindWarrantSpellings(ctx, issuer, number)
 	if err != nil {
 		return Event{}, err
 	}
-	query.FirstOnly, query.MinHeight = true, height
+	exactIndex := slices.IndexFunc(events, func(event Event) bool { return event.Details.Warrants[0].Number == number })
+	return events[max(exactIndex, 0)], nil
+}
+
+// FindWarrantSpellings is FindWarrant for all matching events, oldest first. Before
+// rules version 2, a ledger issued each spelling of a number separately.
+func (c *Client) FindWarrantSpellings(ctx context.Context, issuer label.LedgerID, number string) ([]Event, error) {
+	return c.findIssuances(ctx, issuer, api.HistoryQuery{Warrant: number})
+}
+
+// findIssuances returns at least one event, each with one warrant, or an error.
+func (c *Client) findIssuances(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) (events []Event, err error) {
+	query.MinHeight, err = c.getHeight(ctx, issuer)
+	if err != nil {
+		return nil, err
+	}
 	page, err := c.queryHistoryPage(ctx, issuer, query)
 	if err != nil {
-		return Event{}, err
+		return nil, err
 	}
-	switch events, err := appendEvents(nil, issuer, page.events); {
+	events, err = appendEvents(nil, issuer, page.events)
+	events = slices.DeleteFunc(events, func(event Event) bool { return len(event.Details.Warrants) != 1 })
+	switch {
 	case err != nil:
-		return Event{}, err
-	case len(events) > 0 && len(events[0].Details.Warrants) == 1:
-		return events[0], nil
+		return nil, err
+	case len(events) > 0:
+		return events, nil
 	case page.isPruned:
-		return Event{}, fmt.Errorf("%w: the archive of ledger %d has no such issuance", ErrPruned, issuer)
+		return nil, fmt.Errorf("%w: the archive of ledger %d has no such issuance", ErrPruned, issuer)
 	}
-	return Event{}, fmt.Errorf("%w: ledger %d has no such issuance", ErrNotFound, issuer)
+	return nil, fmt.Errorf("%w: ledger %d has no such issuance", ErrNotFound, issuer)
 }

@@ -32,7 +32,7 @@ func IndexKeyOfReceipt(id receipt.ID) uint64 {
 }
 
 // IndexKeyOfWarrant returns the archive index key of the block that issued a
-// warrant number.
+// warrant number. From rules version 2 on, blocks have the key of the normalized number.
 func IndexKeyOfWarrant(number string) uint64 {
 	return IndexKeyOfWarrantHash(HashWarrantNumber(number))
 }

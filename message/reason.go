@@ -32,6 +32,7 @@ const (
 	ReasonInvalidManifest
 	ReasonClockSkew
 	ReasonLabelsTooLarge
+	ReasonWarrantsNotMigrated
 	reasonCount
 )
 
@@ -57,6 +58,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
 	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
 	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all; endorse them or use several orders"},
+	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

@@ -60,11 +60,16 @@ const (
 	RequestUpdateManifest
 	// RequestChangeReplicaKeys has Epoch (the current one plus 1), Keys and OperatorSignature.
 	RequestChangeReplicaKeys
+	// RequestMigrateWarrants has Payload: a result of EncodeWarrantNumbers.
+	RequestMigrateWarrants
+	// RequestAcceptWarrantGaps has GapCount and OperatorSignature.
+	RequestAcceptWarrantGaps
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
+	"MigrateWarrants", "AcceptWarrantGaps",
 }
 
 // String returns the name of k, such as "Issue".
@@ -77,11 +82,13 @@ func (k RequestKind) String() string {
 
 // NeedsOperatorSignature reports whether the ledger's operator signs requests of kind k.
 func (k RequestKind) NeedsOperatorSignature() bool {
-	return k == RequestIssue || k == RequestRedeem || k == RequestEndorse || k == RequestChangeReplicaKeys
+	return k == RequestIssue || k == RequestRedeem || k == RequestEndorse || k == RequestAcceptWarrantGaps || k == RequestChangeReplicaKeys
 }
 
 // HasPayload reports whether requests of kind k have a Payload.
-func (k RequestKind) HasPayload() bool { return k >= RequestEvidence && k <= RequestUpdateManifest }
+func (k RequestKind) HasPayload() bool {
+	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants
+}
 
 // ReplicaKeys holds the public keys of a ledger's replicas, by replica index.
 type ReplicaKeys [4]receipt.PublicKey
@@ -116,6 +123,7 @@ type Request struct {
 	Input             receipt.Input
 	ReceiptIDs        []receipt.ID
 	Payload           []byte
+	GapCount          uint64
 	Epoch             uint32
 	Keys              ReplicaKeys
 	OwnerSignature    receipt.Signature
@@ -210,6 +218,8 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 		for index := range r.ReceiptIDs {
 			buffer = append(buffer, r.ReceiptIDs[index][:]...)
 		}
+	case RequestAcceptWarrantGaps:
+		buffer = binary.AppendUvarint(buffer, r.GapCount)
 	case RequestChangeReplicaKeys:
 		buffer = r.Keys.appendTo(binary.BigEndian.AppendUint32(buffer, r.Epoch))
 	default:
@@ -260,6 +270,8 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 		for index := range r.ReceiptIDs {
 			reader.ReadInto(r.ReceiptIDs[index][:])
 		}
+	case RequestAcceptWarrantGaps:
+		r.GapCount = reader.ReadUvarint()
 	case RequestChangeReplicaKeys:
 		r.Epoch = reader.ReadUint32()
 		r.Keys.decode(reader)

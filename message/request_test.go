@@ -21,7 +21,7 @@ func newRequest(kind message.RequestKind) *message.Request {
 
 func FuzzParseRequest(f *testing.F) {
 	var samples [][]byte
-	for kind := message.RequestOrder; kind <= message.RequestChangeReplicaKeys; kind++ {
+	for kind := message.RequestOrder; kind <= message.RequestAcceptWarrantGaps; kind++ {
 		samples = append(samples, newRequest(kind).AppendTo(nil))
 	}
 	fuzzCanonicalEncoding(f, samples, makeReencoder(message.ParseRequest, (*message.Request).AppendTo))
@@ -44,6 +44,7 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 		"input":     {message.RequestRedeem, func(r *message.Request) { r.Input.Digest[0]++ }},
 		"receipt":   {message.RequestEndorse, func(r *message.Request) { r.ReceiptIDs[0][0]++ }},
 		"payload":   {message.RequestEvidence, func(r *message.Request) { r.Payload[0]++ }},
+		"gap count": {message.RequestAcceptWarrantGaps, func(r *message.Request) { r.GapCount++ }},
 		"epoch":     {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Epoch++ }},
 		"keys":      {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[3][0]++ }},
 	} {

@@ -46,10 +46,10 @@ func (w *Warrant) Details() WarrantDetails {
 	return WarrantDetails{Number: w.Number, Attributes: w.Attributes}
 }
 
-// Digest covers every field of w.
+// Digest covers every field of w, with the number and the kind normalized.
 func (w *Warrant) Digest() receipt.Digest {
-	buffer := codec.AppendString(append(make([]byte, 0, 256), "tessera/warrant-contents"...), w.Number)
-	buffer = append(binary.AppendUvarint(codec.AppendString(buffer, w.Kind), w.Quantity), w.Owner[:]...)
+	buffer := codec.AppendString(append(make([]byte, 0, 256), "tessera/warrant-contents"...), NormalizeWarrantNumber(w.Number))
+	buffer = append(binary.AppendUvarint(codec.AppendString(buffer, receipt.NormalizeKind(w.Kind)), w.Quantity), w.Owner[:]...)
 	for _, attribute := range w.Attributes {
 		buffer = codec.AppendString(codec.AppendString(buffer, attribute.Name), attribute.Value)
 	}

@@ -22,6 +22,7 @@ func init() { registerCommand(newLedgerCommand) }
 func newLedgerCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, or replace a replica's key (operator)"}
 	command.AddCommand(newDescribeLedgerCommand(env), newReplaceKeyCommand(env))
+	command.AddCommand(newMigrateWarrantsCommand(env))
 	return command
 }
 

@@ -106,6 +106,10 @@ func (r *Replica) admitRequest(entry *arrival, request *ledger.PreparedRequest) 
 	needsBlock := false
 	switch err := r.ledger.CheckRequest(request, r.getLedgerTime()); {
 	case err == nil:
+		if code, err := r.checkWarrantAdmission(entry.session, request.Request().Kind); err != nil {
+			r.respondWithError(entry.replyAddress, code, err)
+			return false
+		}
 		needsBlock = true
 	case errors.Is(err, ledger.ErrAlreadyDecided):
 		// The decision of an uncommitted block can still be reverted.

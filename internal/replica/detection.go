@@ -67,7 +67,7 @@ func (r *Replica) startDetection() {
 	r.detection = detection{
 		gossip:   gossip.NewNode(r.config.ID, r.config.Keyring, host, options.Gossip, r.now),
 		resolver: resolver.New(r.config.ID, archive, host, options.Resolver),
-		archive:  archive, faulty: r.ledger.FaultyLedgers(), quotas: deliveryQuotas{},
+		archive:  archive, faulty: r.ledger.FaultyLedgers(), quotas: deliveryQuotas{}, upgrade: rulesUpgrade{startedAt: r.now},
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 	}
 	heights := r.endpoint.ListHeadBlocks()
@@ -161,7 +161,7 @@ func (r *Replica) advanceDetection() receipt.Timestamp {
 	// The gossip timer causes this call often enough.
 	if r.now.Sub(d.submittedAt).Abs() >= resubmitInterval {
 		d.submittedAt = r.now
-		r.maybeAnnounceRulesVersion()
+		r.advanceRulesUpgrade()
 		for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
 			host.SubmitPayload(d.accusations[accused].RequestKind(), d.accusations[accused].AppendTo(nil))
 		}

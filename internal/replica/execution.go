@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -43,6 +46,10 @@ func (r *Replica) executeBlock(block *consensus.Block) proof.Header {
 	if !r.inputs.isFor(block.Payload) {
 		// A payload that does not decode executes as an empty one on every replica.
 		r.inputs, _ = r.decodeInputs(block.Payload, false)
+	}
+	if errors.Is(r.inputs.parseErr, ledger.ErrUnknownRulesVersion) {
+		// CheckBlock refuses such a proposal, so a quorum of other replicas has accepted this one.
+		r.halt(fmt.Errorf("block at height %d: %w", block.Height, r.inputs.parseErr))
 	}
 	header := proof.Header{
 		Network: r.config.Genesis.Network, Ledger: r.config.ID.Ledger, Epoch: r.ledger.KeyEpoch(),

@@ -23,6 +23,8 @@ type blockInputs struct {
 	requests     []ledger.PreparedRequest
 	deliveries   []*proof.Delivery
 	rulesVersion uint8
+	// parseErr is the error of ParsePayload.
+	parseErr error
 	// batches holds every batch of every delivery, in order. It is nil until deferBatches.
 	batches []ledger.PreparedBatch
 	// preparations are the unfinished stateless work on batches, in chunks.
@@ -68,6 +70,7 @@ func (r *Replica) decodeInputs(encoded []byte, verify bool) (*blockInputs, error
 	inputs := &blockInputs{payload: encoded}
 	payload, err := ParsePayload(encoded)
 	if err != nil {
+		inputs.parseErr = err
 		return inputs, err
 	}
 	if inputs.deliveries, err = payload.parseDeliveries(); err != nil {

@@ -52,7 +52,11 @@ func ParsePayload(encoded []byte) (Payload, error) {
 		Deliveries: readList(&reader, "delivery", channel.MaxBlockDeliveries),
 	}
 	if reader.Len() > 0 {
-		if payload.RulesVersion = reader.ReadUint8(); payload.RulesVersion == 0 || payload.RulesVersion > ledger.LatestRulesVersion {
+		payload.RulesVersion = reader.ReadUint8()
+		if err := ledger.CheckRulesVersion(payload.RulesVersion); err != nil {
+			return Payload{}, err
+		}
+		if payload.RulesVersion == 0 {
 			reader.Failf("rules version is %d, expected 1 to %d", payload.RulesVersion, ledger.LatestRulesVersion)
 		}
 	}

@@ -26,8 +26,12 @@ func (r *Replica) handleHistoryQuery(q query) {
 		return
 	}
 	showsOrderIDs := q.client.canSeeLedger(r.config.ID.Ledger)
+	var warrantKeys []uint64
+	if parameters.Warrant != "" {
+		warrantKeys = r.ledger.ListWarrantIndexKeys(parameters.Warrant)
+	}
 	r.answerWithEvents(q, func(result *api.EventsResult) error {
-		return searchHistory(r.store, &parameters, showsOrderIDs, result)
+		return searchHistory(r.store, &parameters, warrantKeys, showsOrderIDs, result)
 	})
 }
 
@@ -45,12 +49,10 @@ func (r *Replica) answerWithEvents(q query, search func(*api.EventsResult) error
 
 // searchHistory omits order IDs unless showsOrderIDs is set, because an ID gives
 // access to the whole outcome, with all other receipts of a basket or an import.
-func searchHistory(store Store, parameters *api.HistoryQuery, showsOrderIDs bool, result *api.EventsResult) error {
+func searchHistory(store Store, parameters *api.HistoryQuery, warrantKeys []uint64, showsOrderIDs bool, result *api.EventsResult) error {
 	firstHeight, _ := store.FirstHeight()
-	var keys, heights []uint64
-	if parameters.Warrant != "" {
-		keys = append(keys, message.IndexKeyOfWarrant(parameters.Warrant))
-	}
+	var heights []uint64
+	keys, warrantNumber := slices.Clone(warrantKeys), message.NormalizeWarrantNumber(parameters.Warrant)
 	isSelected := map[receipt.ID]bool{}
 	for _, id := range parameters.ReceiptIDs {
 		keys, isSelected[id] = append(keys, message.IndexKeyOfReceipt(id)), true
@@ -69,7 +71,7 @@ func searchHistory(store Store, parameters *api.HistoryQuery, showsOrderIDs bool
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return isSelected[view.State.ID] }) ||
 			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return isSelected[input.ID] }) ||
 			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
-			len(part.Warrants) > 0 && part.Warrants[0].Number == parameters.Warrant
+			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.NormalizeWarrantNumber(part.Warrants[0].Number) == warrantNumber
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {

@@ -28,7 +28,7 @@ func (storeWithGap) ReadCommit(height uint64) (certified, events []byte, err err
 
 func TestHistoryStartsAboveAGapInTheArchive(t *testing.T) {
 	var result api.EventsResult
-	err := searchHistory(storeWithGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, true, &result)
+	err := searchHistory(storeWithGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, nil, true, &result)
 	if err != nil || len(result.Events) != 1 || result.Events[0].Height != 9 || !result.Pruned {
 		t.Fatalf("result is %+v with error %v, expected a pruned history of height 9 only", result, err)
 	}
@@ -36,7 +36,7 @@ func TestHistoryStartsAboveAGapInTheArchive(t *testing.T) {
 
 func TestHistoryAboveTheStartOfTheArchiveIsComplete(t *testing.T) {
 	var result api.EventsResult
-	err := searchHistory(storeWithGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 8}, true, &result)
+	err := searchHistory(storeWithGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 8}, nil, true, &result)
 	if err != nil || len(result.Events) != 1 || result.Pruned {
 		t.Fatalf("result is %+v with error %v, expected a complete history with one event", result, err)
 	}
@@ -58,7 +58,7 @@ func (s *storeWithNewGap) FirstHeight() (uint64, int64) {
 
 func TestHistoryFailsIfAGapAppearsDuringTheSearch(t *testing.T) {
 	var result api.EventsResult
-	if searchHistory(&storeWithNewGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, true, &result) == nil {
+	if searchHistory(&storeWithNewGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, nil, true, &result) == nil {
 		t.Fatalf("result has %d events around the gap, expected an error", len(result.Events))
 	}
 }

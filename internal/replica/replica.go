@@ -74,6 +74,8 @@ type Replica struct {
 	snapshots snapshots
 	detection detection
 
+	warrantMigrator warrantMigrator
+
 	// committed is the last committed block's header, or zero at genesis.
 	committed proof.CertifiedHeader
 	// committedAt is the local time of that commit, and ledgerTimer the ledger's next timer after it.

@@ -2,19 +2,54 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestRulesUpgradeWaitsForReplicas(t *testing.T) {
-	const now = receipt.Timestamp(1e15)
-	var upgrade rulesUpgrade
-	upgrade.recordAnnouncement(now, 3, ledger.LatestRulesVersion-1)
-	for index, expected := range [][2]bool{{false, false}, {false, true}, {true, true}} {
-		upgrade.recordAnnouncement(now, uint8(index+1), ledger.LatestRulesVersion)
-		if actual := [2]bool{upgrade.isDue(now), upgrade.isDue(now.Add(upgradeTimeout))}; actual != expected {
-			t.Errorf("with %d upgraded replicas, isDue before and after the timeout is %v, expected %v", index+2, actual, expected)
+	// In a phase, each of its replicas announces the latest version once a second.
+	type phase struct {
+		replicas []uint8
+		duration time.Duration
+		isDue    bool
+	}
+	for name, phases := range map[string][]phase{
+		"two replicas":               {{[]uint8{1}, 2 * upgradeTimeout, false}},
+		"three replicas":             {{[]uint8{1, 2}, upgradeTimeout, false}, {[]uint8{1, 2}, 2 * time.Second, true}},
+		"four replicas":              {{[]uint8{1, 2, 3}, 2 * time.Second, true}},
+		"downgrade before the last":  {{[]uint8{1, 2}, time.Minute, false}, {[]uint8{2, 3}, 3 * time.Second, false}, {[]uint8{2, 3}, time.Minute, false}},
+		"downgrade after the last":   {{[]uint8{1, 2, 3}, 2 * time.Second, true}, {[]uint8{2, 3}, time.Minute, false}},
+		"downgrade ends the quorum":  {{[]uint8{1, 2}, time.Minute, false}, {[]uint8{2}, upgradeTimeout, false}, {[]uint8{1, 2}, time.Minute, false}},
+		"downgrade of every replica": {{[]uint8{1, 2, 3}, 2 * time.Second, true}, {nil, time.Minute, false}},
+	} {
+		var upgrade rulesUpgrade
+		now := receipt.Timestamp(1e15)
+		for phaseIndex, current := range phases {
+			for range current.duration / time.Second {
+				now = now.Add(time.Second)
+				for _, index := range current.replicas {
+					upgrade.recordAnnouncement(now, index, ledger.LatestRulesVersion)
+				}
+			}
+			if actual := upgrade.isDue(now); actual != current.isDue {
+				t.Errorf("%s: isDue after phase %d is %t, expected %t", name, phaseIndex, actual, current.isDue)
+			}
 		}
+	}
+}
+
+func TestAnnouncementOfOlderRulesWithdrawsSupport(t *testing.T) {
+	var upgrade rulesUpgrade
+	now := receipt.Timestamp(1e15)
+	for _, index := range []uint8{1, 2, 3, 1, 2, 3} {
+		now++
+		upgrade.recordAnnouncement(now, index, ledger.LatestRulesVersion)
+	}
+	wasDue := upgrade.isDue(now)
+	upgrade.recordAnnouncement(now, 3, ledger.LatestRulesVersion-1)
+	if !wasDue || upgrade.isDue(now) {
+		t.Errorf("isDue is %t before the downgrade and %t after it, expected true and false", wasDue, upgrade.isDue(now))
 	}
 }

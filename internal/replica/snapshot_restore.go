@@ -75,6 +75,9 @@ func (r *Replica) installSnapshot(snapshot *storagetypes.Snapshot, restorer *tab
 	if err := r.tables.Install(restorer); err != nil {
 		return err
 	}
+	if err := r.ledger.CheckStoredRulesVersion(); err != nil {
+		return fmt.Errorf("snapshot at height %d: %w", snapshot.Entry.Height, err)
+	}
 	r.committed, err = proof.ParseCertifiedHeader(snapshot.Entry.CertifiedHeader)
 	r.snapshots.window, r.snapshots.windowLogBytes = r.computeSnapshotWindow(), r.snapshots.getLogBytes()
 	r.updatePruneLimit()

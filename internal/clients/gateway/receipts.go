@@ -60,14 +60,14 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), warrantSearchTimeout)
 	defer cancel()
-	results, errs := incident.CallLedgers(g.client.Keyring().LedgerCount(), func(issuer label.LedgerID) (client.Event, error) {
-		return g.client.FindWarrant(ctx, issuer, number)
+	results, errs := incident.CallLedgers(g.client.Keyring().LedgerCount(), func(issuer label.LedgerID) ([]client.Event, error) {
+		return g.client.FindWarrantSpellings(ctx, issuer, number)
 	})
 	var events []client.Event
 	failures := []incident.Failure{}
 	for issuer, err := range errs {
 		if err == nil {
-			events = append(events, results[issuer])
+			events = append(events, results[issuer]...)
 		} else if !errors.Is(err, client.ErrNotFound) {
 			failures = append(failures, incident.Failure{Ledger: label.LedgerID(issuer), Error: err.Error()})
 		}

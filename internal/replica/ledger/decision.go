@@ -88,6 +88,9 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 	switch deadline := request.ID.Deadline(); {
 	case hasKey(l.requestDecisions, request.ID[:]):
 		return ErrAlreadyDecided
+	case l.rulesVersion < getRequiredRulesVersion(request.body.Kind):
+		return fmt.Errorf("%w: a %v request needs newer rules than version %d; upgrade all replicas",
+			message.ErrMalformedRequest, request.body.Kind, l.rulesVersion)
 	case deadline < now:
 		return fmt.Errorf("%w: deadline is %v, ledger time is %v", ErrDeadlinePassed, deadline, now)
 	case deadline > now.Add(message.MaxLifetime):

@@ -20,6 +20,10 @@ type IssuerTotal struct {
 
 // handleIssue creates a registered, confirmed receipt for each new warrant number.
 func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
+	if l.GetWarrantMigration().BlocksIssuance() {
+		l.rejectRequest(id, message.ReasonWarrantsNotMigrated)
+		return
+	}
 	l.prefetchIssuedStates(request.issued)
 	for index := range request.issued {
 		if l.hasAnyRecord(request.issued[index].state.ID) {
@@ -34,16 +38,17 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 	l.views = l.views[:0]
 	for index := range request.issued {
 		issued, warrant := &request.issued[index], &request.Warrants[index]
-		if hasKey(l.warrants, issued.warrantHash[:warrantKeySize]) {
+		if l.isWarrantIssued(&issued.warrant) {
 			event.AlreadyIssued = append(event.AlreadyIssued, index)
 			continue
 		}
-		l.warrants.Put(issued.warrantHash[:warrantKeySize], nil)
+		numbers, numberHash := l.selectWarrantRecord(&issued.warrant)
+		numbers.Put(numberHash[:warrantKeySize], nil)
 		l.registry.Put(issued.digest[:], nil)
 		created.setState(issued.state)
 		l.storeRecord(&created)
 		l.appendView(&created)
-		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(issued.warrantHash))
+		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(*numberHash))
 		event.Warrants = append(event.Warrants, warrant.Details())
 		total, found := totals[warrant.Kind]
 		if !found {

@@ -145,6 +145,10 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.handleOrder(prepared)
 	case message.RequestIssue:
 		l.handleIssue(id, request)
+	case message.RequestMigrateWarrants:
+		l.handleMigrateWarrants(id, request.numbers)
+	case message.RequestAcceptWarrantGaps:
+		l.handleAcceptWarrantGaps(id, request.GapCount)
 	case message.RequestRedeem:
 		l.handleRedeem(id, &request.Input)
 	case message.RequestEndorse:

@@ -179,7 +179,8 @@ func (l *Ledger) prefetchIssuedStates(states []issuedState) {
 	for index := range states {
 		l.prefetchArrival(&states[index].state.ID)
 		l.registry.PrefetchAbsent(states[index].digest[:])
-		l.warrants.PrefetchAbsent(states[index].warrantHash[:warrantKeySize])
+		numbers, numberHash := l.selectWarrantRecord(&states[index].warrant)
+		numbers.PrefetchAbsent(numberHash[:warrantKeySize])
 	}
 	l.store.FinishPrefetches()
 }

@@ -19,6 +19,9 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 			return fmt.Errorf("authority_key is %v, expected %v", body.manifest.AuthorityKey, p.genesis.AuthorityKey)
 		}
 		return body.manifest.Verify(p.verifier)
+	case message.RequestMigrateWarrants:
+		body.numbers, err = message.ParseWarrantNumbers(body.Payload)
+		return err
 	case message.RequestRelay:
 		var signatures signatureBatch
 		err = p.openRelay(body.Payload, verify, func(author label.LedgerID, encoded []byte) {

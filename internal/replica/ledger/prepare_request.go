@@ -41,14 +41,16 @@ type PreparedRequest struct {
 type requestBody struct {
 	message.Request
 	issued   []issuedState
+	numbers  []string // of migrated warrants
 	accused  label.LedgerID
 	relayed  []*preparedMessage
 	manifest *proof.Manifest
 }
 
 type issuedState struct {
-	state               *receipt.State
-	digest, warrantHash receipt.Digest
+	state   *receipt.State
+	digest  receipt.Digest
+	warrant warrantHashes
 }
 
 var orderBody = &requestBody{Request: message.Request{Kind: message.RequestOrder}}
@@ -126,7 +128,7 @@ func (b *requestBody) prepareIssue(id receipt.OrderID) {
 	states := b.ComputeIssuedStates(id)
 	b.issued = make([]issuedState, len(states))
 	for index := range states {
-		b.issued[index] = issuedState{&states[index], states[index].Digest(), message.HashWarrantNumber(b.Warrants[index].Number)}
+		b.issued[index] = issuedState{&states[index], states[index].Digest(), hashWarrantNumber(b.Warrants[index].Number)}
 	}
 }
 

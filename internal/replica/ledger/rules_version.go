@@ -1,5 +1,12 @@
 package ledger
 
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/message"
+)
+
 // The versions of the execution rules. A ledger starts at version 0, and a block
 // raises it with BlockContext.RulesVersion, so that logged blocks keep their results.
 const (
@@ -10,6 +17,30 @@ const (
 	// LatestRulesVersion is the highest version that this package can execute.
 	LatestRulesVersion = rulesVersion2
 )
+
+// ErrUnknownRulesVersion matches the error for a block or snapshot of a later release.
+var ErrUnknownRulesVersion = errors.New("unknown rules version")
+
+// CheckRulesVersion returns an error unless this package can execute version.
+func CheckRulesVersion(version uint8) error {
+	if version > LatestRulesVersion {
+		return fmt.Errorf("%w: version is %d, this binary supports up to %d; upgrade the binary", ErrUnknownRulesVersion, version, LatestRulesVersion)
+	}
+	return nil
+}
+
+// CheckStoredRulesVersion is CheckRulesVersion for the tables. It decodes no other
+// record, because later rules may have changed their formats.
+func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.loadRulesVersion()) }
+
+// getRequiredRulesVersion returns the first version that executes requests of kind.
+// Earlier versions drop them, as a binary that cannot decode them does.
+func getRequiredRulesVersion(kind message.RequestKind) uint8 {
+	if kind == message.RequestMigrateWarrants || kind == message.RequestAcceptWarrantGaps {
+		return rulesVersion2
+	}
+	return 0
+}
 
 // RulesVersion returns the version of the rules in effect.
 func (l *Ledger) RulesVersion() uint8 {

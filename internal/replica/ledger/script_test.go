@@ -60,6 +60,8 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"declare-faulty":    (*script).declareFaulty,
 	"admit-ledger":      (*script).admitLedger,
 	"update-manifest":   (*script).updateManifest,
+	"migrate-warrants":  (*script).migrateWarrants,
+	"accept-gaps":       (*script).acceptWarrantGaps,
 	"change-keys":       (*script).changeKeys,
 	"define-state":      (*script).defineState,
 	"create-order":      (*script).createOrder,

@@ -22,8 +22,6 @@ const (
 	digestSize  = len(receipt.Digest{})
 	orderIDSize = len(receipt.OrderID{})
 	timeSize    = 8
-	// warrantKeySize truncates the hash of a warrant number. Only the operator chooses numbers.
-	warrantKeySize = 16
 )
 
 // Keys of the settings table.
@@ -55,11 +53,12 @@ type tables struct {
 	blockedOrders  multimap     // open order ID -> waiting orders that need one of its receipt IDs
 
 	registry     *table.Table // unconsumed digest; the digest itself commits to its holder
-	warrants     *table.Table // hash of an issued warrant number
 	totals       *table.Table // hash of a kind -> IssuerTotal
 	parkedSteps  *table.Table // StepKey -> registryStep
 	stepWaiters  multimap     // missing digest -> keys of the parked steps; flagged if pending
 	relayedSteps *table.Table // StepKey of a step applied by relay
+
+	warrants warrantTables
 
 	faults            *table.Table // faulty ledger -> Fault
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
@@ -94,7 +93,7 @@ func declareTables(config *Config, store *table.Store) tables {
 		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
 
 		registry:     store.NewTable("registry", digestSize, 0),
-		warrants:     store.NewTable("warrants", warrantKeySize, 0),
+		warrants:     declareWarrantTables(store),
 		totals:       store.NewBlobTable("totals", digestSize),
 		parkedSteps:  store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
 		stepWaiters:  declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),

@@ -165,11 +165,16 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 		reader.Failf("format version is %d, expected %d", version, snapshotFormatVersion)
 	}
 	r.expectedSpilledCounts = make([]uint64, len(r.tables))
-	for range reader.ReadCount("table", len(r.tables)) {
+	// A count above len(r.tables) ends at an unknown or repeated declaration.
+	for range reader.ReadUvarint() {
 		declaration := reader.ReadBytes()
 		id := slices.IndexFunc(r.schemas, func(s schema) bool { return bytes.Equal(declaration, s.appendDeclaration(nil)) })
-		if id < 0 || slices.Contains(r.tableIDs, id) {
-			reader.Failf("table declaration %.80q is unknown or repeated", declaration)
+		if id < 0 {
+			reader.Failf("table declaration %.80q is unknown, so a later release wrote it; upgrade the binary", declaration)
+			return
+		}
+		if slices.Contains(r.tableIDs, id) {
+			reader.Failf("table declaration %.80q is repeated", declaration)
 			return
 		}
 		r.tableIDs = append(r.tableIDs, id)
