@@ -37,8 +37,6 @@ type Store interface {
 	CommittedHeight() uint64
 	// SyncIdle makes the last appends and the synced offset durable.
 	SyncIdle() error
-	// DiscardFrom drops the blocks from height on and marks the disk as damaged.
-	DiscardFrom(height uint64) error
 	// FindHeights returns the blocks that may have been committed with indexKey.
 	FindHeights(indexKey uint64) ([]uint64, error)
 	// FindHeightsSince is FindHeights without the blocks before minTime.

@@ -38,25 +38,21 @@ type replayedBlock struct {
 	readErr   error
 }
 
-// replayLog executes the committed blocks that follow the loaded snapshot. It
-// discards the log from an unreadable block on, so that peers repair it.
+// replayLog executes the logged blocks that follow the committed one, and returns
+// the error of the first that is unreadable.
 func (r *Replica) replayLog() error {
 	firstHeight := r.committed.Header.Height + 1
 	var readErr error
 	runPipeline(r.host, int(r.store.CommittedHeight()+1-firstHeight),
 		func(index int) *replayedBlock { return r.prepareReplay(firstHeight + uint64(index)) },
 		func(replayed *replayedBlock) bool {
-			if readErr = replayed.readErr; readErr == nil {
-				r.replayBlock(replayed)
+			readErr = replayed.readErr
+			if readErr == nil {
+				r.replayBlock(replayed, func(*executedBlock) {})
 			}
 			return cmp.Or(readErr, r.err) == nil
 		})
-	if readErr != nil {
-		height := r.committed.Header.Height + 1
-		r.logger.Error("the log is unreadable; recovering from peers", "height", height, "error", readErr)
-		return r.store.DiscardFrom(height)
-	}
-	return r.err
+	return cmp.Or(r.err, readErr)
 }
 
 // prepareReplay is safe on any thread.
@@ -86,13 +82,15 @@ func (a application) DecodeAhead(blocks []*consensus.Block, commitNext func() bo
 		})
 }
 
-func (r *Replica) replayBlock(replayed *replayedBlock) {
+// replayBlock executes and commits a certified block. It calls beforeCommit if the result matches the certificate.
+func (r *Replica) replayBlock(replayed *replayedBlock, beforeCommit func(*executedBlock)) {
 	r.inputs = replayed.inputs
 	if header := r.executeBlock(replayed.block); header != replayed.certified.Header {
 		r.halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, replayed.block.Height))
 		return
 	}
 	r.executed.events.setCertifiedHeader(&replayed.certified)
+	beforeCommit(r.executed)
 	r.commitBlock(replayed.block)
 	replayed.inputs.release()
 }

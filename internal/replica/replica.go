@@ -73,6 +73,8 @@ type Replica struct {
 	core      *consensus.Core
 	snapshots snapshots
 	detection detection
+	// repair is nil unless the replay waits for blocks from peers.
+	repair *logRepair
 
 	warrantMigrator warrantMigrator
 
@@ -133,17 +135,18 @@ func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica
 	return r, nil
 }
 
-func (r *Replica) start() (err error) {
+func (r *Replica) start() error {
 	if err := r.loadSnapshot(); err != nil {
 		return err
 	}
 	r.adoptState()
-	if err := r.replayLog(); err != nil {
-		return err
-	}
+	return r.startFromLog()
+}
+
+func (r *Replica) startConsensus(log Store) (err error) {
 	r.core, err = consensus.New(consensus.Config{
 		ID: r.config.ID, Keyring: r.config.Keyring, Signer: r.config.Signer, Seed: r.config.Seed,
-		FramePrefix: FrameConsensus, Committed: r.committed, Log: r.store,
+		FramePrefix: FrameConsensus, Committed: r.committed, Log: log,
 		Network: application{r}, Application: application{r}, Options: r.config.Options.Consensus,
 	}, r.now)
 	if err == nil {
@@ -178,6 +181,7 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 		return
 	}
 	switch kind, body := frame[0], frame[1:]; {
+	case r.repair != nil && kind != FrameSnapshot:
 	case kind == FrameDelivery && !r.admitDelivery(from, len(body)):
 	case kind == FrameDelivery:
 		if err := r.endpoint.HandleDelivery(now, from, body); err != nil {
@@ -209,6 +213,10 @@ func (r *Replica) HandlePeerDisconnect(peer proof.ReplicaID) {
 func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err error) {
 	if r.now = now; r.err != nil {
 		return receipt.Never, r.err
+	}
+	if r.repair != nil {
+		next = r.advanceRepair()
+		return next, r.err
 	}
 	r.core.SuspendPrepares(r.checkDetectionReady())
 	if r.halt(r.core.Tick(now)); r.err != nil {

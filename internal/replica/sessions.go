@@ -122,6 +122,9 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client Client, bat
 	if s == nil {
 		s = r.sessions.openSession(client)
 	}
+	if r.repair != nil {
+		r.refuseOutcomeRequests(s, batch)
+	}
 	for _, submit := range batch.Submits {
 		r.handleSubmit(replyAddress{s, submit.Tag}, submit.Request)
 	}

@@ -74,7 +74,7 @@ func (h transferHost) VerifyCertificates(entries []storagetypes.Entry) error {
 		if err != nil {
 			return err
 		}
-		if certified.Header.Ledger != h.config.ID.Ledger || certified.Header.InputsDigest != block.Hash() {
+		if certified.Header.Ledger != h.config.ID.Ledger || certified.Header.Height != entry.Height || certified.Header.InputsDigest != block.Hash() {
 			return fmt.Errorf("%w: it is not for the block at height %d", proof.ErrInvalidCertificate, entry.Height)
 		}
 		if items, err = h.config.Keyring.AppendCertificateItems(items, &certified); err != nil {

@@ -52,7 +52,7 @@ func (r *Replica) Status() Status {
 		StateBytes: r.tables.SizeBytes(),
 		Counters:   r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
-	if err := cmp.Or(r.err, r.core.CheckReady(), r.checkDetectionReady()); err != nil {
+	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 		if height, storedChunks, totalChunks := r.snapshots.syncer.Progress(); height > 0 {
 			status.Cause += fmt.Sprintf("; has %d of %d chunks of the snapshot at height %d", storedChunks, totalChunks, height)

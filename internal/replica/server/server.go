@@ -118,8 +118,11 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		return err
 	}
 	disk := &syncMonitor{FS: dependencies.FS}
+	logger := dependencies.Logger.With("replica", self.ID.String())
+	storageOptions := config.StorageOptions(genesis)
+	storageOptions.Logger = logger
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(disk, config.StorageOptions(genesis))
+	store, err := storage.Open(disk, storageOptions)
 	if err != nil {
 		return err
 	}
@@ -130,7 +133,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, store: store, logger: dependencies.Logger.With("replica", self.ID.String()), loop: newEventLoop(dependencies.Clock)}
+	s := &server{identity: self, store: store, logger: logger, loop: newEventLoop(dependencies.Clock)}
 	s.threads, s.adaptsThreads = newThreadGovernor(), config.SharedMachine
 	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}

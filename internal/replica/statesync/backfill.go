@@ -14,6 +14,11 @@ const (
 	backfillSegmentEntries = 32 << 10
 )
 
+// IsSegmentFull reports whether fetched entries must be stored before more are added.
+func IsSegmentFull(entryCount, sizeBytes int) bool {
+	return entryCount >= backfillSegmentEntries || sizeBytes >= backfillSegmentBytes
+}
+
 // backfill fills the highest gap of the archive from its end, in rounds. One peer
 // sends entries and the others their digests, because no certificate covers an
 // entry's index keys.
@@ -90,8 +95,7 @@ func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
 		return receipt.Never
 	}
 	height := lastHeight - uint64(len(b.verified))
-	if height < firstHeight || b.verifiedBytes >= backfillSegmentBytes || len(b.verified) >= backfillSegmentEntries ||
-		(len(b.verified) > 0 && b.hasTriedAllPeers()) {
+	if height < firstHeight || IsSegmentFull(len(b.verified), b.verifiedBytes) || (len(b.verified) > 0 && b.hasTriedAllPeers()) {
 		b.storeEntries()
 		return receipt.Never
 	}

@@ -1,6 +1,7 @@
 // Package statesync copies snapshots and archive entries between the replicas of
 // one ledger. It accepts data only if f+1 peers vouch for its digest, so at
-// least one honest replica does. It has no I/O, clock or goroutine.
+// least one honest replica does, or if it is a certified block for the replica to
+// execute. It has no I/O, clock or goroutine.
 package statesync
 
 import (
@@ -17,6 +18,8 @@ const (
 	// A request is repeated after a timeout that doubles between these bounds.
 	minRequestTimeout = second
 	maxRequestTimeout = 16 * second
+	// maxRepairTimeout is lower, because a whole ledger may wait for a repair.
+	maxRepairTimeout = 2 * second
 
 	// attestationQuorum is the number of peers that must agree on a digest.
 	attestationQuorum = proof.MaxFaultyReplicas + 1
@@ -62,6 +65,7 @@ type Syncer struct {
 	sessions [proof.ReplicaCount]session
 	fetcher  fetcher
 	backfill backfill
+	repair   entryRepair
 }
 
 // New returns the Syncer of the replica at ownIndex.
@@ -88,6 +92,7 @@ func (s *Syncer) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte
 		s.fetcher.handleChunk(now, from, message)
 	case KindEntries, KindDigests:
 		s.backfill.handleResponse(from, message)
+		s.handleRepairResponse(from, message)
 	default:
 		s.handleRequest(now, from, message)
 	}

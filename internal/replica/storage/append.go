@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,8 +24,8 @@ func (s *Store) AppendState(state []byte) {
 	s.appendToActive(r)
 }
 
-// AppendBlock stores a block and its lock, which may be empty, at an uncommitted
-// height. It replaces an earlier block at that height.
+// AppendBlock stores a block and its lock, which may be empty, at the height after
+// CommittedHeight. It replaces an earlier block at that height.
 func (s *Store) AppendBlock(height uint64, block, lock []byte) {
 	if height < s.active.endHeight() {
 		_ = s.recordError(fmt.Errorf("%w: block height is %d, expected at least %d", ErrSequence, height, s.active.endHeight()))
@@ -47,10 +46,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 		_ = s.recordError(fmt.Errorf("%w: commit height is %d (block appended: %t), expected %d",
 			ErrSequence, height, hasBlock, s.active.endHeight()))
 	}
-	s.fingerprints = s.fingerprints[:0]
-	for _, key := range indexKeys {
-		s.fingerprints = binary.BigEndian.AppendUint32(s.fingerprints, computeFingerprint(key))
-	}
+	s.fingerprints = storagetypes.AppendFingerprints(s.fingerprints[:0], indexKeys)
 	r := record{kind: recordCommit, height: height, time: time, fields: [3][]byte{certifiedHeader, events, s.fingerprints}}
 	if s.prepareAppend(r) != nil {
 		return
@@ -112,6 +108,10 @@ func (s *Store) Sync() error {
 }
 
 func (s *Store) syncActive() error {
+	// Each sync repeats the state, so that damage to earlier records cannot lose it.
+	s.mutex.Lock()
+	s.appendToActive(record{kind: recordState, fields: [3][]byte{s.state}})
+	s.mutex.Unlock()
 	if err := s.flushActive(); err != nil {
 		return err
 	}

@@ -35,15 +35,25 @@ func createAppender(directory FS, name string) (*appender, error) {
 	return &appender{file: file}, err
 }
 
-// resumeAppender truncates file to size and continues after it.
-func resumeAppender(file File, size int64) (*appender, error) {
-	a := &appender{file: file, bufferOffset: size - size%pageBytes, writtenBytes: size}
-	lastPage, err := readRange(file, a.bufferOffset, int(size%pageBytes))
-	if err != nil {
+// resumeAppender truncates file to size and continues after it. It writes the bytes
+// from syncedBytes on again: after a failed sync, Linux keeps pages that never
+// reached the disk readable but marks them clean, so a later sync would skip them.
+func resumeAppender(file File, syncedBytes, size int64) (*appender, error) {
+	a := &appender{file: file, bufferOffset: syncedBytes - syncedBytes%pageBytes, writtenBytes: syncedBytes}
+	if err := file.Truncate(size); err != nil {
 		return a, err
 	}
-	a.appendBytes(lastPage)
-	return a, file.Truncate(size)
+	for offset := a.bufferOffset; offset < size; offset += flushThresholdBytes {
+		data, err := readRange(file, offset, int(min(size-offset, flushThresholdBytes)))
+		if err != nil {
+			return a, err
+		}
+		a.appendBytes(data)
+		if err := a.flushBuffer(); err != nil {
+			return a, err
+		}
+	}
+	return a, nil
 }
 
 func (a *appender) size() int64 { return a.bufferOffset + int64(len(a.buffer)) }

@@ -19,10 +19,14 @@ func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
 		return storagetypes.Entry{}, err
 	}
 	commit, err := s.readRecord(height, recordCommit)
+	return buildEntry(block, commit), err
+}
+
+func buildEntry(block []byte, commit record) storagetypes.Entry {
 	return storagetypes.Entry{
-		Height: height, Time: commit.time, Block: block,
+		Height: commit.height, Time: commit.time, Block: block,
 		CertifiedHeader: commit.fields[0], Events: commit.fields[1], Fingerprints: commit.fields[2],
-	}, err
+	}
 }
 
 func appendEntries(target *segment, output *appender, entries []storagetypes.Entry) {
@@ -54,19 +58,20 @@ func (s *Store) FillGap(entries []storagetypes.Entry) error {
 	if err := s.checkGapEntries(entries); err != nil {
 		return err
 	}
+	created, err := s.writeClosedSegment(entries)
+	if err == nil {
+		s.replaceClosedSegment(nil, created)
+	}
+	return err
+}
+
+func (s *Store) writeClosedSegment(entries []storagetypes.Entry) (*segment, error) {
 	created, output, err := createSegment(s.directory, entries[0].Height, s.options.Identity)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	appendEntries(created, output, entries)
-	if err := errors.Join(publishSegment(s.directory, created, output), output.file.Close()); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.mayHaveTask = true
-	s.closedSegments = slices.Insert(s.closedSegments, s.searchClosedSegments(created.firstHeight), created)
-	return nil
+	return created, errors.Join(publishSegment(s.directory, created, output), output.file.Close())
 }
 
 func (s *Store) checkGapEntries(entries []storagetypes.Entry) error {

@@ -59,50 +59,24 @@ func removeContentFiles(directory FS) error {
 	return errors.Join(err, removeFiles(directory, selectContentFiles(names)...), directory.SyncDirectory())
 }
 
-// copyDirectory copies the latest snapshot and the log. It opens the snapshot
-// first and copies the newest segments first, so that a running replica can only
-// prune history that a restart from the copy does not need.
+// copyDirectory copies the latest snapshot and the log. It copies the newest segments
+// first, so that pruning by a running replica shortens the history but leaves no gap.
 func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
-	names, err := source.List()
+	pinned, err := pinDirectory(source)
 	if err != nil {
 		return err
 	}
-	heights := parseFileHeights(names, snapshotSuffix)
-	if len(heights) == 0 {
-		return copySegments(source, target, names, reportBytes)
-	}
-	name := formatFileName(slices.Max(heights), snapshotSuffix)
-	snapshot, err := source.Open(name, ModeDirect)
-	if err != nil {
-		return err
-	}
-	if err = copySegments(source, target, names, reportBytes); err == nil {
-		err = copyFile(snapshot, target, name, reportBytes)
-	}
-	return errors.Join(err, snapshot.Close())
-}
-
-func copySegments(source, target FS, names []string, reportBytes func(int)) error {
-	heights := parseFileHeights(names, segmentSuffix)
-	if len(heights) == 0 {
-		return fmt.Errorf("the source directory has no log segment: %w", fs.ErrNotExist)
-	}
-	for _, height := range slices.Backward(heights) {
-		for _, suffix := range []string{segmentSuffix, indexSuffix} {
-			name := formatFileName(height, suffix)
-			if _, listed := slices.BinarySearch(names, name); !listed {
-				continue // A later index may describe more than was copied.
-			}
-			file, err := source.Open(name, ModeDirect)
-			if errors.Is(err, fs.ErrNotExist) {
-				continue
-			}
-			if err == nil {
-				err = errors.Join(copyFile(file, target, name, reportBytes), file.Close())
-			}
-			if err != nil {
-				return err
-			}
+	defer func() { err = errors.Join(err, pinned.closeFiles()) }()
+	for _, name := range pinned.names {
+		file, err := pinned.takeFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = errors.Join(copyFile(file, target, name, reportBytes), file.Close())
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

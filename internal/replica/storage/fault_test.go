@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,26 +135,46 @@ func requireRecovering(t *testing.T, directory *memfs.FS) {
 	}
 }
 
+// testCorruptSyncedLog requires that no flipped bit goes unreported, and that the
+// Store then has either no state or exactly the last state and lock.
 func testCorruptSyncedLog(t *testing.T) {
-	original := memfs.New(1)
-	store := createStore(t, original, storage.Options{})
-	commitThrough(t, store, 5)
-	requireNoError(t, commitHeight(store, 6))
-	name := listFiles(t, original, ".log")[0]
+	original, peer, name := createLockedHistory(t, 5)
 	findEnd := func(field []byte) int { return bytes.Index(original.ReadFile(name), field) + len(field) }
-	syncedBytes := findEnd(makeField("lock", 6))
+	syncedBytes := bytes.LastIndex(original.ReadFile(name), makeField("state", 6)) + len(makeField("state", 6))
 	for offset := range syncedBytes {
-		if offset > 150 && offset < syncedBytes-450 && offset%61 != 0 {
+		if offset > 150 && offset < syncedBytes-550 && offset%61 != 0 {
 			continue
 		}
 		directory := original.Clone()
 		directory.FlipBit(name, offset)
 		// Markers alone must expose damage that precedes the last sync.
 		if offset < findEnd(makeField("events", 5)) {
-			requireNoError(t, directory.Remove("SYNCED"))
+			writeStalePosition(t, directory)
 		}
-		requireRecovering(t, directory)
+		var output strings.Builder
+		store := openStore(t, directory, storage.Options{Logger: slog.New(slog.NewTextHandler(&output, nil))})
+		if !strings.Contains(output.String(), "level=ERROR") {
+			t.Fatalf("offset %d: the log output is %q, expected an error", offset, output.String())
+		}
+		if store.State() == nil || offset >= findEnd(makeField("header", 5)) {
+			directory.Kill()
+			requireRecovering(t, directory)
+			continue
+		}
+		requireLock(t, store, 6)
+		fillGaps(t, store, peer)
+		requireHeights(t, store, 1, 5)
 	}
+}
+
+// writeStalePosition gives directory a valid position that proves nothing about its log.
+func writeStalePosition(t *testing.T, directory *memfs.FS) {
+	other := memfs.New(1)
+	requireNoError(t, createStore(t, other, storage.Options{}).Close())
+	file, err := directory.Open("SYNCED", storage.ModeWrite)
+	requireNoError(t, err)
+	_, err = file.WriteAt(other.ReadFile("SYNCED"), 0)
+	requireNoError(t, errors.Join(err, file.Close()))
 }
 
 func createHistory(t *testing.T, lastHeight uint64) (*memfs.FS, *storage.Store) {
@@ -168,23 +189,6 @@ func TestLostLastSegmentIsDamage(t *testing.T) {
 	names := listFiles(t, directory, ".log")
 	requireNoError(t, directory.Remove(names[len(names)-1]))
 	requireRecovering(t, directory.Clone())
-}
-
-func TestDiscardNeverExposesOlderState(t *testing.T) {
-	original, _ := createHistory(t, 30)
-	for operationCount, err := 0, memfs.ErrInjected; err != nil; operationCount++ {
-		directory := original.Clone()
-		store := openStore(t, directory, smallSegments)
-		directory.FailAfter(operationCount)
-		err = store.DiscardFrom(10)
-		directory.Crash()
-		store = openStore(t, directory, smallSegments)
-		if height := store.CommittedHeight(); height < 9 || (err == nil && height != 9) || (store.State() != nil && height != 30) {
-			t.Fatalf("after %d operations: height %d with state %q", operationCount, height, store.State())
-		}
-		commitThrough(t, store, 40)
-		requireHeights(t, store, 1, 40)
-	}
 }
 
 // The damaged segment is older than those that Open verifies.
@@ -224,13 +228,12 @@ func TestDamageIsFoundWithoutARead(t *testing.T) {
 	names := listFiles(t, original, ".log")
 	for index, name := range names {
 		directory := original.Clone()
-		directory.FlipBit(name, 80)
-		if index >= len(names)-5 {
-			requireRecovering(t, directory)
-			continue
-		}
+		directory.FlipBit(name, bytes.Index(directory.ReadFile(name), []byte("lock 0")))
 		store := openStore(t, directory, smallSegments)
-		commitThrough(t, store, 500)
+		// Open finds the damage in the last five segments, and a scrub in the others.
+		if index < len(names)-5 {
+			commitThrough(t, store, 500)
+		}
 		if _, _, found := store.FindGap(); !found || store.State() == nil {
 			t.Fatalf("damage in %s: gap found is %t and state is %q", name, found, store.State())
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,6 +64,11 @@ func parseFileHeights(names []string, suffix string) []uint64 {
 		}
 	}
 	return heights
+}
+
+// findSnapshotHeight returns the height of the latest snapshot in names, or 0.
+func findSnapshotHeight(names []string) uint64 {
+	return slices.Max(append(parseFileHeights(names, snapshotSuffix), 0))
 }
 
 // appendChecksum appends the checksum of buffer[start:].

@@ -18,9 +18,6 @@ const (
 	postingPageBytes = postingsPerPage*postingBytes + checksumBytes
 )
 
-// computeFingerprint reduces an index key to the 32 bits that are stored.
-func computeFingerprint(key uint64) uint32 { return uint32(key * 0x9e3779b97f4a7c15 >> 32) }
-
 // memoryIndex indexes a segment that has no index file yet. It only grows, so a
 // copy of the struct is a consistent view. Lookups scan it, which keeps hashing
 // and sorting off the commit path.

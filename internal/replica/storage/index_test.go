@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // makeFingerprints returns the encoded fingerprints of each commit. Many occur twice.
@@ -13,7 +15,7 @@ func makeFingerprints(commitCount, keysPerCommit int) [][]byte {
 	for position := range commits {
 		for range keysPerCommit {
 			key := random.Uint64N(uint64(commitCount * keysPerCommit))
-			commits[position] = binary.BigEndian.AppendUint32(commits[position], computeFingerprint(key))
+			commits[position] = binary.BigEndian.AppendUint32(commits[position], storagetypes.ComputeFingerprint(key))
 		}
 	}
 	return commits

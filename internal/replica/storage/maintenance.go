@@ -1,11 +1,5 @@
 package storage
 
-import (
-	"errors"
-	"io/fs"
-	"slices"
-)
-
 // maxPinnedBytes is how far SetPruneLimit and SetLeasedHeight can take the log
 // beyond twice the retention size. Without a bound, a liar could fill the disk
 // with one receipt that is never confirmed, or one lease that never ends.
@@ -81,7 +75,7 @@ func (s *Store) selectStep() func() error {
 	}
 	for _, closed := range s.closedSegments {
 		if closed.needsRescan {
-			return func() error { return s.rescanSegment(closed) }
+			return func() error { return s.repairSegment(closed, closed.endHeight()) }
 		}
 		if closed.memoryIndex != nil {
 			view := newSegmentView(closed)
@@ -105,9 +99,7 @@ func (s *Store) isPrunable(oldest *segment) bool {
 func (s *Store) removeClosedSegment(removed *segment) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	s.mutex.Lock()
-	s.closedSegments = slices.DeleteFunc(s.closedSegments, func(closed *segment) bool { return closed == removed })
-	s.mutex.Unlock()
+	s.replaceClosedSegment(removed)
 	return s.removeSegmentFiles(removed)
 }
 
@@ -123,23 +115,5 @@ func (s *Store) writeIndexFile(view segmentView) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	view.original.memoryIndex, view.original.fileIndex = nil, indexed.fileIndex
-	return nil
-}
-
-// rescanSegment reduces a segment to its valid prefix and drops its index. The
-// heights that it loses become a gap, which FindGap reports.
-func (s *Store) rescanSegment(damaged *segment) error {
-	scan, err := scanSegmentFile(s.directory, damaged.firstHeight)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && scan.segment.commitCount == 0) {
-		return s.removeClosedSegment(damaged)
-	}
-	if err != nil {
-		return err
-	}
-	s.readCache.Store(nil)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	damaged.commitCount, damaged.salt = min(damaged.commitCount, scan.segment.commitCount), scan.segment.salt
-	damaged.memoryIndex, damaged.fileIndex, damaged.needsRescan = scan.segment.memoryIndex, nil, false
 	return nil
 }

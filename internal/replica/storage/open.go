@@ -13,9 +13,9 @@ import (
 const recoveryFileName = "RECOVER"
 
 // Open locks and opens a directory, and syncs what it finds there. It truncates
-// a torn tail. If synced data of the last segment is damaged, it keeps the
-// commits before the damage and discards the state; see State and Damage.
-// An empty or missing directory opens without state.
+// a torn tail. Damaged blocks become gaps in the archive. If the last state or an
+// uncommitted block may be among the damage, it discards the state; see State and
+// Damage. An empty or missing directory opens without state.
 func Open(directory FS, options Options) (*Store, error) {
 	s, names, err := lockStore(directory, options)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	if err := s.directory.SyncDirectory(); err != nil {
 		return err
 	}
-	if err := s.removeOldSnapshots(slices.Max(append(parseFileHeights(names, snapshotSuffix), 0))); err != nil {
+	if err := s.removeOldSnapshots(findSnapshotHeight(names)); err != nil {
 		return err
 	}
 	if slices.Contains(names, recoveryFileName) {
@@ -66,6 +66,9 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	}
 	if err := s.loadSegments(heights, position); err != nil {
 		return err
+	}
+	if s.damage != "" {
+		s.logger.Error("the consensus state is discarded; the replica must recover from its peers", "cause", s.damage)
 	}
 	if err := s.markSynced(); err != nil {
 		return err
@@ -85,51 +88,79 @@ func (s *Store) loadSegments(heights []uint64, position syncedPosition) error {
 	if scan.identity != "" && scan.identity != s.options.Identity {
 		return fmt.Errorf("%w: identity is %q, expected %q", ErrIdentity, scan.identity, s.options.Identity)
 	}
-	for index, nextHeight := range heights[1:] {
-		closed, err := loadClosedSegment(s.directory, heights[index])
-		if err != nil {
-			return err
-		}
-		closed.commitCount = int(min(closed.endHeight(), nextHeight) - closed.firstHeight)
-		if closed.commitCount > 0 {
-			s.closedSegments = append(s.closedSegments, closed)
-		} else if err := s.removeSegmentFiles(closed); err != nil {
-			return err
-		}
-	}
 	s.active = scan.segment
-	if height, err := s.findRecentDamage(); err != nil {
+	if err := s.checkPosition(position, scan); err != nil {
 		return err
-	} else if height > 0 {
-		return s.discardLog(height, describeDamagedHeight(height))
 	}
-	if scan.damaged || position.isAfter(s.active) {
-		cause := fmt.Sprintf("synced data after offset %d of %s is damaged or missing", s.active.sizeBytes, s.active.logName())
-		return s.discardLog(s.active.endHeight(), cause)
+	if err := s.loadClosedSegments(heights); err != nil {
+		return err
 	}
-	if s.pendingBlocks = scan.pendingBlocks; s.damage == "" {
+	syncedBytes := position.getSyncedBytes(s.active)
+	if scan.damaged || syncedBytes > s.active.sizeBytes {
+		return s.replaceActiveSegment(position)
+	}
+	return s.resumeActiveSegment(scan, syncedBytes)
+}
+
+func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error {
+	if scan.invalidBytes > 0 {
+		s.logger.Warn("truncating a torn tail that was never synced",
+			"file", s.active.logName(), "offset", s.active.sizeBytes, "bytes", scan.invalidBytes)
+	}
+	s.pendingBlocks, s.rolloverSize = scan.pendingBlocks, s.computeSegmentBytes()
+	if s.damage == "" {
 		s.state = scan.state
 	}
-	s.rolloverSize = s.computeSegmentBytes()
 	file, err := s.directory.Open(s.active.logName(), ModeWrite|ModeDirect)
 	if err != nil {
 		return err
 	}
-	if s.output, err = resumeAppender(file, s.active.sizeBytes); err != nil {
+	s.output, err = resumeAppender(file, syncedBytes, s.active.sizeBytes)
+	if err != nil {
 		return err
 	}
 	return file.Sync()
 }
 
+// loadClosedSegments loads the segments at all heights but the last. It verifies
+// the recent ones, and schedules the others for a scrub.
+func (s *Store) loadClosedSegments(heights []uint64) error {
+	for index, nextHeight := range heights[1:] {
+		isRecent := index >= len(heights)-1-startupCheckSegments
+		closed, isIntact, err := loadClosedSegment(s.directory, heights[index], nextHeight, isRecent)
+		if err != nil {
+			return err
+		}
+		if isIntact {
+			s.closedSegments = append(s.closedSegments, closed)
+		} else if err := s.repairSegment(closed, nextHeight); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 
-func loadClosedSegment(directory FS, firstHeight uint64) (*segment, error) {
-	if indexed, err := loadIndexedSegment(directory, firstHeight); !isDamage(err) {
-		return indexed, err
+// loadClosedSegment reads the records of a segment only if isRecent is set or it has no valid index.
+func loadClosedSegment(directory FS, firstHeight, nextHeight uint64, isRecent bool) (closed *segment, isIntact bool, err error) {
+	closed, err = loadIndexedSegment(directory, firstHeight)
+	if err != nil && !isDamage(err) {
+		return nil, false, err
+	}
+	if closed != nil && !isRecent {
+		closed.limitCommits(nextHeight)
+		closed.needsScrub = true
+		return closed, true, nil
 	}
 	scan, err := scanSegmentFile(directory, firstHeight)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return scan.segment, nil
+	validHeight := scan.segment.endHeight()
+	closed = cmp.Or(closed, scan.segment)
+	closed.limitCommits(nextHeight)
+	// A complete file may end below nextHeight, where a snapshot has skipped blocks.
+	isComplete := scan.invalidBytes == 0 && closed.commitCount > 0 && validHeight >= closed.endHeight()
+	return closed, isComplete || validHeight >= nextHeight, nil
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
@@ -12,9 +13,15 @@ import (
 // After a power loss it may be stale, but it is never ahead of the log.
 const positionFileName = "SYNCED"
 
+// positionCopyOffset locates a second copy of the position in another sector.
+// Without a valid copy a truncated log looks complete, so the replica must recover.
+const positionCopyOffset = pageBytes / 2
+
 type syncedPosition struct {
 	firstHeight, salt uint64
 	offset            int64
+	// validCopyCount is 0, 1 or 2. At 0, the other fields are zero.
+	validCopyCount int
 }
 
 func (s *Store) writePosition(offset int64) error {
@@ -23,19 +30,47 @@ func (s *Store) writePosition(offset int64) error {
 		body = binary.BigEndian.AppendUint64(body, value)
 	}
 	s.positionSynced = false
-	_, err := s.positionFile.WriteAt(encodeEnvelope(positionMagic, body), 0)
+	envelope := encodeEnvelope(positionMagic, body)
+	copy(s.positionBuffer[:], envelope)
+	_, err := s.positionFile.WriteAt(append(s.positionBuffer[:positionCopyOffset], envelope...), 0)
 	return err
 }
 
-// readPosition returns the zero position if the file is empty or invalid.
-func readPosition(file File) (syncedPosition, error) {
+// readPosition returns the first valid copy.
+func readPosition(file File) (position syncedPosition, err error) {
 	data, err := readRange(file, 0, pageBytes)
-	body, _ := parseEnvelope(positionFileName, positionMagic, data)
-	reader := codec.NewReader(body)
-	return syncedPosition{reader.ReadUint64(), reader.ReadUint64(), int64(reader.ReadUint64())}, err
+	for _, offset := range [...]int{positionCopyOffset, 0} {
+		body, copyErr := parseEnvelope(positionFileName, positionMagic, data[min(offset, len(data)):])
+		if copyErr == nil {
+			reader := codec.NewReader(body)
+			position = syncedPosition{reader.ReadUint64(), reader.ReadUint64(), int64(reader.ReadUint64()), position.validCopyCount + 1}
+		}
+	}
+	return position, err
 }
 
-// isAfter reports whether the position is beyond the valid prefix of last.
-func (p syncedPosition) isAfter(last *segment) bool {
-	return p.firstHeight > last.firstHeight || (p.salt == last.salt && p.offset > last.sizeBytes)
+// checkPosition discards the state if the position is lost. Open syncs a position
+// before it writes a marker, so only a log that was never opened may have none.
+func (s *Store) checkPosition(position syncedPosition, last *segmentScan) error {
+	if position.validCopyCount == 1 {
+		s.logger.Warn("one of the two copies of the synced position is damaged or missing; rewriting it", "file", positionFileName)
+	}
+	wasOpened := last.hasMarker || last.segment.firstHeight > 1
+	if position.validCopyCount > 0 || s.damage != "" || (!wasOpened && !last.damaged) {
+		return nil
+	}
+	return s.discardState(positionFileName + " is damaged or missing, so the log may be truncated")
+}
+
+// getSyncedBytes returns how much of last, the highest segment found, is known to
+// have been synced. If a higher segment is missing, that is more than any file has.
+func (p syncedPosition) getSyncedBytes(last *segment) int64 {
+	switch {
+	case p.firstHeight > last.firstHeight:
+		return math.MaxInt64
+	case p.salt == last.salt:
+		return p.offset
+	default:
+		return 0
+	}
 }

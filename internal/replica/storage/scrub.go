@@ -10,24 +10,6 @@ const (
 	scrubIntervalBlocks = 100
 )
 
-// findRecentDamage returns the lowest damaged height in the last closed segments,
-// or 0. It schedules the older segments for a scrub.
-func (s *Store) findRecentDamage() (uint64, error) {
-	for index, closed := range s.closedSegments {
-		if closed.needsScrub = index < len(s.closedSegments)-startupCheckSegments; closed.needsScrub {
-			continue
-		}
-		scan, err := scanSegmentFile(s.directory, closed.firstHeight)
-		if err != nil {
-			return 0, err
-		}
-		if scan.segment.commitCount < closed.commitCount {
-			return scan.segment.endHeight(), nil
-		}
-	}
-	return 0, nil
-}
-
 // selectScrubStep requires the mutex; the step that it returns runs without it.
 func (s *Store) selectScrubStep() func() error {
 	if s.active.endHeight() <= s.scrubHeight {

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"math"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // FindHeights returns, in ascending order, the archived heights that were
@@ -25,7 +27,7 @@ func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, erro
 
 	var heights []uint64
 	for _, view := range views {
-		positions, err := view.findPositions(s.directory, computeFingerprint(indexKey))
+		positions, err := view.findPositions(s.directory, storagetypes.ComputeFingerprint(indexKey))
 		if err != nil {
 			return nil, s.classifyReadError(view, err)
 		}

@@ -38,6 +38,11 @@ func (s *segment) indexName() string { return formatFileName(s.firstHeight, inde
 // endHeight returns the height after the segment's last commit.
 func (s *segment) endHeight() uint64 { return s.firstHeight + uint64(s.commitCount) }
 
+// limitCommits hides the commits from endHeight on, which a later segment holds.
+func (s *segment) limitCommits(endHeight uint64) {
+	s.commitCount = int(min(s.endHeight(), endHeight) - s.firstHeight)
+}
+
 func (s *segment) addCommit(location commitLocation, commit record) {
 	if s.commitCount == 0 {
 		s.firstTime = commit.time
@@ -75,6 +80,10 @@ type segmentScan struct {
 	pendingBlocks map[uint64]extent
 	// damaged reports that the file itself proves that synced data follows the prefix.
 	damaged bool
+	// hasMarker reports a marker in the prefix.
+	hasMarker bool
+	// invalidBytes is the size of what follows the prefix, without the padding.
+	invalidBytes int
 }
 
 func scanSegmentFile(directory FS, firstHeight uint64) (*segmentScan, error) {
@@ -99,6 +108,7 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 		scan.damaged = !scan.applyRecords(data) || containsMarker(data, int(scanned.sizeBytes), salt)
 		scan.state = bytes.Clone(scan.state)
 	}
+	scan.invalidBytes = len(bytes.TrimRight(data[scanned.sizeBytes:], "\x00"))
 	return scan, nil
 }
 
@@ -112,6 +122,7 @@ func (s *segmentScan) applyRecords(data []byte) bool {
 		}
 		switch r.kind {
 		case recordMarker:
+			s.hasMarker = true
 		case recordState:
 			s.state = r.fields[0]
 		case recordBlock:

@@ -65,7 +65,7 @@ func (s *Store) ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.Sn
 		validBytes = reader.chunkOffsets[index+1]
 		writer.describeChunk(len(chunk), hash, validBytes)
 	}
-	if writer.output, err = resumeAppender(file, validBytes); err != nil {
+	if writer.output, err = resumeAppender(file, firstChunkOffset, validBytes); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return writer, nil

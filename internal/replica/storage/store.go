@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type Options struct {
 	Identity string
 	// BufferedIO opens no file with ModeDirect. Formats and syncs are the same.
 	BufferedIO bool
+	// Logger gets what the Store repairs or discards. It may be nil.
+	Logger *slog.Logger
 }
 
 // Store is an open data directory. One goroutine, the writer, calls its methods;
@@ -43,6 +46,7 @@ type Options struct {
 type Store struct {
 	directory FS
 	options   Options
+	logger    *slog.Logger
 	lock      io.Closer
 
 	// Only the writer uses these fields.
@@ -51,6 +55,7 @@ type Store struct {
 	damage         string // the content of the recovery file, while it exists
 	hasUnsynced    bool   // records other than markers await a sync
 	positionSynced bool
+	positionBuffer [pageBytes]byte
 	rolloverSize   int64
 	fingerprints   []byte
 
@@ -93,6 +98,7 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 	}
 	return &Store{
 		directory: directory, options: options, lock: lock, mayHaveTask: true,
+		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
 }
@@ -124,8 +130,8 @@ func Create(directory FS, options Options, genesisState []byte) error {
 }
 
 // State returns the latest argument of AppendState. It is nil if the directory
-// was empty, damaged or restored, in which case the replica must recover; it
-// stays nil across restarts until a later AppendState is synced.
+// was empty or restored, or if its last records may be lost. The replica must then
+// recover; it stays nil across restarts until a later AppendState is synced.
 func (s *Store) State() []byte { return s.state }
 
 // Damage returns why the state was discarded, or the empty string.

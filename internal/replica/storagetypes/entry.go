@@ -58,3 +58,14 @@ func (e *Entry) Digest() [32]byte {
 	}
 	return [32]byte(hash.Sum(nil))
 }
+
+// ComputeFingerprint reduces an index key to the 32 bits that are stored.
+func ComputeFingerprint(indexKey uint64) uint32 { return uint32(indexKey * 0x9e3779b97f4a7c15 >> 32) }
+
+// AppendFingerprints appends indexKeys in the form of Entry.Fingerprints.
+func AppendFingerprints(buffer []byte, indexKeys []uint64) []byte {
+	for _, key := range indexKeys {
+		buffer = binary.BigEndian.AppendUint32(buffer, ComputeFingerprint(key))
+	}
+	return buffer
+}

@@ -64,7 +64,11 @@ func runCorruptLog(s scenario, depth uint64) {
 	s.expect(errors.Join(err, listErr) == nil && index >= 0, "no log file has the commit at height %d: %v", height, errors.Join(err, listErr))
 	node.Disk.FlipBit(names[index], bytes.LastIndex(node.Disk.ReadFile(names[index]), record)+len(record)/2)
 	node.Start()
-	s.expectNotReady(node, "recovering")
+	// Damage that a snapshot covers, and that precedes the last commit, only leaves a gap in the archive.
+	_, gapHeight, hasGap := node.store.FindGap()
+	if depth == 0 || !hasGap || gapHeight != height || height > node.store.SnapshotHeight() {
+		s.expectNotReady(node, "recovering")
+	}
 	remove()
 	s.AwaitReplicas()
 	s.WaitUntil(time.Minute, func() error {

@@ -48,6 +48,7 @@ func runFaults(options Options, trace io.Writer, configure func(*Simulation)) (c
 	options.Trace = trace
 	s := New(options)
 	defer s.Close()
+	s.faults = faults
 	configure(s)
 	s.StartWorkload(seedOrderCount, faultPhase)
 	targets := s.drawTargets()
@@ -64,6 +65,9 @@ func runFaults(options Options, trace io.Writer, configure func(*Simulation)) (c
 	enableRecovery(targets)
 	if s.Finish() == nil {
 		s.checkNoDisputes()
+	}
+	if s.Err() == nil && s.afterFinish != nil {
+		s.afterFinish(primaryTarget)
 	}
 	return s.Coverage, s.Err()
 }
@@ -138,7 +142,7 @@ func (s *Simulation) drawTargets() (targets []target) {
 
 // injectFault draws faults until one applies to t, and calls onHealed after its end.
 func (t target) injectFault(onHealed func()) {
-	drawn := drawElement(t.Random, faults...)
+	drawn := drawElement(t.Random, t.faults...)
 	t.Tracef("fault %s in ledger %d", drawn.name, t.liar.ID.Ledger)
 	heal := drawn.inject(t)
 	if heal == nil {

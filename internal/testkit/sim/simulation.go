@@ -85,6 +85,10 @@ type Simulation struct {
 	snapshots  map[snapshotPosition]proof.Hash
 	hasRotated bool
 	err        error
+
+	// faults are those that a random run draws from. afterFinish, unless nil, follows its healed phase.
+	faults      []fault
+	afterFinish func(target)
 }
 
 // New creates the ledgers and starts their replicas.

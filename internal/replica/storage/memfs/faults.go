@@ -35,6 +35,7 @@ func (f *FS) Crash() {
 	f.files, f.unsyncedChanges = maps.Clone(f.durableFiles), nil
 	for _, name := range slices.Sorted(maps.Keys(f.files)) {
 		node := f.files[name]
+		node.revertUnwrittenSectors()
 		if isKept() {
 			node.durableData = resizeBytes(node.durableData, len(node.data))
 		}

@@ -3,17 +3,27 @@ package memfs
 import (
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 )
 
-const directAlignment = 4096
+const (
+	directAlignment = 4096
+	syncOperation   = "sync"
+)
 
 // inode holds a file's cached and durable contents, which agree below cleanBytes.
 type inode struct {
 	data, durableData []byte
 	cleanBytes        int
+	// unwrittenSectors holds the disk's contents, by offset, where a failed sync has
+	// marked the cache clean, as Linux does. Only another write makes such a sector durable.
+	unwrittenSectors map[int][]byte
+	// rewrittenOffsets are those of the unwritten sectors that the next sync writes.
+	rewrittenOffsets []int
 }
 
 func resizeBytes(data []byte, size int) []byte {
@@ -24,12 +34,49 @@ func resizeBytes(data []byte, size int) []byte {
 }
 
 func (n *inode) resize(size int) {
-	n.data, n.cleanBytes = resizeBytes(n.data, size), min(n.cleanBytes, size)
+	if size < len(n.data) {
+		n.markDirty(size, len(n.data))
+	}
+	n.data = resizeBytes(n.data, size)
 }
 
 func (n *inode) syncData() {
 	n.durableData = append(n.durableData[:n.cleanBytes], n.data[n.cleanBytes:]...)
 	n.cleanBytes = len(n.data)
+	for _, offset := range n.rewrittenOffsets {
+		delete(n.unwrittenSectors, offset)
+	}
+	n.rewrittenOffsets = nil
+}
+
+func (n *inode) failSync() {
+	if n.unwrittenSectors == nil {
+		n.unwrittenSectors = map[int][]byte{}
+	}
+	for offset := n.cleanBytes &^ (sectorBytes - 1); offset < len(n.data); offset += sectorBytes {
+		if n.unwrittenSectors[offset] == nil {
+			n.unwrittenSectors[offset] = make([]byte, sectorBytes)
+			copy(n.unwrittenSectors[offset], n.durableData[min(offset, len(n.durableData)):])
+		}
+	}
+	n.rewrittenOffsets = nil
+}
+
+// markDirty records a change of the bytes from start to end.
+func (n *inode) markDirty(start, end int) {
+	n.cleanBytes = min(n.cleanBytes, start)
+	for offset := start &^ (sectorBytes - 1); offset < end && len(n.unwrittenSectors) > 0; offset += sectorBytes {
+		n.rewrittenOffsets = append(n.rewrittenOffsets, offset)
+	}
+}
+
+// revertUnwrittenSectors makes durableData what the disk holds.
+func (n *inode) revertUnwrittenSectors() {
+	for _, offset := range slices.Sorted(maps.Keys(n.unwrittenSectors)) {
+		copy(n.durableData[min(offset, len(n.durableData)):], n.unwrittenSectors[offset])
+		copy(n.data[min(offset, len(n.data)):], n.unwrittenSectors[offset])
+	}
+	n.unwrittenSectors, n.rewrittenOffsets = nil, nil
 }
 
 type file struct {
@@ -53,6 +100,9 @@ func (f *file) runOperation(operation string, mutates bool, apply func() error) 
 			return newPathError(operation, f.name, fs.ErrPermission)
 		}
 		if err := f.directory.beginMutation(operation, f.name); err != nil {
+			if operation == syncOperation {
+				f.node.failSync()
+			}
 			return err
 		}
 	}
@@ -80,7 +130,7 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 		}
 		f.node.resize(len(f.node.data) + max(growth, 0))
 		start := min(int(offset), len(f.node.data))
-		f.node.cleanBytes = min(f.node.cleanBytes, start)
+		f.node.markDirty(start, min(start+len(data), len(f.node.data)))
 		if count = copy(f.node.data[start:], data); count < len(data) {
 			return newPathError("write", f.name, syscall.ENOSPC)
 		}
@@ -105,7 +155,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Sync() error {
-	return f.runOperation("sync", true, func() error {
+	return f.runOperation(syncOperation, true, func() error {
 		f.node.syncData()
 		f.directory.syncCount++
 		return nil

@@ -1,0 +1,67 @@
+package statesync
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// entryRepair fetches the entry at which a replay has stopped. It asks all peers at
+// once and takes the first one with a valid certificate, so a liar cannot delay it.
+type entryRepair struct {
+	height               uint64
+	requestTime, timeout receipt.Timestamp
+	// responders have answered the last request; each gets one verification per request.
+	responders proof.SignerSet
+	entry      *storagetypes.Entry
+}
+
+// AdvanceRepair replaces Advance while the replica's log lacks the block at height.
+// It fetches that entry for TakeRepairEntry, and leaves the archive's gaps to the
+// caller. It also fetches a snapshot that skips maxLagBlocks or, if no peer sends
+// the entry, any that skips height.
+func (s *Syncer) AdvanceRepair(now receipt.Timestamp, height, maxLagBlocks uint64) (receipt.Timestamp, error) {
+	if s.err != nil {
+		return receipt.Never, s.err
+	}
+	switch repair := &s.repair; {
+	case repair.height != height:
+		s.requestRepairEntry(now, height, minRequestTimeout)
+	case now < repair.requestTime || now >= repair.requestTime+repair.timeout:
+		s.requestRepairEntry(now, height, min(2*repair.timeout, maxRepairTimeout))
+	}
+	minSnapshotHeight := height + maxLagBlocks
+	if s.repair.timeout > minRequestTimeout {
+		minSnapshotHeight = height
+	}
+	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight), s.repair.requestTime+s.repair.timeout), nil
+}
+
+func (s *Syncer) requestRepairEntry(now receipt.Timestamp, height uint64, timeout receipt.Timestamp) {
+	s.repair = entryRepair{height: height, requestTime: now, timeout: timeout}
+	for peer := range s.iteratePeers {
+		s.host.Send(peer, &Message{Kind: KindEntriesRequest, Height: height, Count: 1})
+	}
+}
+
+func (s *Syncer) handleRepairResponse(from uint8, response *Message) {
+	repair := &s.repair
+	if repair.height == 0 || repair.entry != nil || repair.responders.Contains(from) ||
+		len(response.Entries) != 1 || response.Entries[0].Height != repair.height {
+		return
+	}
+	repair.responders |= 1 << from
+	if s.host.VerifyCertificates(response.Entries) == nil {
+		repair.entry = &response.Entries[0]
+	}
+}
+
+// TakeRepairEntry returns the entry at height once, if AdvanceRepair has fetched it.
+// Only its Height, Block and CertifiedHeader are verified.
+func (s *Syncer) TakeRepairEntry(height uint64) (entry storagetypes.Entry, found bool) {
+	if s.repair.height != height || s.repair.entry == nil {
+		return entry, false
+	}
+	entry, s.repair = *s.repair.entry, entryRepair{}
+	return entry, true
+}

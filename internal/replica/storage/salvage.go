@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// maxFalseRecordCount bounds the checksums that one search for a record computes,
+// because a damaged block may hold requests that imitate record headers. Past it,
+// the rest of the segment counts as damaged.
+const maxFalseRecordCount = 4096
+
+// recordRun is the content of a maximal sequence of valid records. Any record
+// before it may have been replaced by a damaged one, so it depends on none.
+type recordRun struct {
+	// entries are the heights that have both their block and their commit in the run.
+	entries []storagetypes.Entry
+	// committedHeight is that of the last commit, or 0.
+	committedHeight uint64
+	state           []byte
+	pendingBlocks   map[uint64]record
+	endOffset       int
+	// precedesMarker reports that the file proves that synced data follows the run.
+	precedesMarker bool
+}
+
+// salvageSegment returns the runs of a damaged segment in file order. A missing file has none.
+func salvageSegment(directory FS, damaged *segment) ([]recordRun, error) {
+	data, err := readFile(directory, damaged.logName(), ModeDirect)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var runs []recordRun
+	for offset := findNextRecord(data, 0, damaged); offset >= 0; {
+		run := readRecordRun(data, offset, damaged.salt)
+		run.precedesMarker = containsMarker(data, run.endOffset, damaged.salt)
+		runs = append(runs, run)
+		offset = findNextRecord(data, run.endOffset, damaged)
+	}
+	return runs, nil
+}
+
+// findNextRecord returns the offset of the first valid block or commit from offset on, or -1.
+func findNextRecord(data []byte, offset int, searched *segment) int {
+	for falseCount := 0; offset+recordHeaderBytes <= len(data) && falseCount < maxFalseRecordCount; offset++ {
+		kind, height := recordKind(data[offset+recordHeightOffset-1]), binary.BigEndian.Uint64(data[offset+recordHeightOffset:])
+		if (kind != recordBlock && kind != recordCommit) || height < searched.firstHeight || height > searched.firstHeight+MaxSegmentCommits {
+			continue
+		}
+		if _, _, valid := parseRecord(data[offset:], searched.salt, uint32(offset)); valid {
+			return offset
+		}
+		falseCount++
+	}
+	return -1
+}
+
+func readRecordRun(data []byte, offset int, salt uint64) recordRun {
+	run := recordRun{pendingBlocks: map[uint64]record{}, endOffset: offset}
+	for {
+		r, location, valid := parseRecord(data[run.endOffset:], salt, uint32(run.endOffset))
+		if !valid {
+			return run
+		}
+		run.endOffset = int(location.end())
+		switch r.kind {
+		case recordMarker:
+		case recordState:
+			run.state = r.fields[0]
+		case recordBlock:
+			run.pendingBlocks[r.height] = r
+		case recordCommit:
+			if block, found := run.pendingBlocks[r.height]; found {
+				run.entries = append(run.entries, buildEntry(block.fields[0], r))
+			}
+			delete(run.pendingBlocks, r.height)
+			run.committedHeight = r.height
+		}
+	}
+}
+
+// groupEntries returns the entries from firstHeight up to but excluding endHeight,
+// in ascending groups of consecutive heights.
+func groupEntries(runs []recordRun, firstHeight, endHeight uint64) (groups [][]storagetypes.Entry) {
+	var nextHeight uint64
+	for _, run := range runs {
+		for _, entry := range run.entries {
+			if entry.Height < cmp.Or(nextHeight, firstHeight) || entry.Height >= endHeight {
+				continue
+			}
+			if entry.Height != nextHeight {
+				groups = append(groups, nil)
+			}
+			groups[len(groups)-1] = append(groups[len(groups)-1], entry)
+			nextHeight = entry.Height + 1
+		}
+	}
+	return groups
+}
+
+// findIntactTail returns the run that ends the synced log, if it shows everything
+// that the replica has promised. Its state replaces any damaged one. A block is
+// appended only after the commit below it, so a commit in the run shows that no
+// damaged record was the lock of an uncommitted block.
+func findIntactTail(runs []recordRun, syncedBytes int64) (tail recordRun, found bool) {
+	for _, run := range runs {
+		if !run.precedesMarker && int64(run.endOffset) >= syncedBytes {
+			return run, run.state != nil && run.committedHeight > 0
+		}
+	}
+	return tail, false
+}
