@@ -1,15 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // feedTimeout is how long one page of a feed waits for a ledger.
@@ -30,20 +34,87 @@ type FeedPage struct {
 	Unavailable label.Set
 }
 
+// FeedPosition is a cursor that can be stored: it names the feed that it belongs to,
+// so that it cannot skip the events of another one. The zero value is the start of any feed.
+type FeedPosition struct {
+	Network receipt.NetworkID `json:"network"`
+	Owner   receipt.PublicKey `json:"owner"`
+	Heights FeedCursor        `json:"heights"`
+	// Offsets counts the events already returned from the block after each height.
+	Offsets map[label.LedgerID]int `json:"offsets,omitempty"`
+}
+
 // ReadFeed returns the next events after cursor in which owner gains or gives
 // up a receipt on ledgers, or a source rejects one of its requests. A page is in
 // causal order. Across pages only each ledger's order holds: compare versions.
 func (c *Client) ReadFeed(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (FeedPage, error) {
+	return c.ResumeFeed(ctx, owner, ledgers, &FeedPosition{Heights: cursor}, math.MaxInt)
+}
+
+// ResumeFeed is ReadFeed for at most limit events. Unless it fails, it advances position past them.
+func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set, position *FeedPosition, limit int) (FeedPage, error) {
+	isBound := position.Network != receipt.NetworkID{}
+	switch {
+	case limit < 1:
+		return FeedPage{}, fmt.Errorf("%w: limit is %d, expected at least 1", ErrInvalidRequest, limit)
+	case isBound && position.Network != c.Network():
+		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to network %v, expected %v", ErrInvalidRequest, position.Network, c.Network())
+	case isBound && position.Owner != owner.PublicKey:
+		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to the feed of another owner", ErrInvalidRequest)
+	}
+	page, err := c.readLedgerFeeds(ctx, owner, ledgers, position)
+	if err != nil {
+		return FeedPage{}, err
+	}
+	offsets := map[label.LedgerID]int{}
+	for ledger, offset := range position.Offsets {
+		if page.Next[ledger] == position.Heights[ledger] {
+			offsets[ledger] = offset
+		}
+	}
+	page.selectEvents(position.Offsets, limit, offsets)
+	page.Events = sortCausally(page.Events)
+	*position = FeedPosition{Network: c.Network(), Owner: owner.PublicKey, Heights: page.Next, Offsets: offsets}
+	return page, nil
+}
+
+// selectEvents keeps the oldest limit events after skippedCounts of each ledger. It
+// moves Next and nextOffsets back to the first event that a ledger has beyond them.
+func (p *FeedPage) selectEvents(skippedCounts map[label.LedgerID]int, limit int, nextOffsets map[label.LedgerID]int) {
+	// Block time never decreases, so a stable sort keeps each ledger's order.
+	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	type blockID struct {
+		ledger label.LedgerID
+		height uint64
+	}
+	selected, ledgerCounts, blockCounts := p.Events[:0], map[label.LedgerID]int{}, map[blockID]int{}
+	for _, event := range p.Events {
+		block := blockID{event.Ledger, event.Height}
+		switch {
+		case ledgerCounts[event.Ledger] < skippedCounts[event.Ledger]:
+		case len(selected) < limit:
+			selected = append(selected, event)
+		case event.Height <= p.Next[event.Ledger]:
+			p.Next[event.Ledger], nextOffsets[event.Ledger], p.HasMore = event.Height-1, blockCounts[block], true
+		}
+		ledgerCounts[event.Ledger]++
+		blockCounts[block]++
+	}
+	p.Events = selected
+}
+
+func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label.Set, position *FeedPosition) (FeedPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
-		return c.readLedgerFeed(ctx, owner, ledger, cursor[ledger])
+		return c.readLedgerFeed(ctx, owner, ledger, position.Heights[ledger])
 	})
 	page := FeedPage{Next: FeedCursor{}}
-	maps.Copy(page.Next, cursor)
+	maps.Copy(page.Next, position.Heights)
 	var err error
 	for range cap(responses) {
-		switch response := <-responses; {
+		response := <-responses
+		switch {
 		case errors.Is(response.err, ErrUnavailable):
 			page.Unavailable.Add(response.ledger)
 		case response.err != nil:
@@ -53,17 +124,17 @@ func (c *Client) ReadFeed(ctx context.Context, owner Owner, ledgers label.Set, c
 			maps.Copy(page.Next, response.value.Next)
 		}
 	}
-	if err != nil {
-		return FeedPage{}, err
-	}
-	page.Events = sortCausally(page.Events)
-	return page, nil
+	return page, err
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {
 	height, err := c.getHeight(ctx, ledger)
 	if err != nil {
 		return FeedPage{}, err
+	}
+	if seenHeight > height {
+		return FeedPage{}, fmt.Errorf("%w: the cursor is at height %d of ledger %d, which has only %d blocks, so it belongs to another network",
+			ErrInvalidRequest, seenHeight, ledger, height)
 	}
 	// An empty range is queried too, so that a denied reader always gets an error.
 	return c.readFeedRange(ctx, owner, ledger, seenHeight, height)

@@ -18,6 +18,7 @@ import (
 
 const (
 	gatewayHeaderTimeout   = 10 * time.Second
+	gatewayRequestTimeout  = 30 * time.Second // for the header and the body
 	gatewayIdleTimeout     = 2 * time.Minute
 	gatewayShutdownTimeout = 5 * time.Second
 )
@@ -27,7 +28,8 @@ func init() { registerCommand(newGatewayCommand) }
 func newGatewayCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use: "gateway", Short: "Serve the HTTP API and the web console", Args: cobra.NoArgs,
-		Long: "Serves the HTTP API and the web console. Whoever has the token can sign with every key of the profile.",
+		Long: "Serves the HTTP API and the web console. Whoever has the token file can sign with every key of the profile.\n" +
+			"Give other users a limited token from `tessera gateway token create`.",
 	}
 	flags := command.Flags()
 	address := flags.String("listen", "127.0.0.1:8480", "`address` to listen on; any but a loopback address needs TLS")
@@ -35,6 +37,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	certificateFile := flags.String("tls-certificate", "", "PEM `file` with the server's certificate chain")
 	keyFile := flags.String("tls-key", "", "PEM `file` with the server's private key")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	command.AddCommand(newTokenCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		s, err := env.openSession()
 		if err != nil {
@@ -86,7 +89,7 @@ func listenForGateway(address, certificateFile, keyFile string) (listener net.Li
 // serveGateway serves until ctx ends. Orders in progress are then answered as PENDING.
 func serveGateway(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: gatewayHeaderTimeout, IdleTimeout: gatewayIdleTimeout,
+		Handler: handler, ReadHeaderTimeout: gatewayHeaderTimeout, ReadTimeout: gatewayRequestTimeout, IdleTimeout: gatewayIdleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	failed := make(chan error, 1)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -32,14 +34,18 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func TestResponsesWithoutReplicas(t *testing.T) {
+func newHandlerWithoutReplicas(t *testing.T) http.Handler {
 	directory := t.TempDir()
 	_, err := devnet.Create(directory, devnet.Options{LedgerCount: 1})
 	requireNoError(t, err)
 	sdk, err := client.Open(directory)
 	requireNoError(t, err)
-	defer sdk.Close()
-	handler := NewHandler(&wallet.Wallet{Client: sdk, Profile: identity.Profile{Directory: directory}}, "token")
+	t.Cleanup(func() { sdk.Close() })
+	return NewHandler(&wallet.Wallet{Client: sdk, Profile: identity.Profile{Directory: directory}}, "token")
+}
+
+func TestResponsesWithoutReplicas(t *testing.T) {
+	handler := newHandlerWithoutReplicas(t)
 	for _, test := range []struct {
 		request, token, body string
 		status               int
@@ -50,7 +56,24 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 		{"GET /v1/keys", "", "", 401, "unauthorized"},
 		{"GET /v1/keys?token=token", "toke", "", 401, "unauthorized"},
 		{"GET /v1/network", "token", "", 200, "Antwerp"},
-		{"GET /v1/transfer", "token", "", 404, "no endpoint GET"},
+		{"GET /v1/transfers", "token", "", 404, "no endpoint GET"},
+		{"GET /v1/transfer", "token", "", 405, "expected POST"},
+		{"GET /v1/orders/sign", "token", "", 405, "expected POST"},
+		{"DELETE /v1/keys", "token", "", 405, "expected GET, HEAD, POST"},
+		{"GET /v1/keys?limt=1", "token", "", 400, "unknown query parameter"},
+		{"GET /v1/keys?Limit=1", "token", "", 400, "unknown query parameter"},
+		{"GET /v1/keys?limit=1&limit=2", "token", "", 400, "given 2 times"},
+		{"GET /v1/keys?limit=1;cursor=", "token", "", 400, "semicolon"},
+		{"POST /v1/transfer?to_owner=bob", "token", "{}", 400, "unknown query parameter"},
+		{"POST /v1/transfer", "token", `{"to_owner": null}`, 400, "instead of null"},
+		{"POST /v1/transfer", "token", `{"trust": null}`, 400, "instead of null"},
+		{"POST /v1/transfer", "token", `{"trust": [0, null]}`, 400, "instead of null"},
+		{"POST /v1/transfer", "token", `null`, 400, "instead of null"},
+		{"POST /v1/transfer", "token", `{"confirmed": "yes"}`, 400, "expected bool"},
+		{"POST /v1/transfer", "token", `{"to_owner": "a", "TO_OWNER": "b"}`, 400, "case-sensitive"},
+		{"POST /v1/transfer", "token", `{"to_owner": "a", "to_owner": "b"}`, 400, "duplicate"},
+		{"POST /v1/transfer", "token", "{\"reference\": \"\xff\"}", 400, "UTF-8"},
+		{"POST /v1/orders/create", "token", `{"transfers": [{"Receipt": "a"}]}`, 400, "transfers/0/Receipt"},
 		{"GET /v1/keys?limit=0", "token", "", 400, "expected 1 to 10000"},
 		{"GET /v1/keys?cursor=LTE", "token", "", 400, "next_cursor"},
 		{"GET /v1/keys?timeout=1h", "token", "", 400, "at most 5m"},
@@ -61,8 +84,8 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 		{"POST /v1/keys", "token", `{"name": "../alice"}`, 400, "key name"},
 		{"POST /v1/transfer", "token", `{"trusted": [0]}`, 400, "unknown field"},
 		{"POST /v1/transfer", "token", `{"trust": []}`, 400, "trust is empty"},
-		{"POST /v1/transfer", "token", `{} {}`, 400, "data after"},
-		{"POST /v1/transfer", "token", `{"to_ledger": null}`, 400, "unknown ledger"},
+		{"POST /v1/transfer", "token", `{} {}`, 400, "after top-level value"},
+		{"POST /v1/transfer", "token", `{"to_ledger": null}`, 400, "instead of null"},
 		{"POST /v1/merge", "token", `{"to_ledger": 0}`, 400, "receipt count is 0"},
 		{"POST /v1/transfer", "token", strings.Repeat(" ", maxBodyBytes+1), 400, "too large"},
 		{"POST /v1/proofs/verify", "token", `{}`, 400, "invalid_file"},
@@ -171,10 +194,63 @@ func TestRetryUsesIdempotencyFileOfFirstRelease(t *testing.T) {
 	const expectedID = "00066489195f437dd28feff86bd2f063374a696bbe1c96a5820c01861cfc3901"
 	g := &gateway{requests: requestStore{directory: "testdata/requests-v1"}}
 	requireNoError(t, g.requests.network.UnmarshalText([]byte("bb68fd07795dfbf372b2f2b4f649e617")))
-	request := httptest.NewRequest(http.MethodPost, "/v1/transfer", nil)
-	request.Header.Set("Idempotency-Key", "trade-1")
-	signed, err := g.buildOnce(request, &wallet.Transfer{Receipts: []string{"7238515b7e00930eccbf4226dcd30d31"}, ToLedger: "1"})
-	if requireNoError(t, err); signed.ID.String() != expectedID || len(signed.InputStates) != 1 {
-		t.Fatalf("request is %v with %d input states, expected %s with 1", signed.ID, len(signed.InputStates), expectedID)
+	const fields = `"receipts": ["7238515b7e00930eccbf4226dcd30d31"], `
+	// A new request with either of the last two bodies is invalid.
+	for _, body := range []string{`"to_ledger": 1`, `"to_ledger": 1, "to_owner": null`, `"TO_LEDGER": 1`} {
+		for _, key := range []string{`trade-1`, `"trade-1"`} {
+			ctx := context.WithValue(t.Context(), callKey{}, &call{body: []byte("{" + fields + body + "}")})
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/transfer", nil)
+			request.Header.Set("Idempotency-Key", key)
+			signed, err := g.buildOnce(request, func() wallet.Operation { return new(wallet.Transfer) })
+			requireNoError(t, err)
+			if signed.ID.String() != expectedID || len(signed.InputStates) != 1 {
+				t.Fatalf("request is %v with %d input states, expected %s with 1", signed.ID, len(signed.InputStates), expectedID)
+			}
+		}
+	}
+}
+
+func TestRecordUnderQuotedKeyIsFoundByBothSpellings(t *testing.T) {
+	store := requestStore{directory: t.TempDir()}
+	stored := client.NewRequest(store.network, message.Request{Kind: message.RequestEndorse})
+	requireNoError(t, store.saveRequest(store.getPath(`"a\"b"`), receipt.Digest{}, stored))
+	for _, key := range []string{`"a\"b"`, `a"b`} {
+		_, err := store.loadOrBuild(key, receipt.Digest{}, func() (*client.Request, error) { return nil, errors.New("built again") })
+		requireNoError(t, err)
+	}
+}
+
+func TestUnfinishedBodiesTakeNoSlots(t *testing.T) {
+	handler := newHandlerWithoutReplicas(t)
+	send := func(method, target string, body io.Reader) int {
+		request, response := httptest.NewRequest(method, target, body), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer token")
+		handler.ServeHTTP(response, request)
+		return response.Code
+	}
+	var stalled sync.WaitGroup
+	defer stalled.Wait()
+	for range maxConcurrentRequests {
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		stalled.Go(func() { send(http.MethodPost, "/v1/transfer", reader) })
+		_, err := writer.Write([]byte("{")) // It returns once the handler reads.
+		requireNoError(t, err)
+	}
+	if status := send(http.MethodPost, "/v1/keys", strings.NewReader(`{"name": "alice"}`)); status != http.StatusOK {
+		t.Fatalf("status is %d, expected 200", status)
+	}
+}
+
+func TestBufferedBodiesAreBounded(t *testing.T) {
+	var bufferedBytes atomic.Int64
+	bufferedBytes.Store(maxBufferedBytes)
+	for size, expected := range map[int]error{uncountedBodyBytes: nil, uncountedBodyBytes + 1: client.ErrOverloaded} {
+		reader := countingReader{source: strings.NewReader(strings.Repeat(" ", size)), bufferedBytes: &bufferedBytes}
+		_, err := reader.readAll()
+		reader.releaseBytes()
+		if !errors.Is(err, expected) || bufferedBytes.Load() != maxBufferedBytes {
+			t.Errorf("%d bytes: error is %v with %d bytes left charged, expected %v", size, err, bufferedBytes.Load()-maxBufferedBytes, expected)
+		}
 	}
 }

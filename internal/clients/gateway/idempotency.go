@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -35,24 +36,40 @@ type storedRequest struct {
 	InputStates []receipt.State `json:"input_states"`
 }
 
-// loadOrBuild returns the request bound to key, and calls build if there is none.
-func (s requestStore) loadOrBuild(key string, fingerprint receipt.Digest, build func() (*client.Request, error)) (*client.Request, error) {
-	name := receipt.Digest(sha256.Sum256([]byte(key))).String()
-	path := filepath.Join(s.directory, name[:2], name+".json")
-	if request, err := s.loadRequest(path, fingerprint); !errors.Is(err, fs.ErrNotExist) {
+// loadOrBuild returns the request bound to the key in header, and calls build if there is none.
+func (s requestStore) loadOrBuild(header string, fingerprint receipt.Digest, build func() (*client.Request, error)) (*client.Request, error) {
+	key, spellings := listKeySpellings(header)
+	if request, err := s.findRequest(spellings, fingerprint); !errors.Is(err, fs.ErrNotExist) {
 		return request, err
+	}
+	if key == "" {
+		return nil, wallet.NewInputError("header Idempotency-Key is empty")
 	}
 	request, err := build()
 	if err == nil {
-		err = s.saveRequest(path, fingerprint, request)
+		err = s.saveRequest(s.getPath(key), fingerprint, request)
 	}
 	if err != nil {
 		// A concurrent retry may have bound the key, and even spent the inputs.
-		if stored, loadError := s.loadRequest(path, fingerprint); !errors.Is(loadError, fs.ErrNotExist) {
+		if stored, loadError := s.findRequest(spellings, fingerprint); !errors.Is(loadError, fs.ErrNotExist) {
 			return stored, loadError
 		}
 	}
 	return request, err
+}
+
+func (s requestStore) getPath(key string) string {
+	name := receipt.Digest(sha256.Sum256([]byte(key))).String()
+	return filepath.Join(s.directory, name[:2], name+".json")
+}
+
+func (s requestStore) findRequest(keys []string, fingerprint receipt.Digest) (*client.Request, error) {
+	for _, key := range keys {
+		if request, err := s.loadRequest(s.getPath(key), fingerprint); !errors.Is(err, fs.ErrNotExist) {
+			return request, err
+		}
+	}
+	return nil, fs.ErrNotExist
 }
 
 func (s requestStore) saveRequest(path string, fingerprint receipt.Digest, request *client.Request) error {

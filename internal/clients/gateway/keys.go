@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
@@ -15,6 +16,9 @@ func (g *gateway) listKeys(request *http.Request) (any, error) {
 		return nil, err
 	}
 	keys, err := g.wallet.Profile.ListKeys()
+	keys = slices.DeleteFunc(keys, func(key identity.NamedKey) bool {
+		return getCall(request).limits.checkKeys(identity.GetPublicKey(key.Key)) != nil
+	})
 	page := selectPage(len(keys), offset, limit, func(next uint32) any { return next })
 	return map[string]any{"keys": display.NewKeys(keys[page.start:page.end]...), "next_cursor": page.NextCursor}, err
 }

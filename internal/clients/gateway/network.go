@@ -34,7 +34,14 @@ func (g *gateway) getStatus(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{"ledgers": health.Collect(request.Context(), g.client, nil, minAge)}, nil
+	ledgers := health.Collect(request.Context(), g.client, nil, minAge)
+	if getCall(request).limits.checkPermissions(mayAccessAllOwners) != nil {
+		// An order ID gives access to the whole order.
+		for index := range ledgers {
+			ledgers[index].StuckOrders = ledgers[index].StuckOrders[:0]
+		}
+	}
+	return map[string]any{"ledgers": ledgers}, nil
 }
 
 func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
@@ -61,11 +68,7 @@ func (g *gateway) exportEvidence(request *http.Request) (any, error) {
 }
 
 func (g *gateway) readEvidenceFile(request *http.Request) (verified incident.Incident, err error) {
-	body, err := readBody(request)
-	if err != nil {
-		return verified, err
-	}
-	accusation, err := proof.ParseEvidenceFile(body)
+	accusation, err := proof.ParseEvidenceFile(getCall(request).body)
 	if err == nil {
 		verified, err = incident.VerifyAccusation(g.client.Keyring(), accusation)
 	}

@@ -234,6 +234,7 @@ paths:
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Timeout"}
         - {name: cursor, in: query, description: 'A next_cursor, or "now". Omit it to start at the first block.', schema: {type: string}}
+        - {name: limit, in: query, description: The most events of one page., schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - {name: wait, in: query, description: How long to wait for an event if there is none., schema: {$ref: "#/components/schemas/Duration"}}
       responses:
         "200":
@@ -327,7 +328,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The contents of the gateway's token file.}
+    token: {type: http, scheme: bearer, description: The contents of the gateway's token file or a limited token.}
 
   parameters:
     IdempotencyKey:

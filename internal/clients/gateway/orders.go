@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -11,18 +10,15 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const defaultOutcomeTimeout = 5 * time.Second
 
-func (g *gateway) submitOperation(newOperation func() wallet.Operation) endpoint {
+func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler {
 	return func(request *http.Request) (any, error) {
-		operation := newOperation()
-		if err := decodeBody(request, operation); err != nil {
-			return nil, err
-		}
-		signed, err := g.buildOnce(request, operation)
+		signed, err := g.buildOnce(request, newOperation)
 		if err != nil {
 			return nil, err
 		}
@@ -30,20 +26,37 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) endpoint
 	}
 }
 
-func (g *gateway) buildOnce(request *http.Request, operation wallet.Operation) (*client.Request, error) {
-	build := func() (*client.Request, error) { return operation.BuildRequest(request.Context(), g.wallet) }
+// buildOnce returns the request that is bound to the idempotency key, and otherwise builds it.
+// Only the build validates the body: an error for a retry would hide that its order was sent.
+func (g *gateway) buildOnce(request *http.Request, newOperation func() wallet.Operation) (*client.Request, error) {
+	current := getCall(request)
+	build := func() (*client.Request, error) {
+		operation := newOperation()
+		if err := decodeBody(request, operation); err != nil {
+			return nil, err
+		}
+		return operation.BuildRequest(request.Context(), current.wallet)
+	}
 	keys := request.Header.Values("Idempotency-Key")
 	if len(keys) == 0 {
 		return build()
 	}
-	if len(keys) > 1 || keys[0] == "" {
-		return nil, wallet.NewInputError("header Idempotency-Key is empty or repeated")
+	if len(keys) > 1 {
+		return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
 	}
-	canonical, err := json.Marshal([]any{request.URL.Path, operation})
+	fingerprint, err := computeFingerprint(request.URL.Path, current.body, newOperation())
+	if err != nil {
+		return nil, wallet.NewInputError("body: %w", err)
+	}
+	signed, err := g.requests.loadOrBuild(keys[0], fingerprint, build)
 	if err != nil {
 		return nil, err
 	}
-	return g.requests.loadOrBuild(keys[0], sha256.Sum256(canonical), build)
+	// Another token may have bound the key.
+	if signed.Kind == message.RequestOrder {
+		return signed, current.limits.checkKeys(signed.Order.AppendOwners(nil)...)
+	}
+	return signed, current.limits.checkKeys(g.client.Manifest().Ledgers[signed.Ledger].OperatorKey)
 }
 
 func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any, error) {
@@ -75,7 +88,7 @@ func (g *gateway) createOrder(request *http.Request) (any, error) {
 	if err := decodeBody(request, &draft); err != nil {
 		return nil, err
 	}
-	return g.describeOrder(g.wallet.BuildDraft(request.Context(), &draft))
+	return g.describeOrder(getWallet(request).BuildDraft(request.Context(), &draft))
 }
 
 func (g *gateway) showOrder(request *http.Request) (any, error) {
@@ -87,7 +100,7 @@ func (g *gateway) signOrder(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return g.describeOrder(order, g.wallet.SignDraft(order, request.URL.Query().Get("key")))
+	return g.describeOrder(order, getWallet(request).SignDraft(order, request.URL.Query().Get("key")))
 }
 
 func (g *gateway) submitOrder(request *http.Request) (any, error) {
@@ -102,11 +115,7 @@ func (g *gateway) submitOrder(request *http.Request) (any, error) {
 }
 
 func (g *gateway) readOrderFile(request *http.Request) (*client.Request, error) {
-	body, err := readBody(request)
-	if err != nil {
-		return nil, err
-	}
-	return client.ParseOrderFile(g.client.Manifest(), body)
+	return client.ParseOrderFile(g.client.Manifest(), getCall(request).body)
 }
 
 // describeOrder returns the terms and the file of order, unless err is set.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
@@ -24,20 +25,27 @@ var errCursorExpired = errors.New("the list of this cursor is no longer kept; st
 
 // parsePage returns the limit parameter and decodes the cursor parameter, if any, into cursor.
 func parsePage(request *http.Request, cursor any) (limit int, err error) {
-	limit = defaultPageSize
-	if text := request.URL.Query().Get("limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPageSize {
-			return 0, wallet.NewInputError("limit is %.64q, expected 1 to %d", text, maxPageSize)
-		}
+	limit, err = parseLimit(request, defaultPageSize)
+	return limit, cmp.Or(err, decodeCursor(request.URL.Query().Get("cursor"), cursor))
+}
+
+func parseLimit(request *http.Request, defaultLimit int) (int, error) {
+	text := request.URL.Query().Get("limit")
+	if text == "" {
+		return defaultLimit, nil
 	}
-	return limit, decodeCursor(request.URL.Query().Get("cursor"), cursor)
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > maxPageSize {
+		return 0, wallet.NewInputError("limit is %.64q, expected 1 to %d", text, maxPageSize)
+	}
+	return limit, nil
 }
 
 func decodeCursor(text string, cursor any) error {
 	if text == "" {
 		return nil
 	}
-	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || json.Unmarshal(encoded, cursor) != nil {
+	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || decodeStrictly(encoded, cursor) != nil {
 		return wallet.NewInputError("cursor is %.64q, expected the next_cursor of an earlier response", text)
 	}
 	return nil

@@ -45,11 +45,7 @@ func (g *gateway) exportProof(request *http.Request) (any, error) {
 }
 
 func (g *gateway) verifyProof(request *http.Request) (any, error) {
-	body, err := readBody(request)
-	if err != nil {
-		return nil, err
-	}
-	proven, err := client.VerifyProof(g.client.Manifest(), body)
+	proven, err := client.VerifyProof(g.client.Manifest(), getCall(request).body)
 	return display.NewProvenReceipt(&proven), err
 }
 

@@ -153,6 +153,66 @@ test("the event feed resumes across a gateway restart and has only its owner's e
   assert.deepEqual((await callApi("readFeed", { parameters: { owner, cursor: "now" } })).events, []);
 });
 
+test("the event feed honors limit, and refuses the cursor of another feed", async () => {
+  const [owner, other] = [await createOwner(), await createOwner()];
+  const receipts = [await issueCopper(0, owner), await issueCopper(0, owner), await issueCopper(0, owner)];
+  await callApi("transfer", { body: { receipts, to_ledger: 1 } });
+  const whole = await callApi("readFeed", { parameters: { owner } });
+  assert.equal(whole.events.length, 9);
+  for (const limit of [1, 2, 4]) {
+    /** @type {unknown[]} */
+    const events = [];
+    for (let page = { events: [], has_more: true, next_cursor: "" }; page.has_more; events.push(...page.events)) {
+      page = await callApi("readFeed", { parameters: { owner, cursor: page.next_cursor, limit: String(limit) } });
+      assert.ok(page.events.length <= limit);
+    }
+    assert.deepEqual(events, whole.events);
+  }
+  await callApi("readFeed", { parameters: { owner: other, cursor: whole.next_cursor }, status: 400 });
+
+  const position = JSON.parse(Buffer.from(whole.next_cursor, "base64url").toString());
+  for (const [cursor, status] of [
+    [{ ...position, network: "1".repeat(32) }, 400],
+    // Format version 1 has only the heights.
+    [position.heights, 200],
+    [{ 0: 1e9 }, 400],
+  ]) {
+    await callApi("readFeed", { parameters: { owner, cursor: Buffer.from(JSON.stringify(cursor)).toString("base64url") }, status });
+  }
+});
+
+test("a limited token acts only for its keys, or only reads, until it is revoked", async () => {
+  const [name, other] = [randomUUID(), await createOwner()];
+  await callApi("createKey", { body: { name } });
+  const [own, foreign] = [await issueCopper(0, name), await issueCopper(0, other)];
+  /** @param {string[]} commandArguments */
+  const createToken = (...commandArguments) => ({
+    Authorization: `Bearer ${network.runCommand("gateway", "token", "create", ...commandArguments).token}`,
+  });
+  const headers = createToken("desk", "--keys", name);
+  const moveForeign = { receipts: [foreign], to_ledger: 1 };
+  await callApi("transfer", { body: moveForeign, headers, status: 403 });
+  await callApi("transfer", { body: moveForeign, headers: { "Idempotency-Key": name } });
+  await callApi("transfer", { body: moveForeign, headers: { ...headers, "Idempotency-Key": name }, status: 403 });
+  await callApi("endorse", { body: { receipt: own }, headers, status: 403 });
+  await callApi("createKey", { body: { name: "extra" }, headers, status: 403 });
+  await callApi("listHoldings", { parameters: { owner: other }, headers, status: 403 });
+  await callApi("readFeed", { parameters: { owner: other }, headers, status: 403 });
+  await callApi("getExposure", { parameters: { ledger: "0" }, headers, status: 403 });
+  assert.equal((await callApi("listKeys", { headers })).keys.length, 1);
+  // With one key there is no doubt about the seller.
+  await callApi("transfer", { body: { receipts: [own], to_ledger: 1, to_owner: other }, headers });
+  await callApi("transfer", { body: { receipts: [own], to_ledger: 2, to_owner: name }, headers, status: 403 });
+
+  const readOnly = createToken("dashboard", "--read-only");
+  assert.equal((await callApi("listHoldings", { parameters: { owner: other }, headers: readOnly })).receipts.length, 2);
+  await callApi("transfer", { body: moveForeign, headers: readOnly, status: 403 });
+
+  network.runCommand("gateway", "token", "revoke", "desk");
+  await callApi("listKeys", { headers, status: 401 });
+  assert.deepEqual(network.runCommand("gateway", "token", "list").tokens, [{ name: "dashboard", read_only: true }]);
+});
+
 test("two owners sign one swap", async () => {
   const owners = [await createOwner(), await createOwner()];
   const transfers = [

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+var errUnauthorized = errors.New("the Authorization header must be 'Bearer TOKEN' with a token of this gateway")
+
+// permissions is a set of the things that a token can be denied.
+type permissions uint8
+
+const (
+	mayRead  permissions = 0
+	mayWrite permissions = 1 << iota
+	mayAccessAllOwners
+)
+
+// TokenLimits restricts a token. The zero value permits everything.
+type TokenLimits struct {
+	// Keys, unless empty, are the only keys that the token signs with, lists and follows.
+	Keys       []receipt.PublicKey `json:"keys,omitempty"`
+	IsReadOnly bool                `json:"read_only"`
+}
+
+func (l *TokenLimits) checkPermissions(required permissions) error {
+	switch {
+	case l.IsReadOnly && required&mayWrite != 0:
+		return fmt.Errorf("%w: this token is limited to reads", client.ErrPermissionDenied)
+	case len(l.Keys) > 0 && required&mayAccessAllOwners != 0:
+		return fmt.Errorf("%w: this token is limited to its own keys", client.ErrPermissionDenied)
+	}
+	return nil
+}
+
+func (l *TokenLimits) checkKeys(keys ...receipt.PublicKey) error {
+	for _, key := range keys {
+		if !slices.Contains(l.Keys, key) {
+			return l.checkPermissions(mayAccessAllOwners)
+		}
+	}
+	return nil
+}
+
+func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, errUnauthorized
+	}
+	current, digest := &call{wallet: g.wallet}, sha256.Sum256([]byte(token))
+	if subtle.ConstantTimeCompare(digest[:], g.tokenDigest[:]) == 1 {
+		return current, nil
+	}
+	limited, err := g.limitedTokens.findToken(digest)
+	current.limits = limited.TokenLimits
+	if len(limited.Keys) > 0 {
+		current.wallet = g.wallet.RestrictSigners(limited.Keys...)
+	}
+	return current, err
+}
+
+// parseScope returns the owner and the ledgers that request lists or follows. An auditor's
+// certificate can read every owner, so the replicas cannot enforce the token's limits.
+func parseScope(request *http.Request) (client.Owner, label.Set, error) {
+	current := getCall(request)
+	owner, ledgers, err := current.wallet.ParseScope(request.PathValue("owner"), getLedgerParameter(request))
+	return owner, ledgers, cmp.Or(err, current.limits.checkKeys(owner.PublicKey))
+}

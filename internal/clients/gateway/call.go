@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+)
+
+// responseTimeout bounds the memory that a client holds by not reading its response.
+const responseTimeout = time.Minute
+
+// call is what a handler gets besides its request.
+type call struct {
+	body   []byte
+	limits TokenLimits
+	// wallet signs only with the keys that the token permits.
+	wallet *wallet.Wallet
+}
+
+type callKey struct{}
+
+func getCall(request *http.Request) *call { return request.Context().Value(callKey{}).(*call) }
+
+func getWallet(request *http.Request) *wallet.Wallet { return getCall(request).wallet }
+
+func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) {
+	result, err := g.handleCall(methods, response, request)
+	// It fails only if the client has disconnected.
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(responseTimeout))
+	if err != nil {
+		writeError(response, err)
+	} else {
+		writeJSON(response, selectStatus(result), result)
+	}
+}
+
+func (g *gateway) handleCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) (any, error) {
+	current, err := g.authenticateRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	target, err := selectEndpoint(methods, response, request)
+	timeout, timeoutError := parseDuration(request, "timeout", defaultTimeout)
+	if err := cmp.Or(err, timeoutError, current.limits.checkPermissions(target.required)); err != nil {
+		return nil, err
+	}
+	// A request takes a slot only once it is complete, so stalled senders cannot use the slots up.
+	reader := countingReader{source: http.MaxBytesReader(response, request.Body, maxBodyBytes), bufferedBytes: &g.bufferedBytes}
+	defer reader.releaseBytes()
+	current.body, err = reader.readAll()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case g.slots <- struct{}{}:
+		defer func() { <-g.slots }()
+	default:
+		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, maxConcurrentRequests)
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
+	defer cancel()
+	return target.handle(request.WithContext(ctx))
+}

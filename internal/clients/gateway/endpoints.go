@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+)
+
+var errMethodNotAllowed = errors.New("method not allowed")
+
+// handler returns the value of a JSON response, or an error.
+type handler func(*http.Request) (any, error)
+
+type endpoint struct {
+	handle handler
+	// required is what the token must permit.
+	required permissions
+	// parameters lists the query parameters besides timeout, separated by spaces.
+	parameters string
+}
+
+func (g *gateway) listEndpoints() map[string]endpoint {
+	return map[string]endpoint{
+		"POST /v1/issue":    {g.submitOperation(func() wallet.Operation { return new(wallet.Issue) }), mayWrite, ""},
+		"POST /v1/transfer": {g.submitOperation(func() wallet.Operation { return new(wallet.Transfer) }), mayWrite, ""},
+		"POST /v1/merge":    {g.submitOperation(func() wallet.Operation { return new(wallet.Merge) }), mayWrite, ""},
+		"POST /v1/split":    {g.submitOperation(func() wallet.Operation { return new(wallet.Split) }), mayWrite, ""},
+		"POST /v1/redeem":   {g.submitOperation(func() wallet.Operation { return new(wallet.Redeem) }), mayWrite, ""},
+		"POST /v1/endorse":  {g.submitOperation(func() wallet.Operation { return new(wallet.Endorse) }), mayWrite, ""},
+
+		"GET /v1/orders/{id}":    {g.getOutcome, mayRead, ""},
+		"POST /v1/orders/create": {g.createOrder, mayRead, ""},
+		"POST /v1/orders/show":   {g.showOrder, mayRead, ""},
+		"POST /v1/orders/sign":   {g.signOrder, mayWrite, "key"},
+		"POST /v1/orders/submit": {g.submitOrder, mayWrite, ""},
+		"GET /v1/keys":           {g.listKeys, mayRead, "limit cursor"},
+		"POST /v1/keys":          {g.createKey, mayWrite | mayAccessAllOwners, ""},
+
+		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger"},
+		"GET /v1/receipts/{id}/history":   {g.getHistory, mayRead, "ledger limit cursor"},
+		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
+		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},
+		"GET /v1/warrants":                {g.findWarrant, mayAccessAllOwners, "number"},
+		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor"},
+		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait"},
+
+		"GET /v1/network":                   {g.getNetwork, mayRead, ""},
+		"GET /v1/status":                    {g.getStatus, mayRead, "min_age"},
+		"GET /v1/incidents":                 {g.listIncidents, mayRead, ""},
+		"GET /v1/ledgers/{ledger}/evidence": {g.exportEvidence, mayRead, ""},
+		"GET /v1/ledgers/{ledger}/exposure": {g.getExposure, mayAccessAllOwners, "limit cursor"},
+		"POST /v1/evidence/verify":          {g.verifyEvidence, mayRead, ""},
+		"POST /v1/evidence/submit":          {g.submitEvidence, mayWrite, ""},
+		"GET /v1/reconciliation":            {g.getReconciliation, mayAccessAllOwners, ""},
+	}
+}
+
+// registerEndpoints routes by path alone, so that GET /v1/orders/sign is a wrong method and not an order ID.
+func (g *gateway) registerEndpoints(mux *http.ServeMux) {
+	paths := map[string]map[string]endpoint{"/v1/": nil}
+	for pattern, target := range g.listEndpoints() {
+		method, path, _ := strings.Cut(pattern, " ")
+		if paths[path] == nil {
+			paths[path] = map[string]endpoint{}
+		}
+		paths[path][method] = target
+		if method == http.MethodGet {
+			paths[path][http.MethodHead] = target
+		}
+	}
+	for path, methods := range paths {
+		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) { g.serveCall(methods, response, request) })
+	}
+}
+
+func selectEndpoint(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) (endpoint, error) {
+	target, found := methods[request.Method]
+	if found {
+		return target, checkParameters(request.URL.RawQuery, strings.Fields(target.parameters+" timeout"))
+	}
+	if len(methods) == 0 {
+		return target, fmt.Errorf("%w: no endpoint %s %.200q; see /openapi.yaml", client.ErrNotFound, request.Method, request.URL.Path)
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+	response.Header().Set("Allow", allowed)
+	return target, fmt.Errorf("%w: method is %.20s, expected %s", errMethodNotAllowed, request.Method, allowed)
+}
