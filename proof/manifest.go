@@ -64,13 +64,17 @@ type ReplicaInfo struct {
 	Address string            `json:"address"`
 }
 
-// Policies are a ledger's settlement rules. The zero value is the default.
+// Policies are the settlement rules that a ledger starts with. The zero value saves
+// unconfirmed receipts; a new ledger should use DefaultPolicies.
 type Policies struct {
 	// ManualEndorsement endorses only on an operator-signed request.
 	ManualEndorsement bool `json:"manual_endorsement"`
 	// RequireConfirmed waits for the issuers of every input from another ledger.
 	RequireConfirmed bool `json:"require_confirmed"`
 }
+
+// DefaultPolicies returns the policies of a new ledger.
+func DefaultPolicies() Policies { return Policies{RequireConfirmed: true} }
 
 // LedgerInfo describes one ledger. Its ID is its index in Manifest.Ledgers.
 type LedgerInfo struct {

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -66,7 +67,7 @@ func (d *demo) runOnTemporaryNetwork(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	fmt.Fprintf(d.output, "Starting %d ledgers of 4 replica processes in %s\n", demoLedgerCount, directory)
-	if d.network, err = devnet.Create(directory, devnet.Options{LedgerCount: demoLedgerCount}); err != nil {
+	if d.network, err = devnet.Create(directory, devnet.Options{LedgerCount: demoLedgerCount, Policies: proof.DefaultPolicies()}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.network.Stop()) }()

@@ -65,5 +65,6 @@ func (*endorsementFlag) Type() string { return "auto|manual" }
 
 func addPolicyFlags(command *cobra.Command, policies *proof.Policies) {
 	command.Flags().Var((*endorsementFlag)(&policies.ManualEndorsement), "endorse", "endorse receipts once they are confirmed, or only on the operator's request")
-	command.Flags().BoolVar(&policies.RequireConfirmed, "require-confirmed", false, "wait for the issuers before saving any receipt from another ledger")
+	command.Flags().BoolVar(&policies.RequireConfirmed, "require-confirmed", proof.DefaultPolicies().RequireConfirmed,
+		"wait for the issuers before saving any receipt from another ledger")
 }

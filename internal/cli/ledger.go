@@ -87,7 +87,7 @@ func writeLedgerFile(path string, ledger proof.LedgerInfo) error {
 	return durable.CreateFile(path, append(content, '\n'), 0o644)
 }
 
-// readLedgerFile is strict, because a ledger's keys and policies are permanent.
+// readLedgerFile is strict, because a ledger's manifest entry is permanent. An omitted policy has its default.
 func readLedgerFile(path string) (ledger proof.LedgerInfo, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -95,6 +95,7 @@ func readLedgerFile(path string) (ledger proof.LedgerInfo, err error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
+	ledger.Policies = proof.DefaultPolicies()
 	if err := decoder.Decode(&ledger); err != nil {
 		return ledger, fmt.Errorf("%s is not a ledger description: %w", path, err)
 	}
