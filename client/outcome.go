@@ -62,6 +62,14 @@ func (o *Outcome) Event() message.Event {
 	return event
 }
 
+// DescribeReason returns Reason.Describe, followed by the name of the issuer that the reason refers to, if any.
+func (o *Outcome) DescribeReason(manifest *proof.Manifest) string {
+	if o.Reason.NamesIssuer() {
+		return o.Reason.Describe() + ": " + manifest.DescribeLedger(o.Event().Ledger)
+	}
+	return o.Reason.Describe()
+}
+
 // checkView checks that ledger has not omitted itself or an issuer from the
 // label of a receipt that it holds.
 func checkView(ledger label.LedgerID, view *message.ReceiptView) error {

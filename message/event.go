@@ -19,11 +19,11 @@ const (
 	// as a read right after the step shows them), Inputs, and Ledgers (the
 	// removed set that the destination adopted from the sources).
 	EventSettled EventKind = iota + 1
-	// EventRefused is a destination's refusal: ID, Reason.
+	// EventRefused is a destination's refusal: ID, Reason and, if Reason.NamesIssuer, Ledger.
 	EventRefused
 	// EventRejected is a source's rejection of an order, or the failure of any
-	// other request: ID, Reason. For an order it is final only if the order
-	// has one source.
+	// other request, with the fields of EventRefused. For an order it is final
+	// only if the order has one source.
 	EventRejected
 	// EventIssued has ID, Receipts, Warrants (one per receipt) and
 	// AlreadyIssued. If no warrant is new, the outcome is EventRejected with
@@ -59,6 +59,9 @@ const (
 	EventEndorsed
 	// EventDisputed has Versions and Ledger: the issuer that disputes the state.
 	EventDisputed
+
+	// EventPolicyChanged is the outcome event of a SetPolicy request: ID, Policy.
+	EventPolicyChanged
 	eventKindCount
 )
 
@@ -76,6 +79,7 @@ const (
 	fieldWarrants
 	fieldKeys
 	fieldPayload
+	fieldPolicy
 )
 
 var eventSchemas = [eventKindCount]struct {
@@ -98,6 +102,7 @@ var eventSchemas = [eventKindCount]struct {
 	EventRestored:        {"Restored", fieldID | fieldReason | fieldLedger | fieldReceipts},
 	EventEndorsed:        {"Endorsed", fieldVersions | fieldLedgers | fieldConfirmedBy},
 	EventDisputed:        {"Disputed", fieldVersions | fieldLedger},
+	EventPolicyChanged:   {"PolicyChanged", fieldID | fieldPolicy},
 }
 
 func (k EventKind) isValid() bool { return k != 0 && k < eventKindCount }
@@ -111,7 +116,7 @@ func (k EventKind) String() string {
 }
 
 // IsOutcome reports whether an event of kind k answers a request.
-func (k EventKind) IsOutcome() bool { return k != 0 && k < EventExported }
+func (k EventKind) IsOutcome() bool { return (k != 0 && k < EventExported) || k == EventPolicyChanged }
 
 // ReceiptVersion identifies one state of a receipt.
 type ReceiptVersion struct {
@@ -150,6 +155,7 @@ type Event struct {
 	Epoch         uint32
 	Keys          ReplicaKeys
 	Payload       []byte
+	Policy        Policy
 }
 
 // AppendTo appends the canonical encoding of e.
@@ -166,7 +172,7 @@ func (e *Event) AppendWithEncodedReceipts(buffer []byte, statesAndLabels [][]byt
 	if fields&fieldReason != 0 {
 		buffer = append(buffer, byte(e.Reason))
 	}
-	if fields&fieldLedger != 0 {
+	if fields&fieldLedger != 0 || e.Reason.NamesIssuer() {
 		buffer = append(buffer, byte(e.Ledger))
 	}
 	if fields&fieldLedgers != 0 {
@@ -180,6 +186,9 @@ func (e *Event) AppendWithEncodedReceipts(buffer []byte, statesAndLabels [][]byt
 	}
 	if fields&fieldPayload != 0 {
 		buffer = codec.AppendBytes(buffer, e.Payload)
+	}
+	if fields&fieldPolicy != 0 {
+		buffer = e.Policy.AppendTo(buffer)
 	}
 	return e.appendLists(buffer, fields, statesAndLabels)
 }
@@ -234,9 +243,9 @@ func (e *Event) Decode(reader *codec.Reader) {
 		reader.ReadInto(e.ID[:])
 	}
 	if fields&fieldReason != 0 {
-		e.Reason = decodeReason(reader)
+		e.Reason = decodeReason(reader, reasonCount)
 	}
-	if fields&fieldLedger != 0 {
+	if fields&fieldLedger != 0 || e.Reason.NamesIssuer() {
 		e.Ledger = label.LedgerID(reader.ReadUint8())
 	}
 	if fields&fieldLedgers != 0 {
@@ -251,6 +260,9 @@ func (e *Event) Decode(reader *codec.Reader) {
 	}
 	if fields&fieldPayload != 0 {
 		e.Payload = reader.ReadBytes()
+	}
+	if fields&fieldPolicy != 0 {
+		e.Policy.Decode(reader)
 	}
 	e.decodeLists(reader, fields)
 }

@@ -29,6 +29,8 @@ func listEvents() []message.Event {
 		{Kind: message.EventSettled, ID: id, Receipts: views[:2], Inputs: []message.SettledInput{input}, Ledgers: label.NewSet(4)},
 		{Kind: message.EventRefused, ID: id, Reason: message.ReasonConflict},
 		{Kind: message.EventRejected, ID: id, Reason: message.ReasonTainted},
+		{Kind: message.EventRejected, ID: id, Reason: message.ReasonIssuerUnresponsive, Ledger: 3},
+		{Kind: message.EventPolicyChanged, ID: id, Policy: message.Policy{Version: 2, RequireConfirmed: true, AcceptedSources: label.NewSet(7)}},
 		{Kind: message.EventIssued, ID: id, Receipts: views[:1], Warrants: []message.WarrantDetails{warrant}, AlreadyIssued: []int{1}},
 		{Kind: message.EventRedeemed, ID: id, Receipts: views[5:]},
 		{Kind: message.EventReadResult, ID: id, Receipts: views},

@@ -19,13 +19,14 @@ const (
 	KindExport Kind = iota + 1
 	// KindSettle goes from the destination to the issuers: Order and the States of all its inputs.
 	KindSettle
-	// KindReturn goes from the destination to one source and the issuers: Order, States, Reason.
+	// KindReturn goes from the destination to one source and the issuers: Order, States,
+	// and a Reason that is its own MapToVersion1.
 	KindReturn
 	// KindRestore goes from a source to the issuers: Order, States.
 	KindRestore
 	// KindSettleNotice is the Settle that a source gets unless it is also an issuer: OrderID.
 	KindSettleNotice
-	// KindDecline goes from a source to the destination: Order, Reason.
+	// KindDecline goes from a source to the destination: Order, Reason and, if Reason.NamesIssuer, Issuer.
 	KindDecline
 	// KindConfirm goes from an issuer to a digest's holder: OrderID, ReceiptID, Transit.
 	KindConfirm
@@ -40,11 +41,14 @@ const (
 	KindProbe
 	// KindProbeReply answers a Probe with its Height. It follows every message sent before the Probe arrived.
 	KindProbeReply
+	// KindAnnouncement precedes a channel's other messages, and follows each change of the sender's RulesVersion or Policy.
+	KindAnnouncement
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
+	"Announcement",
 }
 
 // String returns the name of k, such as "Export".
@@ -72,12 +76,16 @@ type Message struct {
 	Labels     []label.Label
 	Signatures []OwnerSignature
 	Reason     Reason
+	Issuer     label.LedgerID
 	ReceiptID  receipt.ID
 	Transit    receipt.Digest
 	Accused    label.LedgerID
 	FaultKind  RequestKind
 	Payload    []byte
 	Height     uint64
+
+	RulesVersion uint8
+	Policy       Policy
 }
 
 // AppendTo appends the canonical encoding of m.
@@ -104,12 +112,17 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		buffer = append(buffer, m.OrderID[:]...)
 	case KindDecline:
 		buffer = append(m.Order.AppendTo(buffer), byte(m.Reason))
+		if m.Reason.NamesIssuer() {
+			buffer = append(buffer, byte(m.Issuer))
+		}
 	case KindConfirm, KindDispute:
 		buffer = append(append(append(buffer, m.OrderID[:]...), m.ReceiptID[:]...), m.Transit[:]...)
 	case KindFault:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
 	case KindProbe, KindProbeReply:
 		buffer = binary.AppendUvarint(buffer, m.Height)
+	case KindAnnouncement:
+		buffer = m.Policy.AppendTo(append(buffer, m.RulesVersion))
 	default:
 	}
 	return buffer
@@ -142,12 +155,15 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder 
 			m.Labels[index].Decode(reader)
 		}
 	case KindReturn:
-		m.Reason = decodeReason(reader)
+		m.Reason = decodeReason(reader, version1ReasonCount)
 	case KindSettleNotice:
 		reader.ReadInto(m.OrderID[:])
 	case KindDecline:
 		m.Order.Decode(reader)
-		m.Reason = decodeReason(reader)
+		m.Reason = decodeReason(reader, reasonCount)
+		if m.Reason.NamesIssuer() {
+			m.Issuer = label.LedgerID(reader.ReadUint8())
+		}
 	case KindConfirm, KindDispute:
 		reader.ReadInto(m.OrderID[:])
 		reader.ReadInto(m.ReceiptID[:])
@@ -160,6 +176,9 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder 
 		m.Payload = reader.ReadFixed(reader.ReadCount("payload byte", MaxPayloadSize))
 	case KindProbe, KindProbeReply:
 		m.Height = reader.ReadUvarint()
+	case KindAnnouncement:
+		m.RulesVersion = reader.ReadUint8()
+		m.Policy.Decode(reader)
 	case KindSettle, KindRestore, KindTick:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)

@@ -33,8 +33,12 @@ const (
 	ReasonClockSkew
 	ReasonLabelsTooLarge
 	ReasonWarrantsNotMigrated
+	ReasonIssuerUnresponsive
 	reasonCount
 )
+
+// version1ReasonCount ends the reasons that a ledger with execution rules version 1 can decode.
+const version1ReasonCount = ReasonLabelsTooLarge + 1
 
 var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonNone:                    {"", ""},
@@ -54,11 +58,12 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonWarrantIssued:           {"warrant_issued", "the warrant number has already been issued"},
 	ReasonNotConfirmed:            {"not_confirmed", "an issuer has not confirmed the receipt yet"},
 	ReasonNotOnlyIssuer:           {"not_only_issuer", "a receipt can be redeemed only at its only issuer"},
-	ReasonStaleVersion:            {"stale_version", "the manifest version or key epoch does not follow the current one"},
+	ReasonStaleVersion:            {"stale_version", "the manifest version, key epoch or policy version does not follow the current one"},
 	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
 	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
 	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all; endorse them or use several orders"},
 	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
+	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".
@@ -77,10 +82,26 @@ func (r Reason) Describe() string {
 	return reasonTexts[r].name + ": " + reasonTexts[r].description
 }
 
-func decodeReason(reader *codec.Reader) Reason {
+// NamesIssuer reports whether an event or Decline with reason r also holds an issuer.
+func (r Reason) NamesIssuer() bool { return r == ReasonIssuerUnresponsive }
+
+// MapToVersion1 returns the closest reason that every ledger can decode. A statement
+// must carry no other, because one that does not decode is evidence against its author.
+func (r Reason) MapToVersion1() Reason {
+	switch {
+	case r < version1ReasonCount:
+		return r
+	case r == ReasonIssuerUnresponsive:
+		return ReasonNotConfirmed
+	}
+	return ReasonInvalidItem // Only a dishonest source's Decline gives an order another reason.
+}
+
+// decodeReason reads a reason that is less than limit.
+func decodeReason(reader *codec.Reader, limit Reason) Reason {
 	reason := Reason(reader.ReadUint8())
-	if reason == ReasonNone || reason >= reasonCount {
-		reader.Failf("reason is %d, expected 1 to %d", uint8(reason), uint8(reasonCount-1))
+	if reason == ReasonNone || reason >= limit {
+		reader.Failf("reason is %d, expected 1 to %d", uint8(reason), uint8(limit-1))
 	}
 	return reason
 }

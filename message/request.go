@@ -64,12 +64,15 @@ const (
 	RequestMigrateWarrants
 	// RequestAcceptWarrantGaps has GapCount and OperatorSignature.
 	RequestAcceptWarrantGaps
+	// RequestSetPolicy has Policy, whose Version is the current one plus 1, and OperatorSignature.
+	RequestSetPolicy
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
+	"SetPolicy",
 }
 
 // String returns the name of k, such as "Issue".
@@ -82,7 +85,8 @@ func (k RequestKind) String() string {
 
 // NeedsOperatorSignature reports whether the ledger's operator signs requests of kind k.
 func (k RequestKind) NeedsOperatorSignature() bool {
-	return k == RequestIssue || k == RequestRedeem || k == RequestEndorse || k == RequestAcceptWarrantGaps || k == RequestChangeReplicaKeys
+	return k == RequestIssue || k == RequestRedeem || k == RequestEndorse || k == RequestAcceptWarrantGaps || k == RequestChangeReplicaKeys ||
+		k == RequestSetPolicy
 }
 
 // HasPayload reports whether requests of kind k have a Payload.
@@ -126,6 +130,7 @@ type Request struct {
 	GapCount          uint64
 	Epoch             uint32
 	Keys              ReplicaKeys
+	Policy            Policy
 	OwnerSignature    receipt.Signature
 	OperatorSignature receipt.Signature
 }
@@ -222,6 +227,8 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, r.GapCount)
 	case RequestChangeReplicaKeys:
 		buffer = r.Keys.appendTo(binary.BigEndian.AppendUint32(buffer, r.Epoch))
+	case RequestSetPolicy:
+		buffer = r.Policy.AppendTo(buffer)
 	default:
 		buffer = codec.AppendBytes(buffer, r.Payload)
 	}
@@ -275,6 +282,8 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 	case RequestChangeReplicaKeys:
 		r.Epoch = reader.ReadUint32()
 		r.Keys.decode(reader)
+	case RequestSetPolicy:
+		r.Policy.Decode(reader)
 	default:
 		r.Payload = reader.ReadBytes()
 	}

@@ -21,7 +21,7 @@ func newRequest(kind message.RequestKind) *message.Request {
 
 func FuzzParseRequest(f *testing.F) {
 	var samples [][]byte
-	for kind := message.RequestOrder; kind <= message.RequestAcceptWarrantGaps; kind++ {
+	for kind := message.RequestOrder; kind <= message.RequestSetPolicy; kind++ {
 		samples = append(samples, newRequest(kind).AppendTo(nil))
 	}
 	fuzzCanonicalEncoding(f, samples, makeReencoder(message.ParseRequest, (*message.Request).AppendTo))
@@ -45,6 +45,9 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 		"receipt":   {message.RequestEndorse, func(r *message.Request) { r.ReceiptIDs[0][0]++ }},
 		"payload":   {message.RequestEvidence, func(r *message.Request) { r.Payload[0]++ }},
 		"gap count": {message.RequestAcceptWarrantGaps, func(r *message.Request) { r.GapCount++ }},
+		"version":   {message.RequestSetPolicy, func(r *message.Request) { r.Policy.Version++ }},
+		"policy":    {message.RequestSetPolicy, func(r *message.Request) { r.Policy.RequireConfirmed = true }},
+		"sources":   {message.RequestSetPolicy, func(r *message.Request) { r.Policy.AcceptedSources.Add(1) }},
 		"epoch":     {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Epoch++ }},
 		"keys":      {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[3][0]++ }},
 	} {

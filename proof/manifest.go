@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -90,6 +91,11 @@ func (l *LedgerInfo) GenesisKeys() (keys ReplicaKeys) {
 		keys[index] = l.Replicas[index].Key
 	}
 	return keys
+}
+
+// GenesisPolicy returns the ledger's policy until its operator first changes it.
+func (l *LedgerInfo) GenesisPolicy() message.Policy {
+	return message.Policy{ManualEndorsement: l.Policies.ManualEndorsement, RequireConfirmed: l.Policies.RequireConfirmed}
 }
 
 // Manifest lists the ledgers of a network. The network authority signs it.

@@ -106,7 +106,7 @@ func (d *demo) submitStep(ctx context.Context, description string, request *clie
 	if err != nil {
 		return err
 	}
-	d.steps = append(d.steps, demoStep{description, display.NewOutcome(&outcome)})
+	d.steps = append(d.steps, demoStep{description, display.NewOutcome(d.client.Manifest(), &outcome)})
 	details := outcome.Reason.String()
 	if outcome.Status == client.Saved {
 		d.receiptID, details = outcome.Receipts[0].State.ID.String(), "label "+outcome.Receipts[0].Label.Ledgers().String()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func init() { registerCommand(newDevnetCommand) }
@@ -41,7 +42,7 @@ func newDevnetCommand(env *environment) *cobra.Command {
 func (c *devnetCommand) addCreationFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&c.options.LedgerCount, "ledgers", 4, "number of ledgers, each of four replicas")
-	addPolicyFlags(command, &c.options.Policies)
+	addPolicyFlags(command, &c.options.Policies, proof.DefaultPolicies())
 	flags.Var(&c.options.RetentionSize, "retention-size", "archive size per replica above which old history is deleted, such as 256MiB (default: keep all)")
 	flags.BoolVar(&c.options.BufferedIO, "buffered-io", false, "use the page cache instead of direct I/O for logs and snapshots")
 	flags.StringVar(&c.options.DataRoot, "data-root", "", "parent of the data directories (default: DIR/data)")

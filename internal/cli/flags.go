@@ -63,8 +63,15 @@ func (f *endorsementFlag) Set(text string) error {
 
 func (*endorsementFlag) Type() string { return "auto|manual" }
 
-func addPolicyFlags(command *cobra.Command, policies *proof.Policies) {
-	command.Flags().Var((*endorsementFlag)(&policies.ManualEndorsement), "endorse", "endorse receipts once they are confirmed, or only on the operator's request")
-	command.Flags().BoolVar(&policies.RequireConfirmed, "require-confirmed", proof.DefaultPolicies().RequireConfirmed,
+const (
+	endorseFlagName          = "endorse"
+	requireConfirmedFlagName = "require-confirmed"
+)
+
+func addPolicyFlags(command *cobra.Command, policies *proof.Policies, defaults proof.Policies) {
+	*policies = defaults
+	command.Flags().Var((*endorsementFlag)(&policies.ManualEndorsement), endorseFlagName,
+		"endorse receipts once they are confirmed, or only on the operator's request")
+	command.Flags().BoolVar(&policies.RequireConfirmed, requireConfirmedFlagName, defaults.RequireConfirmed,
 		"wait for the issuers before saving any receipt from another ledger")
 }

@@ -55,7 +55,7 @@ func newDescribeLedgerCommand(env *environment) *cobra.Command {
 	command.Flags().StringArrayVar(&replicas, "replica", nil, "PUBLIC_KEY@HOST:PORT; give it four times, in index order")
 	command.Flags().StringVar(&keyName, "operator-key", "operator", "name of the operator's key, which is generated if it is missing")
 	command.Flags().StringVar(&outputPath, "output", "", "the file to create")
-	addPolicyFlags(command, &ledger.Policies)
+	addPolicyFlags(command, &ledger.Policies, proof.DefaultPolicies())
 	markFlagsRequired(command, "name", "replica", "output")
 	return command
 }

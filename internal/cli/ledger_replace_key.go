@@ -41,9 +41,9 @@ func newReplaceKeyCommand(env *environment) *cobra.Command {
 }
 
 func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newKey receipt.PublicKey) error {
-	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[id.Ledger].OperatorKey)
+	operator, err := s.findOperatorSigner(id.Ledger)
 	if err != nil {
-		return fmt.Errorf("this command needs the operator's key: %w", err)
+		return err
 	}
 	// Connecting also adds the ledger's current epoch to the keyring.
 	replicas := health.CollectReplicas(ctx, s.client, id.Ledger)
@@ -66,7 +66,7 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 	request := client.NewRequest(s.client.Network(), message.Request{
 		Kind: message.RequestChangeReplicaKeys, Ledger: id.Ledger, Deadline: getDefaultDeadline(), Epoch: epoch + 1, Keys: keys,
 	})
-	request.SignAsOperator(client.NewSigner(operator.Key))
+	request.SignAsOperator(operator)
 	outcome, err := s.client.Submit(ctx, request)
 	if err != nil {
 		return err

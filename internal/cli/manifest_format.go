@@ -25,5 +25,6 @@ func (env *environment) printManifest(manifest *proof.Manifest) error {
 			})
 		}
 		writeTable(output, []string{"LEDGER", "OPERATOR", "ENDORSE", "REQUIRE CONFIRMED", "REPLICAS"}, rows)
+		fmt.Fprintln(output, "\nThese are the policies that the ledgers started with. 'tessera status' shows the current ones.")
 	})
 }

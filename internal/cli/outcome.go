@@ -11,7 +11,7 @@ import (
 
 // printOutcome prints outcome and returns the error that selects its exit code.
 func (s *session) printOutcome(outcome client.Outcome) error {
-	result := display.NewOutcome(&outcome)
+	result := display.NewOutcome(s.client.Manifest(), &outcome)
 	err := s.env.printResult(result, func(output io.Writer) {
 		if s.env.quiet {
 			for _, created := range result.Receipts {

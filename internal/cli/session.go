@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,6 +57,25 @@ func (s *session) Close() { s.client.Close() }
 
 func (s *session) parseLedger(text string) (label.LedgerID, error) {
 	return s.wallet.ParseLedger(wallet.LedgerName(text))
+}
+
+func (s *session) parseLedgers(names []string) (ledgers []label.LedgerID, err error) {
+	for _, name := range names {
+		ledger, err := s.parseLedger(name)
+		if err != nil {
+			return nil, err
+		}
+		ledgers = append(ledgers, ledger)
+	}
+	return ledgers, nil
+}
+
+func (s *session) findOperatorSigner(ledger label.LedgerID) (client.Signer, error) {
+	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[ledger].OperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("this command needs the operator's key: %w", err)
+	}
+	return client.NewSigner(operator.Key), nil
 }
 
 func (s *session) parseOwner(text string) (receipt.PublicKey, error) {

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/health"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -23,25 +22,21 @@ const maxPrintedStuckOrders = 10
 func newStatusCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show each ledger's readiness, stalled channels, and stuck orders with what they wait for",
-		Long: "Show each ledger's readiness, stalled channels, and stuck orders with what they wait for.\n" +
+		Short: "Show each ledger's readiness, policy, stalled channels, and stuck orders with what they wait for",
+		Long: "Show each ledger's readiness, policy, stalled channels, and stuck orders with what they wait for.\n" +
 			"Only a ledger's operator and auditors see its orders. The exit code is 1 if a ledger has no quorum.",
 		Args: cobra.NoArgs,
 	}
 	ledgerNames := command.Flags().StringArray("ledger", nil, "ledger number or operator name; may be repeated (default: all)")
 	minAge := command.Flags().Duration("min-age", 2*time.Second, "how long an order or channel must be without progress to be listed")
 	return env.setSessionAction(command, time.Minute, func(ctx context.Context, s *session, _ []string) error {
-		var selected []label.LedgerID
-		for _, name := range *ledgerNames {
-			ledger, err := s.parseLedger(name)
-			if err != nil {
-				return err
-			}
-			selected = append(selected, ledger)
+		selected, err := s.parseLedgers(*ledgerNames)
+		if err != nil {
+			return err
 		}
 		ledgers := health.Collect(ctx, s.client, selected, *minAge)
-		err := env.printResult(map[string]any{"ledgers": ledgers}, func(output io.Writer) {
-			writeHealthTable(output, ledgers)
+		err = env.printResult(map[string]any{"ledgers": ledgers}, func(output io.Writer) {
+			writeHealthTable(output, s.client.Manifest(), ledgers)
 			for index := range ledgers {
 				writeProblems(output, s.client.Manifest(), &ledgers[index], *minAge)
 			}
@@ -53,7 +48,7 @@ func newStatusCommand(env *environment) *cobra.Command {
 	})
 }
 
-func writeHealthTable(output io.Writer, ledgers []health.Ledger) {
+func writeHealthTable(output io.Writer, manifest *proof.Manifest, ledgers []health.Ledger) {
 	var rows [][]string
 	for _, ledger := range ledgers {
 		height, openOrders, stuckOrders := "unknown", "unknown", "unknown"
@@ -63,12 +58,16 @@ func writeHealthTable(output io.Writer, ledgers []health.Ledger) {
 		if ledger.BacklogError == "" {
 			openOrders, stuckOrders = strconv.Itoa(ledger.OpenOrderCount), strconv.Itoa(len(ledger.StuckOrders))
 		}
+		endorse, requireConfirmed := "unknown", "unknown"
+		if policy := ledger.Policy; policy != nil {
+			endorse, requireConfirmed = (*endorsementFlag)(&policy.ManualEndorsement).String(), describeRequireConfirmed(manifest, policy)
+		}
 		rows = append(rows, []string{
 			strconv.Itoa(int(ledger.Ledger)), ledger.Operator, fmt.Sprintf("%d/%d", ledger.CountReadyReplicas(), proof.ReplicaCount),
-			height, openOrders, stuckOrders,
+			height, openOrders, stuckOrders, endorse, requireConfirmed,
 		})
 	}
-	writeTable(output, []string{"LEDGER", "OPERATOR", "READY", "HEIGHT", "OPEN ORDERS", "STUCK"}, rows)
+	writeTable(output, []string{"LEDGER", "OPERATOR", "READY", "HEIGHT", "OPEN ORDERS", "STUCK", "ENDORSE", "REQUIRE CONFIRMED"}, rows)
 }
 
 func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Ledger, minAge time.Duration) {

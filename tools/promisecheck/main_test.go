@@ -61,8 +61,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{
-			Name: "require_confirmed_is_ignored", File: "../../internal/replica/ledger/settle.go",
-			Old: "Policies.RequireConfirmed", New: "Policies.ManualEndorsement",
+			Name: "require_confirmed_is_ignored", File: "../../internal/replica/ledger/policy.go",
+			Old: "policy.RequiresConfirmation(source)", New: "policy.ManualEndorsement",
 			TestArguments: outageArguments, ExpectedOutput: "violation of order_terms",
 		},
 		{

@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -107,9 +108,10 @@ type Outcome struct {
 }
 
 // NewOutcome returns the JSON form of outcome.
-func NewOutcome(outcome *client.Outcome) Outcome {
+func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	result := Outcome{
-		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.Reason.Describe(), Receipts: NewReceipts(ListPointers(outcome.Receipts)),
+		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
+		Receipts: NewReceipts(ListPointers(outcome.Receipts)),
 	}
 	if outcome.Cause != nil {
 		result.Reason = outcome.Cause.Error()

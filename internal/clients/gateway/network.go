@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -18,14 +20,21 @@ const (
 	defaultStuckOrderAge = 2 * time.Second
 	// incidentsTimeout keeps a ledger that is down from hiding the others' incidents for long.
 	incidentsTimeout = 3 * time.Second
+	// policyTimeout bounds how long a ledger that is down delays the list of ledgers.
+	policyTimeout = time.Second
 )
 
-func (g *gateway) getNetwork(*http.Request) (any, error) {
+func (g *gateway) getNetwork(request *http.Request) (any, error) {
 	manifest := g.client.Manifest()
 	ledgers := make([]map[string]any, len(manifest.Ledgers))
+	var group sync.WaitGroup
 	for index, info := range manifest.Ledgers {
-		ledgers[index] = map[string]any{"ledger": index, "operator": info.Operator, "policies": info.Policies}
+		group.Go(func() {
+			policy := health.CollectPolicy(request.Context(), g.client, label.LedgerID(index), policyTimeout)
+			ledgers[index] = map[string]any{"ledger": index, "operator": info.Operator, "policies": policy}
+		})
 	}
+	group.Wait()
 	return map[string]any{"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers}, nil
 }
 

@@ -629,7 +629,16 @@ components:
       properties:
         ledger: {$ref: "#/components/schemas/Ledger"}
         operator: {type: string}
-        policies: {type: object, properties: {manual_endorsement: {type: boolean}, require_confirmed: {type: boolean}}}
+        policies: {$ref: "#/components/schemas/Policies"}
+    Policies:
+      type: [object, "null"]
+      description: The ledger's current policy, or null if no quorum of its replicas reported it in time.
+      required: [version, manual_endorsement, require_confirmed, accepted_sources]
+      properties:
+        version: {type: integer, description: The number of changes by the operator.}
+        manual_endorsement: {type: boolean}
+        require_confirmed: {type: boolean}
+        accepted_sources: {$ref: "#/components/schemas/Ledgers"}
     Network:
       type: object
       required: [network, manifest_version, ledgers]
@@ -671,6 +680,7 @@ components:
         operator: {type: string}
         ready: {type: boolean}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+        policies: {$ref: "#/components/schemas/Policies"}
         backlog_error: {type: string, description: Why the remaining fields are unknown.}
         channels: {type: array, items: {$ref: "#/components/schemas/ChannelBacklog"}}
         open_order_count: {type: integer}

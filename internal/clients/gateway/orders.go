@@ -64,7 +64,7 @@ func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any
 	if err != nil {
 		return nil, fmt.Errorf("order %v: %w", signed.ID, err)
 	}
-	return display.NewOutcome(&outcome), nil
+	return display.NewOutcome(g.client.Manifest(), &outcome), nil
 }
 
 func (g *gateway) getOutcome(request *http.Request) (any, error) {
@@ -79,7 +79,7 @@ func (g *gateway) getOutcome(request *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
 	outcome, err := g.client.GetOutcome(ctx, id)
-	return display.NewOutcome(&outcome), err
+	return display.NewOutcome(g.client.Manifest(), &outcome), err
 }
 
 func (g *gateway) createOrder(request *http.Request) (any, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -34,6 +35,8 @@ type Ledger struct {
 	// Ready reports that a quorum of Replicas is ready.
 	Ready    bool                        `json:"ready"`
 	Replicas [proof.ReplicaCount]Replica `json:"replicas"`
+	// Policy is nil unless a quorum has reported it.
+	Policy *message.Policy `json:"policies"`
 
 	// BacklogError says why the fields below it are unknown. Only the ledger's
 	// operator and auditors may see them.
@@ -68,10 +71,24 @@ func CollectLedger(ctx context.Context, connection *client.Client, ledger label.
 		Channels: []api.ChannelBacklog{}, StuckOrders: []api.OpenOrder{},
 	}
 	result.Ready = result.CountReadyReplicas() >= proof.QuorumSize
+	if result.Ready {
+		result.Policy = CollectPolicy(ctx, connection, ledger, queryTimeout)
+	}
 	if err := result.collectBacklog(ctx, connection, minAge); err != nil {
 		result.BacklogError = err.Error()
 	}
 	return result
+}
+
+// CollectPolicy returns the policy of ledger, or nil if no quorum reports it within timeout.
+func CollectPolicy(ctx context.Context, connection *client.Client, ledger label.LedgerID, timeout time.Duration) *message.Policy {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	policy, err := connection.GetPolicy(ctx, ledger)
+	if err != nil {
+		return nil
+	}
+	return &policy
 }
 
 // CollectReplicas asks each replica of ledger for its status.

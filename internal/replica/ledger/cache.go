@@ -17,6 +17,9 @@ type cache struct {
 	knownLedgers    label.Set
 	faulty          label.Set
 	rulesVersion    uint8
+	announced       [label.MaxLedgers]announcement
+	// informedPeers have been sent this ledger's latest Announcement.
+	informedPeers label.Set
 
 	channelStates    [label.MaxLedgers]channelState
 	modifiedChannels label.Set
@@ -36,6 +39,7 @@ func (l *Ledger) refreshCache() {
 		l.setManifest(manifest, encoded)
 	}
 	l.loadChannels()
+	l.loadAnnouncements()
 }
 
 func (l *Ledger) setManifest(manifest *proof.Manifest, encoded []byte) {

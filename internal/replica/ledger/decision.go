@@ -19,6 +19,7 @@ var (
 	ErrAlreadyDecided   = errors.New("request is already decided")
 	ErrDeadlinePassed   = errors.New("deadline has passed")
 	ErrDeadlineTooFar   = errors.New("deadline is too far in the future")
+	ErrRulesTooOld      = errors.New("execution rules are too old")
 )
 
 // DecisionState is how far a ledger has taken a request.
@@ -88,9 +89,9 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 	switch deadline := request.ID.Deadline(); {
 	case hasKey(l.requestDecisions, request.ID[:]):
 		return ErrAlreadyDecided
-	case l.rulesVersion < getRequiredRulesVersion(request.body.Kind):
+	case !l.supportsRules(getRequiredRulesVersion(request.body.Kind)):
 		return fmt.Errorf("%w: a %v request needs newer rules than version %d; upgrade all replicas",
-			message.ErrMalformedRequest, request.body.Kind, l.rulesVersion)
+			ErrRulesTooOld, request.body.Kind, l.rulesVersion)
 	case deadline < now:
 		return fmt.Errorf("%w: deadline is %v, ledger time is %v", ErrDeadlinePassed, deadline, now)
 	case deadline > now.Add(message.MaxLifetime):

@@ -93,8 +93,8 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	}
 	waiting.exported.Add(export.author)
 	l.holdExport(getStatement())
-	if reason != message.ReasonNone {
-		l.refuseOrder(orderID, &waiting, reason)
+	if cause := l.findRefusal(reason, &waiting); cause.reason != message.ReasonNone {
+		l.refuseOrder(orderID, &waiting, cause)
 		return
 	}
 	l.putWaitingOrder(orderID, &waiting)
@@ -107,10 +107,13 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 }
 
 func (l *Ledger) handleDecline(decline *preparedMessage) {
+	if l.rulesVersion < rulesVersion2 && decline.Reason != decline.Reason.MapToVersion1() {
+		return // malformed under those rules
+	}
 	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
 		waiting, _ := l.getWaitingOrder(decline.OrderID)
 		waiting.sources = decline.sources
-		l.refuseOrder(decline.OrderID, &waiting, decline.Reason)
+		l.refuseOrder(decline.OrderID, &waiting, refusal{decline.Reason, decline.Issuer})
 	}
 }
 
@@ -121,7 +124,7 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 		return
 	}
 	if l.block.Time > orderID.Deadline() {
-		l.refuseOrder(orderID, &waiting, message.ReasonExpired)
+		l.refuseOrder(orderID, &waiting, refusal{reason: message.ReasonExpired})
 		return
 	}
 	if waiting.exported != waiting.sources {
@@ -136,16 +139,17 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 		var summary exportSummary
 		summary.summarizeExport(export.preparedMessage)
 		if reason := l.checkExport(&summary); reason != message.ReasonNone {
-			l.refuseOrder(orderID, &waiting, reason)
+			l.refuseOrder(orderID, &waiting, refusal{reason: reason})
 			return
 		}
 	}
-	switch isSettled, reason := l.maybeSettleOrder(&orderID, l.planSettlement(exports), &waiting); {
+	isSettled, reason := l.maybeSettleOrder(&orderID, l.planSettlement(exports), &waiting)
+	switch cause := l.findRefusal(reason, &waiting); {
 	case isSettled:
 		l.deleteHeldExports(orderID, &waiting)
 		l.waitingOrders.Delete(orderID[:])
-	case reason != message.ReasonNone:
-		l.refuseOrder(orderID, &waiting, reason)
+	case cause.reason != message.ReasonNone:
+		l.refuseOrder(orderID, &waiting, cause)
 	default:
 		l.putWaitingOrder(orderID, &waiting)
 	}
@@ -153,13 +157,13 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 
 // refuseOrder returns every held Export. The waitingOrder record stays while
 // other sources may still export, so that each of them gets one Return.
-func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, reason message.Reason) {
-	l.putDecision(l.orderDecisions, &orderID, DecisionRefused, reason)
+func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, cause refusal) {
+	l.putDecision(l.orderDecisions, &orderID, DecisionRefused, cause.reason)
 	l.scheduleDecisionPruning(orderID, waiting.exported)
-	l.emitEvent(&message.Event{Kind: message.EventRefused, ID: orderID, Reason: reason})
+	l.emitEvent(cause.makeEvent(message.EventRefused, orderID))
 	exports := l.loadHeldExports(orderID, waiting.exported)
 	for _, export := range exports {
-		l.sendReturn(export.preparedMessage, reason)
+		l.sendReturn(export.preparedMessage, cause.reason)
 	}
 	releaseHeldExports(exports)
 	l.deleteHeldExports(orderID, waiting)
@@ -171,7 +175,7 @@ func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, rea
 }
 
 func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
-	returned := message.Message{Kind: message.KindReturn, Order: export.Order, States: export.States, Reason: reason}
+	returned := message.Message{Kind: message.KindReturn, Order: export.Order, States: export.States, Reason: reason.MapToVersion1()}
 	l.sendMessage(export.Author, &returned, true)
 	l.sendToIssuers(&returned, nil, export.issuers.Subtract(label.NewSet(export.Author)), false)
 }

@@ -29,7 +29,7 @@ func (l *Ledger) activateRecords(records []record, receivedHeight uint64, event 
 // maybeEndorseRecord applies the auto policy to holder and returns the ledgers
 // that it dropped. The policy never drops a faulty ledger.
 func (l *Ledger) maybeEndorseRecord(holder *record) (dropped label.Set) {
-	if holder.isOutgoing || !holder.isConfirmed() || l.manifest.Ledgers[l.id].Policies.ManualEndorsement {
+	if holder.isOutgoing || !holder.isConfirmed() || l.announced[l.id].policy.ManualEndorsement {
 		return label.Set{}
 	}
 	issuers := holder.state.Backing.Issuers()

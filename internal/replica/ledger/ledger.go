@@ -161,6 +161,8 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.handleRelay(id, request.relayed)
 	case message.RequestUpdateManifest:
 		l.handleUpdateManifest(id, request)
+	case message.RequestSetPolicy:
+		l.handleSetPolicy(id, request.Policy)
 	case message.RequestChangeReplicaKeys:
 		l.handleChangeReplicaKeys(id, request)
 	}
@@ -193,6 +195,8 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleProbe(received)
 	case message.KindProbeReply:
 		l.handleProbeReply(received)
+	case message.KindAnnouncement:
+		l.handleAnnouncement(received)
 	case message.KindFault:
 		l.handleFault(received)
 	default:

@@ -35,6 +35,10 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 	l.settings.Put([]byte{settingManifest}, request.Payload)
 	l.setManifest(request.manifest, request.Payload)
 	l.completeRequest(&message.Event{Kind: message.EventManifestUpdated, ID: id, Payload: request.Payload})
+	l.loadAnnouncements()
+	if l.hasChangedPolicy() {
+		l.sendAnnouncements(l.knownLedgers.Subtract(previousLedgers))
+	}
 	// A ledger admitted after an incident must also see its taint.
 	for accused := range l.faulty.All() {
 		fault, _ := l.FindFault(accused)

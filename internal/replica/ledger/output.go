@@ -23,7 +23,11 @@ func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgen
 
 // sendStatement is sendMessage with the encodedOrder of Message.AppendWithEncodedOrder.
 func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, encodedOrder []byte, urgent bool) {
-	if l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder); to != l.id {
+	l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder)
+	if to != l.id {
+		if !l.informedPeers.Contains(to) {
+			l.sendAnnouncements(label.NewSet(to))
+		}
 		l.output.SendMessage(to, l.encodeBuffer, urgent)
 		return
 	}

@@ -32,7 +32,7 @@ type PreparedRequest struct {
 	// An order has the shared orderBody, and is decoded again when it executes.
 	body          *requestBody
 	firstInputID  receipt.ID
-	highestLedger label.LedgerID // that an order names
+	highestLedger label.LedgerID // that an order or a policy names
 	// firstStepDigests are the state digest and the transit digest of a single transfer.
 	firstStepDigests [2]receipt.Digest
 }
@@ -116,6 +116,10 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 		return fmt.Errorf("%w: its ledger is %d, this is ledger %d", ErrWrongLedger, body.Ledger, p.id)
 	case body.Kind == message.RequestIssue:
 		body.prepareIssue(request.ID)
+	case body.Kind == message.RequestSetPolicy:
+		for source := range body.Policy.AcceptedSources.All() {
+			request.highestLedger = max(request.highestLedger, source)
+		}
 	case body.Kind.HasPayload():
 		if err := p.openPayload(body, verify); err != nil {
 			return fmt.Errorf("%w: %v request: %w", ErrInvalidProof, body.Kind, err)

@@ -42,6 +42,7 @@ func TestRandomSchedules(t *testing.T) {
 			s := newSchedule(t, seed, ledger.LatestRulesVersion)
 			for range scheduleStepCount {
 				s.runStep()
+				s.maybeChangePolicy()
 			}
 			s.deliverMessages()
 			s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
@@ -122,6 +123,22 @@ func (s *schedule) runStep() {
 				s.deliverRoute(channel, 1+s.random.IntN(len(s.queues[channel])))
 			}
 		}
+	}
+}
+
+func (s *schedule) maybeChangePolicy() {
+	if !s.drawOneIn(25) {
+		return
+	}
+	id := s.drawLedger()
+	request := &message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{
+		Version: s.nodes[id].Policy().Version + 1, ManualEndorsement: s.drawOneIn(4),
+		RequireConfirmed: !s.drawOneIn(3), AcceptedSources: label.NewSet(s.drawLedger()),
+	}}
+	s.addressRequest(id, request)
+	s.requireNoError(s.submitRequest(id, request, true))
+	if actual := s.nodes[id].Policy(); actual != request.Policy {
+		s.t.Fatalf("policy of ledger %d is %+v, expected %+v", id, actual, request.Policy)
 	}
 }
 

@@ -36,7 +36,7 @@ func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.lo
 // getRequiredRulesVersion returns the first version that executes requests of kind.
 // Earlier versions drop them, as a binary that cannot decode them does.
 func getRequiredRulesVersion(kind message.RequestKind) uint8 {
-	if kind == message.RequestMigrateWarrants || kind == message.RequestAcceptWarrantGaps {
+	if kind == message.RequestMigrateWarrants || kind == message.RequestAcceptWarrantGaps || kind == message.RequestSetPolicy {
 		return rulesVersion2
 	}
 	return 0
@@ -46,6 +46,12 @@ func getRequiredRulesVersion(kind message.RequestKind) uint8 {
 func (l *Ledger) RulesVersion() uint8 {
 	l.refreshCache()
 	return l.rulesVersion
+}
+
+// supportsRules reports whether minVersion is in effect. Before its first
+// block, which selects the latest version, a ledger supports every version.
+func (l *Ledger) supportsRules(minVersion uint8) bool {
+	return l.rulesVersion >= minVersion || l.channelStates[l.id].clock == 0
 }
 
 func (l *Ledger) loadRulesVersion() uint8 {
@@ -59,5 +65,8 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 	if version > l.rulesVersion {
 		l.rulesVersion = version
 		l.settings.Put([]byte{settingRulesVersion}, []byte{version})
+		if l.block.Height > 1 {
+			l.sendAnnouncements(l.knownLedgers)
+		}
 	}
 }

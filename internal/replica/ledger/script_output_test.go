@@ -31,6 +31,9 @@ func formatSet(name string, ledgers label.Set) string {
 
 func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 	fields := []string{formatLedger(at) + ":", event.Kind.String(), s.names[event.ID], event.Reason.String()}
+	if event.Reason.NamesIssuer() {
+		fields = append(fields, "issuer="+formatLedger(event.Ledger))
+	}
 	switch event.Kind {
 	case message.EventSettled:
 		fields = append(fields, formatSet("adopted", event.Ledgers))
@@ -57,6 +60,9 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 func (s *script) printMessage(from label.LedgerID, sent sentMessage) {
 	parsed, err := message.ParseStatement(networkID, from, sent.encoded)
 	s.requireNoError(err)
+	if parsed.Kind == message.KindAnnouncement && parsed.Policy.Version == 0 {
+		return // Every script starts with these.
+	}
 	fields := []string{formatLedger(from) + ">" + formatLedger(sent.to), parsed.Kind.String(), s.names[parsed.OrderID], s.names[parsed.ReceiptID]}
 	for _, state := range parsed.States {
 		fields = append(fields, s.names[state.ID])

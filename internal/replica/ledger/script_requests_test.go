@@ -14,7 +14,7 @@ import (
 
 var dropErrors = []error{
 	message.ErrMalformedRequest, ledger.ErrWrongLedger, ledger.ErrInvalidSignature, ledger.ErrInvalidProof,
-	ledger.ErrUnknownLedger, ledger.ErrAlreadyDecided, ledger.ErrDeadlinePassed, ledger.ErrDeadlineTooFar,
+	ledger.ErrUnknownLedger, ledger.ErrAlreadyDecided, ledger.ErrDeadlinePassed, ledger.ErrDeadlineTooFar, ledger.ErrRulesTooOld,
 }
 
 func (s *script) submitAndReport(id label.LedgerID, request *message.Request) {
@@ -122,6 +122,13 @@ func (s *script) changeKeys(a *arguments) {
 	s.submitToLedger(a, &message.Request{
 		Kind: message.RequestChangeReplicaKeys, Epoch: uint32(a.getInteger("epoch", 0)), Keys: message.ReplicaKeys{{1}, {2}, {3}, {4}},
 	})
+}
+
+func (s *script) setPolicy(a *arguments) {
+	s.submitToLedger(a, &message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{
+		Version: a.getInteger("version", 1), ManualEndorsement: a.getBool("manual"),
+		RequireConfirmed: a.getBool("require-confirmed"), AcceptedSources: a.getLedgers("accepted"),
+	}})
 }
 
 // parseBacking parses shares such as A5+B7.

@@ -63,6 +63,7 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"migrate-warrants":  (*script).migrateWarrants,
 	"accept-gaps":       (*script).acceptWarrantGaps,
 	"change-keys":       (*script).changeKeys,
+	"set-policy":        (*script).setPolicy,
 	"define-state":      (*script).defineState,
 	"create-order":      (*script).createOrder,
 	"submit-order":      (*script).submitOrder,

@@ -93,13 +93,6 @@ func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
 	return false, isBlocked
 }
 
-// needsConfirmation reports whether an order's destination waits for all
-// issuers of an input from source.
-func (l *Ledger) needsConfirmation(mode receipt.Mode, source, destination label.LedgerID) bool {
-	return mode == receipt.ModeConfirmed || (source != destination &&
-		l.knownLedgers.Contains(destination) && l.manifest.Ledgers[destination].Policies.RequireConfirmed)
-}
-
 // collectConfirmations sets the outputs' pending issuers, and the confirmations that waiting lacks.
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}

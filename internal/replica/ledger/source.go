@@ -30,7 +30,11 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	}
 	destination := order.Header.Destination
 	if reason := l.loadOrderInputs(orderID, order); reason != message.ReasonNone {
-		l.rejectOrder(orderID, order, reason)
+		l.rejectOrder(orderID, order, refusal{reason: reason})
+		return
+	}
+	if cause := l.checkAwaitedIssuers(l.collectAwaitedIssuers(&order.Header, l.export.records)); cause.reason != message.ReasonNone {
+		l.rejectOrder(orderID, order, cause)
 		return
 	}
 	states, labels := l.export.states[:0], l.export.labels[:0]
@@ -156,18 +160,22 @@ func (l *Ledger) checkLabel(header *receipt.OrderHeader, ledgers, disputedBy lab
 	return message.ReasonNone
 }
 
-func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, reason message.Reason) {
-	hasOtherSources := order.Sources().Len() > 1
+func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, cause refusal) {
+	destination, hasOtherSources := order.Header.Destination, order.Sources().Len() > 1
 	if hasOtherSources {
-		decline := message.Message{Kind: message.KindDecline, Order: receipt.PartialOrder{Order: *order}, Reason: reason}
-		l.sendMessage(order.Header.Destination, &decline, true)
+		decline := message.Message{Kind: message.KindDecline, Order: receipt.PartialOrder{Order: *order}, Reason: cause.reason, Issuer: cause.issuer}
+		l.sendMessage(destination, &decline, true)
+		decline.Reason = cause.reason.MapToVersion1()
+		if decline.Reason != cause.reason && !l.hasAnnouncedRules(destination, rulesVersion2) {
+			// The destination may drop the first Decline as malformed. Otherwise it ignores this one.
+			l.sendMessage(destination, &decline, true)
+		}
 	}
-	if hasOtherSources && order.Header.Destination == l.id {
-		// The refusal that follows the Decline is this ledger's one outcome event.
-		l.decideRequest(&orderID, DecisionRejected, reason)
-		return
+	l.decideRequest(&orderID, DecisionRejected, cause.reason)
+	// After a Decline to itself, the refusal is this ledger's one outcome event.
+	if !hasOtherSources || destination != l.id {
+		l.emitEvent(cause.makeEvent(message.EventRejected, orderID))
 	}
-	l.rejectRequest(orderID, reason)
 }
 
 // handleSettle replaces the order's OUTGOING inputs by tombstones.

@@ -31,6 +31,7 @@ const (
 	settingKeyEpoch
 	settingRulesVersion
 	settingProbes
+	settingInformedPeers
 )
 
 // tables is the replicated state. Each comment gives the key and the value.
@@ -68,6 +69,8 @@ type tables struct {
 
 	deadlines timerQueue // timers that need a block when they are due
 	retention timerQueue // pruning, which can wait for a block
+
+	announcements *table.Table // ledger -> announcement
 }
 
 func declareTables(config *Config, store *table.Store) tables {
@@ -107,6 +110,8 @@ func declareTables(config *Config, store *table.Store) tables {
 
 		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution, decisionBytes, parkedBytes),
 		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
+
+		announcements: store.NewBlobTable("announcements", 1).MarkOptional(),
 	}
 }
 

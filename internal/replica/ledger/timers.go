@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -25,13 +26,14 @@ type timerKind byte
 
 // The timer kinds, with their arguments.
 const (
-	timerWaitingOrder    timerKind = iota // order ID
-	timerDispute                          // postponement count, StepKey
-	timerTick                             // destination
-	timerRequestDecision                  // request ID
-	timerOrderDecision                    // order ID, the sources that exported
-	timerEarlyConfirm                     // key of the record
-	timerStepCheck                        // stepCheck
+	timerWaitingOrder     timerKind = iota // order ID
+	timerDispute                           // postponement count, StepKey
+	timerTick                              // destination
+	timerRequestDecision                   // request ID
+	timerOrderDecision                     // order ID, the sources that exported
+	timerEarlyConfirm                      // key of the record
+	timerStepCheck                         // stepCheck
+	timerWaitingOrderScan                  // scan cursor
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -74,6 +76,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 	switch kind {
 	case timerWaitingOrder:
 		l.evaluateWaitingOrder(receipt.OrderID(argument))
+	case timerWaitingOrderScan:
+		l.queueUnconfirmedOrders(binary.BigEndian.Uint64(argument))
 	case timerDispute:
 		l.maybeDisputeStep(argument, due)
 	case timerStepCheck:

@@ -1,0 +1,41 @@
+package message
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// Policy holds the settlement rules that a ledger's operator chooses.
+type Policy struct {
+	// Version counts the operator's changes. Version 0 has the values of the ledger's manifest entry.
+	Version uint64 `json:"version"`
+	// ManualEndorsement endorses only on an operator-signed request.
+	ManualEndorsement bool `json:"manual_endorsement"`
+	// RequireConfirmed waits for the issuers of every input from another ledger, except from AcceptedSources.
+	RequireConfirmed bool `json:"require_confirmed"`
+	// AcceptedSources are the ledgers whose unconfirmed inputs are saved in spite of RequireConfirmed.
+	AcceptedSources label.Set `json:"accepted_sources"`
+}
+
+// RequiresConfirmation reports whether p waits for the issuers of an input from another ledger, source.
+func (p *Policy) RequiresConfirmation(source label.LedgerID) bool {
+	return p.RequireConfirmed && !p.AcceptedSources.Contains(source)
+}
+
+// AppendTo appends the canonical encoding of p.
+func (p *Policy) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, p.Version)
+	buffer = codec.AppendBool(buffer, p.ManualEndorsement)
+	buffer = codec.AppendBool(buffer, p.RequireConfirmed)
+	return p.AcceptedSources.AppendTo(buffer)
+}
+
+// Decode reads p from reader.
+func (p *Policy) Decode(reader *codec.Reader) {
+	p.Version = reader.ReadUvarint()
+	p.ManualEndorsement = reader.ReadBool()
+	p.RequireConfirmed = reader.ReadBool()
+	p.AcceptedSources.Decode(reader)
+}
