@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -57,6 +58,10 @@ func (d *Delivery) ProveMessage(batchIndex, messageIndex int) StatementProof {
 // Author returns the ledger that sent the message.
 func (p *StatementProof) Author() label.LedgerID { return p.Sender() }
 
+func (p *StatementProof) hasSameMessage(other StatementProof) bool {
+	return p.Author() == other.Author() && bytes.Equal(p.Message, other.Message)
+}
+
 // ParseStatement decodes the message and computes its steps.
 func (p *StatementProof) ParseStatement() (*message.Statement, error) {
 	return message.ParseStatement(p.Certified.Header.Network, p.Author(), p.Message)
@@ -106,10 +111,13 @@ type Relay struct {
 	Statements []StatementProof
 }
 
-// Verify checks every statement's proof.
+// Verify checks every statement's proof, and that no statement is repeated.
 func (r *Relay) Verify(keyring *Keyring) error {
 	var items []signature.Item
 	for index := range r.Statements {
+		if earlier := slices.IndexFunc(r.Statements[:index], r.Statements[index].hasSameMessage); earlier >= 0 {
+			return fmt.Errorf("%w: relayed statement %d repeats statement %d", ErrInvalidProof, index, earlier)
+		}
 		err := r.Statements[index].VerifyInclusion()
 		if err == nil {
 			items, err = keyring.AppendCertificateItems(items, &r.Statements[index].Certified)

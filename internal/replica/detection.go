@@ -163,7 +163,7 @@ func (r *Replica) advanceDetection() receipt.Timestamp {
 		d.submittedAt = r.now
 		r.advanceRulesUpgrade()
 		for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
-			host.SubmitPayload(d.accusations[accused].RequestKind(), d.accusations[accused].AppendTo(nil))
+			host.SubmitPayload(d.accusations[accused].RequestKind(), proof.EncodeAccusation(d.accusations[accused]))
 		}
 		if manifest := r.config.Keyring.Manifest(); manifest.Version > r.ledger.Manifest().Version {
 			host.SubmitPayload(message.RequestUpdateManifest, manifest.Encode())

@@ -35,7 +35,7 @@ func (h detectionHost) SubmitAccusation(accusation proof.Accusation) {
 	if accused := accusation.Accused(); !h.IsAccused(accused) {
 		h.logger.Warn("submitting evidence", "accused", accused, "kind", accusation.KindName())
 		h.detection.accusations[accused] = accusation
-		h.SubmitPayload(accusation.RequestKind(), accusation.AppendTo(nil))
+		h.SubmitPayload(accusation.RequestKind(), proof.EncodeAccusation(accusation))
 	}
 }
 

@@ -23,6 +23,11 @@ func DescribeLedgers(manifest *proof.Manifest, ledgers label.Set) string {
 
 // ExplainTrust returns the sentences that say whom the holder of a live receipt must trust.
 func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentences []string) {
+	// The removed set is the senders' claim. Only a confirmation of this state supports it.
+	removedFormat := "Listed as endorsed away: %s. This is a claim of the ledgers in the label; the issuers have not confirmed this state."
+	if view.Confirmed {
+		removedFormat = "Endorsed away: %s. The issuers have confirmed this state, so that trust is not needed."
+	}
 	for _, statement := range []struct {
 		ledgers label.Set
 		format  string
@@ -30,7 +35,7 @@ func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentence
 		{view.TaintedBy, "TAINTED: the label names %s, known to be faulty. This receipt may be forged or a second copy."},
 		{view.Label.DisputedBy, "DISPUTED by %s: the issuer cannot trace this state to an issuance. A network partition can also cause this."},
 		{view.Label.Ledgers(), "The holder must trust %s. No other operator could have corrupted this receipt."},
-		{view.Label.Removed, "Endorsed away: %s. The issuers confirmed the receipt after it left there, so that trust is not needed."},
+		{view.Label.Removed, removedFormat},
 	} {
 		if !statement.ledgers.IsEmpty() {
 			sentences = append(sentences, fmt.Sprintf(statement.format, DescribeLedgers(manifest, statement.ledgers)))

@@ -102,7 +102,7 @@ func SubmitAccusation(ctx context.Context, c *client.Client, accusation proof.Ac
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	payload, deadline := accusation.AppendTo(nil), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
+	payload, deadline := proof.EncodeAccusation(accusation), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
 	kinds, errs := CallLedgers(c.Keyring().LedgerCount(), func(ledger label.LedgerID) (message.EventKind, error) {
 		if ledger == result.Accused && len(c.Manifest().Ledgers) > 1 {
 			return 0, nil

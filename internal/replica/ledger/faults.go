@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -44,14 +45,31 @@ func (l *Ledger) forwardFault(fault *Fault, receivers label.Set) {
 	}
 }
 
-// handleFault keeps the first accusation of a ledger by each sender. Verifying
-// it needs key epochs, which are not replicated state, so a replica does that
-// and submits the payload as a request.
+// handleFault keeps the first accusation of a ledger by each sender. A replica then
+// submits the payload as a request.
 func (l *Ledger) handleFault(forwarded *preparedMessage) {
 	key := []byte{byte(forwarded.Accused), byte(forwarded.Author)}
-	if l.knownLedgers.Subtract(l.faulty).Contains(forwarded.Accused) && !hasKey(l.forwardedFaults, key) {
-		l.forwardedFaults.Put(key, append(appendTime([]byte{byte(forwarded.FaultKind)}, l.block.Time), forwarded.Payload...))
+	if !l.knownLedgers.Subtract(l.faulty).Contains(forwarded.Accused) || hasKey(l.forwardedFaults, key) {
+		return
 	}
+	payload := forwarded.Payload
+	if l.rulesVersion >= rulesVersion2 {
+		payload = l.extractVerifiedPayload(forwarded)
+	}
+	l.forwardedFaults.Put(key, append(appendTime([]byte{byte(forwarded.FaultKind)}, l.block.Time), payload...))
+}
+
+// extractVerifiedPayload returns the part of a Fault's payload that proves its accusation,
+// or nil. The result is deterministic, because an accusation verifies from the manifest alone.
+func (l *Ledger) extractVerifiedPayload(forwarded *preparedMessage) []byte {
+	accusation, err := proof.ParseAccusation(forwarded.FaultKind, forwarded.Payload)
+	if err != nil || accusation.Accused() != forwarded.Accused {
+		return nil
+	}
+	if _, err := accusation.Explain(proof.NewKeyring(l.manifest, l.verifier)); err != nil {
+		return nil
+	}
+	return proof.EncodeAccusation(accusation)
 }
 
 // Fault is an accusation: the kind and payload of an Evidence or DeclareFaulty request.
@@ -80,9 +98,9 @@ func (l *Ledger) FindFault(accused label.LedgerID) (Fault, bool) {
 	return decodeFault(key, bytes.Clone(value)), true
 }
 
-// ScanForwardedFaults visits the unverified accusations that other ledgers have
+// ScanForwardedFaults visits the accusations that other ledgers have
 // forwarded against ledgers that are not yet faulty here. The fault of a sender
-// and an accused ledger never changes. Its Payload is valid only during the call.
+// and an accused ledger never changes. Its Payload may not verify, and is valid only during the call.
 func (l *Ledger) ScanForwardedFaults(visit func(sender label.LedgerID, fault Fault) bool) {
 	l.forwardedFaults.Scan(0, func(key, value []byte) bool { return visit(label.LedgerID(key[1]), decodeFault(key, value)) })
 }

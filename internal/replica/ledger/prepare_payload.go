@@ -23,17 +23,7 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		body.numbers, err = message.ParseWarrantNumbers(body.Payload)
 		return err
 	case message.RequestRelay:
-		var signatures signatureBatch
-		err = p.openRelay(body.Payload, verify, func(author label.LedgerID, encoded []byte) {
-			if relayed := new(preparedMessage); p.parseMessage(relayed, author, encoded) == nil {
-				p.addExportSignatures(&signatures, relayed, len(body.relayed))
-				body.relayed = append(body.relayed, relayed)
-			}
-		})
-		for _, use := range signatures.takeInvalidUses(p.verifier) {
-			body.relayed[use.inputIndex].Steps[use.stepIndex].Err = ErrInvalidSignature
-		}
-		return err
+		return p.openRelay(body, verify)
 	default:
 		body.accused, err = p.openAccusation(body.Kind, body.Payload, verify)
 		return err
@@ -46,23 +36,39 @@ func (p *preparer) openAccusation(kind message.RequestKind, payload []byte, veri
 	if err != nil {
 		return 0, err
 	}
-	if verify {
-		_, err = accusation.Explain(p.keyring)
+	if !verify {
+		return accusation.Accused(), nil
 	}
+	if usedSize := len(proof.EncodeAccusation(accusation)); usedSize != len(payload) {
+		return 0, fmt.Errorf("%w: payload has %d bytes, of which verification needs only %d", proof.ErrInvalidEvidence, len(payload), usedSize)
+	}
+	_, err = accusation.Explain(p.keyring)
 	return accusation.Accused(), err
 }
 
-// openRelay calls visit for each statement of a Relay payload, in order.
-func (p *preparer) openRelay(payload []byte, verify bool, visit func(author label.LedgerID, encoded []byte)) error {
-	relay, err := proof.ParseRelay(payload)
+// openRelay sets body.relayed. With verify, each message must be a statement about this issuer's backing.
+func (p *preparer) openRelay(body *requestBody, verify bool) error {
+	relay, err := proof.ParseRelay(body.Payload)
 	if err == nil && verify {
 		err = relay.Verify(p.keyring)
 	}
 	if err != nil {
 		return err
 	}
+	var signatures signatureBatch
 	for index := range relay.Statements {
-		visit(relay.Statements[index].Author(), relay.Statements[index].Message)
+		relayed := new(preparedMessage)
+		err := p.parseMessage(relayed, relay.Statements[index].Author(), relay.Statements[index].Message)
+		if verify && (err != nil || !relayed.issuers.Contains(p.id)) {
+			return fmt.Errorf("relayed message %d is not a statement about the backing of ledger %d", index, p.id)
+		}
+		if err == nil {
+			p.addExportSignatures(&signatures, relayed, len(body.relayed))
+			body.relayed = append(body.relayed, relayed)
+		}
+	}
+	for _, use := range signatures.takeInvalidUses(p.verifier) {
+		body.relayed[use.inputIndex].Steps[use.stepIndex].Err = ErrInvalidSignature
 	}
 	return nil
 }

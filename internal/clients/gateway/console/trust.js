@@ -43,10 +43,13 @@ export function createTrustSection(receipt) {
     return createElement("label", {}, createElement("input", { type: "checkbox", checked: trusted.has(ledger), onchange }), name);
   });
   const { removed } = receipt.label;
+  const removedText = receipt.confirmed
+    ? `Endorsed away, so no trust is needed: ${formatLedgers(removed)}.`
+    : `Listed as endorsed away: ${formatLedgers(removed)}. This is a claim of the ledgers in the label; the issuers have not confirmed this state.`;
   return createSection(
     "Whom must I trust?",
     answer,
-    removed.length > 0 ? createElement("p", {}, `Endorsed away, so no trust is needed: ${formatLedgers(removed)}.`) : "",
+    removed.length > 0 ? createElement("p", {}, removedText) : "",
     createElement("fieldset", {}, createElement("legend", { className: "muted" }, "Operators I trust"), ...choices),
   );
 }
