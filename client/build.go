@@ -15,7 +15,8 @@ import (
 const DefaultLifetime = 30 * time.Second
 
 // Options are the terms of a request. The zero value is the default. Requests
-// other than orders use only Reference and Lifetime.
+// other than orders use only Reference and Lifetime, and a redemption also
+// FromOwners and ExpectedVersions.
 type Options struct {
 	// Reference is free text, such as a trade number.
 	Reference string
@@ -28,6 +29,10 @@ type Options struct {
 	Trusted label.Set
 	// AllowTainted accepts tainted and disputed inputs.
 	AllowTainted bool
+	// FromOwners and ExpectedVersions, unless empty, hold one value for all inputs or
+	// one for each. An input that differs fails the build with ErrPreconditionFailed.
+	FromOwners       []receipt.Address
+	ExpectedVersions []uint64
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
@@ -40,6 +45,9 @@ func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destin
 }
 
 func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, mode receipt.Mode, options Options) (*Request, error) {
+	if err := options.CheckInputs(states); err != nil {
+		return nil, err
+	}
 	if options.Confirmed {
 		mode = receipt.ModeConfirmed
 	}
@@ -52,6 +60,9 @@ func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destin
 	}
 	request := c.MarkNew(NewOrder(c.Network(), order, states))
 	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	if err := request.checkRecipients(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return request, nil
@@ -112,9 +123,15 @@ func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, o
 }
 
 // BuildRedeem returns the request that retires state at its issuer. The owner
-// and the operator sign it.
+// and the operator sign it, and can pass it between them with EncodeOrderFile.
 func (c *Client) BuildRedeem(state receipt.State, options Options) *Request {
-	return c.buildRequest(message.Request{Kind: message.RequestRedeem, Ledger: state.Controller, Input: state.AsInput()}, options)
+	request := c.buildRequest(message.Request{Kind: message.RequestRedeem, Ledger: state.Controller, Input: state.AsInput()}, options)
+	request.InputStates = []receipt.State{state}
+	request.buildError = options.CheckInputs(request.InputStates)
+	if manifest := c.Manifest(); manifest.HasLedger(state.Controller) {
+		request.operatorKey = &manifest.Ledgers[state.Controller].OperatorKey
+	}
+	return request
 }
 
 // BuildEndorse returns the request that endorses confirmed receipts at their
@@ -123,7 +140,10 @@ func (c *Client) BuildEndorse(ledger label.LedgerID, ids []receipt.ID, options O
 	return c.buildRequest(message.Request{Kind: message.RequestEndorse, Ledger: ledger, ReceiptIDs: ids}, options)
 }
 
+// buildRequest leaves an invalid recipient for Request.Validate to report.
 func (c *Client) buildRequest(content message.Request, options Options) *Request {
 	content.Reference, content.Deadline = options.Reference, options.computeDeadline()
-	return c.MarkNew(NewRequest(c.Network(), content))
+	request := c.MarkNew(NewRequest(c.Network(), content))
+	request.buildError = request.checkRecipients()
+	return request
 }

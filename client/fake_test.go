@@ -210,7 +210,7 @@ func (n *fakeNetwork) newView(id receipt.ID, version uint64, controller label.Le
 // newTransfer returns a signed order from sourceLedger to destinationLedger, and its correct outcome.
 func (n *fakeNetwork) newTransfer(t testing.TB) (*Request, message.Event) {
 	states := []receipt.State{n.newView(receipt.ID{1}, 0, sourceLedger).State}
-	request, err := n.client.BuildTransfer(states, destinationLedger, receipt.PublicKey{2}, Options{})
+	request, err := n.client.BuildTransfer(states, destinationLedger, receipt.PublicKey{3}, Options{})
 	requireNoError(t, err)
 	request.Sign(n.owner)
 	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, states)

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,28 +13,41 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const orderFileFormat = "tessera-order/1"
+const (
+	orderFileFormat      = "tessera-order/1"
+	redemptionFileFormat = "tessera-redemption/1"
+)
 
 type orderFile struct {
-	Format      string                   `json:"format"`
-	Network     receipt.NetworkID        `json:"network"`
+	Format  string            `json:"format"`
+	Network receipt.NetworkID `json:"network"`
+	// Order encodes a receipt.Order or, in redemptionFileFormat, an unsigned message.Request.
 	Order       []byte                   `json:"order"`
 	InputStates []receipt.State          `json:"input_states"`
 	Signatures  []message.OwnerSignature `json:"signatures"`
 }
 
-// EncodeOrderFile returns the JSON file in which owners pass an order to each
-// other for signing. request must have its InputStates.
+// EncodeOrderFile returns the JSON file in which the signers of an order or a
+// redemption pass it to each other. An order must have its InputStates, and a
+// redemption must come from BuildRedeem or ParseOrderFile.
 func EncodeOrderFile(network receipt.NetworkID, request *Request) ([]byte, error) {
-	encoded, err := json.MarshalIndent(orderFile{
-		Format: orderFileFormat, Network: network, Order: request.Order.AppendTo(nil),
-		InputStates: request.InputStates, Signatures: append([]message.OwnerSignature{}, request.Signatures...),
-	}, "", "  ")
+	if err := request.checkFileContent(network); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	file := orderFile{Network: network, InputStates: request.InputStates, Signatures: request.listSignatures()}
+	if request.Kind == message.RequestRedeem {
+		unsigned := request.Request
+		unsigned.OwnerSignature, unsigned.OperatorSignature = receipt.Signature{}, receipt.Signature{}
+		file.Format, file.Order = redemptionFileFormat, unsigned.AppendTo(nil)
+	} else {
+		file.Format, file.Order = orderFileFormat, request.Order.AppendTo(nil)
+	}
+	encoded, err := json.MarshalIndent(file, "", "  ")
 	return append(encoded, '\n'), err
 }
 
 // ParseOrderFile decodes a file from an untrusted party, offline. It checks that
-// the input states are those that the order names and that each signature is
+// the input states are those that the request names and that each signature is
 // valid, so the result shows exactly what a further signature agrees to.
 func ParseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) {
 	request, err := parseOrderFile(manifest, encoded)
@@ -44,40 +59,82 @@ func ParseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) 
 
 func parseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) {
 	var file orderFile
-	switch err := json.Unmarshal(encoded, &file); {
-	case err != nil:
+	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), &file); err != nil {
 		return nil, err
-	case file.Format != orderFileFormat:
-		return nil, fmt.Errorf("format is %.64q, expected %q", file.Format, orderFileFormat)
-	case file.Network != manifest.Network:
-		return nil, fmt.Errorf("network is %v, expected %v", file.Network, manifest.Network)
 	}
-	order, err := receipt.ParseOrder(file.Order)
+	content, err := file.decodeContent()
 	if err != nil {
 		return nil, err
 	}
-	if err := order.Validate(len(manifest.Ledgers)); err != nil {
+	if file.Network != manifest.Network {
+		return nil, fmt.Errorf("network is %v, expected %v", file.Network, manifest.Network)
+	}
+	if err := content.Validate(len(manifest.Ledgers)); err != nil {
 		return nil, err
 	}
-	request := NewOrder(manifest.Network, order, file.InputStates)
-	if _, err := receipt.ApplyOrder(request.ID, &order, file.InputStates); err != nil {
-		return nil, err
+	request := NewRequest(manifest.Network, content)
+	request.InputStates = file.InputStates
+	if request.Kind == message.RequestRedeem {
+		request.operatorKey = &manifest.Ledgers[request.Ledger].OperatorKey
 	}
-	verifier, missing := signature.NewVerifier(), request.ListMissingSigners()
-	for _, signed := range file.Signatures {
-		index := slices.Index(missing, signed.Owner)
-		if index < 0 || !signature.Verify(verifier, signature.Item{PublicKey: signed.Owner, Digest: request.ID, Signature: signed.Signature}) {
-			return nil, fmt.Errorf("signature of %v is repeated or is not an owner's signature on order %v", signed.Owner, request.ID)
+	for index := range file.InputStates {
+		if err := file.InputStates[index].Validate(len(manifest.Ledgers)); err != nil {
+			return nil, err
 		}
-		missing = slices.Delete(missing, index, index+1)
 	}
-	request.Signatures = file.Signatures
-	return request, nil
+	if err := request.checkFileContent(manifest.Network); err != nil {
+		return nil, err
+	}
+	return request, request.addVerifiedSignatures(file.Signatures)
 }
 
-// ListMissingSigners returns the owners of an order's inputs who have not signed it.
-func (r *Request) ListMissingSigners() []receipt.PublicKey {
-	return slices.DeleteFunc(r.Order.AppendOwners([]receipt.PublicKey{}), func(owner receipt.PublicKey) bool {
-		return message.FindSignature(r.Signatures, &owner) >= 0
-	})
+func (f *orderFile) decodeContent() (message.Request, error) {
+	switch f.Format {
+	case orderFileFormat:
+		order, err := receipt.ParseOrder(f.Order)
+		return message.Request{Kind: message.RequestOrder, Order: order}, err
+	case redemptionFileFormat:
+		content, err := message.ParseRequest(f.Order)
+		isSigned := content.OwnerSignature != receipt.Signature{} || content.OperatorSignature != receipt.Signature{}
+		if err == nil && (content.Kind != message.RequestRedeem || isSigned) {
+			err = fmt.Errorf("order is a request of kind %v, expected an unsigned redemption", content.Kind)
+		}
+		return content, err
+	}
+	return message.Request{}, fmt.Errorf("format is %.64q, expected %q or %q", f.Format, orderFileFormat, redemptionFileFormat)
+}
+
+// checkFileContent returns an error unless r and its InputStates show a signer all that r does.
+func (r *Request) checkFileContent(network receipt.NetworkID) error {
+	switch {
+	case r.buildError != nil:
+		return r.buildError
+	case r.ID != r.ComputeID(network):
+		return fmt.Errorf("request %v was changed, or is not of network %v", r.ID, network)
+	case r.Kind == message.RequestOrder:
+		if _, err := receipt.ApplyOrder(r.ID, &r.Order, r.InputStates); err != nil {
+			return err
+		}
+		return r.checkRecipients()
+	case r.Kind != message.RequestRedeem:
+		return fmt.Errorf("request kind is %v, expected Order or Redeem", r.Kind)
+	case r.operatorKey == nil:
+		return errors.New("the redemption is not from BuildRedeem or ParseOrderFile")
+	case len(r.InputStates) != 1 || r.InputStates[0].AsInput() != r.Input:
+		return fmt.Errorf("input_states is not the one state of receipt %v that the redemption names", r.Input.ID)
+	}
+	return nil
+}
+
+func (r *Request) addVerifiedSignatures(signatures []message.OwnerSignature) error {
+	verifier, missing := signature.NewVerifier(), r.ListMissingSigners()
+	for _, signed := range signatures {
+		index := slices.Index(missing, signed.Owner)
+		if index < 0 || !signature.Verify(verifier, signature.Item{PublicKey: signed.Owner, Digest: r.ID, Signature: signed.Signature}) {
+			return fmt.Errorf("signature of %v is repeated or is not a required signature on order %v", signed.Owner.Address(), r.ID)
+		}
+		missing = slices.Delete(missing, index, index+1)
+		r.addSignature(signed)
+	}
+	return nil
 }

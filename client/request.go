@@ -32,6 +32,10 @@ type Request struct {
 	// Blocks up to these heights, of the deciding ledger and of the only source,
 	// were certified before the request existed. Zero means unknown.
 	priorDeciderHeight, priorSourceHeight uint64
+	// buildError is the error of a Build method that returns none.
+	buildError error
+	// operatorKey is the second signer of a redemption. Nil means unknown.
+	operatorKey *receipt.PublicKey
 }
 
 // MarkNew declares that no ledger can have received request yet, and returns it.
@@ -61,19 +65,6 @@ func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []rece
 	request := NewRequest(network, message.Request{Kind: message.RequestOrder, Order: order})
 	request.InputStates = inputStates
 	return request
-}
-
-// Sign adds the signature of an input's owner to an order or a redemption.
-func (r *Request) Sign(owner Signer) {
-	signed := message.OwnerSignature{Owner: owner.PublicKey(), Signature: owner.Sign(r.ID)}
-	switch index := message.FindSignature(r.Signatures, &signed.Owner); {
-	case r.Kind != message.RequestOrder:
-		r.OwnerSignature = signed.Signature
-	case index >= 0:
-		r.Signatures[index] = signed
-	default:
-		r.Signatures = append(r.Signatures, signed)
-	}
 }
 
 // SignAsOperator adds the signature of the operator of the request's ledger.

@@ -72,7 +72,7 @@ func newIssueCertificateCommand(env *environment) *cobra.Command {
 
 func (f certificateFlags) parseClient(manifest *proof.Manifest, publicKey string) (subject identity.Client, err error) {
 	subject = identity.Client{Network: manifest.Network, Name: f.name, Expiry: time.Now().UTC().AddDate(0, 0, int(f.dayCount)).Truncate(time.Second)}
-	if subject.PublicKey, err = receipt.ParsePublicKey(publicKey); err != nil {
+	if subject.PublicKey, err = parseValidKey(publicKey); err != nil {
 		return subject, err
 	}
 	switch subject.Role, err = identity.ParseRole(f.role); {

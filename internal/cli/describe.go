@@ -21,7 +21,12 @@ type describer struct {
 
 func (env *environment) newDescriber(manifest *proof.Manifest) *describer {
 	keyNames := map[receipt.PublicKey]string{}
-	keys, _ := env.getProfile().ListKeys() // Without names, owners appear as public keys.
+	// Without names, owners appear as addresses.
+	contacts, _ := env.getProfile().ListContacts()
+	keys, _ := env.getProfile().ListKeys()
+	for _, contact := range contacts {
+		keyNames[contact.PublicKey] = contact.Name
+	}
 	for _, named := range keys {
 		keyNames[identity.GetPublicKey(named.Key)] = named.Name
 	}
@@ -89,6 +94,9 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 		rows = appendRows(rows, "Quantity", receipt.FormatQuantity(state.Backing.Total()))
 		rows = appendRows(rows, "Backing", d.describeBacking(state.Backing)...)
 		rows = appendRows(rows, "Owner", d.describeOwner(state.Owner))
+		if _, hasName := d.keyNames[state.Owner]; hasName {
+			rows = appendRows(rows, "", state.Owner.Address().String())
+		}
 		rows = appendRows(rows, "Controller", d.manifest.DescribeLedger(state.Controller))
 		rows = appendRows(rows, "Label", display.DescribeLedgers(d.manifest, view.Label.Ledgers()))
 		for _, edge := range view.Label.Edges() {

@@ -86,9 +86,9 @@ func writeExposureJSON(output io.Writer, exposure *incident.Exposure) error {
 func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *incident.Exposure) error {
 	totals, receipts := map[incident.Class][][]string{}, map[incident.Class][]*incident.ExposedReceipt{}
 	for _, total := range slices.Concat(exposure.TotalsByKind, exposure.TotalsByOwner) {
-		owner := total.Owner.String()
-		if total.Owner == (receipt.PublicKey{}) {
-			owner = "all"
+		owner := "all"
+		if total.Owner != nil {
+			owner = total.Owner.Address().String()
 		}
 		totals[total.Class] = append(totals[total.Class], []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), formatSum(total.Quantity)})
 	}
@@ -120,13 +120,14 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 }
 
 func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) error {
-	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status")
+	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status,owner_address")
 	return writeChunks(output, receipts, "", func(text *bytes.Buffer, chunk []incident.ExposedReceipt) error {
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
 			rows[index] = []string{
 				escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), strconv.FormatUint(exposed.Quantity, 10),
 				escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
+				exposed.OwnerAddress.String(),
 			}
 		}
 		return csv.NewWriter(text).WriteAll(rows)

@@ -27,7 +27,7 @@ func init() { registerCommand(newHoldingsCommand) }
 func newHoldingsCommand(env *environment) *cobra.Command {
 	var ledger wallet.LedgerName
 	command := &cobra.Command{Use: "holdings", Short: "List an owner's live receipts", Args: cobra.NoArgs}
-	ownerName := command.Flags().String("owner", "", "owner, by key name or public key")
+	ownerName := command.Flags().String("owner", "", "owner, by address or by the name of a key or contact")
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all)")
 	markFlagsRequired(command, "owner")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {

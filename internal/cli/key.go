@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func init() { registerCommand(newKeyCommand) }
@@ -43,4 +44,13 @@ func writeKeys(output io.Writer, keys ...display.Key) {
 		rows[index] = []string{key.Name, key.Address.String()}
 	}
 	writeTable(output, []string{"NAME", "ADDRESS"}, rows)
+}
+
+// parseValidKey parses the hexadecimal key of a replica or a client certificate.
+func parseValidKey(text string) (receipt.PublicKey, error) {
+	publicKey, err := receipt.ParsePublicKey(text)
+	if err != nil {
+		return publicKey, err
+	}
+	return publicKey, publicKey.Validate()
 }

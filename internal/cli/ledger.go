@@ -66,7 +66,7 @@ func parseReplicas(ledger *proof.LedgerInfo, replicas []string) error {
 	}
 	for index, text := range replicas {
 		keyText, address, _ := strings.Cut(text, "@")
-		key, err := receipt.ParsePublicKey(keyText)
+		key, err := parseValidKey(keyText)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ func newReplaceKeyCommand(env *environment) *cobra.Command {
 	}
 	flags := addReplicaFlags(command)
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
-		newKey, err := receipt.ParsePublicKey(arguments[0])
+		newKey, err := parseValidKey(arguments[0])
 		if err != nil {
 			return newUsageError("%w", err)
 		}

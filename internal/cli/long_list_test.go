@@ -29,7 +29,7 @@ func TestExposureJSONEqualsStandardEncoding(t *testing.T) {
 		exposure := incident.Exposure{
 			Ledger: 3, Receipts: make([]incident.ExposedReceipt, receiptCount), Failures: []incident.Failure{{Ledger: 1, Error: "down"}},
 			TotalsByKind:  []*incident.Total{{Kind: `"<é>]`, Quantity: new(incident.Quantity)}},
-			TotalsByOwner: []*incident.Total{{Owner: receipt.PublicKey{1}, Quantity: new(incident.Quantity)}},
+			TotalsByOwner: []*incident.Total{{Owner: &receipt.PublicKey{1}, Quantity: new(incident.Quantity)}},
 		}
 		for index := range exposure.Receipts {
 			exposure.Receipts[index].Quantity = uint64(index)

@@ -76,6 +76,10 @@ func (env *environment) installManifest(_ *cobra.Command, paths []string) error 
 }
 
 func (env *environment) saveManifest(manifest *proof.Manifest) error {
+	previous, _ := env.getProfile().LoadManifest() // Without one, every key is new.
+	if err := manifest.CheckNewKeys(previous); err != nil {
+		return err
+	}
 	if err := env.getProfile().InstallManifest(manifest); err != nil {
 		return err
 	}

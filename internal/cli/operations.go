@@ -27,6 +27,7 @@ func (env *environment) setOperationAction(command *cobra.Command, operation wal
 	command.Flags().BoolVarP(&env.quiet, "quiet", "q", false, "print only the IDs of the resulting receipts on standard output")
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		bind(arguments)
+		s.wallet.InfersSeller = true
 		request, err := operation.BuildRequest(ctx, s.wallet)
 		if err != nil {
 			return err
@@ -41,24 +42,35 @@ func addTermsFlags(command *cobra.Command, terms *wallet.Terms) {
 	command.Flags().StringVar(&terms.Reference, "reference", "", "free text recorded with the order, such as a trade number")
 }
 
+// addListFlag adds a repeatable flag whose comma-separated values are appended to target.
+func addListFlag[List ~[]Value, Value ~string](command *cobra.Command, target *List, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		for value := range strings.SplitSeq(text, ",") {
+			*target = append(*target, Value(strings.TrimSpace(value)))
+		}
+		return nil
+	})
+}
+
+func addPreconditionFlags(command *cobra.Command, preconditions *wallet.Preconditions) {
+	addListFlag(command, &preconditions.FromOwner, "from-owner", "sign nothing unless the inputs belong to this `owner` (or a comma-separated one per input)")
+	addListFlag(command, &preconditions.ExpectedVersion, "expected-version", "sign nothing unless the inputs have this `version` (or a comma-separated one per input)")
+}
+
 func addOrderTermsFlags(command *cobra.Command, terms *wallet.OrderTerms) {
 	addTermsFlags(command, &terms.Terms)
 	addLedgerNameFlag(command, &terms.FromLedger, "from-ledger", "controller of all inputs (default: search)")
 	flags := command.Flags()
 	flags.BoolVar(&terms.Confirmed, "confirmed", false, "settle only after the issuers have confirmed every input")
 	flags.BoolVar(&terms.AllowTainted, "allow-tainted", false, "accept tainted and disputed inputs")
-	flags.Func("trust", "refuse the order if a label or the destination is outside these comma-separated `ledgers`", func(value string) error {
-		for name := range strings.SplitSeq(value, ",") {
-			terms.Trust = append(terms.Trust, wallet.LedgerName(strings.TrimSpace(name)))
-		}
-		return nil
-	})
+	addListFlag(command, &terms.Trust, "trust", "refuse the order if a label or the destination is outside these comma-separated `ledgers`")
+	addPreconditionFlags(command, &terms.Preconditions)
 }
 
 func addTransferFlags(command *cobra.Command, transfer *wallet.Transfer) {
 	addOrderTermsFlags(command, &transfer.OrderTerms)
 	addLedgerNameFlag(command, &transfer.ToLedger, "to-ledger", "destination ledger")
-	command.Flags().Func("to-owner", "new `owner`, by key name or public key (default: unchanged)", transfer.ToOwner.Set)
+	command.Flags().Func("to-owner", "new `owner`, by address or by the name of a key or contact (default: unchanged)", transfer.ToOwner.Set)
 	markFlagsRequired(command, "to-ledger")
 }
 
@@ -71,7 +83,7 @@ func newIssueCommand(env *environment) *cobra.Command {
 	addTermsFlags(command, &issue.Terms)
 	addLedgerNameFlag(command, &issue.Ledger, "ledger", "issuing ledger")
 	flags := command.Flags()
-	flags.StringVar(&issue.Owner, "owner", "", "owner, by key name or public key")
+	flags.StringVar(&issue.Owner, "owner", "", "owner, by address or by the name of a key or contact")
 	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A")
 	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg")
 	flags.StringVar(&issue.Warrant, "warrant", "", "warrant number; a ledger issues each one once")
@@ -131,17 +143,21 @@ func newSplitCommand(env *environment) *cobra.Command {
 
 func newRedeemCommand(env *environment) *cobra.Command {
 	var redeem wallet.Redeem
-	return newControllerCommand(env, "redeem ID", "Retire a receipt at its issuer, as its owner and that ledger's operator", &redeem, &redeem)
+	command := newControllerCommand(env, "redeem ID", "Retire a receipt at its issuer, as its owner and that ledger's operator", &redeem, &redeem.ReceiptTerms)
+	command.Long = command.Short + ".\nIf their keys are in different profiles, use 'tessera order create --redeem ID --output FILE'.\n" +
+		"Each then runs 'tessera order sign FILE', and either runs 'tessera order submit FILE'."
+	addPreconditionFlags(command, &redeem.Preconditions)
+	return command
 }
 
 func newEndorseCommand(env *environment) *cobra.Command {
 	var endorse wallet.Endorse
 	return newControllerCommand(env, "endorse ID", "Reduce a confirmed receipt's label to its issuers and controller, as that operator",
-		&endorse, (*wallet.Redeem)(&endorse))
+		&endorse, &endorse.ReceiptTerms)
 }
 
 // newControllerCommand returns a command that acts on one receipt at its controller.
-func newControllerCommand(env *environment, use, summary string, operation wallet.Operation, fields *wallet.Redeem) *cobra.Command {
+func newControllerCommand(env *environment, use, summary string, operation wallet.Operation, fields *wallet.ReceiptTerms) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
 	addTermsFlags(command, &fields.Terms)
 	addLedgerNameFlag(command, &fields.Ledger, "ledger", "the receipt's controller (default: search)")

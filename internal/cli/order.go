@@ -14,7 +14,7 @@ const defaultOrderStatusTimeout = 10 * time.Second
 func init() { registerCommand(newOrderCommand) }
 
 func newOrderCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "order", Short: "Check an order, or prepare one that several owners sign"}
+	command := &cobra.Command{Use: "order", Short: "Check an order, or prepare one that several parties sign"}
 	command.AddCommand(newOrderStatusCommand(env), newOrderCreateCommand(env), newOrderShowCommand(env),
 		newOrderSignCommand(env), newOrderSubmitCommand(env))
 	return command

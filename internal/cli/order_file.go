@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
@@ -27,12 +26,13 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 	var draft wallet.Draft
 	draft.Deadline = wallet.DefaultDraftDeadline
 	command := &cobra.Command{
-		Use: "create", Short: "Write an unsigned order, such as a swap, to a file", Args: cobra.NoArgs,
-		Example: "  tessera order create --transfer $COPPER=bob --transfer $GOLD=alice --to-ledger 0 --output swap.json",
+		Use: "create", Short: "Write an unsigned order, such as a swap or a redemption, to a file", Args: cobra.NoArgs,
+		Example: "  tessera order create --transfer $COPPER=bob --transfer $GOLD=alice --to-ledger 0 --output swap.json\n" +
+			"  tessera order create --redeem $COPPER --output redemption.json",
 	}
 	addOrderTermsFlags(command, &draft.OrderTerms)
 	addLedgerNameFlag(command, &draft.ToLedger, "to-ledger", "destination ledger")
-	command.Flags().Func("transfer", "`ID=OWNER`: give a receipt to a key name or public key (repeatable)", func(text string) error {
+	command.Flags().Func("transfer", "`ID=OWNER`: give a receipt to an address, a key or a contact (repeatable)", func(text string) error {
 		id, owner, found := strings.Cut(text, "=")
 		if !found {
 			return errors.New("expected ID=OWNER")
@@ -41,7 +41,10 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 		return nil
 	})
 	path := command.Flags().String("output", "", "order file to create")
-	markFlagsRequired(command, "to-ledger", "transfer", "output")
+	command.Flags().StringVar(&draft.Redeem, "redeem", "", "redeem the receipt with this `ID`; its owner and its issuer's operator sign")
+	markFlagsRequired(command, "output")
+	command.MarkFlagsOneRequired("transfer", "redeem")
+	command.MarkFlagsRequiredTogether("transfer", "to-ledger")
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
 		request, err := s.wallet.BuildDraft(ctx, &draft)
 		if err != nil {
@@ -65,22 +68,22 @@ func newOrderShowCommand(env *environment) *cobra.Command {
 }
 
 func newOrderSignCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "sign FILE", Short: "Add an owner's signature to an order file (offline)", Args: cobra.ExactArgs(1)}
-	keyName := command.Flags().String("key", "", "key to sign with (default: the only one in the profile that owns an input)")
+	command := &cobra.Command{Use: "sign FILE", Short: "Add an owner's or operator's signature to an order file (offline)", Args: cobra.ExactArgs(1)}
+	keyName := command.Flags().String("key", "", "key to sign with (default: the only one in the profile that the order needs)")
 	path := command.Flags().String("output", "", "file to write (default: FILE)")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation in a terminal")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		manifest, request, err := env.loadOrder(arguments[0])
 		if err != nil {
 			return err
 		}
-		if input, isFile := env.stdin.(*os.File); !*isConfirmed && isFile && term.IsTerminal(int(input.Fd())) {
+		if !*isConfirmed {
 			if err := env.confirmOrder(manifest, request); err != nil {
 				return err
 			}
 		}
-		keys := wallet.Wallet{Profile: env.getProfile()}
-		if err := keys.SignDraft(request, *keyName); err != nil {
+		keys := wallet.Wallet{Profile: env.getProfile(), InfersSeller: true}
+		if err := keys.SignDraft(manifest, request, *keyName); err != nil {
 			return err
 		}
 		return env.saveOrder(manifest, request, cmp.Or(*path, arguments[0]), durable.ReplaceFile)
@@ -89,7 +92,7 @@ func newOrderSignCommand(env *environment) *cobra.Command {
 }
 
 func newOrderSubmitCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "submit FILE", Short: "Submit an order file that all owners have signed", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "submit FILE", Short: "Submit an order file that all parties have signed", Args: cobra.ExactArgs(1)}
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		_, request, err := env.loadOrder(arguments[0])
 		if err != nil {
@@ -137,7 +140,7 @@ func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.R
 	fmt.Fprint(env.stderr, "\nSign this order? [y/N] ")
 	answer, _ := bufio.NewReader(env.stdin).ReadString('\n') // An error leaves the answer "no".
 	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-		return errors.New("the order was not signed")
+		return errors.New("the order was not signed: answer y, or pass --yes")
 	}
 	return nil
 }
@@ -151,17 +154,21 @@ func (env *environment) printOrder(manifest *proof.Manifest, request *client.Req
 }
 
 func (d *describer) writeOrder(output io.Writer, order *display.Order) {
-	trusted := "all ledgers"
-	if !order.Trusted.IsEmpty() {
-		trusted = display.DescribeLedgers(d.manifest, order.Trusted)
+	rows := [][]string{{"Order", order.OrderID.String()}, {"Reference", order.Reference}, {"Deadline", order.Deadline.Format(time.RFC3339)}}
+	ledger, inputRole := d.manifest.DescribeLedger(order.Destination), "gives"
+	if order.Items[0].Type == display.ItemTypeRedeem {
+		rows, inputRole = appendRows(rows, "Redeemed at", ledger), "redeems"
+	} else {
+		trusted := "all ledgers"
+		if !order.Trusted.IsEmpty() {
+			trusted = display.DescribeLedgers(d.manifest, order.Trusted)
+		}
+		rows = append(rows, [][]string{
+			{"Destination", ledger}, {"Mode", order.Mode}, {"Trusted", trusted}, {"Allow tainted", strconv.FormatBool(order.AllowTainted)},
+		}...)
 	}
-	rows := [][]string{
-		{"Order", order.OrderID.String()}, {"Reference", order.Reference}, {"Destination", d.manifest.DescribeLedger(order.Destination)},
-		{"Deadline", order.Deadline.Format(time.RFC3339)}, {"Mode", order.Mode}, {"Trusted", trusted},
-		{"Allow tainted", strconv.FormatBool(order.AllowTainted)},
-	}
-	for _, owner := range order.MissingSigners {
-		rows = appendRows(rows, "Not signed by", d.describeOwner(owner))
+	for _, signer := range order.MissingSigners {
+		rows = appendRows(rows, "Not signed by", d.describeOwner(signer))
 	}
 	writeTable(output, nil, rows)
 	rows = nil
@@ -173,7 +180,7 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 		}
 	}
 	for index, item := range order.Items {
-		appendStates(fmt.Sprintf("%d %s", index+1, item.Type), "gives", item.Inputs)
+		appendStates(fmt.Sprintf("%d %s", index+1, item.Type), inputRole, item.Inputs)
 		appendStates("", "receives", item.Outputs)
 	}
 	fmt.Fprintln(output)

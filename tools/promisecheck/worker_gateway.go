@@ -21,6 +21,7 @@ func (w *worker) transferWithKey() error {
 	}
 	fields := map[string]any{
 		"receipts": []receipt.ID{input.ID}, "to_ledger": terms.Ledger, "to_owner": terms.Owner, "allow_tainted": true, "deadline": w.drawLifetime().String(),
+		"from_owner": input.Owner,
 	}
 	body, err := json.Marshal(fields)
 	if err != nil {

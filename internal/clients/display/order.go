@@ -5,6 +5,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -21,15 +22,25 @@ type Order struct {
 	MissingSigners []receipt.PublicKey `json:"missing_signers"`
 }
 
-// OrderItem is one transfer, merge or split.
+// ItemTypeRedeem is the type of the only item of a redemption. It has no outputs.
+const ItemTypeRedeem = "redeem"
+
+// OrderItem is one transfer, merge, split or redemption.
 type OrderItem struct {
 	Type    string          `json:"type"`
 	Inputs  []receipt.State `json:"inputs"`
 	Outputs []receipt.State `json:"outputs"`
 }
 
-// NewOrder returns the JSON form of request, an order with its input states.
+// NewOrder returns the JSON form of request, an order or a redemption with its input states.
 func NewOrder(request *client.Request) (Order, error) {
+	if request.Kind == message.RequestRedeem {
+		return Order{
+			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
+			Mode: receipt.ModeConfirmed.String(), MissingSigners: request.ListMissingSigners(),
+			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}},
+		}, nil
+	}
 	header, inputs := &request.Order.Header, request.InputStates
 	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, inputs)
 	if err != nil {

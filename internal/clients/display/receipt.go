@@ -37,6 +37,8 @@ type Receipt struct {
 	OpenOrder receipt.OrderID `json:"open_order_id,omitzero"`
 	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
+	// OwnerAddress is Owner in the form that people read.
+	OwnerAddress *receipt.Address `json:"owner_address"`
 }
 
 // Label is the JSON form of a label.
@@ -65,6 +67,7 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 	}
 	if view.Status.IsLive() {
 		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller
+		result.OwnerAddress = (*receipt.Address)(&state.Owner)
 	}
 	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
 		result.MovedTo = &view.MovedTo

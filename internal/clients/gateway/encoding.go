@@ -23,6 +23,7 @@ var errorClasses = []struct {
 	{errBodyTimeout, http.StatusRequestTimeout, "request_timeout"},
 	{errKeyReused, http.StatusUnprocessableEntity, "idempotency_key_reused"},
 	{errCursorExpired, http.StatusGone, "cursor_expired"},
+	{client.ErrPreconditionFailed, http.StatusConflict, "precondition_failed"},
 	{client.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},
 	{client.ErrInvalidFile, http.StatusBadRequest, "invalid_file"},
 	{client.ErrPermissionDenied, http.StatusForbidden, "permission_denied"},

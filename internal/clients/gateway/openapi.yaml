@@ -57,9 +57,9 @@ paths:
   /v1/redeem:
     post:
       operationId: redeem
-      summary: Retire a receipt at its only issuer. Needs the keys of the owner and of that operator.
+      summary: Retire a receipt at its only issuer. Needs the keys of the owner and of that operator; with createOrder they sign separately.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptOperation"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Redeem"}}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
         "202": {$ref: "#/components/responses/Pending"}
@@ -90,7 +90,7 @@ paths:
   /v1/orders/create:
     post:
       operationId: createOrder
-      summary: Create an unsigned order, such as a swap. The default deadline is 30m.
+      summary: Create an unsigned order, such as a swap or a redemption. The default deadline is 30m.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}}
       responses:
         "200":
@@ -110,8 +110,8 @@ paths:
   /v1/orders/sign:
     post:
       operationId: signOrder
-      summary: Add one owner's signature to an order file.
-      parameters: [{name: key, in: query, description: Optional if the profile holds the key of exactly one owner., schema: {$ref: "#/components/schemas/OwnerName"}}]
+      summary: Add one owner's or operator's signature to an order file.
+      parameters: [{name: key, in: query, description: Required if the token has several keys and the order changes an owner or needs several of them., schema: {$ref: "#/components/schemas/OwnerName"}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
         "200":
@@ -121,7 +121,7 @@ paths:
   /v1/orders/submit:
     post:
       operationId: submitOrder
-      summary: Submit an order file that all owners have signed. It acts once, however often it is submitted.
+      summary: Submit an order file that all parties have signed. It acts once, however often it is submitted.
       parameters: [{$ref: "#/components/parameters/Timeout"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
@@ -356,7 +356,7 @@ components:
     ReceiptID: {type: string, pattern: "^[0-9a-f]{32}$"}
     OrderID: {type: string, pattern: "^[0-9a-f]{64}$"}
     PublicKey: {type: string, pattern: "^[0-9a-f]{64}$"}
-    OwnerName: {type: string, description: A key name in the profile or a public key.}
+    OwnerName: {type: string, description: "An address, the name of a key or contact, or a hexadecimal public key. As a recipient, the last must be that of a key or contact."}
     Ledger: {type: integer, minimum: 0, maximum: 255}
     Ledgers: {type: array, items: {$ref: "#/components/schemas/Ledger"}}
     LedgerName: {type: [integer, string], description: A ledger number or operator name.}
@@ -372,9 +372,19 @@ components:
       properties:
         reference: {type: string, description: Free text of at most 256 bytes.}
         deadline: {type: string, description: A duration of at most 1h after which the order can no longer be saved., default: 30s}
+    Preconditions:
+      type: object
+      description: Each is one value for all inputs or an array with one per input. A mismatch gets status 409 and the code precondition_failed.
+      properties:
+        from_owner:
+          type: [string, array]
+          minItems: 1
+          items: {$ref: "#/components/schemas/OwnerName"}
+          description: The present owner. A transfer or merge that changes the owner needs it, unless the token can sign with only one key.
+        expected_version: {type: [integer, string, array], minItems: 1, items: {type: [integer, string]}}
     OrderTerms:
       type: object
-      allOf: [{$ref: "#/components/schemas/Terms"}]
+      allOf: [{$ref: "#/components/schemas/Terms"}, {$ref: "#/components/schemas/Preconditions"}]
       properties:
         from_ledger: {type: [integer, string], description: The controller of all inputs. Without it every ledger is searched.}
         confirmed: {type: boolean, description: Settle only after the issuers have confirmed every input.}
@@ -414,15 +424,20 @@ components:
       properties:
         receipt: {$ref: "#/components/schemas/ReceiptID"}
         ledger: {$ref: "#/components/schemas/LedgerName"}
+    Redeem:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReceiptOperation"}, {$ref: "#/components/schemas/Preconditions"}]
     Draft:
       type: object
       allOf: [{$ref: "#/components/schemas/OrderTerms"}]
-      required: [to_ledger, transfers]
+      description: Has either to_ledger and transfers, or redeem.
       properties:
+        redeem: {$ref: "#/components/schemas/ReceiptID"}
         to_ledger: {$ref: "#/components/schemas/LedgerName"}
         transfers: {type: array, items: {$ref: "#/components/schemas/DraftTransfer"}}
     DraftTransfer:
       type: object
+      allOf: [{$ref: "#/components/schemas/Preconditions"}]
       required: [receipt, to_owner]
       properties:
         receipt: {$ref: "#/components/schemas/ReceiptID"}
@@ -494,6 +509,7 @@ components:
         quantity: {$ref: "#/components/schemas/Milligrams"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
         owner: {type: [string, "null"], description: Null unless the status is ACTIVE or OUTGOING.}
+        owner_address: {type: [string, "null"], description: The address of owner.}
         controller: {type: [integer, "null"]}
         confirmed: {type: boolean}
         label: {$ref: "#/components/schemas/Label"}
@@ -601,7 +617,7 @@ components:
       type: object
       required: [type, inputs, outputs]
       properties:
-        type: {enum: [transfer, merge, split]}
+        type: {enum: [transfer, merge, split, redeem]}
         inputs: {type: array, items: {$ref: "#/components/schemas/State"}}
         outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
     Order:
@@ -725,6 +741,7 @@ components:
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}
         owner: {$ref: "#/components/schemas/PublicKey"}
+        owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
     ExposurePage:
       type: object

@@ -100,7 +100,7 @@ func (g *gateway) signOrder(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return g.describeOrder(order, getWallet(request).SignDraft(order, request.URL.Query().Get("key")))
+	return g.describeOrder(order, getWallet(request).SignDraft(g.client.Manifest(), order, request.URL.Query().Get("key")))
 }
 
 func (g *gateway) submitOrder(request *http.Request) (any, error) {

@@ -45,14 +45,15 @@ func classifyReceipt(view *message.ReceiptView, ledger label.LedgerID) Class {
 
 // ExposedReceipt is a live receipt whose label names a ledger.
 type ExposedReceipt struct {
-	ID         receipt.ID        `json:"id"`
-	Version    uint64            `json:"version"`
-	Class      Class             `json:"class"`
-	Kind       string            `json:"kind"`
-	Quantity   uint64            `json:"quantity,string"`
-	Owner      receipt.PublicKey `json:"owner"`
-	Controller label.LedgerID    `json:"controller"`
-	Status     string            `json:"status"`
+	ID           receipt.ID        `json:"id"`
+	Version      uint64            `json:"version"`
+	Class        Class             `json:"class"`
+	Kind         string            `json:"kind"`
+	Quantity     uint64            `json:"quantity,string"`
+	Owner        receipt.PublicKey `json:"owner"`
+	OwnerAddress receipt.Address   `json:"owner_address"`
+	Controller   label.LedgerID    `json:"controller"`
+	Status       string            `json:"status"`
 }
 
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.
@@ -63,13 +64,13 @@ func (q *Quantity) MarshalJSON() ([]byte, error) { return []byte(`"` + q.String(
 
 func (q *Quantity) addUint64(value uint64) { q.Add(&q.Int, new(big.Int).SetUint64(value)) }
 
-// Total sums the exposed receipts of one class and kind, and of one owner unless Owner is zero.
+// Total sums the exposed receipts of one class and kind, and of one owner unless Owner is nil.
 type Total struct {
-	Class        Class             `json:"class"`
-	Kind         string            `json:"kind"`
-	Owner        receipt.PublicKey `json:"owner,omitzero"`
-	ReceiptCount int               `json:"receipt_count"`
-	Quantity     *Quantity         `json:"quantity"`
+	Class        Class              `json:"class"`
+	Kind         string             `json:"kind"`
+	Owner        *receipt.PublicKey `json:"owner,omitempty"`
+	ReceiptCount int                `json:"receipt_count"`
+	Quantity     *Quantity          `json:"quantity"`
 }
 
 // Exposure lists the live receipts whose labels name Ledger.
@@ -98,22 +99,33 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 	var quantity big.Int
 	for index := range exposure.Receipts {
 		exposed := &exposure.Receipts[index]
-		byOwner.addReceipts(Total{Class: exposed.Class, Kind: exposed.Kind, Owner: exposed.Owner}, 1, quantity.SetUint64(exposed.Quantity))
+		byOwner.addReceipts(totalKey{class: exposed.Class, kind: exposed.Kind, owner: exposed.Owner, hasOwner: true}, 1, quantity.SetUint64(exposed.Quantity))
 	}
 	for _, total := range byOwner {
-		byKind.addReceipts(Total{Class: total.Class, Kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
+		byKind.addReceipts(totalKey{class: total.Class, kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
 	}
 	exposure.TotalsByKind, exposure.TotalsByOwner = byKind.listSorted(), byOwner.listSorted()
 	return exposure
 }
 
 // totalSet holds totals by their class, kind and owner.
-type totalSet map[Total]*Total
+type totalSet map[totalKey]*Total
 
-func (s totalSet) addReceipts(key Total, receiptCount int, quantity *big.Int) {
+type totalKey struct {
+	class Class
+	kind  string
+	owner receipt.PublicKey
+	// hasOwner distinguishes the zero key, which can own receipts, from all owners.
+	hasOwner bool
+}
+
+func (s totalSet) addReceipts(key totalKey, receiptCount int, quantity *big.Int) {
 	total := s[key]
 	if total == nil {
-		total = &Total{Class: key.Class, Kind: key.Kind, Owner: key.Owner, Quantity: new(Quantity)}
+		total = &Total{Class: key.class, Kind: key.kind, Quantity: new(Quantity)}
+		if key.hasOwner {
+			total.Owner = new(key.owner)
+		}
 		s[key] = total
 	}
 	total.ReceiptCount += receiptCount
@@ -121,9 +133,12 @@ func (s totalSet) addReceipts(key Total, receiptCount int, quantity *big.Int) {
 }
 
 func (s totalSet) listSorted() []*Total {
-	sorted := slices.AppendSeq([]*Total{}, maps.Values(s))
-	slices.SortFunc(sorted, func(a, b *Total) int {
-		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Owner[:], b.Owner[:]))
+	keys := slices.SortedFunc(maps.Keys(s), func(a, b totalKey) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.kind, b.kind), bytes.Compare(a.owner[:], b.owner[:]))
 	})
+	sorted := make([]*Total, len(keys))
+	for index, key := range keys {
+		sorted[index] = s[key]
+	}
 	return sorted
 }

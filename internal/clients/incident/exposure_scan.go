@@ -39,7 +39,8 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 	}
 	state := &view.State
 	return &ExposedReceipt{
-		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, controller, view.Status.String(),
+		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, state.Owner.Address(),
+		controller, view.Status.String(),
 	}, true
 }
 

@@ -2,29 +2,41 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// DefaultDraftDeadline leaves time to pass an order between its owners.
+// DefaultDraftDeadline leaves time to pass an order between its signers.
 const DefaultDraftDeadline = "30m"
 
-// Draft is an unsigned order of transfers to several owners, such as a swap.
+// Draft is an unsigned request that several parties sign: transfers to several
+// owners, such as a swap, or a redemption.
 type Draft struct {
 	OrderTerms
 	ToLedger  LedgerName      `json:"to_ledger"`
 	Transfers []DraftTransfer `json:"transfers"`
+	// Redeem is the ID of a receipt to redeem. It excludes Transfers.
+	Redeem string `json:"redeem"`
 }
 
 // DraftTransfer gives one receipt to an owner.
 type DraftTransfer struct {
 	Receipt string `json:"receipt"`
 	ToOwner string `json:"to_owner"`
+	Preconditions
 }
 
-// BuildDraft reads the inputs of draft and returns its unsigned order.
+// BuildDraft reads the inputs of draft and returns its unsigned request.
 func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
+	if draft.Redeem != "" {
+		return w.buildRedemptionDraft(ctx, draft)
+	}
 	transfer := Transfer{OrderTerms: draft.OrderTerms, ToLedger: draft.ToLedger}
 	for _, item := range draft.Transfers {
 		transfer.Receipts = append(transfer.Receipts, item.Receipt)
@@ -34,45 +46,83 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request,
 		return nil, err
 	}
 	for index, item := range draft.Transfers {
-		if resolved.newOwners[index], err = w.ParseOwner(item.ToOwner); err != nil {
+		resolved.newOwners[index], err = w.ParseOwner(item.ToOwner)
+		if err != nil {
+			return nil, err
+		}
+		var options client.Options
+		if err := w.parsePreconditions(&item.Preconditions, &options); err != nil {
+			return nil, err
+		}
+		if err := options.CheckInputs(resolved.states[index : index+1]); err != nil {
 			return nil, err
 		}
 	}
 	return resolved.buildTransfers(w)
 }
 
-// SignDraft signs request with the key of owner, a key name or a public key. If
-// owner is empty, the profile must hold the key of exactly one input's owner, so
-// that an order's author cannot obtain a further key's signature unnoticed.
-func (w *Wallet) SignDraft(request *client.Request, owner string) error {
-	candidates := request.Order.AppendOwners(nil)
-	if owner != "" {
-		publicKey, err := w.parseCurrentOwner(owner)
+func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
+	if draft.Transfers != nil || draft.ToLedger != "" || draft.Trust != nil || draft.Confirmed || draft.AllowTainted {
+		return nil, newValueError(errors.New("redeem excludes transfers, to_ledger, trust, confirmed and allow_tainted"))
+	}
+	redeem := Redeem{Preconditions: draft.Preconditions}
+	redeem.Terms, redeem.Receipt, redeem.Ledger = draft.Terms, draft.Redeem, draft.FromLedger
+	request, err := redeem.buildUnsigned(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	// The ledger would refuse this too, but only after both parties have signed.
+	if state := &request.InputStates[0]; state.Backing.Issuers() != label.NewSet(state.Controller) {
+		return nil, NewInputError("receipt %v is at ledger %d and has the issuers %v, expected it at its only issuer: transfer it there, after a split by issuer if it has several",
+			state.ID, state.Controller, state.Backing.Issuers())
+	}
+	return request, nil
+}
+
+// SignDraft signs request with the key that keyName, a name or an address, selects.
+// If keyName is empty, w must have the key of exactly one signer, so that an
+// order's author cannot obtain a further key's signature unnoticed.
+func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, keyName string) error {
+	candidates := request.ListSigners(manifest)
+	if keyName != "" {
+		publicKey, err := w.parseCurrentOwner(keyName)
 		if err != nil {
 			return err
 		}
 		if !slices.Contains(candidates, publicKey) {
-			return NewInputError("%s owns no input of order %v", owner, request.ID)
+			return NewInputError("%s is not a signer of order %v", keyName, request.ID)
 		}
 		return w.signAsOwners(request, publicKey)
 	}
-	var signers []client.Signer
+	signers := map[receipt.PublicKey]client.Signer{}
 	for _, candidate := range candidates {
-		if signer, err := w.FindSigner(candidate); err == nil {
-			signers = append(signers, signer)
+		signer, err := w.FindSigner(candidate)
+		if err == nil {
+			signers[candidate] = signer
+		} else if !errors.Is(err, identity.ErrKeyNotFound) && !errors.Is(err, ErrSignerNotAllowed) {
+			return err
 		}
 	}
 	if len(signers) != 1 {
-		return NewInputError("the profile holds the keys of %d owners of order %v, expected 1: name the key to sign with", len(signers), request.ID)
+		return NewInputError("the keys of %d signers of order %v are available, expected 1: name the key to sign with", len(signers), request.ID)
 	}
-	request.Sign(signers[0])
+	if err := w.checkSellerIsImplied(&request.Order, "key"); err != nil {
+		return err
+	}
+	for _, signer := range signers {
+		request.Sign(signer)
+	}
 	return nil
 }
 
-// CheckSignatures returns an error unless every owner has signed the order request.
+// CheckSignatures returns an error unless every signer has signed request.
 func CheckSignatures(request *client.Request) error {
-	if missing := request.ListMissingSigners(); len(missing) > 0 {
-		return NewInputError("order %v lacks the signatures of %d owners, such as %v", request.ID, len(missing), missing[0].Address())
+	var addresses []receipt.Address
+	for _, signer := range request.ListMissingSigners() {
+		addresses = append(addresses, signer.Address())
+	}
+	if len(addresses) > 0 {
+		return NewInputError("order %v lacks the signatures of %v", request.ID, addresses)
 	}
 	return nil
 }

@@ -2,11 +2,14 @@ package wallet
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -111,7 +114,19 @@ func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request
 	if err != nil {
 		return nil, err
 	}
-	return w.signOrder(resolved.buildTransfers(w))
+	request, err := resolved.buildTransfers(w)
+	if err != nil {
+		return nil, err
+	}
+	return t.signAsSellers(w, request)
+}
+
+func (t *Transfer) signAsSellers(w *Wallet, request *client.Request) (*client.Request, error) {
+	var err error
+	if len(t.FromOwner) == 0 {
+		err = w.checkSellerIsImplied(&request.Order, "from_owner")
+	}
+	return w.signOrder(request, err)
 }
 
 // Merge sums receipts of one kind into a new one.
@@ -127,7 +142,11 @@ func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	if len(owners) > 1 {
 		return nil, NewInputError("the inputs have different owners: name the owner of the merged receipt")
 	}
-	return w.signOrder(w.Client.BuildMerge(resolved.states, resolved.destination, owners[0], resolved.options))
+	request, err := w.Client.BuildMerge(resolved.states, resolved.destination, owners[0], resolved.options)
+	if err != nil {
+		return nil, err
+	}
+	return (*Transfer)(m).signAsSellers(w, request)
 }
 
 // Split divides a receipt by Quantities or by issuer.
@@ -163,8 +182,8 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	return w.signOrder(w.Client.BuildSplit(states[0], quantities, options))
 }
 
-// Redeem retires a receipt at its issuer.
-type Redeem struct {
+// ReceiptTerms apply to the operations that one receipt's controller signs.
+type ReceiptTerms struct {
 	Terms
 	Receipt string `json:"receipt"`
 	// Ledger, unless empty, is the receipt's controller.
@@ -173,7 +192,7 @@ type Redeem struct {
 
 // findConfirmedInput returns the receipt's state, once it is confirmed or after
 // confirmationTimeout. The ledger refuses a state that is still unconfirmed.
-func (r *Redeem) findConfirmedInput(ctx context.Context, w *Wallet) (receipt.State, client.Options, error) {
+func (r *ReceiptTerms) findConfirmedInput(ctx context.Context, w *Wallet) (receipt.State, client.Options, error) {
 	options, err := r.parseOptions()
 	if err != nil {
 		return receipt.State{}, options, err
@@ -190,25 +209,53 @@ func (r *Redeem) findConfirmedInput(ctx context.Context, w *Wallet) (receipt.Sta
 	return states[0], options, nil
 }
 
-// BuildRequest implements Operation.
-func (r *Redeem) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+// Redeem retires a receipt at its issuer. The profile needs the keys of both the
+// owner and the operator; with a Draft they sign separately.
+type Redeem struct {
+	ReceiptTerms
+	Preconditions
+}
+
+func (r *Redeem) buildUnsigned(ctx context.Context, w *Wallet) (*client.Request, error) {
 	state, options, err := r.findConfirmedInput(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	request := w.Client.BuildRedeem(state, options)
-	if err := w.signAsOwners(request, state.Owner); err != nil {
+	if err := w.parsePreconditions(&r.Preconditions, &options); err != nil {
 		return nil, err
 	}
-	return w.signAsOperator(request)
+	if err := options.CheckInputs([]receipt.State{state}); err != nil {
+		return nil, err
+	}
+	request := w.Client.BuildRedeem(state, options)
+	if err := request.Validate(len(w.Client.Manifest().Ledgers)); err != nil {
+		return nil, NewInputError("%w", err)
+	}
+	return request, nil
+}
+
+// BuildRequest implements Operation.
+func (r *Redeem) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	request, err := r.buildUnsigned(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	err = w.signAsOwners(request, request.Input.Owner)
+	if err == nil {
+		request, err = w.signAsOperator(request)
+	}
+	if errors.Is(err, identity.ErrKeyNotFound) {
+		err = fmt.Errorf("%w; to let the owner and the operator sign separately, use 'tessera order create --redeem %s --output FILE' or POST /v1/orders/create", err, r.Receipt)
+	}
+	return request, err
 }
 
 // Endorse reduces a receipt's label to its issuers and its controller.
-type Endorse Redeem
+type Endorse struct{ ReceiptTerms }
 
 // BuildRequest implements Operation.
 func (e *Endorse) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	state, options, err := (*Redeem)(e).findConfirmedInput(ctx, w)
+	state, options, err := e.findConfirmedInput(ctx, w)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,13 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 	return w.parent.FindSigner(publicKey)
 }
 
+func (w *Wallet) hasSeveralSigners() (bool, error) {
+	if w.parent != nil {
+		return len(w.allowedSigners) > 1, nil
+	}
+	return w.keys.hasSeveralKeys(w.Profile)
+}
+
 func (w *Wallet) signAsOwners(request *client.Request, owners ...receipt.PublicKey) error {
 	for _, owner := range owners {
 		signer, err := w.FindSigner(owner)

@@ -21,13 +21,13 @@ func (n *LedgerName) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*string)(n))
 }
 
-// OwnerName is a key name or a public key. The zero value keeps the owner.
+// OwnerName is an address or the name of a key or contact. The zero value keeps the owner.
 type OwnerName string
 
 // Set rejects an empty name, so that a caller's unset variable cannot turn a sale into a move.
 func (n *OwnerName) Set(name string) error {
 	if *n = OwnerName(name); name == "" {
-		return errors.New("the new owner is empty, expected a key name or a public key")
+		return errors.New("the new owner is empty, expected an address or the name of a key or contact")
 	}
 	return nil
 }
@@ -45,6 +45,7 @@ type Terms struct {
 // OrderTerms apply to transfers, merges, splits and swaps.
 type OrderTerms struct {
 	Terms
+	Preconditions
 	// FromLedger, unless empty, controls all inputs, which saves the search for them.
 	FromLedger   LedgerName   `json:"from_ledger"`
 	Confirmed    bool         `json:"confirmed"`
@@ -80,5 +81,6 @@ func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
 		options.Trusted.Add(ledger)
 	}
 	options.Confirmed, options.AllowTainted = terms.Confirmed, terms.AllowTainted
-	return options, nil
+	err = w.parsePreconditions(&terms.Preconditions, &options)
+	return options, err
 }

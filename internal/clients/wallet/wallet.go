@@ -18,6 +18,9 @@ import (
 type Wallet struct {
 	Client  *client.Client
 	Profile identity.Profile
+	// InfersSeller lets an order change an owner without from_owner, even if the
+	// profile has several keys. The command line sets it; a shared service must not.
+	InfersSeller bool
 
 	keys keyCache
 	// parent is set by RestrictSigners. Such a wallet signs only with allowedSigners.

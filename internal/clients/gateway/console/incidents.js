@@ -68,7 +68,7 @@ export async function renderExposure(ledger) {
       createIdLink("receipt", receipt.id),
       receipt.kind,
       formatQuantity(receipt.quantity),
-      formatOwner(receipt.owner),
+      formatOwner(receipt.owner_address),
       formatLedger(receipt.controller),
       CLASS_DESCRIPTIONS[receipt.class],
     ]);

@@ -3,17 +3,17 @@ import { fetchResource } from "./api.js";
 export let networkId = "";
 /** @type {string[]} */
 export let operatorNames = [];
-/** The names of the gateway's keys, by public key. @type {Map<string, string>} */
+/** The names of the gateway's keys, by address. @type {Map<string, string>} */
 export let keyNames = new Map();
 
 export async function loadNames() {
   /** @type {{network: string, ledgers: {operator: string}[]}} */
   const network = await fetchResource(["network"]);
-  /** @type {{keys: {name: string, public_key: string}[]}} */
+  /** @type {{keys: {name: string, address: string}[]}} */
   const { keys } = await fetchResource(["keys"], { limit: "10000" });
   networkId = network.network;
   operatorNames = network.ledgers.map((ledger) => ledger.operator);
-  keyNames = new Map(keys.map((key) => [key.public_key, key.name]));
+  keyNames = new Map(keys.map((key) => [key.address, key.name]));
 }
 
 /** @param {number} ledger */
@@ -26,9 +26,9 @@ export function formatLedgers(ledgers) {
   return new Intl.ListFormat("en-GB").format(ledgers.map(formatLedger));
 }
 
-/** @param {string | null} publicKey */
-export function formatOwner(publicKey) {
-  return publicKey === null ? "" : (keyNames.get(publicKey) ?? publicKey);
+/** @param {string | null} address */
+export function formatOwner(address) {
+  return address === null ? "" : (keyNames.get(address) ?? address);
 }
 
 /**

@@ -36,7 +36,7 @@ export function createReceiptRow(receipt) {
     createIdLink("receipt", receipt.id),
     receipt.kind,
     formatQuantity(receipt.quantity),
-    formatOwner(receipt.owner),
+    formatOwner(receipt.owner_address),
     controller,
     formatLedgers(receipt.label.ledgers),
     createStatusBadges(receipt),
@@ -52,7 +52,7 @@ function createDetailsSection(receipt) {
   ];
   if (receipt.controller !== null) {
     const backing = receipt.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
-    fields.push(["Owner", formatOwner(receipt.owner)], ["Controller", formatLedger(receipt.controller)], ["Backing", backing.join(", ")]);
+    fields.push(["Owner", formatOwner(receipt.owner_address)], ["Controller", formatLedger(receipt.controller)], ["Backing", backing.join(", ")]);
   }
   if (receipt.unavailable_ledgers) {
     fields.push(["Unverified", `No answer from ${formatLedgers(receipt.unavailable_ledgers)}. The real receipt may be there.`]);
@@ -84,7 +84,7 @@ function createEventRow(event) {
     formatLedger(event.ledger),
     createBadge(event.type, EVENT_SEVERITIES[event.type]),
     event.description,
-    formatOwner(event.receipts?.[0].owner ?? null),
+    formatOwner(event.receipts?.[0].owner_address ?? null),
     subject ? createIdLink("receipt", subject.id) : "",
     event.order_id ? createIdLink("order", event.order_id) : "",
   ];

@@ -15,6 +15,7 @@ import { createReceiptRow, RECEIPT_COLUMNS } from "./receipt.js";
 
 /** Returns the page that shows the result for text. @param {string} text */
 export function selectSearchPage(text) {
+  if (/^tessera1[0-9a-z]{58}$/i.test(text)) return "holdings";
   if (/^[0-9a-f]{32}$/i.test(text)) return "receipt";
   return /^[0-9a-f]{64}$/i.test(text) ? "order" : "warrant";
 }
@@ -52,8 +53,8 @@ export async function renderWarrant(number) {
 /** @param {string} owner @returns {Promise<Content[]>} */
 export async function renderHoldings(owner) {
   if (owner === "") {
-    const rows = [...keyNames].map(([publicKey, name]) => [createLink("holdings", publicKey, name), createElement("code", {}, publicKey)]);
-    return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", createTable(["Name", "Public key"], rows))];
+    const rows = [...keyNames].map(([address, name]) => [createLink("holdings", address, name), createElement("code", {}, address)]);
+    return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", createTable(["Name", "Address"], rows))];
   }
   const table = createPagedTable(RECEIPT_COLUMNS, async (cursor) => {
     /** @type {Page & {receipts: Receipt[]}} */

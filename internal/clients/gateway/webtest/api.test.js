@@ -76,7 +76,7 @@ test("issues, transfers, merges, reads a label, endorses, splits and redeems", a
   const [seller, buyer] = [await createOwner(), await createOwner()];
   const { ledgers } = await callApi("getNetwork");
   const first = await issueCopper(0, seller, "W/1 & 2");
-  await callApi("transfer", { body: { receipts: [first], to_ledger: ledgers[1].operator, to_owner: buyer } });
+  await callApi("transfer", { body: { receipts: [first], to_ledger: ledgers[1].operator, from_owner: seller, to_owner: buyer } });
   const merged = await callApi("merge", { body: { receipts: [first, await issueCopper(2, buyer)], to_ledger: 0 } });
   const { id } = merged.receipts[0];
   const receipt = await callApi("getReceipt", { parameters: { id } });
@@ -144,7 +144,7 @@ test("the event feed resumes across a gateway restart and has only its owner's e
   await readUntil(1);
   await network.killGateway();
   await network.startGateway();
-  await callApi("transfer", { body: { receipts: [id], to_ledger: 1, to_owner: other } });
+  await callApi("transfer", { body: { receipts: [id], to_ledger: 1, from_owner: owner, to_owner: other } });
   await callApi("transfer", { body: { receipts: [id], to_ledger: 2 } });
   await callApi("redeem", { body: { receipt: await issueCopper(2, owner) } });
   await readUntil(5);

@@ -116,6 +116,7 @@ test("search finds an order and a warrant, whose markup stays text", async () =>
 
 test("holdings list an owner's receipts", async () => {
   await page.getByRole("link", { name: "Holdings" }).click();
+  await waitForText(network.runCommand("key", "list").keys[0].address);
   await page.getByRole("link", { name: "bob" }).click();
   await waitForText("24.95 t");
   assert.equal(await page.locator("tbody tr").count(), 1);

@@ -9,6 +9,7 @@ interface Receipt {
   confirmed: boolean;
   backing: { issuer: number; quantity: string }[];
   owner: string | null;
+  owner_address: string | null;
   controller: number | null;
   label: { ledgers: number[]; edges: { from: number; to: number }[]; removed: number[] };
   tainted_by: number[];
@@ -82,7 +83,7 @@ interface Incident {
 
 interface ExposurePage extends Page {
   totals_by_kind: { class: string; kind: string; receipt_count: number; quantity: string }[];
-  receipts: { id: string; class: string; kind: string; quantity: string; owner: string; controller: number }[];
+  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number }[];
   failures: Failure[];
 }
 
