@@ -116,10 +116,14 @@ func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, mod
 func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, options Options) *Request {
 	// Numbers stay as written: a ledger with older rules recognizes only the exact spelling.
 	warrants = slices.Clone(warrants)
+	var numberError error
 	for index := range warrants {
+		numberError = cmp.Or(numberError, message.CheckNewWarrantNumber(warrants[index].Number))
 		warrants[index].Kind = receipt.NormalizeKind(warrants[index].Kind)
 	}
-	return c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
+	request := c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
+	request.buildError = cmp.Or(request.buildError, numberError)
+	return request
 }
 
 // BuildRedeem returns the request that retires state at its issuer. The owner

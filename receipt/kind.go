@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 )
@@ -10,6 +11,9 @@ import (
 // lower case and the grade in upper case, as in "copper/A". Ledgers compare kinds
 // byte by byte, so a receipt that has another spelling keeps it.
 func NormalizeKind(kind string) string {
+	if strings.ContainsFunc(strings.TrimSpace(kind), unicode.IsControl) {
+		return kind // ValidateKind rejects it.
+	}
 	commodity, grade, hasGrade := strings.Cut(identifier.Clean(kind), "/")
 	commodity = strings.ToLower(strings.TrimSpace(commodity))
 	if !hasGrade {

@@ -197,7 +197,7 @@ func (c *importCommand) printWarrants(warrants []message.Warrant, totals []impor
 	return c.printResult(map[string]any{"warrants": rows, "totals": totals}, func(output io.Writer) {
 		var cells [][]string
 		for _, row := range rows[:min(len(rows), maxPreviewRows)] {
-			cells = append(cells, []string{row.Number, row.Kind, receipt.FormatQuantity(row.Quantity), row.Owner.String()})
+			cells = append(cells, []string{row.Number, row.Kind, receipt.FormatQuantity(row.Quantity), row.Owner.Address().String()})
 		}
 		writeTable(output, []string{"WARRANT", "KIND", "QUANTITY", "OWNER"}, cells)
 		writeImportTotals(output, totals)

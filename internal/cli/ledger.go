@@ -20,7 +20,7 @@ import (
 func init() { registerCommand(newLedgerCommand) }
 
 func newLedgerCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, or replace a replica's key (operator)"}
+	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, or administer a running one (operator)"}
 	command.AddCommand(newDescribeLedgerCommand(env), newReplaceKeyCommand(env))
 	command.AddCommand(newMigrateWarrantsCommand(env))
 	return command

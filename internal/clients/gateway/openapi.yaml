@@ -207,7 +207,7 @@ paths:
       parameters: [{name: number, in: query, required: true, schema: {type: string}}]
       responses:
         "200":
-          description: One issued event per ledger that has issued the number.
+          description: One event per issuance of the number, in any spelling, at any ledger.
           content: {application/json: {schema: {$ref: "#/components/schemas/WarrantMatches"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/owners/{owner}/holdings:

@@ -66,7 +66,7 @@ func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttri
 	fields := [][3]string{
 		{"kind", warrant.Kind, receipt.NormalizeKind(issued.Kind)},
 		{"quantity", receipt.FormatQuantity(warrant.Quantity), receipt.FormatQuantity(issued.Backing.Total())},
-		{"owner", warrant.Owner.String(), issued.Owner.String()},
+		{"owner", warrant.Owner.Address().String(), issued.Owner.Address().String()},
 		{"attributes", formatAttributes(warrant.Attributes), formatAttributes(issuedAttributes)},
 	}
 	for _, field := range fields {

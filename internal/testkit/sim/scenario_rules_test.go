@@ -29,7 +29,9 @@ func (r rulesOverride) ExecuteBlock(block ledger.BlockContext, requests []ledger
 
 func newScenarioWithRules(t *testing.T, options Options, selectVersion func(ledger.BlockContext) uint8) scenario {
 	options.ConfigureReplica = func(_ *Node, config *replica.Config, host replica.Host) replica.Host {
-		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor { return rulesOverride{honest, selectVersion} }
+		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor {
+			return rulesOverride{honest, selectVersion}
+		}
 		return host
 	}
 	s := scenario{New(options), t}
@@ -83,7 +85,7 @@ func (s scenario) expectIssueReason(expected message.Reason, numbers ...string) 
 	for _, number := range numbers {
 		request.Warrants = append(request.Warrants, message.Warrant{Number: number, Kind: "copper/A", Quantity: 1, Owner: Owner(0)})
 	}
-	actual := s.Await(s.Client.Submit(request, nil)).Outcome.Reason
+	actual := s.Await(s.Client.Submit(request, nil)).Event.Reason
 	s.expect(actual == expected, "issuing %q gave the reason %q, expected %q", numbers[0], actual, expected)
 }
 
