@@ -1,0 +1,33 @@
+package proof_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestCheckNewKeysSkipsOnlyKnownKeys(t *testing.T) {
+	validKey, smallOrderKey := receipt.PublicKey{3}, receipt.PublicKey{1}
+	ledger := proof.LedgerInfo{OperatorKey: validKey}
+	for index := range ledger.Replicas {
+		ledger.Replicas[index].Key = validKey
+	}
+	first := &proof.Manifest{AuthorityKey: validKey, Ledgers: []proof.LedgerInfo{ledger}}
+	second := &proof.Manifest{AuthorityKey: validKey, Ledgers: []proof.LedgerInfo{ledger, ledger}}
+	second.Ledgers[1].Replicas[2].Key = smallOrderKey
+	for index, test := range []struct {
+		previous, next *proof.Manifest
+		expected       error
+	}{
+		{nil, first, nil},
+		{nil, &proof.Manifest{AuthorityKey: smallOrderKey}, receipt.ErrInvalidKey},
+		{first, second, receipt.ErrInvalidKey},
+		{second, second, nil},
+	} {
+		if err := test.next.CheckNewKeys(test.previous); !errors.Is(err, test.expected) {
+			t.Errorf("case %d: error is %v, expected %v", index, err, test.expected)
+		}
+	}
+}
