@@ -10,7 +10,6 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -53,10 +52,7 @@ func (g *gateway) buildOnce(request *http.Request, newOperation func() wallet.Op
 		return nil, err
 	}
 	// Another token may have bound the key.
-	if signed.Kind == message.RequestOrder {
-		return signed, current.limits.checkKeys(signed.Order.AppendOwners(nil)...)
-	}
-	return signed, current.limits.checkKeys(g.client.Manifest().Ledgers[signed.Ledger].OperatorKey)
+	return signed, current.limits.checkKeys(signed.ListSigners(g.client.Manifest())...)
 }
 
 func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any, error) {
