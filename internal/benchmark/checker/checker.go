@@ -63,6 +63,8 @@ type Result struct {
 	IsolationCheckCount int         `json:"isolation_check_count"`
 	ViolationCount      int         `json:"violation_count"`
 	Violations          []Violation `json:"violations"`
+	// Unchecked lists what the history could not have violated.
+	Unchecked []UncheckedPromise `json:"unchecked"`
 }
 
 // WriteText writes r for people.
@@ -71,6 +73,9 @@ func (r *Result) WriteText(output io.Writer) {
 		r.ReceiptCount, r.SavedOrderCount, r.RefusedOrderCount, r.ReadCount, r.FinalReadCount, r.FaultCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "%s: %v: %s\n", violation.Location, violation.Promise, violation.Description)
+	}
+	for _, unchecked := range r.Unchecked {
+		fmt.Fprintf(output, "Unchecked in %v: %s.\n", unchecked.Promise, unchecked.Description)
 	}
 	fmt.Fprintf(output, "Violations: %d\n", r.ViolationCount)
 }
@@ -155,6 +160,7 @@ func (c *Checker) CheckPromises() (*Result, error) {
 	}
 	c.checkIsolation()
 	c.result.ReceiptCount, c.result.FaultCount = len(c.chains), len(c.faults)
+	c.result.Unchecked = c.result.listUnchecked()
 	return &c.result, nil
 }
 

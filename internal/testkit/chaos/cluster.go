@@ -84,9 +84,19 @@ func startClusterWithConditions(ctx context.Context, directory string, options d
 func (c *Cluster) resolveFault(ctx context.Context, fault Fault) (*activeFault, error) {
 	targets, err := fault.Target.resolveReplicas(ctx, c.Network)
 	resolved := &activeFault{Fault: fault, targets: targets}
-	if err == nil && fault.Kind.affectsLinks() {
-		resolved.peers, err = cmp.Or(fault.Peers, "*").resolveReplicas(ctx, c.Network)
-		resolved.peers = slices.DeleteFunc(resolved.peers, func(id proof.ReplicaID) bool { return slices.Contains(targets, id) })
+	if err != nil || !fault.Kind.affectsLinks() {
+		return resolved, err
+	}
+	resolved.peers, err = cmp.Or(fault.Peers, "*").resolveReplicas(ctx, c.Network)
+	if err != nil {
+		return resolved, err
+	}
+	// The links among the targets are affected only if the fault names no others.
+	others := slices.DeleteFunc(slices.Clone(resolved.peers), func(id proof.ReplicaID) bool { return slices.Contains(targets, id) })
+	if len(others) > 0 {
+		resolved.peers = others
+	} else if len(targets) == 1 {
+		err = fmt.Errorf("%w: target %q and peers %q are the same replica, so they have no link", ErrInvalidSchedule, fault.Target, fault.Peers)
 	}
 	return resolved, err
 }
@@ -206,10 +216,11 @@ func (c *Cluster) signalIfRunning(id proof.ReplicaID, signal syscall.Signal) {
 
 // applyTo adds the effect of f on replica id to state.
 func (f *activeFault) applyTo(id proof.ReplicaID, state *processState) {
+	if !f.OneWay && slices.Contains(f.peers, id) {
+		f.applyToLinks(f.targets, state)
+		return
+	}
 	if !slices.Contains(f.targets, id) {
-		if !f.OneWay && slices.Contains(f.peers, id) {
-			f.applyToLinks(f.targets, state)
-		}
 		return
 	}
 	switch f.Kind {

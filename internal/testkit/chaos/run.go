@@ -56,10 +56,13 @@ func (r *Result) WriteText(output io.Writer) {
 	for _, exit := range r.UnexpectedExits {
 		fmt.Fprintln(output, exit)
 	}
-	if r.Passed {
-		fmt.Fprintln(output, "PASSED")
-	} else {
+	switch {
+	case !r.Passed:
 		fmt.Fprintln(output, "FAILED", r.Error)
+	case len(r.Check.Unchecked) > 0:
+		fmt.Fprintf(output, "PASSED, but %d of the promises went partly unchecked; see above\n", len(r.Check.Unchecked))
+	default:
+		fmt.Fprintln(output, "PASSED")
 	}
 }
 

@@ -80,7 +80,8 @@ type Fault struct {
 	Duration Duration `json:"duration"`
 	Kind     Kind     `json:"fault"`
 	Target   Selector `json:"target"`
-	// Peers is the other end of the affected links. It defaults to all other replicas.
+	// Peers is the other end of the affected links. It defaults to all replicas. Targets
+	// count as peers only if there is no other, so target "*" affects every link.
 	Peers Selector `json:"peers,omitempty"`
 	// OneWay limits a link fault to the frames that the targets send.
 	OneWay         bool     `json:"one_way,omitempty"`
@@ -117,6 +118,8 @@ func (f *Fault) validate(ledgerCount int) error {
 		return errors.New("fault clock_skew, and no other, needs an offset")
 	case (f.Lie == floodLie) != (f.ReceiptCount > 0):
 		return errors.New("lie parked_step_flood, and no other, needs a receipt_count")
+	case f.Kind != LyingReplica && f.Behavior != "":
+		return fmt.Errorf("fault %s takes no behavior", f.Kind)
 	case !f.Kind.affectsLinks() && (f.Peers != "" || f.OneWay):
 		return fmt.Errorf("fault %s takes neither peers nor one_way", f.Kind)
 	}
