@@ -12,8 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/auditor"
+	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/proof"
 )
+
+// maxMetricsConnections bounds the metrics port. A further connection closes an earlier one.
+const maxMetricsConnections = 128
 
 func init() { registerCommand(newAuditCommand) }
 
@@ -48,6 +52,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 				return fmt.Errorf("--metrics-address: %w", err)
 			}
 			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 5 * time.Second}
+			server.ConnState = connlimit.NewPool(maxMetricsConnections).TrackHTTPState
 			defer func() { _ = server.Close() }()
 			go func() { _ = server.Serve(listener) }()
 		}

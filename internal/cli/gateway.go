@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/gateway"
+	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 )
 
 const (
@@ -86,11 +87,15 @@ func listenForGateway(address, certificateFile, keyFile string) (listener net.Li
 	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), "https://" + listener.Addr().String(), nil
 }
 
+// maxIdleGatewayConnections bounds the connections without a request. A further one closes an earlier one.
+const maxIdleGatewayConnections = 8192
+
 // serveGateway serves until ctx ends. Orders in progress are then answered as PENDING.
 func serveGateway(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: gatewayHeaderTimeout, ReadTimeout: gatewayRequestTimeout, IdleTimeout: gatewayIdleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState:   connlimit.NewPool(maxIdleGatewayConnections).TrackIdleHTTPState,
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

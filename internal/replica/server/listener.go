@@ -54,11 +54,17 @@ func newClientListener(s *server, address net.Addr) *clientListener {
 	}
 }
 
+// addConnection returns only after the end of a connection without a valid
+// certificate, so that the transport keeps counting it as unauthenticated.
 func (l *clientListener) addConnection(secured *tls.Conn) {
 	client, err := l.authenticateClient(secured)
 	connection := &clientConnection{Conn: secured, client: client, authenticationErr: err}
+	released := make(chan struct{})
 	// Forged certificates all have the zero key, and so share one limit.
-	connection.release = sync.OnceFunc(func() { l.addConnectionCount(client.PublicKey, -1) })
+	connection.release = sync.OnceFunc(func() {
+		l.addConnectionCount(client.PublicKey, -1)
+		close(released)
+	})
 	if l.addConnectionCount(client.PublicKey, 1) > maxConnectionsPerCertificate {
 		_ = connection.Close()
 		return
@@ -72,6 +78,9 @@ func (l *clientListener) addConnection(secured *tls.Conn) {
 	case l.connections <- connection:
 	case <-l.closed:
 		_ = connection.Close()
+	}
+	if err != nil {
+		<-released
 	}
 }
 

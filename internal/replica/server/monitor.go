@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -17,6 +18,9 @@ const (
 	// replica is not ready.
 	blockedLoopTimeout = 2 * time.Second
 	monitorReadTimeout = 10 * time.Second
+	// maxMonitorConnections bounds the monitoring port. A further connection closes an earlier one.
+	maxMonitorConnections = 128
+	maxMonitorHeaderBytes = 16 << 10
 )
 
 // startMonitor serves the monitoring endpoints, if config has an address for them.
@@ -37,7 +41,10 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	monitor := &http.Server{Handler: routes, ReadHeaderTimeout: monitorReadTimeout, IdleTimeout: 2 * time.Minute}
+	monitor := &http.Server{
+		Handler: routes, ReadHeaderTimeout: monitorReadTimeout, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: maxMonitorHeaderBytes, ConnState: connlimit.NewPool(maxMonitorConnections).TrackHTTPState,
+	}
 	go func() { _ = monitor.Serve(listener) }() // It returns only once it is closed.
 	return func() { _ = monitor.Close() }, nil
 }

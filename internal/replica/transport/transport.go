@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -25,7 +26,7 @@ const (
 	maxLocalQueueBytes  = 32 << 20
 	maxRemoteQueueBytes = 8 << 20
 	// maxPendingHandshakes bounds accepted connections that are not yet
-	// authenticated. Further ones wait in the kernel's backlog.
+	// authenticated. A further one closes an earlier one.
 	maxPendingHandshakes = 1024
 	handshakeTimeout     = 10 * time.Second
 	acceptRetryDelay     = 100 * time.Millisecond
@@ -61,9 +62,10 @@ type Counters struct {
 type Transport struct {
 	Counters Counters
 
-	config Config
-	ctx    context.Context
-	cancel context.CancelFunc
+	config            Config
+	pendingHandshakes *connlimit.Pool
+	ctx               context.Context
+	cancel            context.CancelFunc
 
 	mutex sync.Mutex
 	peers map[proof.ReplicaID]*peer
@@ -72,7 +74,10 @@ type Transport struct {
 // New returns a Transport that can send. Serve accepts connections.
 func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{config: config, ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer)}
+	return &Transport{
+		config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
+		ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer),
+	}
 }
 
 // Send queues frame for a replica, and connects to it if needed. It never
@@ -87,7 +92,6 @@ func (t *Transport) Close() error {
 
 // Serve accepts connections until Close.
 func (t *Transport) Serve() {
-	pending := make(chan struct{}, maxPendingHandshakes)
 	for {
 		accepted, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -98,14 +102,14 @@ func (t *Transport) Serve() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		pending <- struct{}{}
+		t.pendingHandshakes.Add(accepted)
 		go func() {
+			defer t.pendingHandshakes.Remove(accepted)
 			if err := t.acceptConnection(accepted); err != nil {
 				_ = accepted.Close()
 				t.Counters.FailedHandshakes.Add(1)
 				t.config.Logger.Debug("handshake failed", "address", accepted.RemoteAddr().String(), "error", err)
 			}
-			<-pending
 		}()
 	}
 }
@@ -115,7 +119,10 @@ func (t *Transport) acceptConnection(accepted net.Conn) error {
 	if err != nil {
 		return err
 	}
-	secured := tls.Server(socket, t.config.Identity.NewListenConfig())
+	secured := tls.Server(socket, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		t.pendingHandshakes.SetActive(accepted, true)
+		return t.config.Identity.NewListenConfig(), nil
+	}})
 	if err := t.runHandshake(secured); err != nil {
 		return err
 	}

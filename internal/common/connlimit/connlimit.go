@@ -1,0 +1,128 @@
+// Package connlimit bounds the connections that a port holds for unauthenticated
+// peers. A listener that stopped accepting at its limit would let idle connections
+// lock everyone else out, so a Pool closes an old connection instead.
+package connlimit
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// descriptorLimitDivisor gives one Pool at most an eighth of the process's file descriptors.
+const descriptorLimitDivisor = 8
+
+// Pool holds unauthenticated connections. It is safe for concurrent use.
+type Pool struct {
+	capacity int
+
+	mutex      sync.Mutex
+	members    []member // oldest first
+	hostCounts map[string]int
+}
+
+type member struct {
+	connection net.Conn
+	host       string
+	isActive   bool
+}
+
+// NewPool returns a Pool for maxCount connections, or fewer if the process has few file descriptors.
+func NewPool(maxCount int) *Pool {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err == nil {
+		maxCount = int(min(uint64(maxCount), max(limit.Cur/descriptorLimitDivisor, 1)))
+	}
+	return &Pool{capacity: maxCount, hostCounts: map[string]int{}}
+}
+
+// Add adds a new connection, and closes another one if the Pool is full.
+func (p *Pool) Add(connection net.Conn) {
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
+	var evicted net.Conn
+	p.mutex.Lock()
+	if len(p.members) == p.capacity {
+		evicted = p.removeMember(p.selectEvictionIndex())
+	}
+	p.members = append(p.members, member{connection: connection, host: host})
+	p.hostCounts[host]++
+	p.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close() // It fails only if the connection is already closed.
+	}
+}
+
+// SetActive records whether connection is in a TLS handshake or a request.
+func (p *Pool) SetActive(connection net.Conn, isActive bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := p.findMember(connection); index >= 0 {
+		p.members[index].isActive = isActive
+	}
+}
+
+// Remove forgets a connection that is authenticated or closed, if the Pool has it.
+func (p *Pool) Remove(connection net.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := p.findMember(connection); index >= 0 {
+		p.removeMember(index)
+	}
+}
+
+// TrackHTTPState is an http.Server.ConnState that keeps all the server's connections in the Pool.
+func (p *Pool) TrackHTTPState(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		p.Add(connection)
+	case http.StateActive, http.StateIdle:
+		p.SetActive(connection, state == http.StateActive)
+	case http.StateHijacked, http.StateClosed:
+		p.Remove(connection)
+	}
+}
+
+// TrackIdleHTTPState is TrackHTTPState for a server that bounds its requests itself.
+// It never closes a connection during a request.
+func (p *Pool) TrackIdleHTTPState(connection net.Conn, state http.ConnState) {
+	p.Remove(connection)
+	if state == http.StateNew || state == http.StateIdle {
+		p.Add(connection)
+	}
+}
+
+// selectEvictionIndex takes the host with the most connections, so that a flood
+// displaces only itself. It returns the oldest of that host's idle connections or of
+// its active ones, whichever are more, so that neither kind displaces the other.
+func (p *Pool) selectEvictionIndex() int {
+	var busiestHost string
+	maxCount, activeCount := 0, 0
+	for _, candidate := range p.members {
+		if count := p.hostCounts[candidate.host]; count > maxCount {
+			busiestHost, maxCount, activeCount = candidate.host, count, 0
+		}
+		if candidate.isActive && candidate.host == busiestHost {
+			activeCount++
+		}
+	}
+	evictsActive := 2*activeCount > maxCount
+	return slices.IndexFunc(p.members, func(candidate member) bool {
+		return candidate.host == busiestHost && candidate.isActive == evictsActive
+	})
+}
+
+func (p *Pool) findMember(connection net.Conn) int {
+	return slices.IndexFunc(p.members, func(candidate member) bool { return candidate.connection == connection })
+}
+
+func (p *Pool) removeMember(index int) net.Conn {
+	removed := p.members[index]
+	p.members = slices.Delete(p.members, index, index+1)
+	p.hostCounts[removed.host]--
+	if p.hostCounts[removed.host] == 0 {
+		delete(p.hostCounts, removed.host)
+	}
+	return removed.connection
+}

@@ -1,0 +1,64 @@
+package connlimit
+
+import (
+	"net"
+	"net/http"
+	"testing"
+)
+
+type fakeConnection struct {
+	net.Conn
+	hostIndex byte
+	isClosed  bool
+}
+
+func (c *fakeConnection) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.hostIndex)}
+}
+
+func (c *fakeConnection) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func addConnection(pool *Pool, hostIndex byte, isActive bool) *fakeConnection {
+	connection := &fakeConnection{hostIndex: hostIndex}
+	pool.Add(connection)
+	pool.SetActive(connection, isActive)
+	return connection
+}
+
+func TestFloodDisplacesOnlyItself(t *testing.T) {
+	const capacity, floodCount = 8, 100
+	for _, isFloodActive := range []bool{false, true} {
+		pool := NewPool(capacity)
+		authenticated := addConnection(pool, 1, isFloodActive)
+		pool.Remove(authenticated)
+		otherHost, otherKind := addConnection(pool, 2, isFloodActive), addConnection(pool, 1, !isFloodActive)
+		var flood []*fakeConnection
+		for range floodCount {
+			flood = append(flood, addConnection(pool, 1, isFloodActive))
+		}
+		if authenticated.isClosed || otherHost.isClosed || otherKind.isClosed {
+			t.Errorf("active flood %t: closed are authenticated=%t, other host=%t, other kind=%t, expected none",
+				isFloodActive, authenticated.isClosed, otherHost.isClosed, otherKind.isClosed)
+		}
+		for index, connection := range flood {
+			if expected := index < floodCount-(capacity-2); connection.isClosed != expected {
+				t.Fatalf("active flood %t: connection %d has closed=%t, expected %t", isFloodActive, index, connection.isClosed, expected)
+			}
+		}
+	}
+}
+
+func TestIdleTrackingKeepsRequests(t *testing.T) {
+	pool := NewPool(1)
+	var inRequest, idle, latest fakeConnection
+	pool.TrackIdleHTTPState(&inRequest, http.StateNew)
+	pool.TrackIdleHTTPState(&inRequest, http.StateActive)
+	pool.TrackIdleHTTPState(&idle, http.StateIdle)
+	pool.TrackIdleHTTPState(&latest, http.StateNew)
+	if inRequest.isClosed || !idle.isClosed || latest.isClosed {
+		t.Errorf("closed are inRequest=%t, idle=%t, latest=%t, expected only idle", inRequest.isClosed, idle.isClosed, latest.isClosed)
+	}
+}
