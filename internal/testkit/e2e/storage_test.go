@@ -86,11 +86,7 @@ func restoreOldBackup(t *testing.T, user profile, network *devnet.Network) {
 
 func corruptSyncedRecord(t *testing.T, _ profile, network *devnet.Network) {
 	_, dataDirectory := killAndLocateData(t, network, 3)
-	path := filepath.Join(dataDirectory, "00000000000000000001.log")
-	content, err := os.ReadFile(path)
-	requireNoError(t, err)
-	content[bytes.Index(content, []byte("copper"))] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	damageFirstIssuance(t, dataDirectory)
 }
 
 func rebuildTwoReplicas(t *testing.T, user profile, network *devnet.Network) {

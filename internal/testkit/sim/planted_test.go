@@ -15,6 +15,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"unlock_on_timer", randomSeeds, "../../replica/consensus/view.go", "*cause++", "*cause++; c.lock = nil"},
 		{"wiped_replica_votes", randomSeeds, "../../replica/consensus/restart.go",
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
+		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.validCopyCount > 0 ||", "true ||"},
+		{"repair_omits_index_keys", "TestLogRepair", "../../replica/repair.go", "(nil, executed.indexKeys)", "(nil, nil)"},
 		{"no_prepare_limit", randomSeeds, "../../replica/consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
 		{"reported_lock_ignored", randomSeeds, "../../replica/consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
 		{"certificate_not_verified", randomSeeds, "../../replica/consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},

@@ -39,7 +39,7 @@ type Database struct {
 func New(path string) (*Database, error) { return newDatabase(vfs.Default, path) }
 
 func newDatabase(fileSystem vfs.FS, path string) (*Database, error) {
-	d := &Database{path: path, fileSystem: fileSystem}
+	d := &Database{path: path, fileSystem: retryingFS{fileSystem}}
 	d.failure, d.recordFailure = context.WithCancelCause(context.Background())
 	d.openOnce = sync.OnceValues(d.openPebble)
 	return d, fileSystem.RemoveAll(path)
