@@ -52,7 +52,11 @@ function createDetailsSection(receipt) {
   ];
   if (receipt.controller !== null) {
     const backing = receipt.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
-    fields.push(["Owner", formatOwner(receipt.owner_address)], ["Controller", formatLedger(receipt.controller)], ["Backing", backing.join(", ")]);
+    fields.push(
+      ["Owner", formatOwner(receipt.owner_address)],
+      ["Controller", formatLedger(receipt.controller)],
+      ["Backing", backing.join(", ")],
+    );
   }
   if (receipt.unavailable_ledgers) {
     fields.push(["Unverified", `No answer from ${formatLedgers(receipt.unavailable_ledgers)}. The real receipt may be there.`]);
