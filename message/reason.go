@@ -94,7 +94,7 @@ func (r Reason) MapToVersion1() Reason {
 	case r == ReasonIssuerUnresponsive:
 		return ReasonNotConfirmed
 	}
-	return ReasonInvalidItem // Only a dishonest source's Decline gives an order another reason.
+	return ReasonInvalidItem
 }
 
 // decodeReason reads a reason that is less than limit.

@@ -68,7 +68,7 @@ func runOnDevnet(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	network, err := devnet.Create(directory, devnet.Options{
-		LedgerCount: *ledgerCount, Policies: proof.Policies{ManualEndorsement: *isManual}, RetentionSize: retentionBytes,
+		LedgerCount: *ledgerCount, Policies: proof.Policies{ManualEndorsement: *isManual, RequireConfirmed: true}, RetentionSize: retentionBytes,
 	})
 	if err != nil {
 		return err

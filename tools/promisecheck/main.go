@@ -69,7 +69,7 @@ func exitIfChildProcess(ctx context.Context) {
 func parseOptions(arguments []string) (parsed options) {
 	flags := flag.NewFlagSet("promisecheck", flag.ExitOnError)
 	flags.IntVar(&parsed.network.LedgerCount, "ledgers", 4, "number of ledgers")
-	flags.BoolVar(&parsed.network.Policies.RequireConfirmed, "require-confirmed", false, "give every ledger the policy require_confirmed")
+	flags.BoolVar(&parsed.network.Policies.RequireConfirmed, "require-confirmed", true, "give every ledger the policy require_confirmed")
 	flags.BoolVar(&parsed.network.Policies.ManualEndorsement, "manual-endorsement", false, "give every ledger the endorsement policy manual")
 	flags.TextVar(&parsed.network.RetentionSize, "retention-size", parsed.network.RetentionSize, "archive size limit of each replica")
 	flags.IntVar(&parsed.background.Seconds, "seconds", 60, "duration of the load and of the random faults")

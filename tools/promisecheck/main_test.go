@@ -14,11 +14,12 @@ func TestMain(m *testing.M) {
 }
 
 func TestShortRun(t *testing.T) {
-	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl", "-outages=false")
+	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl", "-outages=false", "-require-confirmed=false")
 }
 
 func TestLateStartAndDoubleSpend(t *testing.T) {
-	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull, "-outages=false")
+	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull,
+		"-outages=false", "-require-confirmed=false")
 }
 
 func TestOutagesAndDoubleSpendUnderRequireConfirmed(t *testing.T) {

@@ -20,20 +20,25 @@ import (
 // are named A, B, C and so on. Pass -rewrite to regenerate the output.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
-		s := &script{
-			network: &network{t: t}, names: map[any]string{}, receiptIDs: map[string]receipt.ID{},
-			states: map[string]receipt.State{}, orders: map[string]*scriptOrder{},
-		}
-		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
-			s.text.Reset()
-			for line := range strings.Lines(data.Input) {
-				if fields := strings.Fields(line); fields[0] != "#" {
-					s.runCommand(fields[0], parseArguments(t, fields[1:]))
-				}
-			}
-			return s.text.String()
-		})
+		datadriven.RunTest(t, path, newScript(t).runDirective)
 	})
+}
+
+func newScript(t *testing.T) *script {
+	return &script{
+		network: &network{t: t}, names: map[any]string{}, receiptIDs: map[string]receipt.ID{},
+		states: map[string]receipt.State{}, orders: map[string]*scriptOrder{},
+	}
+}
+
+func (s *script) runDirective(t *testing.T, data *datadriven.TestData) string {
+	s.text.Reset()
+	for line := range strings.Lines(data.Input) {
+		if fields := strings.Fields(line); fields[0] != "#" {
+			s.runCommand(fields[0], parseArguments(t, fields[1:]))
+		}
+	}
+	return s.text.String()
 }
 
 type script struct {
@@ -44,6 +49,8 @@ type script struct {
 	receiptIDs map[string]receipt.ID
 	states     map[string]receipt.State // captured or invented
 	orders     map[string]*scriptOrder
+	// requiresConfirmed gives every created ledger that policy.
+	requiresConfirmed bool
 }
 
 var scriptCommands = map[string]func(*script, *arguments){
@@ -156,7 +163,8 @@ func parseLedger(name string) label.LedgerID { return label.LedgerID(name[0] - '
 func (s *script) createLedgers(a *arguments) {
 	for id := range label.NewRangeSet(len(a.values)).All() {
 		s.policies = append(s.policies, proof.Policies{
-			ManualEndorsement: a.getLedgers("manual").Contains(id), RequireConfirmed: a.getLedgers("require-confirmed").Contains(id),
+			ManualEndorsement: a.getLedgers("manual").Contains(id),
+			RequireConfirmed:  a.getLedgers("require-confirmed").Contains(id) || s.requiresConfirmed,
 		})
 	}
 	s.network = newNetwork(s.t, s.policies, a.getLedgers("dishonest"), int(a.getInteger("memory-bytes", 0)))

@@ -42,11 +42,13 @@ func TestSchedules(t *testing.T) {
 		name                             string
 		ledgerCount, seconds, faultCount int
 		expectsRetries, expectsIsolation bool
+		// isFast overrides the default policy. A schedule whose lies need fast selects it by itself.
+		isFast bool
 	}{
 		{name: "process_faults", ledgerCount: 3, seconds: 8, faultCount: 4, expectsRetries: true},
 		{name: "unreachable_peer_ledger", ledgerCount: 3, seconds: 6, faultCount: 1, expectsRetries: true, expectsIsolation: true},
-		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true},
-		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5},
+		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true, isFast: true},
+		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5, isFast: true},
 		{name: "lying_replicas", ledgerCount: 3, seconds: 8, faultCount: 1},
 		{name: "provable_lies", ledgerCount: 8, seconds: 3},
 		{name: "unprovable_lies", ledgerCount: 8, seconds: 3},
@@ -56,8 +58,14 @@ func TestSchedules(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			var result chaos.Result
-			exitCode := runCommand(t, &result, "run", "--schedule", filepath.Join("testdata", test.name+".jsonl"),
-				"--ledgers", fmt.Sprint(test.ledgerCount), "--seconds", fmt.Sprint(test.seconds), "--receipts", "10000", "--rate", "150")
+			arguments := []string{
+				"run", "--schedule", filepath.Join("testdata", test.name+".jsonl"),
+				"--ledgers", fmt.Sprint(test.ledgerCount), "--seconds", fmt.Sprint(test.seconds), "--receipts", "10000", "--rate", "150",
+			}
+			if test.isFast {
+				arguments = append(arguments, "--require-confirmed=false")
+			}
+			exitCode := runCommand(t, &result, arguments...)
 			if exitCode != 0 || !result.Passed || result.Check.FaultCount != test.faultCount || result.Check.ArchiveCheckCount == 0 ||
 				(test.expectsRetries && len(result.Report.Retries) == 0) || (test.expectsIsolation && result.Check.IsolationCheckCount == 0) {
 				result.WriteText(t.Output())

@@ -24,6 +24,7 @@ func init() {
 type runFlags struct {
 	workload                workload.Parameters
 	network                 devnet.Options
+	hasPolicyFlag           bool
 	load                    loadgen.Options
 	tracePath, schedulePath string
 }
@@ -44,7 +45,10 @@ func newRunCommand(env *environment) *cobra.Command {
 		Long: "Start a network, replay a trace under faults, and check the history against the five promises.\n" +
 			"The trace defaults to the standard workload, and the schedule to random faults.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return run.replayTrace(command.Context(), env) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			run.hasPolicyFlag = command.Flags().Changed("require-confirmed")
+			return run.replayTrace(command.Context(), env)
+		},
 	}
 	run.addScheduleFlags(command)
 	flags := command.Flags()
@@ -55,7 +59,8 @@ func newRunCommand(env *environment) *cobra.Command {
 	flags.BoolVar(&run.load.Confirmed, "confirmed", false, "transfer in confirmed mode")
 	flags.DurationVar(&run.load.Deadline, "deadline", 5*time.Second, "lifetime of each order; longer faults cause refusals and restorations")
 	flags.DurationVar(&run.load.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
-	flags.BoolVar(&run.network.Policies.RequireConfirmed, "require-confirmed", false, "give every ledger the policy require_confirmed")
+	flags.BoolVar(&run.network.Policies.RequireConfirmed, "require-confirmed", true,
+		"give every ledger the policy require_confirmed; off by default if the schedule has a lie that needs an unconfirmed copy")
 	flags.TextVar(&run.network.RetentionSize, "retention-size", run.network.RetentionSize, "archive size limit of each replica, such as 256MiB")
 	return command
 }
@@ -102,15 +107,28 @@ func (run *runFlags) openTrace() (io.ReadCloser, error) {
 	return reader, nil
 }
 
+// selectPolicy turns the default require_confirmed off if a lie needs an honest ledger to save an unconfirmed copy.
+func (run *runFlags) selectPolicy(faults []Fault, progress io.Writer) error {
+	for _, fault := range faults {
+		if !run.network.Policies.RequireConfirmed || fault.Kind != DishonestLedger || slices.Contains(liesUnderRequireConfirmed, fault.Lie) {
+			continue
+		}
+		if run.hasPolicyFlag {
+			return fmt.Errorf("%w: lie is %s, expected one of %v with --require-confirmed", ErrInvalidSchedule, fault.Lie, liesUnderRequireConfirmed)
+		}
+		run.network.Policies.RequireConfirmed = false
+		fmt.Fprintf(progress, "Using --require-confirmed=false, because the lie %s needs a ledger that saves unconfirmed receipts\n", fault.Lie)
+	}
+	return nil
+}
+
 func (run *runFlags) replayTrace(ctx context.Context, env *environment) error {
 	faults, err := run.loadSchedule()
 	if err != nil {
 		return err
 	}
-	for _, fault := range faults {
-		if run.network.Policies.RequireConfirmed && fault.Kind == DishonestLedger && !slices.Contains(liesUnderRequireConfirmed, fault.Lie) {
-			return fmt.Errorf("%w: lie is %s, expected one of %v with --require-confirmed", ErrInvalidSchedule, fault.Lie, liesUnderRequireConfirmed)
-		}
+	if err := run.selectPolicy(faults, env.stderr); err != nil {
+		return err
 	}
 	dishonest, err := ListDishonestLedgers(faults, run.workload.LedgerCount)
 	if err != nil {

@@ -88,7 +88,7 @@ func (env *environment) runStepCases(ctx context.Context, cases []stepCase, clus
 	group.SetLimit(clusterCount)
 	for start := 0; start < len(cases); {
 		first, end := start, start+1
-		for end < min(len(cases), first+maxCasesPerCluster) && cases[end].scenario.isMerge == cases[first].scenario.isMerge {
+		for end < min(len(cases), first+maxCasesPerCluster) && cases[end].scenario.canShareCluster(cases[first].scenario) {
 			end++
 		}
 		group.Go(func() error {
@@ -113,7 +113,9 @@ func (env *environment) runUntilFailure(ctx context.Context, subdirectory string
 	results[0].Name = cases[0].String()
 	err := ctx.Err()
 	if err == nil {
-		err = clusterEnv.runWithCluster(ctx, devnet.Options{LedgerCount: cases[0].scenario.getLedgerCount()}, func(cluster *Cluster) error {
+		options := devnet.Options{LedgerCount: cases[0].scenario.getLedgerCount()}
+		options.Policies.RequireConfirmed = !cases[0].scenario.needsFast
+		err = clusterEnv.runWithCluster(ctx, options, func(cluster *Cluster) error {
 			sdk, err := client.Open(cluster.Directory)
 			if err != nil {
 				return err

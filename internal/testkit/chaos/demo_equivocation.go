@@ -71,6 +71,8 @@ func newEquivocationCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "equivocation",
 		Short: "Make a ledger sell one receipt twice, tell nobody, and time the taint",
+		Long: "Make a ledger sell one receipt twice, tell nobody, and time the taint. The ledgers have require_confirmed\n" +
+			"off, because under that default policy no buyer would save an intermediate ledger's second copy.",
 	}
 	var options equivocationOptions
 	flags := command.Flags()

@@ -45,8 +45,10 @@ type protocolBlock struct {
 type stepScenario struct {
 	name                 string
 	isMerge, isConfirmed bool
-	refusal              refusalCause
-	blocks               []protocolBlock
+	// needsFast marks a path on which the destination settles before the Confirm. The others run under the default policy.
+	needsFast bool
+	refusal   refusalCause
+	blocks    []protocolBlock
 }
 
 func selectFirst(kind message.Kind) blockSelector {
@@ -61,7 +63,7 @@ var (
 
 // stepScenarios lists, for a refused order, only the blocks that a saved one does not cause.
 var stepScenarios = []stepScenario{
-	{name: "transfer", blocks: []protocolBlock{
+	{name: "transfer", needsFast: true, blocks: []protocolBlock{
 		{stepSource, "order", blockSelector{}, true},
 		{stepDestination, "export", selectFirst(message.KindExport), true},
 		{stepIssuer, "export", selectFirst(message.KindExport), true},
@@ -114,6 +116,10 @@ func (s *stepScenario) getLedgerCount() int {
 		return mergeLedgerCount
 	}
 	return transferLedgerCount
+}
+
+func (s *stepScenario) canShareCluster(other *stepScenario) bool {
+	return s.isMerge == other.isMerge && s.needsFast == other.needsFast
 }
 
 func (b *protocolBlock) listPhases() []phase {

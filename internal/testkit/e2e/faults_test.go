@@ -95,7 +95,7 @@ func testHealthWithoutQuorum(t *testing.T) {
 func testKeyRotationDuringOutage(t *testing.T) {
 	const rotated, absent = label.LedgerID(0), label.LedgerID(2)
 	user := newProfile(t)
-	cluster, err := chaos.StartCluster(t.Context(), user.directory, devnet.Options{LedgerCount: 3})
+	cluster, err := chaos.StartCluster(t.Context(), user.directory, devnet.Options{LedgerCount: 3, Policies: proof.DefaultPolicies()})
 	requireNoError(t, err)
 	stopDevnetAfterTest(user, devnet.LoopbackHost)
 	network, holder := cluster.Network, user.newOwner()

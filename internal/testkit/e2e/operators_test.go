@@ -90,6 +90,13 @@ func TestIndependentOperators(t *testing.T) {
 	delta.joinNetwork(authority)
 	authority.runCommand("manifest", "publish")
 
+	t.Log("Change a policy.")
+	requireContains(t, alpha.runCommand("policy", "show", "--ledger", "Beta"), "Require confirmed: true")
+	requireContains(t, delta.runCommand("policy", "show", "--ledger", "Delta"), "Require confirmed: true")
+	requireContains(t, alpha.requireExitCode(1, "policy", "set", "--ledger", "Beta", "--require-confirmed=false").stderr, "operator's key")
+	beta.runCommand("policy", "set", "--ledger", "Beta", "--accept-unconfirmed-from", "Gamma")
+	requireContains(t, alpha.runCommand("policy", "show", "--ledger", "Beta"), "true, except from Gamma")
+
 	t.Log("Replace a replica's key.")
 	publicKey := alpha.runCommand("replica", "generate-key", alpha.joinReplicaPath(0, "next.key"))
 	requireContains(t, authority.requireExitCode(1, "ledger", "replace-key", publicKey, "--ledger", "Alpha", "--replica", "0").stderr, "operator's key")

@@ -46,7 +46,7 @@ func TestDeterminism(t *testing.T) {
 			return
 		}
 		for _, processorCount := range []string{"1", "5"} {
-			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestDeterminism$", "-test.v")
+			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestDeterminism$", "-test.v", fmt.Sprint("-swap-policy=", *swapsPolicy))
 			command.Env = append(os.Environ(), digestVariable+"=1", "GOMAXPROCS="+processorCount)
 			if output, err := command.CombinedOutput(); err != nil || !bytes.Contains(output, digest) {
 				t.Errorf("with GOMAXPROCS=%s, expected digest %s, got error %v and:\n%s", processorCount, digest, err, output)

@@ -39,6 +39,7 @@ func (s *Simulation) Finish() error {
 	}
 	s.AwaitReplicas()
 	s.checkHistory()
+	s.checkPolicies()
 	return s.err
 }
 

@@ -26,7 +26,8 @@ func TestBacklogCausesNoDispute(t *testing.T) {
 			t.Parallel()
 			options := DefaultOptions(1)
 			options.LedgerCount, options.Replica.Channel.DeliveryBytes, options.Replica.Channel.WindowBytes = 4, 1, 1
-			runScenario(t, options, func(s scenario) {
+			// It needs fast, because the receipt moves on before its Confirm.
+			runScenario(t, options.withPolicies(fastPolicies), func(s scenario) {
 				state := s.issueToSource()
 				s.RunFor(time.Second)
 				// No other ledger can relay the statements of the first transfer.
@@ -126,7 +127,8 @@ func TestCensoringLeaderCausesNoDispute(t *testing.T) {
 
 func TestPartitionDisputeClears(t *testing.T) {
 	t.Parallel()
-	runScenario(t, DefaultOptions(1), func(s scenario) {
+	// It needs fast, because only an unconfirmed receipt can be disputed.
+	runScenario(t, DefaultOptions(1).withPolicies(fastPolicies), func(s scenario) {
 		state := s.issueToSource()
 		s.RunFor(time.Second)
 		heal := s.DropPackets(func(p *Packet) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -34,7 +35,7 @@ func runScenario(t *testing.T, options Options, body func(scenario)) {
 	if *printsTrace {
 		options.Trace = os.Stdout
 	}
-	s := scenario{New(options), t}
+	s := scenario{New(drawPolicies(t, options)), t}
 	defer s.Close()
 	body(s)
 	if err := s.Finish(); err != nil {
@@ -44,10 +45,16 @@ func runScenario(t *testing.T, options Options, body func(scenario)) {
 
 // runUnderLoad runs body with several seeds, starting in the middle of a workload.
 func runUnderLoad(t *testing.T, id string, body func(scenario)) {
+	runUnderLoadWithPolicies(t, id, nil, body)
+}
+
+func runUnderLoadWithPolicies(t *testing.T, id string, policies []proof.Policies, body func(scenario)) {
 	t.Run(id, func(t *testing.T) {
 		t.Parallel()
 		for seed := range uint64(2) {
-			runScenario(t, DefaultOptions(seed).WithFrequentSnapshots(), func(s scenario) {
+			options := DefaultOptions(seed).WithFrequentSnapshots()
+			options.Policies = policies
+			runScenario(t, options, func(s scenario) {
 				s.StartWorkload(100, 10*time.Second)
 				s.RunFor(s.DrawDuration(time.Second, 2*time.Second))
 				body(s)

@@ -28,14 +28,16 @@ func TestTransferFaults(t *testing.T) {
 			t.Run(fmt.Sprint("manual=", isManual), func(t *testing.T) { testLongHistory(t, isManual) })
 		}
 	})
-	runUnderLoad(t, "silent_issuer_in_merge", runSilentIssuer)
+	// It needs fast, because the receipt moves while an issuer is down.
+	runUnderLoadWithPolicies(t, "silent_issuer_in_merge", []proof.Policies{issuer: fastPolicies, destination: fastPolicies}, runSilentIssuer)
 	runUnderLoad(t, "client_timeout_after_commit", runClientTimeout)
 }
 
 // testDeadlineRacesSettle moves the deadline across the time of the block that receives the Export.
 func testDeadlineRacesSettle(t *testing.T) {
 	runTransfer := func(lifetime time.Duration) (isSaved bool, decisionDelay time.Duration) {
-		runScenario(t, DefaultOptions(1), func(s scenario) {
+		// It needs fast, so that this block decides the order.
+		runScenario(t, DefaultOptions(1).withPolicies(fastPolicies), func(s scenario) {
 			state := s.issueToSource()
 			remove := s.DropPackets(func(p *Packet) bool { return isDelivery(p, destination, source) })
 			start := s.Now()

@@ -33,7 +33,7 @@ const (
 type Options struct {
 	Seed        uint64
 	LedgerCount int
-	// Policies are by ledger. Ledgers beyond it have the default policies.
+	// Policies are by ledger. Ledgers beyond it have the zero value.
 	Policies []proof.Policies
 	// Liars gives the initial Node.Behavior.
 	Liars   map[proof.ReplicaID]byzantine.Behavior
