@@ -42,6 +42,12 @@ type Config struct {
 	// MaxInFlight bounds the unfinished calls. Further calls fail with
 	// ErrOverloaded before they have any effect. Zero selects DefaultMaxInFlight.
 	MaxInFlight int
+	// ProfileDirectory, unless empty, is where the client saves each newer manifest
+	// that it learns, and looks for a renewed certificate or an installed manifest.
+	ProfileDirectory string
+	// HandleWarning, unless nil, receives the failures to read or write that profile.
+	// They fail no call. It must not block or call the client.
+	HandleWarning func(error)
 }
 
 // LoadConfig reads the manifest and the client certificate of a profile directory.
@@ -52,24 +58,28 @@ func LoadConfig(profileDirectory string) (Config, error) {
 		return Config{}, err
 	}
 	credentials, err := profile.LoadCredentials()
-	return Config{Manifest: manifest, Certificate: credentials.Certificate, Key: credentials.Key}, err
+	return Config{Manifest: manifest, Certificate: credentials.Certificate, Key: credentials.Key, ProfileDirectory: profileDirectory}, err
 }
 
 // Client talks to all ledgers of one network. It connects to a ledger on first use,
 // and to all ledgers on the first read.
 type Client struct {
 	keyring     *proof.Keyring
-	credentials identity.Credentials
+	identity    atomic.Pointer[clientIdentity]
 	linger      time.Duration
 	maxInFlight int64
 	inFlight    atomic.Int64
 	faults      *faultMonitor
 
-	ctx      context.Context
-	cancel   context.CancelFunc
-	mutex    sync.Mutex // serializes the creation of sessions with Close
-	sessions [label.MaxLedgers]atomic.Pointer[session]
-	streams  sync.WaitGroup
+	profile       identity.Profile
+	handleWarning func(error)
+	manifestMutex sync.Mutex // serializes adoptManifest
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	mutex      sync.Mutex // serializes the creation of sessions with Close
+	sessions   [label.MaxLedgers]atomic.Pointer[session]
+	goroutines sync.WaitGroup
 }
 
 // Open returns a Client with the default settings for a profile directory.
@@ -91,11 +101,32 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{
-		keyring: keyring, credentials: identity.Credentials{Certificate: config.Certificate, Key: config.Key},
+	c := &Client{
+		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning,
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
-	}, nil
+	}
+	subject, _ := identity.ParseCertificate(config.Certificate) // The replicas report an invalid certificate.
+	c.identity.Store(&clientIdentity{identity.Credentials{Certificate: config.Certificate, Key: config.Key}, subject})
+	c.runPeriodically(monitorInterval, c.monitorLedgers)
+	if config.ProfileDirectory != "" {
+		c.watchProfile()
+	}
+	return c, nil
+}
+
+// runPeriodically starts a goroutine that runs task after each interval, until Close.
+func (c *Client) runPeriodically(interval time.Duration, task func()) {
+	c.goroutines.Go(func() {
+		for {
+			select {
+			case <-c.ctx.Done():
+				return
+			case <-time.After(interval):
+				task()
+			}
+		}
+	})
 }
 
 // Close disconnects. Unfinished calls end with ErrClosed shortly afterwards.
@@ -104,7 +135,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	c.cancel()
 	c.mutex.Unlock()
-	c.streams.Wait()
+	c.goroutines.Wait()
 }
 
 // Keyring returns the verified keys of the network, which follow its updates.
@@ -151,8 +182,18 @@ func (c *Client) getSession(ledger label.LedgerID) *session {
 	defer c.mutex.Unlock()
 	if created := newSession(c, ledger); slot.CompareAndSwap(nil, created) && c.ctx.Err() == nil {
 		for _, replica := range created.streams {
-			c.streams.Go(func() { created.maintainStream(replica) })
+			c.goroutines.Go(func() { created.maintainStream(replica) })
 		}
 	}
 	return slot.Load()
+}
+
+// listSessions returns the sessions of the ledgers that the client has used.
+func (c *Client) listSessions() (sessions []*session) {
+	for ledger := range c.keyring.LedgerCount() {
+		if s := c.sessions[ledger].Load(); s != nil {
+			sessions = append(sessions, s)
+		}
+	}
+	return sessions
 }

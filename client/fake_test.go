@@ -53,6 +53,10 @@ type fakeScript struct {
 	read   func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView
 	// query answers with a body, or with NOT_FOUND for nil.
 	query func(replica proof.ReplicaID, query *api.Query) []byte
+	// isReady answers a status query. Nil means that all replicas are ready.
+	isReady func(replica proof.ReplicaID) bool
+	// manifest is the file with which the replicas answer a keys query.
+	manifest []byte
 	// exchange runs first. An error ends the stream.
 	exchange func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error
 }
@@ -158,7 +162,15 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		}
 	}
 	for _, query := range batch.Queries {
-		if s.query == nil || query.Kind == api.QueryKeys {
+		switch {
+		case query.Kind == api.QueryKeys:
+			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(api.KeysResult{Manifest: s.manifest})})
+			continue
+		case query.Kind == api.QueryStatus:
+			status := api.StatusResult{Ready: s.isReady == nil || s.isReady(replica)}
+			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(status)})
+			continue
+		case s.query == nil:
 			continue
 		}
 		if body := s.query(replica, query); body != nil {

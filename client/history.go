@@ -55,6 +55,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			frontier[ledger] = append(frontier[ledger], id)
 		}
 	}
+	c.RefreshManifest(ctx)
 	addToFrontier(ledger, id)
 	seenEvents := map[string]bool{}
 	for len(frontier) > 0 && !history.IsTruncated {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -34,6 +35,16 @@ func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess
 		access.Signature = owner.Signer.Sign(access.Digest(c.Network(), ledger))
 	}
 	return access
+}
+
+// ListVisibleLedgers returns the ledgers on which to list or follow owner by default:
+// an operator's own ledger if it lacks the owner's key, and otherwise ListLedgers.
+func (c *Client) ListVisibleLedgers(ctx context.Context, owner Owner) label.Set {
+	ledgers, subject := c.ListLedgers(ctx), c.identity.Load().subject
+	if owner.Signer == nil && subject.Role == identity.RoleOperator {
+		return label.NewSet(subject.Ledger)
+	}
+	return ledgers
 }
 
 // ListHoldings returns the live receipts of owner on ledgers, ordered by ID, and

@@ -27,8 +27,11 @@ func (s Status) String() string { return [...]string{"PENDING", "SAVED", "REFUSE
 
 // Outcome is the verified result of a request.
 type Outcome struct {
-	Status  Status
-	OrderID receipt.OrderID
+	Status Status
+	// IsUnknownID reports that GetOutcome found the ID at no ledger. It may be mistyped,
+	// so Status says nothing about the order that the user meant.
+	IsUnknownID bool
+	OrderID     receipt.OrderID
 	// Reason is set if Status is Refused.
 	Reason message.Reason
 	// Cause is the last failure seen, if any, when Status is Pending.
@@ -42,6 +45,10 @@ type Outcome struct {
 	path                   []byte
 	eventIndex, eventCount uint32
 }
+
+// IsRecorded reports whether a ledger has certified the outcome. A request that
+// expired before any ledger received it is Refused without a record.
+func (o *Outcome) IsRecorded() bool { return o.certified != nil }
 
 // Proof returns the certified event that decided the request. It is the zero
 // value if the request is pending or expired without a record.

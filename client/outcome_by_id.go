@@ -15,6 +15,9 @@ import (
 // requestPollInterval is the time between two searches for a request at one ledger.
 const requestPollInterval = time.Second
 
+// errNotReceived reports that a ledger lacked a request until the search timed out.
+var errNotReceived = errors.New("the ledger has not received the request")
+
 // GetOutcome waits for the outcome of a request of which only the ID is known,
 // under the rules of Submit. Any ledger could certify an event with that ID, so
 // it first fetches the request, which names the ledger that decides it. Watch
@@ -22,33 +25,40 @@ const requestPollInterval = time.Second
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
-	responses := callAllLedgers(c, func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
+	responses := callLedgers(c.ListLedgers(ctx), func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
 	var lastError error
+	canArrive := false
 	for range cap(responses) {
 		response := <-responses
 		if response.err == nil {
 			cancelSearch()
 			return c.Watch(ctx, response.value)
 		}
-		if !errors.Is(response.err, ErrNotFound) && (lastError == nil || !errors.Is(response.err, ctx.Err())) {
+		if errors.Is(response.err, errNotReceived) {
+			canArrive = true
+		} else if !errors.Is(response.err, ErrNotFound) && (lastError == nil || !errors.Is(response.err, ctx.Err())) {
 			lastError = response.err
 		}
 	}
 	switch {
 	case lastError == nil && c.keyring.LedgerCount() > cap(responses):
 		return c.GetOutcome(ctx, id)
+	case lastError == nil && canArrive:
+		return Outcome{OrderID: id, IsUnknownID: true}, nil
 	case lastError == nil:
-		return Outcome{OrderID: id, Status: Refused, Reason: message.ReasonExpired}, nil
+		return Outcome{OrderID: id, IsUnknownID: true, Status: Refused, Reason: message.ReasonExpired}, nil
 	case ctx.Err() != nil:
 		return Outcome{OrderID: id}, nil
+	case errors.Is(lastError, ErrPruned):
+		return Outcome{OrderID: id}, fmt.Errorf("no ledger that answered has an order with this ID, which may be mistyped: %w", lastError)
 	}
 	return Outcome{OrderID: id}, lastError
 }
 
 // waitForRequest returns the request id once ledger has it, or ErrNotFound once
-// the request has expired there without a record.
+// the request has expired there without a record, or else errNotReceived once ctx ends.
 func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) (request *Request, err error) {
-	for isDecided := false; ; {
+	for isDecided, isAbsent := false, false; ; {
 		err = c.Query(ctx, ledger, api.QueryRequest, id[:], func(answer []byte) error {
 			content, err := message.ParseRequest(answer)
 			if err != nil {
@@ -59,10 +69,15 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			}
 			return nil
 		})
-		if err == nil || ctx.Err() != nil {
-			return request, err
-		}
-		if isDecided {
+		isAbsent = !isDecided && (isAbsent || errors.Is(err, ErrNotFound))
+		switch {
+		case err == nil:
+			return request, nil
+		case ctx.Err() != nil && isAbsent:
+			return nil, errNotReceived
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case isDecided:
 			return nil, fmt.Errorf("%w: ledger %d has an outcome for order %v, but not the order that names its destination", ErrPruned, ledger, id)
 		}
 		if isDecided, err = c.pollDecision(ctx, ledger, id); err != nil {

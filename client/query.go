@@ -27,7 +27,9 @@ type queryCall struct {
 	request *api.Query
 	replica *stream
 	isSent  bool
-	done    func([]byte, error)
+	// Either done or responses gets the result. Only a call with done counts toward MaxInFlight.
+	done      func([]byte, error)
+	responses chan<- queryResponse
 }
 
 // QueryReplica sends one query to one replica, without a retry. The answer is
@@ -167,9 +169,19 @@ func (c *Client) startQuery(ctx context.Context, replica proof.ReplicaID, kind s
 		done(nil, err)
 		return
 	}
+	s.addQuery(&queryCall{ctx: ctx, replica: s.streams[replica.Index], done: done}, kind, body)
+}
+
+// startInternalQuery sends a query of the client's own. responses must have capacity
+// for the result. It takes the lock.
+func (s *session) startInternalQuery(ctx context.Context, replica *stream, kind string, body []byte, responses chan<- queryResponse) {
+	s.addQuery(&queryCall{ctx: ctx, replica: replica, responses: responses}, kind, body)
+}
+
+func (s *session) addQuery(call *queryCall, kind string, body []byte) {
 	s.lock()
 	defer s.unlock()
-	call := &queryCall{ctx: ctx, request: &api.Query{Tag: s.allocateTag(), Kind: kind, Body: body}, replica: s.streams[replica.Index], done: done}
+	call.request = &api.Query{Tag: s.allocateTag(), Kind: kind, Body: body}
 	s.queries[call.request.Tag] = call
 	s.scheduleTick()
 	s.advanceQuery(call)
@@ -189,8 +201,14 @@ func (s *session) advanceQuery(call *queryCall) {
 }
 
 func (s *session) completeQuery(replica *stream, tag uint64, body []byte, err error) {
-	if call := s.queries[tag]; call != nil && call.replica == replica {
-		delete(s.queries, tag)
-		s.queueCallback(callbackFunc(func() { call.done(body, err) }))
+	call := s.queries[tag]
+	if call == nil || call.replica != replica {
+		return
 	}
+	delete(s.queries, tag)
+	if call.done == nil {
+		call.responses <- queryResponse{replica, body, err}
+		return
+	}
+	s.queueCallback(callbackFunc(func() { call.done(body, err) }))
 }

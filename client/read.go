@@ -346,7 +346,11 @@ func (c *Client) newReadRequest(ledger label.LedgerID, ids []receipt.ID) *Reques
 }
 
 func newTimeoutError(ctx context.Context, ledger label.LedgerID, cause error) error {
-	err := fmt.Errorf("%w: ledger %d did not answer: %w", ErrUnavailable, ledger, ctx.Err())
+	return addLastError(fmt.Errorf("%w: ledger %d did not answer: %w", ErrUnavailable, ledger, ctx.Err()), cause)
+}
+
+// addLastError appends only the text of cause, which is one replica's claim and may be nil.
+func addLastError(err, cause error) error {
 	if cause != nil {
 		return fmt.Errorf("%w (last error: %s)", err, cause.Error())
 	}

@@ -34,17 +34,16 @@ func (s *session) maybeRefresh() {
 	}
 }
 
-// learnKeys adopts a newer manifest and key epochs from batch. The keyring
+// learnKeys adopts a newer manifest and key epochs from an api.KeysResult. The keyring
 // verifies both, and whatever fails is ignored: other replicas are asked too.
-func (s *session) learnKeys(batch *api.ResponseBatch) {
-	for _, response := range batch.Queries {
-		var result api.KeysResult
-		if response.Tag != refreshTag || json.Unmarshal(response.Body, &result) != nil {
-			continue
-		}
-		if manifest, err := proof.ParseManifest(result.Manifest); err == nil {
-			_ = s.client.keyring.UpdateManifest(manifest)
-		}
-		_ = s.client.keyring.AddEpochChain(result.EpochChain)
+func (c *Client) learnKeys(answer []byte) {
+	var result api.KeysResult
+	if err := json.Unmarshal(answer, &result); err != nil {
+		return
 	}
+	manifest, err := proof.ParseManifest(result.Manifest)
+	if err == nil {
+		_ = c.adoptManifest(manifest)
+	}
+	_ = c.keyring.AddEpochChain(result.EpochChain)
 }

@@ -28,6 +28,9 @@ type Request struct {
 	// InputStates optionally holds the states of an order's inputs, in order.
 	// The Client then recomputes the outputs that the destination certifies.
 	InputStates []receipt.State
+	// AllowUnavailable sends an order even if CheckRoute would fail. Its inputs
+	// then stay locked until the destination is back, also past the deadline.
+	AllowUnavailable bool
 
 	// Blocks up to these heights, of the deciding ledger and of the only source,
 	// were certified before the request existed. Zero means unknown.

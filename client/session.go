@@ -2,13 +2,14 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
@@ -55,6 +56,8 @@ type session struct {
 	certifiedHeight atomic.Uint64
 	roundTrip       atomic.Int64 // the lowest latency so far in nanoseconds, or 0
 	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
+	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
+	readinessCheck  singleflight.Group
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken
@@ -219,44 +222,12 @@ func (s *session) handleTick() {
 	}
 }
 
-// handleConnectionState records that replica is connected (err is nil) or has
-// lost everything that was sent to it.
-func (s *session) handleConnectionState(replica *stream, err error) {
-	s.lock()
-	defer s.unlock()
-	wasUsable := replica.err == nil
-	replica.err = err
-	s.maybeSendFirstReport()
-	var refusing replicaSet
-	s.fatalError = nil
-	for _, other := range s.streams {
-		if errors.Is(other.err, ErrUnauthenticated) {
-			if refusing.add(other); refusing.hasHonestReplica() {
-				s.fatalError = other.err
-			}
-		}
-	}
-	if err == nil || !wasUsable {
-		return
-	}
-	replica.queued, s.suspect = nil, replica
-	s.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
-		if t.sent.contains(replica) {
-			t.sent.remove(replica)
-			s.advanceTracker(t)
-		}
-	})
-	for _, batch := range s.readBatches {
-		batch.sent.remove(replica)
-		s.advanceReadBatch(batch)
-	}
-	for _, call := range s.queries {
-		s.advanceQuery(call)
-	}
-}
-
 func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
-	s.learnKeys(batch)
+	for _, response := range batch.Queries {
+		if response.Tag == refreshTag {
+			s.client.learnKeys(response.Body)
+		}
+	}
 	if len(batch.Headers)+len(batch.Outcomes) > 0 {
 		s.handleOutcomes(replica, batch)
 	}

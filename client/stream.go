@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
@@ -22,6 +22,15 @@ import (
 // flowControlWindowBytes is fixed, which spares the pings of gRPC's bandwidth estimator.
 const flowControlWindowBytes = 16 << 20
 
+// A connection that drops all packets is replaced within 15 s.
+const (
+	// keepaliveInterval is the silence after which gRPC sends a ping. It permits no less.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 3 * time.Second
+	// connectTimeout covers the TCP, TLS and HTTP/2 handshakes.
+	connectTimeout = 8 * time.Second
+)
+
 // A stream keeps its buffers for the next batch unless they exceed these sizes.
 const (
 	maxReusedBytes   = 512 << 10
@@ -31,8 +40,11 @@ const (
 // stream is the connection to one replica. Its session's lock guards it.
 type stream struct {
 	id proof.ReplicaID
+	// endpoint is that of the current attempt to connect, which cancelAttempt ends.
+	endpoint      endpoint
+	cancelAttempt context.CancelFunc
 	// err is why the last connection failed. It is nil while the stream is open
-	// and during the first attempt to open it.
+	// and during the first attempt to open it with its endpoint.
 	err       error
 	queued    api.EncodedRequests
 	flushed   chan struct{} // signals that queued is due
@@ -52,38 +64,19 @@ func (r *stream) takeBatch() (batch api.EncodedRequests) {
 	return batch
 }
 
-// maintainStream reconnects to replica until the client is closed.
-func (s *session) maintainStream(replica *stream) {
-	for errorCount := 0; ; errorCount++ {
-		startedAt := time.Now()
-		cause, class := status.Convert(s.runStream(replica)), ErrUnavailable
-		if cause.Code() == codes.Unauthenticated {
-			class = ErrUnauthenticated
-		}
-		s.handleConnectionState(replica, &replicaError{class, replica.id, cause.Message()})
-		if time.Since(startedAt) > maxBackoff {
-			errorCount = 0
-		}
-		select {
-		case <-s.client.ctx.Done():
-			return
-		case <-time.After(computeBackoff(errorCount) / 2):
-		}
-	}
-}
-
-// runStream exchanges batches with replica until the connection fails.
-func (s *session) runStream(replica *stream) error {
-	address := s.client.Manifest().Ledgers[s.ledger].Replicas[replica.id.Index].Address
-	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, s.client.credentials, replica.id))),
+// runStream exchanges batches with replica until the connection fails or ctx ends.
+func (s *session) runStream(ctx context.Context, replica *stream, target endpoint) error {
+	connection, err := grpc.NewClient("passthrough:///"+target.address,
+		grpc.WithTransportCredentials(credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id))),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes), grpc.WithStaticConnWindowSize(flowControlWindowBytes))
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	group, ctx := errgroup.WithContext(s.client.ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	exchange, err := service.NewReplicaClient(connection).Exchange(ctx,
 		grpc.ForceCodec(service.Codec{}), grpc.MaxCallRecvMsgSize(api.MaxResponseBatchBytes))
 	if err != nil {
@@ -127,7 +120,7 @@ func (s *session) receiveBatches(replica *stream, exchange service.Replica_Excha
 			return err
 		}
 		if isFirst {
-			s.handleConnectionState(replica, nil)
+			s.handleConnection(replica)
 		}
 		s.handleResponses(replica, batch)
 		if len(batch.Headers)+len(batch.Outcomes)+len(batch.AcceptedTags)+len(batch.NotFound)+

@@ -10,7 +10,8 @@ import (
 
 // Submit sends a signed request and waits for its outcome, retrying across
 // replicas and leaders. If ctx ends first, the outcome is Pending and the error
-// is nil. With a non-nil error the outcome is also Pending.
+// is nil. With a non-nil error the outcome is also Pending. An order that
+// fails CheckRoute is not sent.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
 	return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
 }
@@ -32,7 +33,12 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 		return
 	}
 	sources, decider := request.getRoute()
-	c.startOperation(op, sources, decider)
+	unchecked := c.listUncheckedLedgers(sources, decider)
+	if unchecked.IsEmpty() || request.AllowUnavailable {
+		c.startOperation(op, sources, decider)
+	} else {
+		c.startOperationIfReady(op, sources, decider, unchecked)
+	}
 }
 
 // Watch waits for the outcome of request like Submit, but does not send it.
@@ -51,6 +57,26 @@ func (c *Client) startOperation(op *operation, sources label.Set, decider label.
 		op.done(Outcome{OrderID: op.id}, err)
 		return
 	}
+	c.addTrackers(op, sources, decider)
+}
+
+// startOperationIfReady is startOperation after a check of the readiness of unchecked.
+func (c *Client) startOperationIfReady(op *operation, sources label.Set, decider label.LedgerID, unchecked label.Set) {
+	if err := c.acquireSlot(); err != nil {
+		op.done(Outcome{OrderID: op.id}, err)
+		return
+	}
+	go func() {
+		if err := c.checkReadiness(op.ctx, unchecked); err != nil {
+			c.inFlight.Add(-1)
+			op.done(Outcome{OrderID: op.id}, err)
+			return
+		}
+		c.addTrackers(op, sources, decider)
+	}()
+}
+
+func (c *Client) addTrackers(op *operation, sources label.Set, decider label.LedgerID) {
 	ledgers := sources
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {

@@ -28,7 +28,10 @@ type publication struct {
 }
 
 func publishManifest(ctx context.Context, s *session, _ []string) error {
-	manifest := s.client.Manifest()
+	manifest, err := s.profile.LoadManifest() // The client may have learned a later one, which is a conflict.
+	if err != nil {
+		return err
+	}
 	results := make([]publication, len(manifest.Ledgers))
 	var submissions sync.WaitGroup
 	var hasConflict atomic.Bool
@@ -50,7 +53,7 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 			failures = append(failures, []string{manifest.DescribeLedger(result.Ledger), result.Cause})
 		}
 	}
-	err := s.env.printResult(map[string]any{"version": manifest.Version, "ledgers": results}, func(output io.Writer) {
+	err = s.env.printResult(map[string]any{"version": manifest.Version, "ledgers": results}, func(output io.Writer) {
 		fmt.Fprintf(output, "%d of %d ledgers have manifest version %d.\n", len(results)-len(failures), len(results), manifest.Version)
 		writeTable(output, nil, failures)
 	})

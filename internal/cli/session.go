@@ -44,6 +44,7 @@ func (env *environment) openSessionWithLimit(maxInFlight int) (*session, error) 
 		return nil, err
 	}
 	config.MaxInFlight = maxInFlight
+	config.HandleWarning = func(err error) { env.printProgress("Warning: %v", err) }
 	connection, err := client.New(config)
 	if err != nil {
 		return nil, err
@@ -92,6 +93,7 @@ func (env *environment) setSessionAction(command *cobra.Command, defaultTimeout 
 			return err
 		}
 		defer s.Close()
+		s.client.RefreshManifest(command.Context())
 		return action(command.Context(), s, arguments)
 	}
 	addTimeoutFlag(command, defaultTimeout)

@@ -51,6 +51,8 @@ func (r *runner) shouldRepeatCall(err error) bool {
 
 // submitRequest is SubmitAsync, and records the history. If there is one, request must not be reused.
 func (r *runner) submitRequest(request *client.Request, handle func(client.Outcome, error)) {
+	// The trace fixes each receipt's next destination, so a lock delays nothing that could proceed.
+	request.AllowUnavailable = true
 	if r.History == nil {
 		r.client.SubmitAsync(r.ctx, request, handle)
 		return

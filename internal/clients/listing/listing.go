@@ -96,12 +96,19 @@ func (l *listing[T]) runPhase(phase func(*ledgerScan[T]) error) {
 	group.Wait()
 }
 
-func (l *listing[T]) readStartHeights(ctx context.Context) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2) // A ledger that is down must leave time for the others.
-		defer cancel()
+// WithHalfTimeout returns a context with half of the time that ctx has left, for
+// a step in which a ledger that is down must leave time for the others.
+func WithHalfTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return context.WithCancel(ctx)
 	}
+	return context.WithTimeout(ctx, time.Until(deadline)/2)
+}
+
+func (l *listing[T]) readStartHeights(ctx context.Context) {
+	ctx, cancel := WithHalfTimeout(ctx)
+	defer cancel()
 	l.runPhase(func(scan *ledgerScan[T]) (err error) {
 		scan.eventHeight, err = l.source.GetHeight(ctx, scan.ledger)
 		return err

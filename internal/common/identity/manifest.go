@@ -1,15 +1,25 @@
 package identity
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
+)
+
+// How long, and how often, a process tries to lock a profile's manifest.
+const (
+	manifestLockTimeout  = 5 * time.Second
+	manifestLockInterval = 10 * time.Millisecond
 )
 
 // ReadManifestFile loads a manifest and checks its signature.
@@ -43,6 +53,42 @@ func (p Profile) LoadManifest() (*proof.Manifest, error) {
 // of the present one, if any. Every version is also kept as manifests/N.json,
 // because a new replica needs the version that its ledger was created with.
 func (p Profile) InstallManifest(next *proof.Manifest) error {
+	return p.runWithManifestLock(func() error { return p.replaceManifest(next) })
+}
+
+// SaveLearnedManifest installs a manifest from the network, unless another process has
+// installed that version or a later one. It leaves the authority's profile alone,
+// whose manifest can hold a change that is not published yet.
+func (p Profile) SaveLearnedManifest(next *proof.Manifest) error {
+	_, err := p.FindKey(next.AuthorityKey)
+	if !errors.Is(err, ErrKeyNotFound) {
+		return err
+	}
+	return p.runWithManifestLock(func() error {
+		current, err := p.LoadManifest()
+		if err != nil || current.Version >= next.Version {
+			return err
+		}
+		return p.replaceManifest(next)
+	})
+}
+
+// runWithManifestLock keeps the processes that share a profile from replacing a manifest with an older one.
+func (p Profile) runWithManifestLock(update func() error) error {
+	if err := durable.CreateDirectory(p.Directory); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), manifestLockTimeout)
+	defer cancel()
+	// Locking the directory leaves no lock file that another user could not open.
+	lock := flock.New(p.Directory, flock.SetFlag(os.O_RDONLY))
+	if _, err := lock.TryLockContext(ctx, manifestLockInterval); err != nil {
+		return fmt.Errorf("lock profile %s: %w", p.Directory, err)
+	}
+	return errors.Join(update(), lock.Unlock())
+}
+
+func (p Profile) replaceManifest(next *proof.Manifest) error {
 	current, err := ReadManifestFile(p.ManifestPath())
 	if err == nil && current.Digest() != next.Digest() {
 		err = current.CheckUpdate(next)

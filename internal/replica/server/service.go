@@ -25,6 +25,9 @@ const (
 	// probes: a ping and two wake-ups for most messages.
 	flowControlWindowBytes = 4 << 20
 	maxMetadataBytes       = 16 << 10
+	// The keepalive frees the streams of a client whose connection drops all packets.
+	keepaliveInterval = 20 * time.Second
+	keepaliveTimeout  = 20 * time.Second
 )
 
 var replicaRoles = map[identity.Role]replica.Role{
@@ -47,6 +50,7 @@ func (s *server) newGRPCServer() *grpc.Server {
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StaticStreamWindowSize(flowControlWindowBytes),
 		grpc.StaticConnWindowSize(flowControlWindowBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	service.RegisterReplicaServer(grpcServer, &replicaService{server: s})

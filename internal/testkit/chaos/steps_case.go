@@ -127,6 +127,7 @@ func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
 		return err
 	}
 	r.order.Sign(r.owner)
+	r.order.AllowUnavailable = true // A case can fail a ledger before the submission.
 	outputs, err := receipt.ApplyOrder(r.order.ID, &r.order.Order, inputs)
 	if err == nil {
 		r.control = controlCheck{inputs: inputs, outputID: outputs[0].ID}

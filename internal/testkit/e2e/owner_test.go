@@ -110,6 +110,7 @@ func (o owner) exportReceipt(state receipt.State, destination label.LedgerID) *c
 	o.t.Helper()
 	request, submitter := o.signTransfer(state, destination), o.openClient()
 	defer submitter.Close()
+	request.AllowUnavailable = true
 	submitter.SubmitAsync(o.t.Context(), request, func(client.Outcome, error) {})
 	o.waitForStatus(state.Controller, state.ID, message.StatusOutgoing)
 	return request

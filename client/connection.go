@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/bits"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// endpoint is what a stream is opened with. The stream restarts when it changes.
+type endpoint struct {
+	address  string
+	identity *clientIdentity
+}
+
+func (s *session) getEndpoint(replica *stream) endpoint {
+	return endpoint{s.client.Manifest().Ledgers[s.ledger].Replicas[replica.id.Index].Address, s.client.identity.Load()}
+}
+
+// maintainStream reconnects to replica until the client is closed.
+func (s *session) maintainStream(replica *stream) {
+	for errorCount := 0; s.client.ctx.Err() == nil; errorCount++ {
+		startedAt := time.Now()
+		ctx, cancel := context.WithCancel(s.client.ctx)
+		err := s.runStream(ctx, replica, s.beginAttempt(replica, cancel))
+		s.endAttempt(replica, err)
+		if time.Since(startedAt) > maxBackoff {
+			errorCount = 0
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(computeBackoff(errorCount) / 2):
+		}
+		cancel()
+	}
+}
+
+// beginAttempt returns the endpoint to connect to. It takes the lock.
+func (s *session) beginAttempt(replica *stream, cancel context.CancelFunc) endpoint {
+	s.lock()
+	defer s.unlock()
+	replica.endpoint, replica.cancelAttempt = s.getEndpoint(replica), cancel
+	return replica.endpoint
+}
+
+// handleConnection records that replica has responded on a new stream. It takes the lock.
+func (s *session) handleConnection(replica *stream) {
+	s.lock()
+	defer s.unlock()
+	s.setStreamError(replica, nil)
+}
+
+// endAttempt records that replica has lost everything that was sent to it. The
+// error of an outdated endpoint fails no call. It takes the lock.
+func (s *session) endAttempt(replica *stream, err error) {
+	s.lock()
+	defer s.unlock()
+	wasUsable := replica.err == nil
+	if replica.endpoint == s.getEndpoint(replica) {
+		cause, class := status.Convert(err), ErrUnavailable
+		if cause.Code() == codes.Unauthenticated {
+			class = ErrUnauthenticated
+		}
+		s.setStreamError(replica, &replicaError{class, replica.id, cause.Message()})
+	}
+	if wasUsable {
+		s.resendEntries(replica)
+	}
+}
+
+// restartOutdatedStreams applies a new address or certificate. Calls then wait for
+// the new connection. It takes the sessions' locks.
+func (c *Client) restartOutdatedStreams() {
+	for _, s := range c.listSessions() {
+		s.lock()
+		for _, replica := range s.streams {
+			if replica.cancelAttempt != nil && replica.endpoint != s.getEndpoint(replica) {
+				replica.cancelAttempt()
+				s.setStreamError(replica, nil)
+			}
+		}
+		s.unlock()
+	}
+}
+
+func (s *session) setStreamError(replica *stream, err error) {
+	if err != nil && replica.err == nil {
+		s.suspect = replica
+	}
+	replica.err = err
+	s.maybeSendFirstReport()
+	s.fatalError = nil
+	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.hasHonestReplica() {
+		s.fatalError = s.streams[bits.TrailingZeros8(uint8(refusing))].err
+	}
+	if s.listFailedReplicas(ErrUnavailable).hasHonestReplica() {
+		s.isReady.Store(false)
+	}
+}
+
+// listFailedReplicas returns the replicas whose last connection failed with an error of class.
+func (s *session) listFailedReplicas(class error) (failed replicaSet) {
+	for _, replica := range s.streams {
+		if errors.Is(replica.err, class) {
+			failed.add(replica)
+		}
+	}
+	return failed
+}
+
+// resendEntries advances every call as if nothing had been sent to replica.
+func (s *session) resendEntries(replica *stream) {
+	replica.queued = nil
+	s.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+		if t.sent.contains(replica) {
+			t.sent.remove(replica)
+			s.advanceTracker(t)
+		}
+	})
+	for _, batch := range s.readBatches {
+		batch.sent.remove(replica)
+		s.advanceReadBatch(batch)
+	}
+	for _, call := range s.queries {
+		call.isSent = call.isSent && call.replica != replica
+		s.advanceQuery(call)
+	}
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// manifestTimeout bounds RefreshManifest.
+	manifestTimeout = 5 * time.Second
+	// manifestGracePeriod is how long it waits for the other ledgers once one has answered.
+	manifestGracePeriod = 300 * time.Millisecond
+)
+
+// RefreshManifest asks a quorum of every ledger for a newer manifest, verifies it, and
+// saves it in Config.ProfileDirectory. It returns the latest one known. It skips ledgers
+// that do not answer, and uses at most half of the time that ctx has left.
+func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
+	ctx, cancelHalf := listing.WithHalfTimeout(ctx)
+	defer cancelHalf()
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
+	defer cancel()
+	responses := callAllLedgers(c, func(ledger label.LedgerID) (bool, error) { return c.getSession(ledger).fetchKeys(ctx), nil })
+	var gracePeriod *time.Timer
+	for range cap(responses) {
+		response := <-responses
+		if response.value && gracePeriod == nil {
+			gracePeriod = time.AfterFunc(manifestGracePeriod, cancel)
+		}
+	}
+	return c.Manifest()
+}
+
+// ListLedgers returns all ledgers of the network, after RefreshManifest.
+func (c *Client) ListLedgers(ctx context.Context) label.Set {
+	return label.NewRangeSet(len(c.RefreshManifest(ctx).Ledgers))
+}
+
+// FindLedger resolves a ledger number or an operator name. It calls
+// RefreshManifest before it reports an unknown one.
+func (c *Client) FindLedger(numberOrName string) (label.LedgerID, error) {
+	ledger, err := c.Manifest().FindLedger(numberOrName)
+	if err != nil {
+		return c.RefreshManifest(c.ctx).FindLedger(numberOrName)
+	}
+	return ledger, nil
+}
+
+// fetchKeys learns the keys that the replicas know, and reports whether a quorum answered. It takes the lock.
+func (s *session) fetchKeys(ctx context.Context) bool {
+	query, responses := s.newRefreshQuery(), make(chan queryResponse, proof.ReplicaCount)
+	for _, replica := range s.streams {
+		s.startInternalQuery(ctx, replica, query.Kind, query.Body, responses)
+	}
+	var answered replicaSet
+	for responseCount := 0; responseCount < proof.ReplicaCount && answered.count() < proof.QuorumSize; responseCount++ {
+		select {
+		case <-ctx.Done():
+			return false
+		case response := <-responses:
+			if response.err == nil {
+				s.client.learnKeys(response.body)
+				answered.add(response.replica)
+			}
+		}
+	}
+	return answered.count() >= proof.QuorumSize
+}
+
+// adoptManifest verifies and adopts next, unless its version is known. It returns
+// once the streams use its addresses and the profile has it. It takes the sessions' locks.
+func (c *Client) adoptManifest(next *proof.Manifest) error {
+	c.manifestMutex.Lock()
+	defer c.manifestMutex.Unlock()
+	if next.Version <= c.Manifest().Version {
+		return nil
+	}
+	if err := c.keyring.UpdateManifest(next); err != nil {
+		return err
+	}
+	c.restartOutdatedStreams()
+	if c.profile.Directory != "" {
+		c.reportWarning(fmt.Sprintf("save manifest version %d", next.Version), c.profile.SaveLearnedManifest(next))
+	}
+	return nil
+}
