@@ -27,6 +27,9 @@ type StatusResult struct {
 	BlockTime       receipt.Timestamp `json:"block_time"`
 	ManifestVersion uint64            `json:"manifest_version"`
 	KeyEpoch        uint32            `json:"key_epoch"`
+	// BinaryVersion and RulesVersion, the execution rules in effect, are absent from older replicas' answers.
+	BinaryVersion string `json:"binary_version,omitempty"`
+	RulesVersion  *uint8 `json:"rules_version,omitempty"`
 	// RequestsCommitted counts from the replica's start.
 	RequestsCommitted uint64 `json:"requests_committed"`
 }

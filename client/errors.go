@@ -56,3 +56,24 @@ func convertError(replica proof.ReplicaID, response *api.Error) error {
 func isPermanent(err error) bool {
 	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated)
 }
+
+// FailureCode tells a ledger that refused the client from one that gave no usable answer.
+type FailureCode string
+
+// The results of ClassifyFailure.
+const (
+	FailureUnavailable        FailureCode = "unavailable"
+	FailurePermissionDenied   FailureCode = "permission_denied"
+	FailureCertificateRefused FailureCode = "certificate_refused"
+)
+
+// ClassifyFailure returns the code of the error of a call to one ledger.
+func ClassifyFailure(err error) FailureCode {
+	switch {
+	case errors.Is(err, ErrPermissionDenied):
+		return FailurePermissionDenied
+	case errors.Is(err, ErrUnauthenticated):
+		return FailureCertificateRefused
+	}
+	return FailureUnavailable
+}

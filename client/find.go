@@ -82,7 +82,7 @@ func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, id
 }
 
 func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results []Receipt, answered label.Set, err error) {
-	records, answered, err := c.readAllLedgers(ctx, ids, label.Set{})
+	records, answered, err := c.readCurrentLedgers(ctx, ids)
 	if err != nil {
 		return nil, answered, err
 	}

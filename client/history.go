@@ -155,7 +155,9 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	if len(ids) == 0 {
 		return ledgerHistory{}, nil
 	}
-	height, err := c.getHeight(ctx, ledger)
+	heightContext, cancel := listing.WithHalfTimeout(ctx)
+	defer cancel()
+	height, err := c.getHeight(heightContext, ledger)
 	if err != nil {
 		return ledgerHistory{}, err
 	}

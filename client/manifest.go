@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -88,4 +90,16 @@ func (c *Client) adoptManifest(next *proof.Manifest) error {
 		c.reportWarning(fmt.Sprintf("save manifest version %d", next.Version), c.profile.SaveLearnedManifest(next))
 	}
 	return nil
+}
+
+// readCurrentLedgers is readAllLedgers. Unless each of ids is ACTIVE somewhere,
+// it also searches the ledgers that were admitted after the client's manifest.
+func (c *Client) readCurrentLedgers(ctx context.Context, ids []receipt.ID) (records [][]Receipt, answered label.Set, err error) {
+	ledgerCount := c.keyring.LedgerCount()
+	records, answered, err = c.readAllLedgers(ctx, ids, label.Set{})
+	isIncomplete := slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) })
+	if isIncomplete && c.ListLedgers(ctx).Len() > ledgerCount {
+		return c.readAllLedgers(ctx, ids, label.Set{})
+	}
+	return records, answered, err
 }

@@ -64,3 +64,25 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The auditor found a receipt that is live twice; its log names the receipt."
+      - alert: TesseraCertificateExpiring
+        expr: tessera_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The client certificate of {{ $labels.instance }} expires within 30 days; install a renewed one in its profile."
+      - alert: TesseraClientCertificateExpiring
+        expr: min by (role, client_key) (tessera_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of the connected {{ $labels.role }} with key {{ $labels.client_key }} expires within 30 days."
+      - alert: TesseraMixedBinaryVersions
+        expr: count by (ledger) (count by (ledger, version) (tessera_build_info{ledger!=""})) > 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "The replicas of ledger {{ $labels.ledger }} have run different binaries for a day; finish the upgrade."
+      - alert: TesseraRulesVersionBehind
+        expr: max by (ledger) (tessera_rules_version) < max by (ledger) (tessera_supported_rules_version)
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} executes older rules than its newest binary supports; 'tessera status' lists the versions."

@@ -27,7 +27,7 @@ done
 for platform in "${platforms[@]}"; do
   name=tessera-$version-${platform%/*}-${platform#*/}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-    -ldflags "-s -X $(go list -m)/internal/cli.releaseVersion=$version" \
+    -ldflags "-s -X $(go list -m)/internal/common/buildinfo.releaseVersion=$version" \
     -o "$staging_directory/$name/tessera" ./cmd/tessera
   cp -R README.md CHANGELOG.md docs deploy "$staging_directory/completions" "$staging_directory/$name/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"

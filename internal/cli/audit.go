@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/auditor"
+	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -46,6 +47,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 		}
 		defer s.Close()
 		registry := prometheus.NewRegistry()
+		health.RegisterMetrics(registry, s.client)
 		if *metricsAddress != "" {
 			listener, err := net.Listen("tcp", *metricsAddress)
 			if err != nil {

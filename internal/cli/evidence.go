@@ -6,16 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -32,6 +36,9 @@ func newEvidenceListCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the faulty ledgers with their verified evidence", Args: cobra.NoArgs}
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
 		result := incident.ListIncidents(ctx, s.client)
+		if err := incident.CheckAccess(result.Failures, s.client.Keyring().LedgerCount()); err != nil {
+			return err
+		}
 		if err := env.printResult(result, func(output io.Writer) {
 			if len(result.Incidents) == 0 {
 				fmt.Fprintln(output, "No ledger that answered knows of a faulty ledger.")
@@ -51,10 +58,22 @@ func (s *session) reportFailures(failures []incident.Failure) error {
 	if len(failures) == 0 {
 		return nil
 	}
+	manifest, ledgersByCode := s.client.Manifest(), map[client.FailureCode]label.Set{}
 	for _, failure := range failures {
-		s.env.printProgress("%s: %s", s.client.Manifest().DescribeLedger(failure.Ledger), failure.Error)
+		s.env.printProgress("%s: %s", manifest.DescribeLedger(failure.Ledger), failure.Error)
+		ledgersByCode[failure.Code] = ledgersByCode[failure.Code].Union(label.NewSet(failure.Ledger))
 	}
-	return fmt.Errorf("the result is incomplete: %d of %d ledgers did not answer", len(failures), s.client.Keyring().LedgerCount())
+	var causes []string
+	for _, code := range slices.Sorted(maps.Keys(ledgersByCode)) {
+		causes = append(causes, failurePrefixes[code]+display.DescribeLedgers(manifest, ledgersByCode[code]))
+	}
+	return fmt.Errorf("the result is incomplete: %s", strings.Join(causes, "; "))
+}
+
+var failurePrefixes = map[client.FailureCode]string{
+	client.FailureUnavailable:        "no answer from ",
+	client.FailurePermissionDenied:   "permission denied by ",
+	client.FailureCertificateRefused: "client certificate refused by ",
 }
 
 func newEvidenceExportCommand(env *environment) *cobra.Command {

@@ -57,6 +57,9 @@ func newExposureCommand(env *environment) *cobra.Command {
 			ledgers = append(ledgers, ledger)
 		}
 		exposure, manifest := incident.MeasureExposure(ctx, s.client, ledgers[0], ledgers[1:]...), s.client.Manifest()
+		if err := exposure.CheckAccess(); err != nil {
+			return err
+		}
 		receiptCount := len(exposure.Receipts)
 		if *isTotalsOnly {
 			exposure.Receipts = exposure.Receipts[:0]

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/gateway"
 	"github.com/tevora-clearing/tessera/internal/common/connlimit"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 )
 
 const (
@@ -45,6 +46,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 			return err
 		}
 		defer s.Close()
+		go s.client.RefreshManifest(command.Context()) // Even an idle gateway then follows all ledgers.
 		listener, url, err := listenForGateway(*address, *certificateFile, *keyFile)
 		if err != nil {
 			return err
@@ -79,12 +81,12 @@ func listenForGateway(address, certificateFile, keyFile string) (listener net.Li
 	if certificateFile == "" {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	getCertificate, err := identity.NewCertificateLoader(certificateFile, keyFile)
 	if err != nil {
 		listener.Close()
 		return nil, "", fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), "https://" + listener.Addr().String(), nil
+	return tls.NewListener(listener, &tls.Config{GetCertificate: getCertificate}), "https://" + listener.Addr().String(), nil
 }
 
 // maxIdleGatewayConnections bounds the connections without a request. A further one closes an earlier one.

@@ -28,15 +28,18 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 	var ledger wallet.LedgerName
 	command := &cobra.Command{Use: "holdings", Short: "List an owner's live receipts", Args: cobra.NoArgs}
 	ownerName := command.Flags().String("owner", "", "owner, by address or by the name of a key or contact")
-	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all)")
+	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all; an operator's own if the profile lacks the owner's key)")
 	markFlagsRequired(command, "owner")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {
-		owner, ledgers, err := s.wallet.ParseScope(*ownerName, ledger)
+		owner, ledgers, err := s.wallet.ParseScope(ctx, *ownerName, ledger)
 		if err != nil {
 			return err
 		}
 		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
-		fields := map[string]any{"unavailable_ledgers": unavailable}
+		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": unavailable}
+		if ledger == "" && ledgers.Len() < s.client.Keyring().LedgerCount() {
+			env.printProgress("Only %s is listed: other ledgers need the owner's key or an auditor certificate.", display.DescribeLedgers(s.client.Manifest(), ledgers))
+		}
 		if errors.Is(err, client.ErrTaintUnverified) {
 			fields["taint_unverified"] = true
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)

@@ -21,6 +21,10 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 				return
 			}
 		}
+		if outcome.IsUnknownID {
+			writeUnknownOrder(output, &outcome)
+			return
+		}
 		fmt.Fprintf(output, "%s  order %v\n", result.Outcome, result.OrderID)
 		if result.Reason != "" {
 			fmt.Fprintln(output, escapeText(result.Reason))
@@ -43,6 +47,14 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 		return &exitError{code: exitRefused}
 	}
 	return &exitError{code: exitPending}
+}
+
+func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
+	consequence := "An order with exactly this ID can still be saved until its deadline."
+	if outcome.Status == client.Refused {
+		consequence = "An order with exactly this ID has expired, and can never be saved."
+	}
+	fmt.Fprintf(output, "%s\n%v  order %v\n%s\n", display.UnknownIDNotice, outcome.Status, outcome.OrderID, consequence)
 }
 
 // submitRequest submits request and prints its outcome.

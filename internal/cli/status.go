@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -18,6 +21,9 @@ func init() { registerCommand(newStatusCommand) }
 
 // maxPrintedStuckOrders bounds the text output per ledger.
 const maxPrintedStuckOrders = 10
+
+// expiryWarningPeriod equals that of the certificate alerts in deploy/alerts.yml.
+const expiryWarningPeriod = 30 * 24 * time.Hour
 
 func newStatusCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
@@ -35,8 +41,10 @@ func newStatusCommand(env *environment) *cobra.Command {
 			return err
 		}
 		ledgers := health.Collect(ctx, s.client, selected, *minAge)
-		err = env.printResult(map[string]any{"ledgers": ledgers}, func(output io.Writer) {
+		report := health.NewReport(s.client, ledgers)
+		err = env.printResult(report, func(output io.Writer) {
 			writeHealthTable(output, s.client.Manifest(), ledgers)
+			writeClientStatus(output, &report)
 			for index := range ledgers {
 				writeProblems(output, s.client.Manifest(), &ledgers[index], *minAge)
 			}
@@ -62,12 +70,42 @@ func writeHealthTable(output io.Writer, manifest *proof.Manifest, ledgers []heal
 		if policy := ledger.Policy; policy != nil {
 			endorse, requireConfirmed = (*endorsementFlag)(&policy.ManualEndorsement).String(), describeRequireConfirmed(manifest, policy)
 		}
+		if ledger.BacklogErrorCode == client.FailurePermissionDenied {
+			openOrders, stuckOrders = "not permitted", "not permitted"
+		}
 		rows = append(rows, []string{
 			strconv.Itoa(int(ledger.Ledger)), ledger.Operator, fmt.Sprintf("%d/%d", ledger.CountReadyReplicas(), proof.ReplicaCount),
 			height, openOrders, stuckOrders, endorse, requireConfirmed,
+			listVersions(&ledger, func(replica health.Replica) string { return replica.BinaryVersion }),
+			listVersions(&ledger, func(replica health.Replica) string { return strconv.Itoa(int(*replica.RulesVersion)) }),
 		})
 	}
-	writeTable(output, []string{"LEDGER", "OPERATOR", "READY", "HEIGHT", "OPEN ORDERS", "STUCK", "ENDORSE", "REQUIRE CONFIRMED"}, rows)
+	writeTable(output, []string{"LEDGER", "OPERATOR", "READY", "HEIGHT", "OPEN ORDERS", "STUCK", "ENDORSE", "REQUIRE CONFIRMED", "BINARY", "RULES"}, rows)
+}
+
+// listVersions returns the distinct versions of the reachable replicas. Older binaries report none.
+func listVersions(ledger *health.Ledger, getVersion func(health.Replica) string) string {
+	var versions []string
+	for _, replica := range ledger.Replicas {
+		if replica.RulesVersion != nil {
+			versions = append(versions, getVersion(replica))
+		} else if replica.Reachable {
+			versions = append(versions, "unknown")
+		}
+	}
+	slices.Sort(versions)
+	return cmp.Or(strings.Join(slices.Compact(versions), ","), "unknown")
+}
+
+func writeClientStatus(output io.Writer, report *health.Report) {
+	fmt.Fprintf(output, "\nThis client: tessera %s, manifest version %d, certificate valid until %s\n",
+		report.BinaryVersion, report.ManifestVersion, report.CertificateExpiry.Format(time.RFC3339))
+	switch remaining := time.Until(report.CertificateExpiry); {
+	case remaining < 0:
+		fmt.Fprintln(output, "Warning: the client certificate has expired, so every replica refuses this client. Renew it.")
+	case remaining < expiryWarningPeriod:
+		fmt.Fprintf(output, "Warning: the client certificate expires in %.1f days. Renew it.\n", remaining.Hours()/24)
+	}
 }
 
 func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Ledger, minAge time.Duration) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"runtime"
@@ -9,13 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/common/buildinfo"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 )
 
 func init() { registerCommand(newVersionCommand) }
-
-// releaseVersion is set by the linker in scripts/release.sh.
-var releaseVersion string
 
 type versionResult struct {
 	Version   string `json:"version"`
@@ -39,11 +36,10 @@ func newVersionCommand(env *environment) *cobra.Command {
 
 func readVersion() versionResult {
 	result := versionResult{
-		Version: releaseVersion, Protocol: identity.ProtocolReplica,
+		Version: buildinfo.GetVersion(), Protocol: identity.ProtocolReplica,
 		GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 	}
 	if build, found := debug.ReadBuildInfo(); found {
-		result.Version = cmp.Or(releaseVersion, build.Main.Version)
 		for _, setting := range build.Settings {
 			if setting.Key == "vcs.revision" {
 				result.Revision = setting.Value

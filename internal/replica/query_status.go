@@ -18,6 +18,7 @@ func init() {
 		r.respondWithJSON(q, api.StatusResult{
 			Ready: status.Ready, Cause: status.Cause, Leader: status.Leader, View: status.View,
 			Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
+			BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion,
 			ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
 		})
 	})

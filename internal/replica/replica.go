@@ -42,6 +42,8 @@ type Config struct {
 	GetIdleCPUShare func() float64
 	// IsDiskCongested reports whether recent syncs were unusually slow. Nil means false.
 	IsDiskCongested func() bool
+	// BinaryVersion is only reported in Status.
+	BinaryVersion string
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options

@@ -38,6 +38,9 @@ type Status struct {
 	PendingRequests int               `json:"pending_requests"`
 	PendingBytes    int               `json:"pending_bytes"`
 	StateBytes      int64             `json:"state_bytes"`
+	BinaryVersion   string            `json:"binary_version"`
+	// RulesVersion is that of the execution rules in effect.
+	RulesVersion uint8 `json:"rules_version"`
 	Counters
 	Consensus consensus.Counters `json:"-"`
 	Channel   channel.Counters   `json:"-"`
@@ -49,8 +52,8 @@ func (r *Replica) Status() Status {
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
 		Height: r.committed.Header.Height, BlockTime: r.committed.Header.Time,
 		PendingRequests: len(r.pool.arrivals) + len(r.pool.queue), PendingBytes: r.sessions.pendingBytes,
-		StateBytes: r.tables.SizeBytes(),
-		Counters:   r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
+		StateBytes: r.tables.SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.ledger.RulesVersion(),
+		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
 	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")

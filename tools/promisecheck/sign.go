@@ -21,6 +21,7 @@ func (r *recorder) signOrder(request *client.Request, terms call) order {
 			request.Sign(owner)
 		}
 	}
+	request.AllowUnavailable = true // The promises also cover exports to a ledger that is down.
 	terms.OrderID = request.ID
 	terms.IsUnderRequireConfirmed = r.requiresConfirmation(terms.Ledger) &&
 		!slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Controller == terms.Ledger })

@@ -108,7 +108,12 @@ type Outcome struct {
 	// pending one it is the last failure seen, if any.
 	Reason   string    `json:"reason"`
 	Receipts []Receipt `json:"receipts"`
+	// Recorded is false if no ledger has a record of OrderID, and nil if that is unknown.
+	Recorded *bool `json:"recorded,omitempty"`
 }
+
+// UnknownIDNotice explains an outcome with IsUnknownID.
+const UnknownIDNotice = "No ledger knows this order ID. Check it for a typing error before you enter the trade again."
 
 // NewOutcome returns the JSON form of outcome.
 func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
@@ -118,6 +123,15 @@ func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	}
 	if outcome.Cause != nil {
 		result.Reason = outcome.Cause.Error()
+	}
+	if outcome.Status != client.Pending || outcome.IsUnknownID {
+		result.Recorded = new(outcome.IsRecorded())
+	}
+	switch {
+	case outcome.IsUnknownID && outcome.Status == client.Refused:
+		result.Reason = outcome.Reason.String() + ": " + UnknownIDNotice
+	case outcome.IsUnknownID:
+		result.Reason = UnknownIDNotice
 	}
 	return result
 }

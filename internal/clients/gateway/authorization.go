@@ -73,6 +73,6 @@ func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
 // certificate can read every owner, so the replicas cannot enforce the token's limits.
 func parseScope(request *http.Request) (client.Owner, label.Set, error) {
 	current := getCall(request)
-	owner, ledgers, err := current.wallet.ParseScope(request.PathValue("owner"), getLedgerParameter(request))
+	owner, ledgers, err := current.wallet.ParseScope(request.Context(), request.PathValue("owner"), getLedgerParameter(request))
 	return owner, ledgers, cmp.Or(err, current.limits.checkKeys(owner.PublicKey))
 }

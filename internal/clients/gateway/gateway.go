@@ -57,6 +57,7 @@ func NewHandler(w *wallet.Wallet, token string) http.Handler {
 	}
 	mux := http.NewServeMux()
 	g.registerEndpoints(mux)
+	mux.Handle("GET /metrics", g.newMetricsHandler())
 	mux.Handle("GET /console/", http.FileServerFS(assets))
 	mux.Handle("GET /openapi.yaml", http.FileServerFS(assets))
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {

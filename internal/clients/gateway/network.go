@@ -25,7 +25,7 @@ const (
 )
 
 func (g *gateway) getNetwork(request *http.Request) (any, error) {
-	manifest := g.client.Manifest()
+	manifest := g.client.RefreshManifest(request.Context())
 	ledgers := make([]map[string]any, len(manifest.Ledgers))
 	var group sync.WaitGroup
 	for index, info := range manifest.Ledgers {
@@ -50,7 +50,7 @@ func (g *gateway) getStatus(request *http.Request) (any, error) {
 			ledgers[index].StuckOrders = ledgers[index].StuckOrders[:0]
 		}
 	}
-	return map[string]any{"ledgers": ledgers}, nil
+	return health.NewReport(g.client, ledgers), nil
 }
 
 func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
@@ -60,7 +60,8 @@ func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
 }
 
 func (g *gateway) listIncidents(request *http.Request) (any, error) {
-	return g.collectIncidents(request), nil
+	result := g.collectIncidents(request)
+	return result, incident.CheckAccess(result.Failures, g.client.Keyring().LedgerCount())
 }
 
 func (g *gateway) exportEvidence(request *http.Request) (any, error) {
@@ -79,6 +80,7 @@ func (g *gateway) exportEvidence(request *http.Request) (any, error) {
 func (g *gateway) readEvidenceFile(request *http.Request) (verified incident.Incident, err error) {
 	accusation, err := proof.ParseEvidenceFile(getCall(request).body)
 	if err == nil {
+		g.client.RefreshManifest(request.Context())
 		verified, err = incident.VerifyAccusation(g.client.Keyring(), accusation)
 	}
 	if err != nil {
@@ -106,7 +108,7 @@ func (g *gateway) getExposure(request *http.Request) (any, error) {
 	}
 	exposure, selected, err := g.exposures.getPage(request, func() (incident.Exposure, int, error) {
 		exposure := incident.MeasureExposure(request.Context(), g.client, ledger)
-		return exposure, len(exposure.Receipts), nil
+		return exposure, len(exposure.Receipts), exposure.CheckAccess()
 	})
 	exposure.Receipts = exposure.Receipts[selected.start:selected.end]
 	return struct {

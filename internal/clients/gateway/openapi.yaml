@@ -455,8 +455,9 @@ components:
         error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
     Failure:
       type: object
-      required: [ledger, error]
+      required: [ledger, code, error]
       properties:
+        code: {enum: [unavailable, permission_denied, certificate_refused]}
         ledger: {$ref: "#/components/schemas/Ledger"}
         error: {type: string, description: Why the result lacks this ledger's part.}
     Outcome:
@@ -464,6 +465,7 @@ components:
       required: [outcome, order_id, reason, receipts]
       properties:
         outcome: {enum: [SAVED, REFUSED, PENDING]}
+        recorded: {type: boolean, description: "False if no ledger has a record of this order ID, which may be mistyped. Absent if that is unknown."}
         order_id: {$ref: "#/components/schemas/OrderID"}
         reason: {type: string, description: "For REFUSED: a stable identifier, a colon and an explanation."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
@@ -570,6 +572,7 @@ components:
       type: object
       required: [receipts, unavailable_ledgers, taint_unverified, next_cursor]
       properties:
+        ledgers: {$ref: "#/components/schemas/Ledgers"}
         taint_unverified: {type: boolean, description: "Only one ledger answered, so each tainted_by is its own claim."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
@@ -698,6 +701,7 @@ components:
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
         policies: {$ref: "#/components/schemas/Policies"}
         backlog_error: {type: string, description: Why the remaining fields are unknown.}
+        backlog_error_code: {enum: [unavailable, permission_denied, certificate_refused]}
         channels: {type: array, items: {$ref: "#/components/schemas/ChannelBacklog"}}
         open_order_count: {type: integer}
         stuck_orders: {type: array, items: {$ref: "#/components/schemas/StuckOrder"}}
@@ -707,6 +711,9 @@ components:
       required: [ledgers]
       properties:
         ledgers: {type: array, items: {$ref: "#/components/schemas/LedgerStatus"}}
+        binary_version: {type: string, description: The gateway's version.}
+        manifest_version: {type: integer}
+        certificate_expiry: {$ref: "#/components/schemas/Time"}
     Incident:
       type: object
       required: [accused, kind, description]

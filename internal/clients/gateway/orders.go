@@ -34,7 +34,12 @@ func (g *gateway) buildOnce(request *http.Request, newOperation func() wallet.Op
 		if err := decodeBody(request, operation); err != nil {
 			return nil, err
 		}
-		return operation.BuildRequest(request.Context(), current.wallet)
+		signed, err := operation.BuildRequest(request.Context(), current.wallet)
+		if err != nil {
+			return nil, err
+		}
+		// A key that is bound to an unsent order would make a later retry REFUSED as expired.
+		return signed, g.client.CheckRoute(request.Context(), signed)
 	}
 	keys := request.Header.Values("Idempotency-Key")
 	if len(keys) == 0 {
@@ -111,7 +116,11 @@ func (g *gateway) submitOrder(request *http.Request) (any, error) {
 }
 
 func (g *gateway) readOrderFile(request *http.Request) (*client.Request, error) {
-	return client.ParseOrderFile(g.client.Manifest(), getCall(request).body)
+	order, err := client.ParseOrderFile(g.client.Manifest(), getCall(request).body)
+	if err != nil { // The file may name a ledger that has just been admitted.
+		return client.ParseOrderFile(g.client.RefreshManifest(request.Context()), getCall(request).body)
+	}
+	return order, nil
 }
 
 // describeOrder returns the terms and the file of order, unless err is set.

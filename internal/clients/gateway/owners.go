@@ -34,6 +34,6 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	return map[string]any{
 		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
-		"unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
+		"ledgers": ledgers, "unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
 	}, nil
 }

@@ -56,7 +56,7 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), warrantSearchTimeout)
 	defer cancel()
-	results, errs := incident.CallLedgers(g.client.Keyring().LedgerCount(), func(issuer label.LedgerID) ([]client.Event, error) {
+	results, errs := incident.CallLedgers(g.client.ListLedgers(ctx).Len(), func(issuer label.LedgerID) ([]client.Event, error) {
 		return g.client.FindWarrantSpellings(ctx, issuer, number)
 	})
 	var events []client.Event
@@ -65,8 +65,8 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 		if err == nil {
 			events = append(events, results[issuer]...)
 		} else if !errors.Is(err, client.ErrNotFound) {
-			failures = append(failures, incident.Failure{Ledger: label.LedgerID(issuer), Error: err.Error()})
+			failures = append(failures, incident.NewFailure(label.LedgerID(issuer), err))
 		}
 	}
-	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, nil
+	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, incident.CheckAccess(failures, len(errs))
 }

@@ -26,6 +26,8 @@ type Replica struct {
 	Index     uint8 `json:"replica"`
 	Reachable bool  `json:"reachable"`
 	api.StatusResult
+
+	err error // why the replica is not reachable
 }
 
 // Ledger is one ledger's health.
@@ -40,18 +42,19 @@ type Ledger struct {
 
 	// BacklogError says why the fields below it are unknown. Only the ledger's
 	// operator and auditors may see them.
-	BacklogError    string               `json:"backlog_error,omitempty"`
-	Channels        []api.ChannelBacklog `json:"channels"`
-	OpenOrderCount  int                  `json:"open_order_count"`
-	StuckOrders     []api.OpenOrder      `json:"stuck_orders"`
-	ParkedStepCount int                  `json:"parked_step_count"`
-	FaultyLedgers   label.Set            `json:"faulty_ledgers"`
+	BacklogError     string               `json:"backlog_error,omitempty"`
+	BacklogErrorCode client.FailureCode   `json:"backlog_error_code,omitempty"`
+	Channels         []api.ChannelBacklog `json:"channels"`
+	OpenOrderCount   int                  `json:"open_order_count"`
+	StuckOrders      []api.OpenOrder      `json:"stuck_orders"`
+	ParkedStepCount  int                  `json:"parked_step_count"`
+	FaultyLedgers    label.Set            `json:"faulty_ledgers"`
 }
 
 // Collect runs CollectLedger for each of ledgers at once. Nil selects all.
 func Collect(ctx context.Context, connection *client.Client, ledgers []label.LedgerID, minAge time.Duration) []Ledger {
 	if ledgers == nil {
-		ledgers = label.NewRangeSet(connection.Keyring().LedgerCount()).Members()
+		ledgers = connection.ListLedgers(ctx).Members()
 	}
 	results := make([]Ledger, len(ledgers))
 	var group sync.WaitGroup
@@ -75,7 +78,7 @@ func CollectLedger(ctx context.Context, connection *client.Client, ledger label.
 		result.Policy = CollectPolicy(ctx, connection, ledger, queryTimeout)
 	}
 	if err := result.collectBacklog(ctx, connection, minAge); err != nil {
-		result.BacklogError = err.Error()
+		result.BacklogError, result.BacklogErrorCode = err.Error(), client.ClassifyFailure(err)
 	}
 	return result
 }
@@ -100,7 +103,7 @@ func CollectReplicas(ctx context.Context, connection *client.Client, ledger labe
 			if err != nil {
 				status = api.StatusResult{Cause: err.Error()}
 			}
-			replicas[index] = Replica{Index: index, Reachable: err == nil, StatusResult: status}
+			replicas[index] = Replica{Index: index, Reachable: err == nil, StatusResult: status, err: err}
 		})
 	}
 	group.Wait()
@@ -143,7 +146,7 @@ func (l *Ledger) collectBacklog(ctx context.Context, connection *client.Client, 
 		}
 		firstError = cmp.Or(firstError, err)
 	}
-	return cmp.Or(firstError, fmt.Errorf("no replica of ledger %d is reachable", l.Ledger))
+	return cmp.Or(firstError, fmt.Errorf("no replica of ledger %d is reachable: %w", l.Ledger, l.Replicas[0].err))
 }
 
 func (l *Ledger) queryBacklog(ctx context.Context, connection *client.Client, source proof.ReplicaID, minAge time.Duration) error {

@@ -1,10 +1,12 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -40,38 +42,42 @@ type Incidents struct {
 
 // ListIncidents asks every ledger for its faulty ledgers, and verifies the evidence against each.
 func ListIncidents(ctx context.Context, c *client.Client) Incidents {
-	faultySets, errs := CallLedgers(c.Keyring().LedgerCount(), func(ledger label.LedgerID) (faulty label.Set, err error) {
-		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-		defer cancel()
-		answer, err := c.QueryMatching(ctx, ledger, auditquery.QueryFaults, nil)
-		if err == nil {
-			err = json.Unmarshal(answer, &faulty)
-		}
-		return faulty, err
+	incidentsByLedger, errs := CallLedgers(c.ListLedgers(ctx).Len(), func(ledger label.LedgerID) ([]Incident, error) {
+		return fetchIncidents(ctx, c, ledger)
 	})
-	result := Incidents{Incidents: []Incident{}}
-	for accused := range label.NewRangeSet(len(faultySets)).All() {
-		var incident Incident
-		for index, faulty := range faultySets {
-			if !faulty.Contains(accused) {
-				continue
+	result := Incidents{Incidents: []Incident{}, Failures: listFailures(errs)}
+	for ledger, incidents := range incidentsByLedger {
+		for _, incident := range incidents {
+			index, isListed := slices.BinarySearchFunc(result.Incidents, incident, func(a, b Incident) int { return cmp.Compare(a.Accused, b.Accused) })
+			if !isListed {
+				result.Incidents = slices.Insert(result.Incidents, index, incident)
 			}
-			if incident.Accusation == nil {
-				fetched, err := fetchIncident(ctx, c, label.LedgerID(index), accused)
-				if err != nil {
-					errs[index] = err
-					continue
-				}
-				incident = fetched
-			}
-			incident.CommittedBy.Add(label.LedgerID(index))
-		}
-		if incident.Accusation != nil {
-			result.Incidents = append(result.Incidents, incident)
+			result.Incidents[index].CommittedBy.Add(label.LedgerID(ledger))
 		}
 	}
-	result.Failures = listFailures(errs)
 	return result
+}
+
+// fetchIncidents returns the incidents that ledger proves, also with an error for others that it claims.
+func fetchIncidents(ctx context.Context, c *client.Client, ledger label.LedgerID) (incidents []Incident, err error) {
+	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	answer, err := c.QueryMatching(queryContext, ledger, auditquery.QueryFaults, nil)
+	if err != nil {
+		return nil, err
+	}
+	var faulty label.Set
+	if err := json.Unmarshal(answer, &faulty); err != nil {
+		return nil, err
+	}
+	for accused := range faulty.Intersect(label.NewRangeSet(c.Keyring().LedgerCount())).All() {
+		incident, fetchErr := fetchIncident(ctx, c, ledger, accused)
+		if fetchErr == nil {
+			incidents = append(incidents, incident)
+		}
+		err = cmp.Or(err, fetchErr)
+	}
+	return incidents, err
 }
 
 func fetchIncident(ctx context.Context, c *client.Client, ledger, accused label.LedgerID) (incident Incident, err error) {

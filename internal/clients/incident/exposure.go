@@ -81,17 +81,22 @@ type Exposure struct {
 	Receipts      []ExposedReceipt `json:"receipts"`
 	// Failures lists the controllers whose receipts are missing.
 	Failures []Failure `json:"failures"`
+
+	scannedCount int
 }
+
+// CheckAccess returns an error if the exposure is empty because the client may not measure it.
+func (e *Exposure) CheckAccess() error { return CheckAccess(e.Failures, e.scannedCount) }
 
 // MeasureExposure lists the receipts of the given controllers, or else of all.
 // A receipt that moves among them during the call is listed once.
 func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers ...label.LedgerID) Exposure {
 	scanned := label.NewSet(controllers...)
 	if scanned.IsEmpty() {
-		scanned = label.NewRangeSet(c.Keyring().LedgerCount())
+		scanned = c.ListLedgers(ctx)
 	}
 	listed, errs := listing.ListReceipts(ctx, &exposureSource{ledgerClient: c, ledger: ledger}, scanned)
-	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(listed)), Failures: listFailures(errs)}
+	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(listed)), Failures: listFailures(errs), scannedCount: scanned.Len()}
 	for index, exposed := range listed { // In a loop of their own, the cache misses overlap.
 		exposure.Receipts[index] = *exposed
 	}

@@ -46,22 +46,6 @@ func CallLedgers[T any](ledgerCount int, call func(label.LedgerID) (T, error)) (
 	return results, errs
 }
 
-// Failure says why a result lacks one ledger's part.
-type Failure struct {
-	Ledger label.LedgerID `json:"ledger"`
-	Error  string         `json:"error"`
-}
-
-func listFailures(errs []error) []Failure {
-	failures := []Failure{}
-	for ledger, err := range errs {
-		if err != nil {
-			failures = append(failures, Failure{label.LedgerID(ledger), err.Error()})
-		}
-	}
-	return failures
-}
-
 func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
 	body, err := json.Marshal(parameters)
 	if err != nil {

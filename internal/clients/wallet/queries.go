@@ -48,8 +48,8 @@ func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText stri
 }
 
 // ParseScope resolves whose receipts to list or follow, with the signer if the
-// profile has that key, and where: on one ledger or, if ledger is empty, on all.
-func (w *Wallet) ParseScope(ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
+// profile has that key, and where: on one ledger or, if ledger is empty, on all visible ones.
+func (w *Wallet) ParseScope(ctx context.Context, ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
 	if owner.PublicKey, err = w.parseCurrentOwner(ownerText); err != nil {
 		return owner, ledgers, err
 	}
@@ -57,7 +57,7 @@ func (w *Wallet) ParseScope(ownerText string, ledger LedgerName) (owner client.O
 		return owner, ledgers, err
 	}
 	if ledger == "" {
-		return owner, label.NewRangeSet(w.Client.Keyring().LedgerCount()), nil
+		return owner, w.Client.ListVisibleLedgers(ctx, owner), nil
 	}
 	ledgerID, err := w.ParseLedger(ledger)
 	return owner, label.NewSet(ledgerID), err

@@ -48,7 +48,7 @@ func newValueError(cause error) error { return fmt.Errorf("%w: %w", ErrMalformed
 
 // ParseLedger resolves a ledger number or an operator name.
 func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
-	ledger, err := w.Client.Manifest().FindLedger(string(name))
+	ledger, err := w.Client.FindLedger(string(name))
 	if err != nil {
 		return 0, NewInputError("%w", err)
 	}

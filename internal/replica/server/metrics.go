@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 )
 
 var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
@@ -45,6 +47,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	output.writeFlag("leader", "Whether the replica leads its view.", sample.Leader)
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
+	output.write("build_info", "Always 1; the label is the binary's version.", prometheus.GaugeValue, 1, prometheus.Labels{"version": sample.BinaryVersion})
+	output.writeGauge("rules_version", "The version of the execution rules in effect.", float64(sample.RulesVersion))
+	output.writeGauge("supported_rules_version", "The highest rules version that the binary can execute.", float64(ledger.LatestRulesVersion))
 	output.writeGauge("view", "The consensus view.", float64(sample.View))
 	output.writeGauge("height", "The height of the last committed block.", float64(sample.Height))
 	output.writeGauge("snapshot_height", "The height of the latest snapshot.", float64(sample.SnapshotHeight))
@@ -77,6 +82,10 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 		"received_bytes": &traffic.ReceivedBytes, "dropped_frames": &traffic.DroppedFrames, "failed_handshakes": &traffic.FailedHandshakes,
 	} {
 		output.write("transport_events_total", "Traffic between replicas.", prometheus.CounterValue, float64(counter.Load()), prometheus.Labels{"kind": kind})
+	}
+	for role, client := range s.streams.findEarliestExpiries() {
+		output.write("client_certificate_expiry_timestamp_seconds", "The earliest expiry among the connected clients of a role.",
+			prometheus.GaugeValue, float64(client.Expiry.Unix()), prometheus.Labels{"role": string(role), "client_key": client.PublicKey.String()})
 	}
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(c.dataDirectory, &fileSystem) == nil {

@@ -124,6 +124,11 @@ func TestMonitoring(t *testing.T) {
 	})
 
 	// Each replica metric that an alert rule uses must exist.
+	sdk, err := client.Open(network.Directory)
+	requireNoError(t, err)
+	defer sdk.Close()
+	sdk.RefreshManifest(t.Context())
+	waitForResponse(t, healthyURL+"/metrics", "tessera_client_certificate_expiry_timestamp_seconds{")
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	requireNoError(t, err)
 	metrics := waitForResponse(t, healthyURL+"/metrics", "tessera_channel_backlog_bytes")
@@ -132,7 +137,8 @@ func TestMonitoring(t *testing.T) {
 		t.Error("the alert rules use no metric")
 	}
 	for _, selector := range selectors {
-		if !strings.HasPrefix(selector, "tessera_auditor_") && !strings.Contains(metrics, "\n"+selector) {
+		isClientMetric := strings.HasPrefix(selector, "tessera_auditor_") || strings.HasPrefix(selector, "tessera_certificate_")
+		if !isClientMetric && !strings.Contains(metrics, "\n"+selector) {
 			t.Errorf("an alert rule uses %s, which the replica does not export", selector)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/buildinfo"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -148,7 +149,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	defer s.loop.stop()
 
 	replicaConfig := replica.Config{
-		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key),
+		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
 		Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 	}
 	idle := idleSampler{readTimes: readCPUTimes}

@@ -74,6 +74,19 @@ func (t *streamTable) countStreams() int {
 	return len(t.queues)
 }
 
+// findEarliestExpiries returns, by role, the connected client whose certificate expires first.
+func (t *streamTable) findEarliestExpiries() map[identity.Role]*identity.Client {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clients := map[identity.Role]*identity.Client{}
+	for _, queue := range t.queues {
+		if earliest := clients[queue.client.Role]; earliest == nil || queue.client.Expiry.Before(earliest.Expiry) {
+			clients[queue.client.Role] = queue.client
+		}
+	}
+	return clients
+}
+
 func (t *streamTable) endRevokedStreams(manifest *proof.Manifest, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

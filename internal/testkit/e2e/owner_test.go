@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
@@ -114,4 +116,29 @@ func (o owner) exportReceipt(state receipt.State, destination label.LedgerID) *c
 	submitter.SubmitAsync(o.t.Context(), request, func(client.Outcome, error) {})
 	o.waitForStatus(state.Controller, state.ID, message.StatusOutgoing)
 	return request
+}
+
+// submitDuringOutage sends a transfer to a destination that is down, as a client does
+// that has not noticed the outage yet. It requires PENDING, and returns the order's ID.
+func (p profile) submitDuringOutage(idText string, destination label.LedgerID, lifetime, timeout time.Duration) string {
+	p.t.Helper()
+	sdk := p.openClient()
+	defer sdk.Close()
+	id, err := receipt.ParseID(idText)
+	requireNoError(p.t, err)
+	found, err := sdk.LocateReceipts(newContext(p.t), id)
+	requireNoError(p.t, err)
+	state := found[0].State
+	signer, err := client.LoadSigner(p.directory, state.Owner)
+	requireNoError(p.t, err)
+	request, err := sdk.BuildTransfer([]receipt.State{state}, destination, state.Owner, client.Options{Lifetime: lifetime})
+	requireNoError(p.t, err)
+	request.Sign(signer)
+	request.AllowUnavailable = true
+	ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
+	defer cancel()
+	outcome, err := sdk.Submit(ctx, request)
+	requireNoError(p.t, err)
+	requireDeepEqual(p.t, "status", outcome.Status, client.Pending)
+	return request.ID.String()
 }

@@ -167,7 +167,8 @@ func TestUserCommandsWhileLedgerIsDown(t *testing.T) {
 		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: 1, Index: index}))
 	}
 	user.runCommand("transfer", id, "--to-ledger", "0")
-	orderID := strings.Fields(user.requireExitCode(4, "transfer", id, "--to-ledger", "1", "--deadline", "8s", "--timeout", "4s").stdout)[2]
+	requireContains(t, user.requireExitCode(1, "transfer", id, "--to-ledger", "1", "--deadline", "8s", "--timeout", "4s").stderr, "sent nothing")
+	orderID := user.submitDuringOutage(id, 1, 8*time.Second, 4*time.Second)
 	user.requireExitCode(4, "order", "status", orderID, "--timeout", "1s")
 	// This waits longer than the deadline, which must not end OUTGOING.
 	holdings := user.requireExitCode(1, "holdings", "--owner", "holder")

@@ -33,7 +33,7 @@ var (
 		"client internal/replica/server",
 		"internal/replica/storage internal/replica/transport internal/clients/listing",
 		"internal/common/identity api/service",
-		"internal/common/connlimit internal/common/durable",
+		"internal/common/buildinfo internal/common/connlimit internal/common/durable",
 	}
 	pureLayers = []string{
 		"internal/replica",

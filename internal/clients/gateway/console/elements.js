@@ -38,8 +38,16 @@ export function createErrorNotice(error) {
 /** @param {Failure[]} failures @returns {Content} */
 export function createFailureNotice(failures) {
   if (failures.length === 0) return "";
-  const ledgers = formatLedgers(failures.map((failure) => failure.ledger));
-  return createNotice(`Incomplete: no answer from ${ledgers}.\n${failures[0].error}`, "warning");
+  const prefixes = {
+    unavailable: "no answer from",
+    permission_denied: "permission denied by",
+    certificate_refused: "client certificate refused by",
+  };
+  const causes = Object.entries(prefixes).flatMap(([code, prefix]) => {
+    const ledgers = failures.filter((failure) => (failure.code ?? "unavailable") === code).map((failure) => failure.ledger);
+    return ledgers.length === 0 ? [] : [`${prefix} ${formatLedgers(ledgers)}`];
+  });
+  return createNotice(`Incomplete: ${causes.join("; ")}.\n${failures[0].error}`, "warning");
 }
 
 /** @param {string} page @param {string} argument @param {Content} content */

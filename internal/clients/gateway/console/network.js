@@ -81,7 +81,9 @@ function renderSample({ ledgers, timeMs }, previous) {
       "Ledgers",
       createTable(["Ledger", "Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", ""], ledgerRows),
     ),
-    createFailureNotice(ledgers.flatMap(({ ledger, backlog_error: error }) => (error ? [{ ledger, error }] : []))),
+    createFailureNotice(
+      ledgers.flatMap(({ ledger, backlog_error: error, backlog_error_code: code }) => (error ? [{ ledger, code, error }] : [])),
+    ),
     createElement(
       "div",
       { className: "columns" },

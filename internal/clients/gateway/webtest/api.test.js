@@ -229,10 +229,14 @@ test("two owners sign one swap", async () => {
   assert.deepEqual([receipts[1].owner, receipts[0].owner], owners);
 });
 
-test("an order to a ledger that is down is PENDING, and its retry is SAVED", async () => {
-  const id = await issueCopper(0, await createOwner());
+test("an order that waits for an issuer that is down is PENDING, and its retry is SAVED", async () => {
+  const id = await issueCopper(2, await createOwner());
+  await callApi("transfer", { body: { receipts: [id], to_ledger: 0 } });
   network.killLedger(2);
-  const request = { body: { receipts: [id], from_ledger: 0, to_ledger: 2, deadline: "5m" }, headers: { "Idempotency-Key": "pending" } };
+  const request = {
+    body: { receipts: [id], from_ledger: 0, to_ledger: 1, confirmed: true, deadline: "5m" },
+    headers: { "Idempotency-Key": "pending" },
+  };
   const pending = await callApi("transfer", { ...request, parameters: { timeout: "3s" }, status: 202 });
   const { ledgers } = await callApi("getStatus", { parameters: { min_age: "100ms" } });
   assert.equal(ledgers[2].ready, false);

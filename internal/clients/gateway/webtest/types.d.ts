@@ -52,6 +52,7 @@ interface HistoryPage extends Page {
 
 interface Failure {
   ledger: number;
+  code?: string;
   error: string;
 }
 
@@ -59,6 +60,7 @@ interface LedgerStatus {
   ledger: number;
   ready: boolean;
   backlog_error?: string;
+  backlog_error_code?: string;
   open_order_count: number;
   faulty_ledgers: number[];
   replicas: {

@@ -1,0 +1,24 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/buildinfo"
+)
+
+// Report is the health of some ledgers, and of the client that asked them.
+type Report struct {
+	Ledgers           []Ledger  `json:"ledgers"`
+	BinaryVersion     string    `json:"binary_version"`
+	ManifestVersion   uint64    `json:"manifest_version"`
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+}
+
+// NewReport returns the Report of ledgers, which Collect got through connection.
+func NewReport(connection *client.Client, ledgers []Ledger) Report {
+	return Report{
+		Ledgers: ledgers, BinaryVersion: buildinfo.GetVersion(),
+		ManifestVersion: connection.Manifest().Version, CertificateExpiry: connection.CertificateExpiry(),
+	}
+}
