@@ -676,6 +676,8 @@ components:
         leader: {type: boolean}
         height: {type: integer}
         requests_committed: {type: integer}
+        binary_version: {type: string}
+        rules_version: {type: integer}
     ChannelBacklog:
       type: object
       required: [peer, batch_count, bytes, stalled_seconds]

@@ -96,6 +96,7 @@ func exportReceipt(t *testing.T, directory string) {
 	request, err = sdk.BuildTransfer([]receipt.State{outcome.Receipts[0].State}, 1, signer.PublicKey(), client.Options{})
 	requireNoError(t, err)
 	request.Sign(signer)
+	request.AllowUnavailable = true
 	sdk.SubmitAsync(t.Context(), request, func(client.Outcome, error) {})
 }
 
