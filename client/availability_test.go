@@ -1,0 +1,67 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// newOutageScripts returns one script for each way in which destinationLedger can be down.
+func newOutageScripts(t *testing.T) map[string]fakeScript {
+	return map[string]fakeScript{
+		"no quorum":         {isReady: func(replica proof.ReplicaID) bool { return replica.Ledger != destinationLedger }},
+		"one lying replica": {isReady: func(replica proof.ReplicaID) bool { return replica.Ledger != destinationLedger || replica.Index == 0 }},
+		"silent": {exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+			if replica.Ledger == destinationLedger {
+				<-t.Context().Done()
+			}
+			return nil
+		}},
+	}
+}
+
+func TestOrderIsNotSentWhileLedgerIsDown(t *testing.T) {
+	t.Parallel()
+	for name := range newOutageScripts(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, script := startFakeNetwork(t), newOutageScripts(t)[name]
+			transfer, event := network.newTransfer(t)
+			requireNoError(t, network.client.CheckRoute(newContext(t, hangTimeout), transfer))
+			var entryCount atomic.Int64
+			script.decide = func(proof.ReplicaID, uint64, *api.ResponseBatch) { entryCount.Add(1) }
+			network.setScript(script)
+			ctx := newContext(t, hangTimeout)
+			for ctx.Err() == nil && network.client.getSession(destinationLedger).isReady.Load() {
+				time.Sleep(readinessPollInterval)
+			}
+			inputs := []receipt.State{network.newView(receipt.ID{1}, 0, sourceLedger).State, network.newView(receipt.ID{2}, 1, destinationLedger).State}
+			merge, err := network.client.BuildMerge(inputs, thirdLedger, network.owner.PublicKey(), Options{})
+			requireNoError(t, err)
+			merge.Sign(network.owner)
+			for _, request := range []*Request{transfer, merge} {
+				outcome, err := network.client.Submit(ctx, request)
+				if !errors.Is(err, ErrUnavailable) || outcome.Status != Pending || entryCount.Load() != 0 {
+					t.Fatalf("outcome is %v with error %v after %d entries, expected PENDING, ErrUnavailable and none", outcome.Status, err, entryCount.Load())
+				}
+			}
+			if script.exchange != nil {
+				return // Its streams stay blocked.
+			}
+			network.setScript(fakeScript{decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+				if replica.Ledger == destinationLedger {
+					network.addOutcomes(response, destinationLedger, []uint64{tag}, event)
+				}
+			}})
+			outcome, err := network.client.Submit(ctx, transfer)
+			if outcome.Status != Saved {
+				t.Fatalf("the retry is %v with error %v, expected SAVED", outcome.Status, err)
+			}
+		})
+	}
+}
