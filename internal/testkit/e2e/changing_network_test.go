@@ -156,6 +156,7 @@ func (n *changingNetwork) testRenewedCertificate(t *testing.T) {
 	})
 	requireContains(t, statusBeforeRenewal, "Warning: the client certificate")
 	requireContains(t, gateway.sendRequest(t, "/v1/status", ""), renewedExpiry.Format(time.RFC3339))
+	requireContains(t, gateway.sendRequest(t, "/metrics", ""), fmt.Sprintf("tessera_certificate_expiry_timestamp_seconds %g", float64(renewedExpiry.Unix())))
 	for _, expected := range []string{renewedExpiry.Format(time.RFC3339), `"binary_version"`, `"rules_version"`} {
 		requireContains(t, participant.runCommand("status", "--json"), expected)
 	}
