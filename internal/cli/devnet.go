@@ -33,7 +33,7 @@ func newDevnetCommand(env *environment) *cobra.Command {
 	c := &devnetCommand{env: env}
 	command := &cobra.Command{Use: "devnet", Short: "Run a network whose keys are all in the profile directory"}
 	command.PersistentFlags().StringVar(&c.host, "host", devnet.LoopbackHost, "this machine's name in 'devnet plan'")
-	command.AddCommand(c.newUpCommand(), c.newPlanCommand(),
+	command.AddCommand(c.newUpCommand(), c.newPlanCommand(), c.newAdoptCommand(),
 		&cobra.Command{Use: "status", Short: "Show each replica's process and readiness", Args: cobra.NoArgs, RunE: c.runStatus},
 		&cobra.Command{Use: "down", Short: "Stop the processes and keep their data", Args: cobra.NoArgs, RunE: c.runDown})
 	return command

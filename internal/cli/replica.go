@@ -30,7 +30,7 @@ func newReplicaStartCommand() *cobra.Command {
 		Use:   "start --config FILE",
 		Short: "Run a replica until it gets SIGINT or SIGTERM",
 		Long: "Run a replica until it gets SIGINT or SIGTERM. It logs JSON lines to standard error.\n" +
-			"With an empty or damaged data directory, it recovers from its peers before it votes or answers.",
+			"With an empty, damaged, old or copied data directory, it recovers from its peers before it votes or answers.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := server.LoadConfig(configPath)

@@ -85,7 +85,7 @@ func newRebuildCommand(env *environment) *cobra.Command {
 		Use:   "rebuild --intact FILE --intact FILE --lost FILE --lost FILE",
 		Short: "Recreate two lost replicas from the two intact ones",
 		Long: "Recreate two lost replicas from the two intact ones. Each FILE is a replica's configuration.\n" +
-			"All four replicas must be stopped, and their data directories reachable from this machine.",
+			"All four replicas must be stopped, and their data directories and high-water marks reachable from this machine.",
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			if len(intactPaths) != 2 || len(lostPaths) != 2 {
@@ -127,7 +127,7 @@ func loadLedgerDisks(configPaths []string) (disks []rebuild.Disk, ledgerIdentity
 			}
 		}
 		configs, ledgerIdentity = append(configs, config), identity
-		disks = append(disks, rebuild.Disk{Name: config.DataDirectory, Directory: storage.NewDirectoryFS(config.DataDirectory)})
+		disks = append(disks, config.LocateDisk())
 	}
 	return disks, ledgerIdentity, nil
 }

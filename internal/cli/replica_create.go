@@ -39,23 +39,25 @@ type replicaCreation struct {
 	replica                 *replicaFlags
 	config                  server.Config
 	configPath, genesisPath string
-	rejoin                  bool
+	isNewLedger             bool
 }
 
 func newReplicaCreateCommand(env *environment) *cobra.Command {
 	c := &replicaCreation{env: env, config: server.NewConfig(proof.ReplicaID{})}
 	command := &cobra.Command{
-		Use:   "create --config FILE --ledger L --replica INDEX",
-		Short: "Write the configuration and the data directory of a replica of a new ledger",
-		Long: "Write the configuration and the data directory of a replica of a new ledger. The replica's key\n" +
-			"must be replica.key beside FILE. To replace a lost machine, pass --rejoin and --genesis.",
+		Use:   "create --config FILE --ledger L --replica INDEX (--genesis FILE | --new-ledger)",
+		Short: "Write the configuration of a replica that replaces a lost one, or that starts a new ledger",
+		Long: "Write the configuration of a replica. Its key must be replica.key beside FILE. The replica recovers\n" +
+			"from its peers and never starts a new chain, unless --new-ledger is given.",
 		Args: cobra.NoArgs, RunE: c.createReplica,
 	}
 	c.replica = addReplicaFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&c.configPath, "config", "replica.toml", "the configuration file to create")
 	flags.StringVar(&c.genesisPath, "genesis", "", "the manifest that the ledger is created with, the same for its four replicas (default: the profile's)")
-	flags.BoolVar(&c.rejoin, "rejoin", false, "replace a lost machine: create no data, so that the replica recovers from its peers")
+	flags.BoolVar(&c.isNewLedger, "new-ledger", false, "create the data directory of a ledger that has never run")
+	flags.Bool("rejoin", false, "replace a lost machine; this is the default")
+	command.MarkFlagsMutuallyExclusive("new-ledger", "rejoin")
 	flags.StringVar(&c.config.DataDirectory, "data-directory", c.config.DataDirectory, "absolute, or relative to the configuration file")
 	flags.StringVar(&c.config.ListenAddress, "listen-address", "", "HOST:PORT to listen on (default: the manifest's address)")
 	flags.StringVar(&c.config.MonitorAddress, "monitor-address", "", "HOST:PORT of /metrics and /ready (default: none)")
@@ -66,8 +68,8 @@ func (c *replicaCreation) createReplica(*cobra.Command, []string) error {
 	if _, err := os.Stat(c.configPath); err == nil {
 		return fmt.Errorf("%s exists; after the loss of a disk, run 'replica start', which recovers from the peers", c.configPath)
 	}
-	if c.rejoin && c.genesisPath == "" {
-		return newUsageError("--rejoin needs --genesis: copy genesis.json from another replica of the ledger")
+	if !c.isNewLedger && c.genesisPath == "" {
+		return newUsageError("pass --genesis with genesis.json of another replica of the ledger, or --new-ledger if the ledger has never run")
 	}
 	genesis, err := c.completeConfig()
 	if err != nil {
@@ -79,13 +81,16 @@ func (c *replicaCreation) createReplica(*cobra.Command, []string) error {
 		return err
 	}
 	id := c.config.ID()
-	if expected := genesis.Ledgers[id.Ledger].Replicas[id.Index].Key; !c.rejoin && identity.GetPublicKey(key) != expected {
+	if expected := genesis.Ledgers[id.Ledger].Replicas[id.Index].Key; c.isNewLedger && identity.GetPublicKey(key) != expected {
 		return fmt.Errorf("%s holds key %s, but the manifest lists %s for replica %s", resolved.KeyFile, identity.GetPublicKey(key), expected, id)
+	}
+	if _, err := os.Stat(resolved.FindMarkPath()); err == nil && c.isNewLedger {
+		return fmt.Errorf("%s shows that replica %s has run before; omit --new-ledger", resolved.FindMarkPath(), id)
 	}
 	if err := identity.WriteManifestFile(resolved.GenesisFile, genesis); err != nil {
 		return err
 	}
-	if !c.rejoin {
+	if c.isNewLedger {
 		if err := server.CreateDataDirectory(resolved); err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	Genesis  *proof.Manifest
 	Signer   signature.Signer
 	Verifier signature.Verifier
+	// Marks holds the high-water mark of the Store.
+	Marks consensus.MarkStore
 	// Seed must be unpredictable and fresh at each start.
 	Seed   [32]byte
 	Tables table.Options
@@ -72,9 +74,10 @@ type Replica struct {
 	channels *channel.State
 	endpoint *channel.Endpoint
 	// core is nil while New replays the log.
-	core      *consensus.Core
-	snapshots snapshots
-	detection detection
+	core           *consensus.Core
+	snapshots      snapshots
+	detection      detection
+	loggedRecovery recoveryStatus
 	// repair is nil unless the replay waits for blocks from peers.
 	repair *logRepair
 
@@ -148,7 +151,7 @@ func (r *Replica) start() error {
 func (r *Replica) startConsensus(log Store) (err error) {
 	r.core, err = consensus.New(consensus.Config{
 		ID: r.config.ID, Keyring: r.config.Keyring, Signer: r.config.Signer, Seed: r.config.Seed,
-		FramePrefix: FrameConsensus, Committed: r.committed, Log: log,
+		FramePrefix: FrameConsensus, Committed: r.committed, Log: log, Marks: r.config.Marks,
 		Network: application{r}, Application: application{r}, Options: r.config.Options.Consensus,
 	}, r.now)
 	if err == nil {
@@ -220,6 +223,7 @@ func (r *Replica) Advance(now receipt.Timestamp) (next receipt.Timestamp, err er
 		next = r.advanceRepair()
 		return next, r.err
 	}
+	r.advanceRecovery()
 	r.core.SuspendPrepares(r.checkDetectionReady())
 	if r.halt(r.core.Tick(now)); r.err != nil {
 		return receipt.Never, r.err

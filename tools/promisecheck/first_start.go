@@ -17,12 +17,12 @@ const (
 	recoveryTimeout = 2 * time.Minute
 )
 
-// recreateDisks gives the stopped replicas with one of indexes a new data directory, as 'replica create' does without --rejoin.
+// recreateDisks gives the stopped replicas with one of indexes a new data directory, as 'replica create --new-ledger' does on a new machine.
 func recreateDisks(cluster *chaos.Cluster, indexes ...uint8) error {
 	for _, id := range cluster.ListReplicas() {
 		config, err := cluster.LoadConfig(id)
 		if err == nil && slices.Contains(indexes, id.Index) {
-			err = errors.Join(os.RemoveAll(config.DataDirectory), server.CreateDataDirectory(config))
+			err = errors.Join(os.RemoveAll(config.DataDirectory), os.RemoveAll(config.FindMarkPath()), server.CreateDataDirectory(config))
 		}
 		if err != nil {
 			return err

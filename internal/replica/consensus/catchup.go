@@ -53,6 +53,7 @@ func (c *Core) InstallSnapshot(now receipt.Timestamp, certified proof.CertifiedH
 	}
 	c.buffer, c.fetch, c.executed = blockBuffer{}, fetchState{}, nil
 	c.setCommitted(&certified)
+	c.advanceMark()
 	c.updateKeys()
 	// The block with the previous nonce may be inside the snapshot.
 	c.start.nonce = c.drawNonce()
@@ -111,6 +112,7 @@ func (f *fetchState) selectPeer(unavailable proof.SignerSet) {
 
 func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 	c.peers[from].transfer.isFetchInFlight = false
+	c.recordAdoptionAnswer(from, response)
 	previousHeight, size := c.findMissingHeight(), 0
 	for _, fetched := range response.Blocks {
 		size += len(fetched.Block.Encoded())

@@ -23,6 +23,7 @@ type envelope struct {
 
 // node is one process. Two nodes with one index are a lying replica.
 type node struct {
+	marks       memoryMarks
 	cluster     *cluster
 	index       uint8
 	log         *memoryLog
@@ -94,7 +95,7 @@ func (n *node) start() {
 	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
 	config := Config{
 		ID: proof.ReplicaID{Index: n.index}, Keyring: c.keyring, Signer: newReplicaSigner(n.index),
-		Log: n.log, Network: n, Application: n.application,
+		Log: n.log, Marks: &n.marks, Network: n, Application: n.application,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.startCount)
 	var block *Block

@@ -29,7 +29,7 @@ func (c *Core) observeCertificate(certified *proof.CertifiedHeader) {
 	}
 	if known != nil && known.Header != certified.Header && known.Header.Epoch == certified.Header.Epoch && height <= c.getNextHeight() {
 		c.halt(fmt.Errorf("%w: ledger %d has certified both %x and %x at height %d",
-			ErrDiverged, c.domain.Ledger, known.Header.Hash(), certified.Header.Hash(), height))
+			ErrForked, c.domain.Ledger, known.Header.Hash(), certified.Header.Hash(), height))
 		return
 	}
 	if c.hasForgottenVote(certified) {
@@ -126,6 +126,11 @@ func (c *Core) commitCertifiedBlocks() {
 }
 
 func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
+	if block.Parent != c.committedHash {
+		c.halt(fmt.Errorf("%w: ledger %d, height %d: the certified block has parent %x, expected %x",
+			ErrForked, c.domain.Ledger, block.Height, block.Parent, c.committedHash))
+		return
+	}
 	c.executeBlock(block)
 	if c.executedHeader != certified.Header {
 		c.halt(fmt.Errorf("%w: ledger %d, height %d: execution gives header %x, the certificate is for %x",
@@ -146,7 +151,8 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	c.recordProgress(block, interval, c.application.CommitBlock(block, certified))
 	c.updateKeys()
 	c.commitNonces(block.Nonces)
-	if c.unsyncedBytes > maxUnsyncedBytes {
+	// The second condition ends an adoption in the mark.
+	if c.unsyncedBytes > maxUnsyncedBytes || block.Height == c.start.adoption.lockedHeight {
 		c.syncLog()
 	}
 }

@@ -119,6 +119,7 @@ type Config struct {
 	// value at genesis. The Log must be synced up to it.
 	Committed   proof.CertifiedHeader
 	Log         Log
+	Marks       MarkStore
 	Network     Network
 	Application Application
 	Options     Options

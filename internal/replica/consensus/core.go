@@ -14,6 +14,9 @@ import (
 // ErrDiverged matches the halt of a replica that disagrees with a certified header.
 var ErrDiverged = errors.New("replica disagrees with a certified header")
 
+// ErrForked matches the halt of a replica whose ledger has certified two histories.
+var ErrForked = errors.New("the ledger has forked; keep this data directory, which may hold the only copy of saved orders")
+
 // Core is the consensus state of one replica. It is not safe for concurrent
 // use. After any method that changes it, call Tick, and again at NextTimer.
 type Core struct {
@@ -22,6 +25,7 @@ type Core struct {
 	keyring     *proof.Keyring
 	signer      signature.Signer
 	log         Log
+	marks       MarkStore
 	network     Network
 	application Application
 	options     Options
@@ -89,7 +93,7 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 		index:   config.ID.Index,
 		domain:  Domain{Network: config.Keyring.Network(), Ledger: config.ID.Ledger},
 		keyring: config.Keyring, signer: config.Signer,
-		log: config.Log, network: config.Network, application: config.Application,
+		log: config.Log, marks: config.Marks, network: config.Network, application: config.Application,
 		options: config.Options.withDefaults(), framePrefix: config.FramePrefix,
 		state: disk.State, lock: disk.Lock, lockedBlock: disk.LockedBlock,
 		timers: timers{now: now},
@@ -115,6 +119,7 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 		c.markJoined()
 		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
 	}
+	c.checkStartDisk(disk)
 	return c, c.err
 }
 
@@ -176,6 +181,7 @@ func (c *Core) Tick(now receipt.Timestamp) error {
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()
 		c.maybeJoin()
+		c.maybeConfirmAdoption()
 		c.maybeFinishStart()
 		isChanged = c.runRound() || c.maybeChangeView()
 	}
@@ -203,8 +209,8 @@ func (c *Core) CertifiedHeight() uint64 { return getHeight(c.highest) }
 // LastVotedHeight returns the height that must be committed before the replica
 // answers a read that arrives now.
 func (c *Core) LastVotedHeight() uint64 {
-	if c.lock != nil {
-		return c.lock.Height
+	if c.lock != nil || c.needsLockedBlock() {
+		return c.getNextHeight()
 	}
 	return c.CommittedHeight()
 }
@@ -237,6 +243,7 @@ func (c *Core) syncLog() {
 	if err := c.log.Sync(); err != nil {
 		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.getNextHeight(), err))
 	}
+	c.advanceMark()
 }
 
 func (c *Core) syncState() {

@@ -73,7 +73,7 @@ func (c *Core) markJoined() {
 // needsNonce also holds for a new disk that one peer can block, by a record or by
 // silence. A block with the nonce lets the replica join without that peer's denial.
 func (c *Core) needsNonce() bool {
-	return c.state.Recovering || c.state.Unused && (c.start.join.recorders != 0 || c.highest != nil)
+	return c.IsRecovering() || c.state.Unused && (c.start.join.recorders != 0 || c.highest != nil)
 }
 
 func (c *Core) describeJoin() string {

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +22,9 @@ type startState struct {
 	responders proof.SignerSet
 	isFinished bool
 	join       joinState
+	adoption   adoptionState
+	// diskErr is why the disk may lack signatures, until the replica has recovered.
+	diskErr error
 	// In view, the replica may have lost prepares at heights up to prepareLimit.
 	view, prepareLimit uint64
 	// nonce is the one that ends recovery.
@@ -35,10 +40,13 @@ type pendingNonce struct {
 }
 
 // IsRecovering reports whether the replica may have forgotten its signatures.
-func (c *Core) IsRecovering() bool { return c.state.Recovering }
+func (c *Core) IsRecovering() bool { return c.start.diskErr != nil }
+
+// RecoveryCause returns why the replica is recovering, or nil.
+func (c *Core) RecoveryCause() error { return c.start.diskErr }
 
 // CanServeReads reports whether the replica has started and is not recovering.
-func (c *Core) CanServeReads() bool { return c.start.isFinished && !c.state.Recovering && c.err == nil }
+func (c *Core) CanServeReads() bool { return c.start.isFinished && !c.IsRecovering() && c.err == nil }
 
 func (c *Core) canSign() bool { return c.CanServeReads() && c.hasCurrentKey() }
 
@@ -49,7 +57,7 @@ func (c *Core) isPrepareLimited() bool {
 }
 
 func (c *Core) maybeFinishStart() {
-	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() {
+	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() && !c.IsAdoptionPending() {
 		c.start.isFinished = true
 	}
 }
@@ -74,7 +82,10 @@ func (c *Core) hasForgottenVote(certified *proof.CertifiedHeader) bool {
 
 func (c *Core) beginRecovery() {
 	c.counters.RollbacksDetected++
-	c.state.Recovering = true
+	c.state.Recovering, c.start.adoption = true, adoptionState{}
+	if !errors.Is(c.start.diskErr, ErrOldDisk) {
+		c.start.diskErr = fmt.Errorf("%w, as another replica has shown", ErrOldDisk)
+	}
 	c.markJoined()
 	c.syncState()
 	c.start.nonce = c.drawNonce()
@@ -85,12 +96,28 @@ func (c *Core) beginRecovery() {
 // finishRecovery syncs the blocks, the certificate, its view and the cleared state at once.
 func (c *Core) finishRecovery() {
 	c.counters.RecoveriesCompleted++
-	c.state.Recovering = false
+	c.state.Recovering, c.start.diskErr, c.start.adoption = false, nil, adoptionState{}
 	c.markJoined()
 	// The signers are the three peers, unless a second process has used this replica's key.
 	c.state.Unjoined &^= c.committed.Certificate.Signers
 	c.enterView(max(c.state.View, c.committed.Certificate.View))
 	c.broadcastStatus()
+}
+
+// describeRecovery also says whether the ledger needs its operator.
+func (c *Core) describeRecovery() string {
+	recoveringCount := 1
+	for index := range c.peers {
+		if c.peers[index].isRecovering {
+			recoveringCount++
+		}
+	}
+	text := fmt.Sprintf("recovering at height %d of %d, which needs the other three replicas: %v", c.CommittedHeight(), c.CertifiedHeight(), c.start.diskErr)
+	if recoveringCount <= proof.MaxFaultyReplicas {
+		return text
+	}
+	return fmt.Sprintf("%s; no quorum of proven data directories, since %d replicas are recovering: "+
+		"keep every directory, and put the latest ones back or use 'replica rebuild' or 'replica adopt'", text, recoveringCount)
 }
 
 func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {

@@ -62,7 +62,7 @@ func (c *Core) maybePropose(hasInput bool) {
 		c.counters.BlocksReproposed++
 	} else {
 		nonces := c.listPendingNonces()
-		if !hasInput && len(nonces) == 0 {
+		if !hasInput && len(nonces) == 0 || c.needsLockedBlock() {
 			return
 		}
 		c.RevertExecution()
@@ -129,6 +129,9 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 	}
 	if isRequired {
 		return nil // An honest replica checked the block before it was locked.
+	}
+	if c.needsLockedBlock() {
+		return fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
 	}
 	earliest := max(c.getParentTime(), arrivalTime.Add(-c.options.ClockTolerance))
 	latest := max(c.getParentTime(), c.timers.now.Add(c.options.ClockTolerance))

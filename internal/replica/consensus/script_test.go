@@ -157,13 +157,21 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 	case "wipe":
 		n.core, n.log = nil, &memoryLog{}
 	case "recreate-disk":
-		n.core, n.log = nil, &memoryLog{records: []logRecord{{state: GenesisState()}}}
+		n.core, n.log, n.marks = nil, &memoryLog{records: []logRecord{{state: GenesisState()}}}, memoryMarks{}
 	case "deny-join": // The node lies that replica "of" has never joined.
 		n.core.state.Unjoined |= 1 << a.getNumber("of")
 	case "back-up":
 		s.backups[n] = n.log.clone()
-	case "roll-back":
+	case "roll-back": // Restores a snapshot of the whole machine, which the mark cannot detect.
+		n.core, n.log, n.marks = nil, s.backups[n].clone(), memoryMarks{}
+	case "roll-back-directory":
 		n.core, n.log = nil, s.backups[n].clone()
+	case "unbind-mark":
+		n.core, n.marks.bindingErr = nil, errors.New("it was copied")
+	case "adopt":
+		if err := n.adoptDisk(); err != nil {
+			s.printLine("%d: %v", n.index, err)
+		}
 	case "fail-sync":
 		n.log.syncErr = errors.New("no space left on device")
 	case "repair-sync":

@@ -87,21 +87,28 @@ func ReadDisk(log Log, committedHeight uint64) (Disk, error) {
 		return Disk{}, fmt.Errorf("read consensus state: %w", err)
 	}
 	disk := Disk{State: state, CommittedHeight: committedHeight}
-	if state.Recovering || log.HighestHeight() <= committedHeight {
-		return disk, nil
+	if !state.Recovering {
+		err = disk.readLock(log)
 	}
-	encodedBlock, encodedLock, err := log.ReadBlock(committedHeight + 1)
+	return disk, err
+}
+
+func (d *Disk) readLock(log Log) error {
+	if log.HighestHeight() <= d.CommittedHeight {
+		return nil
+	}
+	encodedBlock, encodedLock, err := log.ReadBlock(d.CommittedHeight + 1)
 	if err == nil && len(encodedLock) > 0 {
 		reader := codec.NewReader(encodedLock)
-		disk.Lock = new(Lock)
-		disk.Lock.Decode(&reader)
-		disk.LockedBlock, err = ParseBlock(encodedBlock)
+		d.Lock = new(Lock)
+		d.Lock.Decode(&reader)
+		d.LockedBlock, err = ParseBlock(encodedBlock)
 		err = errors.Join(err, reader.Finish())
 	}
 	if err != nil {
-		return Disk{}, fmt.Errorf("read locked block at height %d: %w", committedHeight+1, err)
+		return fmt.Errorf("read locked block at height %d: %w", d.CommittedHeight+1, err)
 	}
-	return disk, nil
+	return nil
 }
 
 // PlanRebuild plans the rebuild of two lost replicas from the disks of the two

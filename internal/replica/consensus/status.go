@@ -20,7 +20,7 @@ const (
 func (c *Core) buildStatus() *Status {
 	return &Status{
 		RequestedView: c.getOwnRequestedView(), CommittedHeight: c.CommittedHeight(),
-		Recovering: c.state.Recovering || !c.hasCurrentKey(), Highest: c.highest, Unjoined: c.state.Unjoined,
+		Recovering: c.IsRecovering() || !c.hasCurrentKey(), Highest: c.highest, Unjoined: c.state.Unjoined,
 	}
 }
 
@@ -74,9 +74,10 @@ func (c *Core) CheckReady() error {
 		// Peers refuse this key, so no start, recovery or catch-up can end before it is replaced.
 		return fmt.Errorf("%w: its key is %x, but key epoch %d needs key %s; install that key, or the key proof of a later epoch",
 			ErrNotReady, c.signer.PublicKey(), c.keyring.CurrentEpoch(c.domain.Ledger), latestKeys[c.index])
-	case c.state.Recovering:
-		return fmt.Errorf("%w: recovering from an empty, damaged or restored disk, at height %d of %d",
-			ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
+	case c.IsAdoptionPending():
+		return fmt.Errorf("%w: checking the adopted data directory: %s", ErrNotReady, c.describeAdoption())
+	case c.IsRecovering():
+		return fmt.Errorf("%w: %s", ErrNotReady, c.describeRecovery())
 	case c.CertifiedHeight() > c.CommittedHeight()+maxReadyLag || c.isBehind() && !c.start.isFinished:
 		return fmt.Errorf("%w: catching up, at height %d of %d", ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
 	case c.state.Unused:

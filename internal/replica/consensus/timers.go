@@ -114,7 +114,7 @@ func (c *Core) updateWaiting() {
 			isWaiting, t.oldestStart = true, min(t.oldestStart, pending.since)
 		}
 	}
-	isWaiting = isWaiting || c.lock != nil || c.hasSigned(&c.round.prepares)
+	isWaiting = isWaiting || c.LastVotedHeight() > c.CommittedHeight() || c.hasSigned(&c.round.prepares)
 	if isWaiting && !t.isStalled {
 		t.stallStart = t.elapsed
 	}
@@ -134,7 +134,7 @@ func (c *Core) getResendInterval() time.Duration {
 func (c *Core) postponeResend() { c.timers.resendAt = c.timers.elapsed + c.getResendInterval() }
 
 func (c *Core) needsResend() bool {
-	return c.timers.isWaiting || !c.start.isFinished || c.state.Recovering
+	return c.timers.isWaiting || !c.start.isFinished || c.IsRecovering()
 }
 
 func (c *Core) maybeResend() {
@@ -150,6 +150,7 @@ func (c *Core) maybeResend() {
 	if isResendDue || isStatusDue {
 		c.broadcastStatus()
 		c.resendNonces()
+		c.resendAdoptionQuery()
 	}
 	if isResendDue || isStatusDue && !t.isWaiting {
 		c.postponeResend()

@@ -45,7 +45,7 @@ func (c *Core) findRequestedView(replicaCount int) uint64 {
 }
 
 func (c *Core) getOwnRequestedView() uint64 {
-	if c.state.Recovering {
+	if c.IsRecovering() {
 		return 0
 	}
 	return c.state.RequestedView

@@ -55,6 +55,9 @@ type peer struct {
 	hasReplied, isAcknowledgementPending bool
 	version, manifestVersion             uint64
 	epochs                               []uint64
+	// hasAnswered is set once it has acknowledged a summary of this process. Until then
+	// each one is a probe, so the answer has its latest certificate of this ledger.
+	hasAnswered bool
 	// heads holds its heads by ledger. Those in unchecked have not matched this replica's chain.
 	heads       []head
 	unchecked   label.Set
@@ -74,7 +77,7 @@ type Node struct {
 	peers []*peer
 	// version increases with each change of a chain or of keyringVersion. It starts
 	// at the clock's value, so that it differs from the versions before a restart.
-	version, keyringVersion uint64
+	version, startVersion, keyringVersion uint64
 	// searchedLedgers are those whose old header is being compared with the archive.
 	searchedLedgers label.Set
 	readiness
@@ -82,7 +85,7 @@ type Node struct {
 
 // NewNode returns the Node of a starting replica. The first Advance probes all peers.
 func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now receipt.Timestamp) *Node {
-	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now)}
+	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now), startVersion: uint64(now)}
 	for index := range uint8(proof.ReplicaCount) {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
@@ -133,10 +136,21 @@ func (n *Node) Advance(now receipt.Timestamp) receipt.Timestamp {
 		isScheduled := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
 		n.checkHeads(peer, isScheduled)
 		if isProbe := n.needsProbe(peer); isProbe || (isScheduled && (peer.isAcknowledgementPending || n.hasUpdatesFor(peer))) {
-			n.sendSummary(peer, isProbe || !peer.hasReplied, nil)
+			n.sendSummary(peer, isProbe, nil)
 		}
 	}
 	return n.nextRound
+}
+
+// ListUnansweredLedgers returns the other ledgers that have not sent their latest
+// certificate of this ledger since the start. No timeout removes one.
+func (n *Node) ListUnansweredLedgers() (ledgers label.Set) {
+	for _, peer := range n.peers {
+		if peer.id.Ledger != n.id.Ledger && !peer.hasAnswered {
+			ledgers.Add(peer.id.Ledger)
+		}
+	}
+	return ledgers
 }
 
 func (n *Node) hasUpdatesFor(peer *peer) bool {
@@ -157,7 +171,7 @@ func (n *Node) encodeMissingEpochs(peer *peer) (chain []byte) {
 func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
 	manifest := n.keyring.Manifest()
 	outgoing := summary{
-		isProbe: isProbe, time: n.now, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
+		isProbe: isProbe || !peer.hasAnswered, time: n.now, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
 		isClockTrusted: n.isClockTrusted(),
 	}
@@ -197,6 +211,7 @@ func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encode
 		return err
 	}
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
+	peer.hasAnswered = peer.hasAnswered || received.acknowledged >= n.startVersion && received.acknowledged <= n.version
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
 	if peer.acknowledged = received.acknowledged; received.isProbe || received.acknowledged > n.version {
 		peer.acknowledged = 0

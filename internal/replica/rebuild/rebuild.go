@@ -1,6 +1,5 @@
-// Package rebuild recreates two lost replicas of a ledger from the two intact
-// ones. With two replicas recovering a ledger has no quorum, so they cannot
-// recover by themselves.
+// Package rebuild has the operator's repairs of a ledger without a quorum of proven
+// data directories, whose replicas cannot recover by themselves.
 package rebuild
 
 import (
@@ -8,18 +7,10 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
-	"github.com/tevora-clearing/tessera/internal/replica/storage"
 )
 
-// ErrNotLost reports a refusal to overwrite a replica that has its state.
-var ErrNotLost = errors.New("replica is not lost: its data directory is intact")
-
-// Disk is the data directory of a stopped replica.
-type Disk struct {
-	// Name identifies it in errors.
-	Name      string
-	Directory storage.FS
-}
+// ErrNotLost reports a refusal to overwrite a replica whose data is needed.
+var ErrNotLost = errors.New("replica is not lost")
 
 // Result describes the state from which the ledger continues.
 type Result struct {
@@ -32,57 +23,62 @@ type Result struct {
 // moves all four to a view above any that a lost replica can have signed in.
 // identity is that of storage.Options.
 func RecreateReplicas(intact, lost [2]Disk, identity string, reportBytes func(count int)) (_ Result, err error) {
-	options := storage.Options{Identity: identity}
-	var stores [2]*storage.Store
-	var summaries [2]consensus.Disk
-	for index, disk := range intact {
-		if stores[index], summaries[index], err = openDisk(disk, options, false); err != nil {
-			return Result{}, err
+	var disks []*openedDisk
+	for _, disk := range append(intact[:], lost[:]...) {
+		opened, openErr := openDisk(disk, identity)
+		if openErr != nil {
+			return Result{}, openErr
 		}
-		defer func() { err = errors.Join(err, stores[index].Close()) }()
+		defer func() { err = errors.Join(err, opened.close()) }()
+		disks = append(disks, opened)
 	}
-	for _, disk := range lost {
-		store, _, err := openDisk(disk, options, true)
-		if err == nil {
-			err = store.Close()
-		}
-		if err != nil {
-			return Result{}, err
-		}
-	}
-	source, state, err := consensus.PlanRebuild(summaries)
+	source, state, err := planRebuild([2]*openedDisk(disks), [2]*openedDisk(disks[2:]))
 	if err != nil {
 		return Result{}, err
 	}
-	for _, store := range stores {
-		store.AppendState(state.Encode())
-		if err := store.Sync(); err != nil {
+	for _, disk := range disks[:2] {
+		if err := disk.syncState(state); err != nil {
 			return Result{}, err
 		}
 	}
-	for _, disk := range lost {
-		if err := stores[source].CloneTo(disk.Directory, reportBytes); err != nil {
-			return Result{}, fmt.Errorf("copy %s to %s: %w", intact[source].Name, disk.Name, err)
+	for _, disk := range disks[2:] {
+		if err := disk.replaceData(source, reportBytes); err != nil {
+			return Result{}, fmt.Errorf("copy %s to %s: %w", source.Name, disk.Name, err)
 		}
 	}
-	return Result{intact[source].Name, summaries[source].CommittedHeight, state.View}, nil
+	first, second := disks[0].mark, disks[1].mark
+	for _, disk := range disks {
+		mark := disk.summary.Mark()
+		mark.IsAdopted, mark.SkippedLedgers = first.IsAdopted || second.IsAdopted, first.SkippedLedgers.Union(second.SkippedLedgers)
+		if err := disk.marks.BindMark(mark.Encode()); err != nil {
+			return Result{}, err
+		}
+	}
+	return Result{source.Name, source.summary.CommittedHeight, state.View}, nil
 }
 
-// openDisk opens a disk that must be recovering if and only if expectLost is true.
-func openDisk(disk Disk, options storage.Options, expectLost bool) (*storage.Store, consensus.Disk, error) {
-	store, err := storage.Open(disk.Directory, options)
+// planRebuild checks the role of each disk, and selects the one to copy.
+func planRebuild(intact, lost [2]*openedDisk) (source *openedDisk, state consensus.State, err error) {
+	for _, disk := range intact {
+		err := consensus.CheckDisk(disk.summary, disk.marks)
+		if err != nil && !errors.Is(err, consensus.ErrAdoptionPending) {
+			return nil, state, fmt.Errorf("%s: %w", disk.Name, err)
+		}
+	}
+	sourceIndex, state, err := consensus.PlanRebuild([2]consensus.Disk{intact[0].summary, intact[1].summary})
 	if err != nil {
-		return nil, consensus.Disk{}, fmt.Errorf("%s: %w", disk.Name, err)
+		return nil, state, err
 	}
-	summary, err := consensus.ReadDisk(store, store.CommittedHeight())
-	switch {
-	case err != nil:
-	case summary.State.Recovering == expectLost:
-		return store, summary, nil
-	case expectLost:
-		err = ErrNotLost
-	default:
-		err = consensus.ErrNotIntact
+	source = intact[sourceIndex]
+	sourceHeight := source.summary.Mark().VotedHeight()
+	for _, disk := range lost {
+		if consensus.CheckDisk(disk.summary, disk.marks) == nil {
+			return nil, state, fmt.Errorf("%s: %w: its data directory is intact", disk.Name, ErrNotLost)
+		}
+		if height := max(disk.summary.CommittedHeight, disk.mark.CommittedHeight); height > sourceHeight {
+			return nil, state, fmt.Errorf("%s: %w: it has committed height %d, but the intact directories end at height %d; keep it",
+				disk.Name, ErrNotLost, height, sourceHeight)
+		}
 	}
-	return nil, summary, fmt.Errorf("%s: %w", disk.Name, errors.Join(err, store.Close()))
+	return source, state, nil
 }

@@ -30,6 +30,7 @@ type Config struct {
 	GenesisFile    string     `toml:"genesis_file" comment:"The manifest that the ledger was created with. It never changes."`
 	ManifestFile   string     `toml:"manifest_file,omitempty" comment:"The latest manifest, read at each start."`
 	DataDirectory  string     `toml:"data_directory"`
+	MarkDirectory  string     `toml:"mark_directory,omitempty" comment:"Holds the high-water mark, outside data_directory. Default: the directory of key_file."`
 	ListenAddress  string     `toml:"listen_address,omitempty" comment:"Overrides the manifest's address for listening."`
 	MonitorAddress string     `toml:"monitor_address,omitempty" comment:"Unauthenticated HTTP: /metrics, /ready and /status."`
 	Profiling      bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof to monitor_address."`
@@ -72,7 +73,7 @@ func LoadConfig(path string) (Config, error) {
 
 // ResolvePaths returns c with its relative paths joined to directory.
 func (c Config) ResolvePaths(directory string) Config {
-	for _, field := range []*string{&c.KeyFile, &c.GenesisFile, &c.ManifestFile, &c.DataDirectory} {
+	for _, field := range []*string{&c.KeyFile, &c.GenesisFile, &c.ManifestFile, &c.DataDirectory, &c.MarkDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}

@@ -128,6 +128,11 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		return err
 	}
 	defer func() { err = cmp.Or(err, store.Close()) }()
+	marks, err := storage.OpenMark(dependencies.FS, config.LocateDisk().Mark)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, marks.Close()) }()
 	spilled, err := overflow.New(filepath.Join(config.DataDirectory, "overflow"))
 	if err != nil {
 		return err
@@ -150,7 +155,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 
 	replicaConfig := replica.Config{
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
-		Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
+		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 	}
 	idle := idleSampler{readTimes: readCPUTimes}
 	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }

@@ -44,7 +44,7 @@ func (o *operator) startReplica(index int) {
 func (o *operator) joinNetwork(authority profile) {
 	enrollClient(authority, o.profile, "--name", o.name, "--role", "operator", "--ledger", o.name)
 	for index := range proof.ReplicaCount {
-		o.createReplica(index)
+		o.createReplica(index, "--new-ledger")
 		o.startReplica(index)
 	}
 }

@@ -187,15 +187,15 @@ func (t target) corruptDisk() func() {
 	return node.Start
 }
 
-// rollBackDisk puts an old copy back without the restore command, which makes the replica the liar.
+// rollBackDisk restores a snapshot of the whole machine. The replica cannot detect that, so it must be the liar.
 func (t target) rollBackDisk() func() {
 	if !t.canLoseData(t.liar) {
 		return nil
 	}
-	backup := t.liar.Disk.Clone()
+	backup := t.liar.snapshotVolumes()
 	t.liar.HasLostData = true
 	return func() {
-		t.liar.ReplaceDisk(backup)
+		t.liar.replaceVolumes(backup)
 		t.liar.Start()
 	}
 }
@@ -205,7 +205,7 @@ func (t target) duplicateProcess() func() {
 	if !t.canLoseData(t.liar) {
 		return nil
 	}
-	duplicate := t.liar.StartDuplicate(t.liar.Disk.Clone())
+	duplicate := t.liar.StartDuplicate()
 	hidden := map[*Node]*Node{t.liar: drawElement(t.Random, t.nodes...), duplicate: drawElement(t.Random, t.nodes...)}
 	remove := t.DropPackets(func(p *Packet) bool { return p.Frame != nil && (hidden[p.From] == p.To || hidden[p.To] == p.From) })
 	return func() {

@@ -12,7 +12,7 @@ func TestLateStartAfterRecoveryByDuplicate(t *testing.T) {
 		faulty, late := s.Nodes[2], s.Nodes[3]
 		late.Kill()
 		s.issueReceipt(issuer)
-		duplicate := faulty.StartDuplicate(faulty.Disk.Clone())
+		duplicate := faulty.StartDuplicate()
 		faulty.Wipe()
 		faulty.Start()
 		s.expect(s.RunUntil(time.Minute, func() bool { return !faulty.Status().Recovering }), "expected the first recovery to end")

@@ -52,6 +52,7 @@ type Node struct {
 	ExpectedError, Err error
 
 	simulation  *Simulation
+	markDisk    *memfs.FS
 	duplicate   *Node
 	linkLatency time.Duration
 	clockOffset time.Duration
@@ -82,7 +83,7 @@ func (s *Simulation) createNode(id proof.ReplicaID) *Node {
 	node := &Node{
 		ID: id, Disk: memfs.New(s.Random.Uint64()), Signer: symbolic.NewSigner(fmt.Sprint("replica ", id)),
 		Behavior: s.options.Liars[id], SyncDuration: s.DrawDuration(100*time.Microsecond, 2*time.Millisecond),
-		simulation: s, linkLatency: s.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
+		simulation: s, markDisk: memfs.New(s.options.Seed + uint64(len(s.Nodes))), linkLatency: s.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
 	}
 	if err := storage.Create(node.Disk, s.options.Storage, replica.GenesisState()); err != nil {
 		s.Failf("create replica %s: %v", node, err)
@@ -156,6 +157,10 @@ func (s *Simulation) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 
 func (n *Node) createMachine(config replica.Config) (machine Machine, err error) {
 	if n.store, err = storage.Open(timedFS{n.Disk, n}, n.simulation.options.Storage); err != nil {
+		return nil, err
+	}
+	config.Marks, err = storage.OpenMark(n.Disk, n.getMarkLocation())
+	if err != nil {
 		return nil, err
 	}
 	var nodeHost replica.Host = host{n}

@@ -19,6 +19,7 @@ func (n *Node) Kill() {
 	}
 	n.process = process{}
 	n.Disk.Kill()
+	n.markDisk.Kill()
 }
 
 // CutPower ends the process and keeps a random part of its unsynced writes.
@@ -29,6 +30,7 @@ func (n *Node) CutPower() {
 	n.simulation.Tracef("%s loses power", n)
 	n.Kill()
 	n.Disk.Crash()
+	n.markDisk.Crash()
 }
 
 // maybeDeferStop makes a stop from Simulation.OnEffect precede that effect.
@@ -36,6 +38,7 @@ func (n *Node) maybeDeferStop(stop func()) bool {
 	if n.isInCall {
 		n.deferredStop = stop
 		n.Disk.FailAfter(0)
+		n.markDisk.FailAfter(0)
 	}
 	return n.isInCall
 }
@@ -64,11 +67,13 @@ func (n *Node) SetClockOffset(offset time.Duration) {
 	n.requestWakeup(0)
 }
 
-// StartDuplicate starts a second process with the node's key on disk. Both
+// StartDuplicate starts a second process on a snapshot of the node's machine. Both
 // receive the node's packets, and together they count as the ledger's liar.
-func (n *Node) StartDuplicate(disk *memfs.FS) *Node {
+func (n *Node) StartDuplicate() *Node {
+	snapshot := n.snapshotVolumes()
 	duplicate := n.simulation.createNode(n.ID)
-	duplicate.Disk, duplicate.Signer, duplicate.keyProof, duplicate.Behavior = disk, n.Signer, n.keyProof, n.Behavior
+	duplicate.Disk, duplicate.markDisk = snapshot.data, snapshot.mark
+	duplicate.Signer, duplicate.keyProof, duplicate.Behavior = n.Signer, n.keyProof, n.Behavior
 	duplicate.duplicate, n.duplicate = n.duplicate, duplicate
 	for _, node := range [...]*Node{n, duplicate} {
 		node.IsFaulty, node.HasLostData = true, true

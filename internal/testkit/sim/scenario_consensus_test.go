@@ -65,13 +65,9 @@ func runReplicaRollback(s scenario, disk *memfs.FS) {
 
 func runLedgerRollback(s scenario) {
 	state, nodes := s.issueToSource(), s.Replicas(source)
-	disks := map[*Node]*memfs.FS{}
-	ApplyToNodes(nodes, func(node *Node) { disks[node] = node.Disk.Clone() })
-	swapDisk := func(node *Node) {
-		current := node.Disk
-		node.ReplaceDisk(disks[node])
-		disks[node] = current
-	}
+	snapshots := map[*Node]volumes{}
+	ApplyToNodes(nodes, func(node *Node) { snapshots[node] = node.snapshotVolumes() })
+	swapDisk := func(node *Node) { snapshots[node] = node.replaceVolumes(snapshots[node]) }
 	s.moveReceipt(state, destination)
 	start := stopNodes(nodes, swapDisk)
 	s.RunFor(time.Second)
@@ -88,7 +84,7 @@ func runDuplicateProcess(s scenario) {
 	leader := s.FindLeader(source)
 	_, err := storage.Open(leader.Disk, s.options.Storage)
 	s.expect(errors.Is(err, storage.ErrLocked), "a second process on the directory got error %v", err)
-	duplicate := leader.StartDuplicate(leader.Disk.Clone())
+	duplicate := leader.StartDuplicate()
 	s.RunFor(5 * time.Second)
 	s.moveReceipt(s.issueToSource(), destination)
 	duplicate.Kill()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -61,6 +62,8 @@ func (o Options) WithFrequentSnapshots() Options {
 
 // Simulation is one network. It is not safe for concurrent use.
 type Simulation struct {
+	fileIdentities map[*memfs.FS]int
+
 	Manifest *proof.Manifest
 	Random   *rand.Rand
 	// Nodes has each ledger's replicas in order, followed by any duplicates.

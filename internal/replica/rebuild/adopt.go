@@ -1,0 +1,60 @@
+package rebuild
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// AdoptionOptions are what the operator knows about a moved or restored ledger.
+type AdoptionOptions struct {
+	// MinHeight is the last height that the ledger is known to have committed.
+	MinHeight uint64
+	// SkippedLedgers are not asked for a later certificate.
+	SkippedLedgers label.Set
+}
+
+// Adoption is the result of AdoptDisk.
+type Adoption struct {
+	DataDirectory string `json:"data_directory"`
+	// Height is that of the directory's last block, committed or not.
+	Height uint64 `json:"height"`
+}
+
+// AdoptDisk declares a copied or restored data directory to be its replica's latest.
+// It refuses one that ends before options.MinHeight or its high-water mark. The replica
+// completes the check with its peers and the other ledgers when it starts.
+func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption, err error) {
+	opened, err := openDisk(disk, identity)
+	if err != nil {
+		return Adoption{}, err
+	}
+	defer func() { err = errors.Join(err, opened.close()) }()
+	state, mark, err := opened.planAdoption(options.MinHeight)
+	if err != nil {
+		return Adoption{}, fmt.Errorf("%s: %w", disk.Name, err)
+	}
+	result := Adoption{DataDirectory: disk.Name, Height: mark.VotedHeight()}
+	mark.SkippedLedgers = options.SkippedLedgers
+	if err := opened.marks.BindMark(mark.Encode()); err != nil {
+		return Adoption{}, err
+	}
+	return result, opened.syncState(state)
+}
+
+func (d *openedDisk) planAdoption(minHeight uint64) (consensus.State, consensus.Mark, error) {
+	var committed proof.CertifiedHeader
+	if height := d.summary.CommittedHeight; height > 0 {
+		encoded, _, err := d.store.ReadCommit(height)
+		if err == nil {
+			committed, err = proof.ParseCertifiedHeader(encoded)
+		}
+		if err != nil {
+			return consensus.State{}, consensus.Mark{}, fmt.Errorf("read the certificate at height %d: %w", height, err)
+		}
+	}
+	return consensus.PlanAdoption(d.store, d.marks, committed, minHeight)
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+)
+
+const (
+	// anchorFileName is written only when a mark is bound to the data directory,
+	// so its file identity stands for that of the directory.
+	anchorFileName = "ANCHOR"
+	anchorMagic    = "TSRA"
+	markMagic      = "TSRM"
+	// markFileBytes is one sector, so that a power loss cannot tear a write.
+	markFileBytes = 512
+)
+
+// MarkLocation says where a replica keeps its high-water mark.
+type MarkLocation struct {
+	// Directory is outside the data directory, and Name is the file in it.
+	Directory FS
+	Name      string
+	// ReadFileIdentity returns a value that survives restarts and writes of the
+	// mark, but changes when the data directory or the mark is copied or overwritten.
+	ReadFileIdentity func() (string, error)
+}
+
+// MarkFile stores a replica's high-water mark, and binds it to one data directory.
+// It implements consensus.MarkStore. It is not safe for concurrent use.
+type MarkFile struct {
+	data     FS
+	location MarkLocation
+	file     File
+	mark     []byte
+	// fileIdentity is empty unless the mark is bound to data.
+	fileIdentity string
+	bindingErr   error
+}
+
+// OpenMark opens or creates the mark of the data directory, which the caller has locked.
+func OpenMark(data FS, location MarkLocation) (*MarkFile, error) {
+	file, err := location.Directory.Open(location.Name, ModeWrite)
+	if err != nil {
+		return nil, fmt.Errorf("open the high-water mark, which needs a writable mark_directory: %w", err)
+	}
+	m := &MarkFile{data: data, location: location, file: file}
+	if err := m.loadMark(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return m, nil
+}
+
+func (m *MarkFile) loadMark() error {
+	content, readErr := readRange(m.file, 0, markFileBytes)
+	names, listErr := m.data.List()
+	if err := errors.Join(readErr, listErr); err != nil {
+		return err
+	}
+	body, err := parseEnvelope(m.location.Name, markMagic, content)
+	if errors.Is(err, ErrCorrupt) {
+		// A directory without an anchor is new, or older than marks.
+		if slices.Contains(names, anchorFileName) {
+			m.bindingErr = fmt.Errorf("its high-water mark %s is missing or damaged", m.location.Name)
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(body)
+	expectedIdentity := string(reader.ReadBytes())
+	m.mark = reader.ReadBytes()
+	if err := reader.Finish(); err != nil || expectedIdentity == "" {
+		return err
+	}
+	identity, err := m.location.ReadFileIdentity()
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case identity == expectedIdentity:
+		m.fileIdentity = identity
+	default:
+		m.bindingErr = fmt.Errorf("it or its high-water mark %s was copied, overwritten or given another owner or mode", m.location.Name)
+	}
+	return nil
+}
+
+// Mark returns the last argument of WriteMark, or nil. After a power loss it may be an earlier one.
+func (m *MarkFile) Mark() []byte { return m.mark }
+
+// CheckBinding returns why the data directory may not be the one that the mark was written for.
+func (m *MarkFile) CheckBinding() error { return m.bindingErr }
+
+// WriteMark replaces the mark in the page cache. It syncs only if it must first
+// bind the mark to the data directory.
+func (m *MarkFile) WriteMark(mark []byte) error {
+	if m.fileIdentity == "" {
+		return m.BindMark(mark)
+	}
+	m.mark = mark
+	return m.writeFile()
+}
+
+// BindMark durably replaces the mark, and binds it to the data directory instead of any other.
+func (m *MarkFile) BindMark(mark []byte) (err error) {
+	// A mark without a file identity lets the next start complete an interrupted call.
+	m.mark, m.fileIdentity, m.bindingErr = mark, "", nil
+	if err := errors.Join(m.writeFile(), m.file.Sync(), m.location.Directory.SyncDirectory()); err != nil {
+		return err
+	}
+	if err := replaceFile(m.data, anchorFileName, encodeEnvelope(anchorMagic, nil)); err != nil {
+		return err
+	}
+	m.fileIdentity, err = m.location.ReadFileIdentity()
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.writeFile(), m.file.Sync())
+}
+
+func (m *MarkFile) writeFile() error {
+	envelope := encodeEnvelope(markMagic, codec.AppendBytes(codec.AppendBytes(nil, []byte(m.fileIdentity)), m.mark))
+	if len(envelope) > markFileBytes {
+		return fmt.Errorf("%s has %d bytes, limit is %d", m.location.Name, len(envelope), markFileBytes)
+	}
+	var sector [markFileBytes]byte
+	copy(sector[:], envelope)
+	_, err := m.file.WriteAt(sector[:], 0)
+	return err
+}
+
+// Close syncs the mark and closes its file.
+func (m *MarkFile) Close() error { return errors.Join(m.file.Sync(), m.file.Close()) }
