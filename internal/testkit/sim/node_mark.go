@@ -3,10 +3,11 @@ package sim
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 )
+
+const markFileName = "mark"
 
 // volumes are a node's data directory and the directory of its high-water mark.
 type volumes struct{ data, mark *memfs.FS }
@@ -23,13 +24,9 @@ func (s *Simulation) getFileIdentity(directory *memfs.FS) int {
 }
 
 func (n *Node) getMarkLocation() storage.MarkLocation {
-	return storage.MarkLocation{Directory: n.markDisk, Name: "mark", ReadFileIdentity: func() (string, error) {
+	return storage.MarkLocation{Directory: n.markDisk, Name: markFileName, ReadFileIdentity: func() (string, error) {
 		return fmt.Sprint(n.simulation.getFileIdentity(n.Disk)), nil
 	}}
-}
-
-func (n *Node) describeDisk() rebuild.Disk {
-	return rebuild.Disk{Name: n.String(), Directory: n.Disk, Mark: n.getMarkLocation()}
 }
 
 // copyVolumes copies the files, which gives them another identity.

@@ -1,0 +1,98 @@
+package storage_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+)
+
+func openMark(t testing.TB, data storage.FS, location storage.MarkLocation) *storage.MarkFile {
+	t.Helper()
+	marks, err := storage.OpenMark(data, location)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return marks
+}
+
+// openMarkIn opens root/replica/mark as the mark of root/replica/data.
+func openMarkIn(t testing.TB, root string) *storage.MarkFile {
+	dataPath := filepath.Join(root, "replica/data")
+	if err := os.MkdirAll(dataPath, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return openMark(t, storage.NewDirectoryFS(dataPath), storage.NewMarkLocation(dataPath, filepath.Join(root, "replica/mark")))
+}
+
+func TestMarkBindingDetectsCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		command       string
+		expectedBound bool
+	}{
+		"untouched":         {"true", true},
+		"renamed_and_back":  {"mv replica/data other && mv other replica/data", true},
+		"data_overwritten":  {"cp copy/data/* replica/data/", false},
+		"data_recreated":    {"rm -r replica/data && cp -a copy/data replica/", false},
+		"all_overwritten":   {"cp -a copy/. replica/", false},
+		"all_recreated":     {"rm -r replica && cp -a copy replica", false},
+		"copy_renamed":      {"rm -r replica && mv copy replica", false},
+		"mark_replaced":     {"cp copy/mark new && mv new replica/mark", false},
+		"mark_backdated":    {"cp -p copy/mark replica/mark", false},
+		"mark_removed":      {"rm replica/mark", false},
+		"mark_damaged":      {"echo text > replica/mark", false},
+		"released_copy_put": {"rm replica/data/ANCHOR", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			root := t.TempDir()
+			marks := openMarkIn(t, root)
+			command := exec.Command("sh", "-c", "cp -a replica copy && sleep 0.1 && "+test.command)
+			command.Dir = root
+			if err := errors.Join(marks.CheckBinding(), marks.WriteMark([]byte("1")), marks.WriteMark([]byte("2")), marks.Close(), command.Run()); err != nil {
+				t.Fatal(err)
+			}
+			marks = openMarkIn(t, root)
+			defer marks.Close()
+			if err := marks.CheckBinding(); (err == nil) != test.expectedBound {
+				t.Fatalf("CheckBinding returned %v, expected bound to be %t", err, test.expectedBound)
+			}
+		})
+	}
+}
+
+func TestPowerLossKeepsMarkBound(t *testing.T) {
+	for seed := range uint64(200) {
+		disks := []*memfs.FS{memfs.New(seed), memfs.New(seed + 1)}
+		data := disks[0]
+		location := storage.MarkLocation{Directory: disks[1], Name: "mark", ReadFileIdentity: func() (string, error) { return "identity", nil }}
+		marks := openMark(t, data, location)
+		disks[seed%2].FailAfter(int(seed / 2 % 8))
+		if marks.WriteMark([]byte("1")) == nil {
+			syncCount := disks[0].SyncCount() + disks[1].SyncCount()
+			_ = marks.WriteMark([]byte("2")) // The injected error may be here.
+			if disks[0].SyncCount()+disks[1].SyncCount() != syncCount {
+				t.Fatal("WriteMark synced a bound mark")
+			}
+		}
+		disks[0].Crash()
+		disks[1].Crash()
+		if err := openMark(t, data, location).CheckBinding(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func BenchmarkWriteMark(b *testing.B) {
+	marks := openMarkIn(b, b.TempDir())
+	defer marks.Close()
+	for b.Loop() {
+		if err := marks.WriteMark([]byte("mark")); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
