@@ -71,7 +71,6 @@ func (c *Core) maybeConfirmAdoption() {
 	if !adoption.isPending || adoption.responders.Len() < proof.ReplicaCount-1 || !adoption.silentLedgers.IsEmpty() || c.isBehind() {
 		return
 	}
-	c.counters.AdoptionsConfirmed++
 	adoption.isPending, c.start.diskErr = false, nil
 	c.syncLog()
 	c.broadcastStatus()

@@ -112,14 +112,14 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 	if c.lock != nil {
 		c.counters.StartsWithLock++
 	}
-	if c.state.Recovering {
-		c.counters.StartsRecovering++
-	}
 	if !c.state.Unused {
 		c.markJoined()
 		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
 	}
 	c.checkStartDisk(disk)
+	if c.IsRecovering() {
+		c.counters.StartsRecovering++
+	}
 	return c, c.err
 }
 

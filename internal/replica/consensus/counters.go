@@ -42,13 +42,10 @@ type Counters struct {
 	FetchesPruned uint64
 
 	// LateJoins are first starts after the ledger's first certificate.
-	LateJoins            uint64
-	StartsWithLock       uint64
-	StartsRecovering     uint64
-	StartsOnOldDisk      uint64
-	StartsOnUnprovenDisk uint64
-	AdoptionsConfirmed   uint64
-	RollbacksDetected    uint64
-	RecoveriesCompleted  uint64
-	SnapshotsInstalled   uint64
+	LateJoins           uint64
+	StartsWithLock      uint64
+	StartsRecovering    uint64
+	RollbacksDetected   uint64
+	RecoveriesCompleted uint64
+	SnapshotsInstalled  uint64
 }

@@ -122,12 +122,9 @@ func (c *Core) checkStartDisk(disk Disk) {
 	c.start.diskErr = CheckDisk(disk, c.marks)
 	switch {
 	case errors.Is(c.start.diskErr, ErrOldDisk):
-		c.counters.StartsOnOldDisk++
 		c.beginRecovery()
 	case errors.Is(c.start.diskErr, ErrAdoptionPending):
 		c.start.adoption = adoptionState{isPending: true, skippedLedgers: mark.SkippedLedgers}
-	case errors.Is(c.start.diskErr, ErrUnprovenDisk):
-		c.counters.StartsOnUnprovenDisk++
 	}
 	c.advanceMark()
 }

@@ -31,6 +31,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"catch_up_from_locked_block", "catchup.go", "c.lock != nil && height == c.lock.Height", "false"},
 		{"leader_advances_time", "round.go", "max(c.getParentTime(), c.timers.now.Add(c.options.ClockTolerance))",
 			"max(c.getParentTime(), c.timers.now).Add(c.options.ClockTolerance)"},
+		{"old_data_directory", "mark.go", "expected.isAheadOf(actual)", "false"},
+		{"adoption", "adoption.go", "adoption.lockedHeight = c.getNextHeight()", ""},
 		{"replica_data_rollback", "restart.go", "return c.lock == nil || height > c.lock.Height || view > c.lock.View()", "return false"},
 		{"two_lost_replicas", "state.go", "second.Lock.outranks(first.Lock)", "false"},
 		{"join_record_is_synced", "join.go", "c.state.Unjoined &^= 1 << from", "c.state.Unjoined &^= 1 << from; return"},

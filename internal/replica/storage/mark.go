@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// anchorFileName is written only when a mark is bound to the data directory,
+	// AnchorFileName is written only when a mark is bound to the data directory,
 	// so its file identity stands for that of the directory.
-	anchorFileName = "ANCHOR"
+	AnchorFileName = "ANCHOR"
 	anchorMagic    = "TSRA"
 	markMagic      = "TSRM"
 	// markFileBytes is one sector, so that a power loss cannot tear a write.
@@ -63,7 +63,7 @@ func (m *MarkFile) loadMark() error {
 	body, err := parseEnvelope(m.location.Name, markMagic, content)
 	if errors.Is(err, ErrCorrupt) {
 		// A directory without an anchor is new, or older than marks.
-		if slices.Contains(names, anchorFileName) {
+		if slices.Contains(names, AnchorFileName) {
 			m.bindingErr = fmt.Errorf("its high-water mark %s is missing or damaged", m.location.Name)
 		}
 		return nil
@@ -112,7 +112,7 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 	if err := errors.Join(m.writeFile(), m.file.Sync(), m.location.Directory.SyncDirectory()); err != nil {
 		return err
 	}
-	if err := replaceFile(m.data, anchorFileName, encodeEnvelope(anchorMagic, nil)); err != nil {
+	if err := replaceFile(m.data, AnchorFileName, encodeEnvelope(anchorMagic, nil)); err != nil {
 		return err
 	}
 	m.fileIdentity, err = m.location.ReadFileIdentity()

@@ -18,7 +18,7 @@ const maxWriteTimestampGap = 20 * time.Millisecond
 func NewMarkLocation(dataPath, markPath string) MarkLocation {
 	return MarkLocation{
 		Directory: NewDirectoryFS(filepath.Dir(markPath)), Name: filepath.Base(markPath),
-		ReadFileIdentity: func() (string, error) { return readFileIdentity(filepath.Join(dataPath, anchorFileName), markPath) },
+		ReadFileIdentity: func() (string, error) { return readFileIdentity(filepath.Join(dataPath, AnchorFileName), markPath) },
 	}
 }
 

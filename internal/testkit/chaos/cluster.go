@@ -127,7 +127,7 @@ func (c *Cluster) endFault(fault *activeFault) error {
 	c.detectExits()
 	c.active = slices.DeleteFunc(c.active, func(other *activeFault) bool { return other == fault })
 	if fault.Kind.losesData() {
-		if err := c.visitTargets(fault, func(target *process) error { return c.damageDisk(target.id, fault.Kind) }); err != nil {
+		if err := c.visitTargets(fault, func(target *process) error { return c.damageDisk(target.id, fault.Fault) }); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -33,17 +34,24 @@ func (c *Cluster) copyDataDirectory(target *process) error {
 	return os.CopyFS(config.DataDirectory+staleCopySuffix, os.DirFS(config.DataDirectory))
 }
 
-// damageDisk kills replica id and applies the data loss of kind.
-func (c *Cluster) damageDisk(id proof.ReplicaID, kind Kind) error {
+// damageDisk kills replica id and applies the data loss of fault.
+func (c *Cluster) damageDisk(id proof.ReplicaID, fault Fault) error {
 	config, err := c.LoadConfig(id)
 	if err = errors.Join(err, c.KillReplica(id)); err != nil {
 		return err
 	}
-	if kind == CorruptLog {
+	if fault.Kind == CorruptLog {
 		return corruptLog(config.DataDirectory)
 	}
-	if err := os.RemoveAll(config.DataDirectory); err != nil || kind == Wipe {
+	if err := os.RemoveAll(config.DataDirectory); err != nil || fault.Kind == Wipe {
 		return err
+	}
+	if fault.Undetectable {
+		// A replica trusts a directory that has neither an anchor nor a mark.
+		anchorPath := filepath.Join(config.DataDirectory+staleCopySuffix, storage.AnchorFileName)
+		if err := errors.Join(os.RemoveAll(anchorPath), os.Remove(config.FindMarkPath())); err != nil {
+			return err
+		}
 	}
 	return os.Rename(config.DataDirectory+staleCopySuffix, config.DataDirectory)
 }

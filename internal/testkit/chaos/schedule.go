@@ -92,6 +92,8 @@ type Fault struct {
 	Behavior       string   `json:"behavior,omitempty"`
 	Lie            string   `json:"lie,omitempty"`
 	ReceiptCount   uint32   `json:"receipt_count,omitempty"`
+	// Undetectable makes a replica trust a StaleDisk copy, as it does a snapshot of its whole machine.
+	Undetectable bool `json:"undetectable,omitempty"`
 }
 
 // String returns f as a schedule line.
@@ -120,6 +122,8 @@ func (f *Fault) validate(ledgerCount int) error {
 		return errors.New("lie parked_step_flood, and no other, needs a receipt_count")
 	case f.Kind != LyingReplica && f.Behavior != "":
 		return fmt.Errorf("fault %s takes no behavior", f.Kind)
+	case f.Undetectable && f.Kind != StaleDisk:
+		return errors.New("only fault stale_disk takes undetectable")
 	case !f.Kind.affectsLinks() && (f.Peers != "" || f.OneWay):
 		return fmt.Errorf("fault %s takes neither peers nor one_way", f.Kind)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -47,6 +48,9 @@ func testDuplicateReplicaProcess(t *testing.T) {
 	requireNoError(t, network.SignalReplica(leader, syscall.SIGSTOP))
 	requireNoError(t, os.CopyFS(copyDirectory, os.DirFS(config.DataDirectory)))
 	requireNoError(t, network.SignalReplica(leader, syscall.SIGCONT))
+	// Without an anchor and a mark, the copy signs at once, as a cloned machine does.
+	requireNoError(t, os.Remove(user.joinPath("copy", storage.AnchorFileName)))
+	config.MarkDirectory = t.TempDir()
 	config.DataDirectory, config.ListenAddress, config.MonitorAddress = copyDirectory, "127.0.0.1:0", findFreeAddresses(t, 1)[0]
 	requireNoError(t, config.WriteFile(user.joinPath("copy.toml")))
 	stopCopy := startReplica(t, user.joinPath("copy.toml"))

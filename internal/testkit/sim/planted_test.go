@@ -17,6 +17,8 @@ func TestPlantedBugs(t *testing.T) {
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
 		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.validCopyCount > 0 ||", "true ||"},
 		{"repair_omits_index_keys", "TestLogRepair", "../../replica/repair.go", "(nil, executed.indexKeys)", "(nil, nil)"},
+		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(actual)", "false"},
+		{"file_identity_ignored", "TestOldDiskSeeds", "../../replica/storage/mark.go", "case identity == expectedIdentity:", "case true:"},
 		{"no_prepare_limit", randomSeeds, "../../replica/consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
 		{"reported_lock_ignored", randomSeeds, "../../replica/consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
 		{"certificate_not_verified", randomSeeds, "../../replica/consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},
@@ -38,7 +40,7 @@ func TestPlantedBugs(t *testing.T) {
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,
-			TestArguments: []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000"}, ExpectedOutput: ErrViolation.Error(),
+			TestArguments: []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500"}, ExpectedOutput: ErrViolation.Error(),
 		})
 	}
 	planted.Run(t, bugs)
