@@ -104,20 +104,26 @@ func (c *Core) finishRecovery() {
 	c.broadcastStatus()
 }
 
-// describeRecovery also says whether the ledger needs its operator.
-func (c *Core) describeRecovery() string {
-	recoveringCount := 1
+// LacksProvenQuorum reports whether so many replicas are recovering, this one
+// included, that the others cannot commit their nonces.
+func (c *Core) LacksProvenQuorum() bool {
+	if !c.IsRecovering() {
+		return false
+	}
 	for index := range c.peers {
 		if c.peers[index].isRecovering {
-			recoveringCount++
+			return true
 		}
 	}
+	return false
+}
+
+func (c *Core) describeRecovery() string {
 	text := fmt.Sprintf("recovering at height %d of %d, which needs the other three replicas: %v", c.CommittedHeight(), c.CertifiedHeight(), c.start.diskErr)
-	if recoveringCount <= proof.MaxFaultyReplicas {
-		return text
+	if c.LacksProvenQuorum() {
+		text += "; the ledger has no quorum of proven data directories: keep them all, and put the latest ones back or use 'replica rebuild' or 'replica adopt'"
 	}
-	return fmt.Sprintf("%s; no quorum of proven data directories, since %d replicas are recovering: "+
-		"keep every directory, and put the latest ones back or use 'replica rebuild' or 'replica adopt'", text, recoveringCount)
+	return text
 }
 
 func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {

@@ -28,9 +28,10 @@ var (
 	ioLayers = []string{
 		"cmd/tessera",
 		"internal/cli",
-		"internal/devnet internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker internal/clients/importer internal/replica/rebuild",
+		"internal/devnet internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker internal/clients/importer",
 		"internal/clients/display internal/clients/wallet internal/clients/health internal/clients/incident internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
+		"internal/replica/rebuild",
 		"internal/replica/storage internal/replica/transport internal/clients/listing",
 		"internal/common/identity api/service",
 		"internal/common/buildinfo internal/common/connlimit internal/common/durable",
