@@ -20,8 +20,8 @@ const positionCopyOffset = pageBytes / 2
 type syncedPosition struct {
 	firstHeight, salt uint64
 	offset            int64
-	// validCopyCount is 0, 1 or 2. At 0, the other fields are zero.
-	validCopyCount int
+	// Without a valid copy, the fields above are zero.
+	hasValidCopy, hasDamagedCopy bool
 }
 
 func (s *Store) writePosition(offset int64) error {
@@ -40,11 +40,17 @@ func (s *Store) writePosition(offset int64) error {
 func readPosition(file File) (position syncedPosition, err error) {
 	data, err := readRange(file, 0, pageBytes)
 	for _, offset := range [...]int{positionCopyOffset, 0} {
-		body, copyErr := parseEnvelope(positionFileName, positionMagic, data[min(offset, len(data)):])
-		if copyErr == nil {
-			reader := codec.NewReader(body)
-			position = syncedPosition{reader.ReadUint64(), reader.ReadUint64(), int64(reader.ReadUint64()), position.validCopyCount + 1}
+		if offset >= len(data) {
+			continue // Earlier versions write only the first copy.
 		}
+		body, copyErr := parseEnvelope(positionFileName, positionMagic, data[offset:])
+		if copyErr != nil {
+			position.hasDamagedCopy = true
+			continue
+		}
+		reader := codec.NewReader(body)
+		position.firstHeight, position.salt, position.offset = reader.ReadUint64(), reader.ReadUint64(), int64(reader.ReadUint64())
+		position.hasValidCopy = true
 	}
 	return position, err
 }
@@ -52,11 +58,11 @@ func readPosition(file File) (position syncedPosition, err error) {
 // checkPosition discards the state if the position is lost. Open syncs a position
 // before it writes a marker, so only a log that was never opened may have none.
 func (s *Store) checkPosition(position syncedPosition, last *segmentScan) error {
-	if position.validCopyCount == 1 {
-		s.logger.Warn("one of the two copies of the synced position is damaged or missing; rewriting it", "file", positionFileName)
+	if position.hasValidCopy && position.hasDamagedCopy {
+		s.logger.Warn("one of the two copies of the synced position is damaged; rewriting it", "file", positionFileName)
 	}
 	wasOpened := last.hasMarker || last.segment.firstHeight > 1
-	if position.validCopyCount > 0 || s.damage != "" || (!wasOpened && !last.damaged) {
+	if position.hasValidCopy || s.damage != "" || (!wasOpened && !last.damaged) {
 		return nil
 	}
 	return s.discardState(positionFileName + " is damaged or missing, so the log may be truncated")

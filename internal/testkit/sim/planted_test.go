@@ -15,7 +15,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"unlock_on_timer", randomSeeds, "../../replica/consensus/view.go", "*cause++", "*cause++; c.lock = nil"},
 		{"wiped_replica_votes", randomSeeds, "../../replica/consensus/restart.go",
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
-		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.validCopyCount > 0 ||", "true ||"},
+		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.hasValidCopy ||", "true ||"},
 		{"repair_omits_index_keys", "TestLogRepair", "../../replica/repair.go", "(nil, executed.indexKeys)", "(nil, nil)"},
 		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(actual)", "false"},
 		{"file_identity_ignored", "TestOldDiskSeeds", "../../replica/storage/mark.go", "case identity == expectedIdentity:", "case true:"},
