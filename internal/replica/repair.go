@@ -113,7 +113,7 @@ func (r *Replica) continueRepair() error {
 	if !isComplete || r.err != nil {
 		return r.err
 	}
-	r.repair = nil
+	r.repair, r.repairSnapshotCount = nil, r.core.Counters().SnapshotsInstalled
 	r.logger.Info("repaired the log", "height", r.committed.Header.Height)
 	return r.startConsensus(r.store)
 }

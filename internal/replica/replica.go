@@ -80,6 +80,8 @@ type Replica struct {
 	loggedRecovery recoveryStatus
 	// repair is nil unless the replay waits for blocks from peers.
 	repair *logRepair
+	// repairSnapshotCount is how many snapshots were installed before core replaced the one of a repair.
+	repairSnapshotCount uint64
 
 	warrantMigrator warrantMigrator
 

@@ -55,6 +55,7 @@ func (r *Replica) Status() Status {
 		StateBytes: r.tables.SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.ledger.RulesVersion(),
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
+	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 		if height, storedChunks, totalChunks := r.snapshots.syncer.Progress(); height > 0 {

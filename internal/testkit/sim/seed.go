@@ -48,7 +48,6 @@ func runFaults(options Options, trace io.Writer, configure func(*Simulation)) (c
 	options.Trace = trace
 	s := New(options)
 	defer s.Close()
-	s.faults = faults
 	configure(s)
 	s.StartWorkload(seedOrderCount, faultPhase)
 	targets := s.drawTargets()

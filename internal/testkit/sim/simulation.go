@@ -100,6 +100,7 @@ func New(options Options) *Simulation {
 		Manifest: &proof.Manifest{Network: receipt.NetworkID{1}, Version: 1},
 		Random:   rand.New(rand.NewPCG(options.Seed, 0)),
 		Coverage: Coverage{},
+		faults:   faults,
 		options:  options, chains: make([]chain, options.LedgerCount), signatures: map[signaturePosition][64]byte{},
 		snapshots: map[snapshotPosition]proof.Hash{},
 	}
