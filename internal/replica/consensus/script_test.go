@@ -97,6 +97,8 @@ func (s *script) runCommand(name string, a arguments) {
 	switch name {
 	case "block":
 		s.filters = append(s.filters, a)
+	case "permit-fork":
+		clear(s.headers)
 	case "unblock":
 		s.filters = nil
 	case "wait":
