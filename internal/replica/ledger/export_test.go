@@ -23,3 +23,6 @@ func CopyWithoutSummaries(batches []PreparedBatch) []PreparedBatch {
 	}
 	return batches
 }
+
+// MaxScannedWaitingOrders bounds the orders that a policy change evaluates in one block.
+const MaxScannedWaitingOrders = maxScannedWaitingOrders

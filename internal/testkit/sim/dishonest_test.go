@@ -82,6 +82,7 @@ type incident struct {
 	held     receipt.State
 }
 
+// runIncident runs body under policies. A lie that is detected through its saved copy needs fast ones.
 func runIncident(t *testing.T, id string, policies proof.Policies, body func(incident)) {
 	t.Run(id, func(t *testing.T) {
 		t.Parallel()

@@ -44,6 +44,14 @@ function createReplicaBadge({ replica, ready, leader, cause }) {
   return badge;
 }
 
+/** @param {LedgerStatus["policies"]} policies */
+function formatPolicies(policies) {
+  if (!policies) return "unknown";
+  const exceptions = policies.accepted_sources.length > 0 ? ` except from ${formatLedgers(policies.accepted_sources)}` : "";
+  const confirmation = policies.require_confirmed ? `requires confirmation${exceptions}` : "saves unconfirmed";
+  return policies.manual_endorsement ? `${confirmation}; manual endorsement` : confirmation;
+}
+
 /** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
 function renderSample({ ledgers, timeMs }, previous) {
   const ledgerRows = ledgers.map((status) => [
@@ -56,6 +64,7 @@ function renderSample({ ledgers, timeMs }, previous) {
       : "unknown",
     formatRate(status, timeMs, previous),
     status.backlog_error ? "unknown" : String(status.open_order_count),
+    formatPolicies(status.policies),
     createLink("exposure", String(status.ledger), "Exposure"),
   ]);
   const channelRows = ledgers.flatMap((status) =>
@@ -79,7 +88,7 @@ function renderSample({ ledgers, timeMs }, previous) {
   return [
     createSection(
       "Ledgers",
-      createTable(["Ledger", "Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", ""], ledgerRows),
+      createTable(["Ledger", "Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", "Policy", ""], ledgerRows),
     ),
     createFailureNotice(
       ledgers.flatMap(({ ledger, backlog_error: error, backlog_error_code: code }) => (error ? [{ ledger, code, error }] : [])),

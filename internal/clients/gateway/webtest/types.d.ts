@@ -59,6 +59,7 @@ interface Failure {
 interface LedgerStatus {
   ledger: number;
   ready: boolean;
+  policies: { manual_endorsement: boolean; require_confirmed: boolean; accepted_sources: number[] } | null;
   backlog_error?: string;
   backlog_error_code?: string;
   open_order_count: number;

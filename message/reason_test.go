@@ -1,0 +1,20 @@
+package message_test
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// All releases must agree on which statements are invalid, since those are evidence.
+func TestReturnCarriesOnlyVersion1Reasons(t *testing.T) {
+	const reason = message.ReasonIssuerUnresponsive
+	for carried, isValid := range map[message.Reason]bool{reason: false, reason.MapToVersion1(): true} {
+		returned := newMessage(message.KindReturn, newState(1))
+		returned.Reason = carried
+		_, err := message.ParseMessage(returned.AppendTo(nil))
+		if (err == nil) != isValid {
+			t.Errorf("error for reason %v is %v, expected valid=%t", carried, err, isValid)
+		}
+	}
+}
