@@ -70,6 +70,7 @@ func (r *Replica) startDetection() {
 		archive:  archive, faulty: r.ledger.FaultyLedgers(), quotas: deliveryQuotas{}, upgrade: rulesUpgrade{startedAt: r.now},
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 	}
+	r.detection.gossip.CheckStartTime(r.now, max(r.committed.Header.Time, receipt.Timestamp(r.config.ConfirmedTime.Load())))
 	heights := r.endpoint.ListHeadBlocks()
 	for age := range min(r.committed.Header.Height, recentBlockCount) {
 		heights = append(heights, r.committed.Header.Height-age)
@@ -161,6 +162,8 @@ func (r *Replica) advanceDetection() receipt.Timestamp {
 	// The gossip timer causes this call often enough.
 	if r.now.Sub(d.submittedAt).Abs() >= resubmitInterval {
 		d.submittedAt = r.now
+		confirmedTime := r.config.ConfirmedTime.Load()
+		r.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(r.now, receipt.Timestamp(confirmedTime))))
 		r.advanceRulesUpgrade()
 		for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
 			host.SubmitPayload(d.accusations[accused].RequestKind(), proof.EncodeAccusation(d.accusations[accused]))

@@ -6,6 +6,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
@@ -46,6 +47,9 @@ type Config struct {
 	IsDiskCongested func() bool
 	// BinaryVersion is only reported in Status.
 	BinaryVersion string
+	// ConfirmedTime, unless nil, holds the latest receipt.Timestamp at which the clock was
+	// trusted. The host keeps it across restarts, and sets it when the operator confirms the clock.
+	ConfirmedTime *atomic.Int64
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options
@@ -112,6 +116,7 @@ type Replica struct {
 // New loads the latest snapshot from store, replays the committed blocks after
 // it and returns the replica.
 func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica, error) {
+	config.ConfirmedTime = cmp.Or(config.ConfirmedTime, new(atomic.Int64))
 	r := &Replica{
 		config: config, host: host, store: store, now: now, idleSyncAt: receipt.Never,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

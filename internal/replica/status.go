@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
@@ -56,13 +57,25 @@ func (r *Replica) Status() Status {
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
-	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady()); err != nil {
+	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady(), r.checkBlockTime()); err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 		if height, storedChunks, totalChunks := r.snapshots.syncer.Progress(); height > 0 {
 			status.Cause += fmt.Sprintf("; has %d of %d chunks of the snapshot at height %d", storedChunks, totalChunks, height)
 		}
 	}
 	return status
+}
+
+// maxBlockTimeLead is above the clock difference that consensus tolerates, and below an order's default lifetime.
+const maxBlockTimeLead = 20 * time.Second
+
+func (r *Replica) checkBlockTime() error {
+	blockTime := r.committed.Header.Time
+	if lead := blockTime.Sub(r.now); lead > maxBlockTimeLead {
+		return fmt.Errorf("the ledger's block time is %v ahead of this replica's clock; if the clock is right, orders expire until %v",
+			lead.Round(time.Second), blockTime)
+	}
+	return nil
 }
 
 // Committed returns the certified header of the last committed block, or the zero value at genesis.

@@ -80,6 +80,8 @@ type Node struct {
 	version, startVersion, keyringVersion uint64
 	// searchedLedgers are those whose old header is being compared with the archive.
 	searchedLedgers label.Set
+	// lastTrustedTime is the last result of RenewConfirmedTime.
+	lastTrustedTime receipt.Timestamp
 	readiness
 }
 

@@ -13,6 +13,9 @@ import (
 const (
 	// maxClockLead is how far a replica's clock may be ahead of every other ledger's.
 	maxClockLead = time.Minute
+	// maxStartJump is how far past the last confirmed time a replica may start without a
+	// confirmation. It covers a reboot, and bounds the outage that a wrong clock can cause.
+	maxStartJump = 10 * time.Minute
 	// clockSampleRounds is the number of rounds for which another ledger's time counts.
 	clockSampleRounds = 5
 )
@@ -56,6 +59,26 @@ func (n *Node) setTime(now receipt.Timestamp) {
 		n.nextRound = now
 	}
 	n.now = now
+}
+
+// CheckStartTime requires a confirmation of the clock if now is far past confirmedTime,
+// the latest time that the replica trusted before this start. 0 means that there is none.
+func (n *Node) CheckStartTime(now, confirmedTime receipt.Timestamp) {
+	n.isClockSuspect = confirmedTime != 0 && now.Sub(confirmedTime) > maxStartJump
+}
+
+// RenewConfirmedTime returns now if the clock is trusted, and otherwise confirmedTime.
+// A confirmedTime close to now comes from the operator, and confirms the clock.
+func (n *Node) RenewConfirmedTime(now, confirmedTime receipt.Timestamp) receipt.Timestamp {
+	n.setTime(now)
+	if now.Sub(confirmedTime).Abs() <= maxClockLead && !n.isClockAhead() && confirmedTime != n.lastTrustedTime {
+		n.isClockSuspect = false
+	}
+	if n.isClockTrusted() {
+		confirmedTime = now
+	}
+	n.lastTrustedTime = confirmedTime
+	return confirmedTime
 }
 
 func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) {
@@ -118,7 +141,8 @@ func (n *Node) CheckReady(now receipt.Timestamp) error {
 	case now < n.probeEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
 	case n.isClockSuspect || now < n.probeEnd && now >= n.agreedUntil:
-		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead", ErrWaitingForLedgers, maxClockLead)
+		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead; if it is right, run 'tessera replica confirm-clock'",
+			ErrWaitingForLedgers, maxClockLead)
 	}
 	return nil
 }

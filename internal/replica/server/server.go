@@ -157,6 +157,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 	}
+	clock := openClockFile(config.DataDirectory, s.logger)
+	defer clock.startSynchronizing()()
+	replicaConfig.ConfirmedTime = &clock.confirmedTime
 	idle := idleSampler{readTimes: readCPUTimes}
 	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
