@@ -62,7 +62,7 @@ func LoadConfig(profileDirectory string) (Config, error) {
 }
 
 // Client talks to all ledgers of one network. It connects to a ledger on first use,
-// and to all ledgers on the first read.
+// and to all ledgers on the first read or RefreshManifest.
 type Client struct {
 	keyring     *proof.Keyring
 	identity    atomic.Pointer[clientIdentity]

@@ -74,6 +74,7 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 		return nil, err
 	}
 	defer s.Close()
+	s.client.RefreshManifest(ctx)
 	if err := s.checkTestNetwork(); err != nil {
 		return nil, err
 	}

@@ -23,12 +23,18 @@ type runningGateway struct {
 	TokenFile string `json:"token_file"`
 }
 
-func (p profile) startGatewayProcess() (gateway runningGateway) {
-	command := exec.CommandContext(p.t.Context(), executablePath, "--dir", p.directory, "gateway", "--listen", "127.0.0.1:0", "--json")
+// startProcess runs a command until the test ends, and returns its standard output.
+func (p profile) startProcess(arguments ...string) io.Reader {
+	command := exec.CommandContext(p.t.Context(), executablePath, append([]string{"--dir", p.directory}, arguments...)...)
 	output, err := command.StdoutPipe()
 	requireNoError(p.t, err)
 	requireNoError(p.t, command.Start())
 	p.t.Cleanup(func() { _ = command.Wait() }) // The test's context kills it.
+	return output
+}
+
+func (p profile) startGatewayProcess() (gateway runningGateway) {
+	output := p.startProcess("gateway", "--listen", "127.0.0.1:0", "--json")
 	requireNoError(p.t, json.NewDecoder(output).Decode(&gateway))
 	return gateway
 }
@@ -171,6 +177,8 @@ func (n *changingNetwork) testAdmittedLedger(t *testing.T, gamma *operator) {
 		gateways[path] = copyProfile(outdated).startGatewayProcess()
 		requireContains(t, gateways[path].sendRequest(t, path, ""), `"controller":0`)
 	}
+	runningAuditor := copyProfile(auditor)
+	runningAuditor.startProcess("audit")
 	outdatedAuthority := copyProfile(authority)
 	authority.runCommand("manifest", "add-ledger", gamma.joinPath("ledger.json"))
 	gamma.joinNetwork(authority)
@@ -183,6 +191,12 @@ func (n *changingNetwork) testAdmittedLedger(t *testing.T, gamma *operator) {
 	requireContains(t, outdated.runCommand("holdings", "--owner", "holder"), id)
 	requireContains(t, outdated.runCommand("manifest", "show"), "Gamma")
 	requireContains(t, auditor.runCommand("exposure", "Alpha"), id)
+	waitUntil(t, func() error {
+		if manifest := runningAuditor.runCommand("manifest", "show"); !strings.Contains(manifest, "Gamma") {
+			return fmt.Errorf("the running auditor's manifest is %q, expected it to list Gamma", manifest)
+		}
+		return nil
+	})
 	// The authority's manifest is the source of the next version, so no command replaces it.
 	requireContains(t, outdatedAuthority.runCommand("status"), "Gamma")
 	requireContains(t, outdatedAuthority.requireExitCode(1, "manifest", "publish").stderr, "out of date")
