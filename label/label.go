@@ -32,7 +32,8 @@ type Label struct {
 	Entries []Entry
 	// Removed holds the ledgers that endorsements dropped. It is disjoint from the graph.
 	Removed Set
-	// DisputedBy holds the issuers that dispute the receipt.
+	// DisputedBy holds the issuers that dispute the receipt. A read adds the ledgers
+	// of the graph that have not answered a challenge in time.
 	DisputedBy Set
 }
 

@@ -45,7 +45,7 @@ const (
 	EventLedgerFaulty
 	// EventAlreadyFaulty answers every later such request: ID, Ledger.
 	EventAlreadyFaulty
-	// EventRelayed answers a Relay, MigrateWarrants or AcceptWarrantGaps request: ID.
+	// EventRelayed answers a Relay, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
 	EventRelayed
 
 	// EventExported is the first of the history events, which answer no

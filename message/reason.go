@@ -34,6 +34,7 @@ const (
 	ReasonLabelsTooLarge
 	ReasonWarrantsNotMigrated
 	ReasonIssuerUnresponsive
+	ReasonChallengeOpen
 	reasonCount
 )
 
@@ -64,6 +65,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all; endorse them or use several orders"},
 	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
+	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

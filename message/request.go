@@ -66,13 +66,17 @@ const (
 	RequestAcceptWarrantGaps
 	// RequestSetPolicy has Policy, whose Version is the current one plus 1, and OperatorSignature.
 	RequestSetPolicy
+	// RequestChallenge has Payload: an auditor's demand that a ledger show how a receipt came back to it.
+	RequestChallenge
+	// RequestAnswer has Payload: that ledger's answer.
+	RequestAnswer
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
-	"SetPolicy",
+	"SetPolicy", "Challenge", "Answer",
 }
 
 // String returns the name of k, such as "Issue".
@@ -91,7 +95,7 @@ func (k RequestKind) NeedsOperatorSignature() bool {
 
 // HasPayload reports whether requests of kind k have a Payload.
 func (k RequestKind) HasPayload() bool {
-	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants
+	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants || k == RequestChallenge || k == RequestAnswer
 }
 
 // ReplicaKeys holds the public keys of a ledger's replicas, by replica index.

@@ -30,6 +30,7 @@ const (
 	componentGossip byte = iota
 	componentResolver
 	componentRulesVersion
+	componentChallenges
 )
 
 // DetectionOptions configures the detection of dishonest ledgers.
@@ -50,6 +51,10 @@ type detection struct {
 	claims   claimCache
 	upgrade  rulesUpgrade
 
+	challenges *resolver.Challenges
+	// disputed is the last logged set of ledgers with an overdue challenge.
+	disputed label.Set
+
 	backpressure channel.Backpressure
 	quotas       deliveryQuotas
 
@@ -63,7 +68,10 @@ type detection struct {
 
 func (r *Replica) startDetection() {
 	host, options := detectionHost{r}, r.config.Options.Detection
-	archive := resolver.Archive{Keyring: r.config.Keyring, FindHeights: r.store.FindHeights, ReadBlock: host.readStatements}
+	archive := resolver.Archive{
+		Keyring: r.config.Keyring, FindHeights: r.store.FindHeights, ReadBlock: host.readStatements,
+		FindHeightsSince: r.store.FindHeightsSince, CoversSince: host.coversSince,
+	}
 	r.detection = detection{
 		gossip:   gossip.NewNode(r.config.ID, r.config.Keyring, host, options.Gossip, r.now),
 		resolver: resolver.New(r.config.ID, archive, host, options.Resolver),
@@ -71,6 +79,7 @@ func (r *Replica) startDetection() {
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 	}
 	r.detection.gossip.CheckStartTime(r.now, max(r.committed.Header.Time, receipt.Timestamp(r.config.ConfirmedTime.Load())))
+	r.detection.challenges = &resolver.Challenges{ID: r.config.ID, Signer: r.config.Signer, VerifyAuditor: r.config.VerifyAuditor, Archive: archive, Host: host}
 	heights := r.endpoint.ListHeadBlocks()
 	for age := range min(r.committed.Header.Height, recentBlockCount) {
 		heights = append(heights, r.committed.Header.Height-age)
@@ -94,6 +103,8 @@ func (r *Replica) handleDetectionFrame(from proof.ReplicaID, body []byte) {
 	case len(body) == 0:
 	case body[0] == componentGossip:
 		err = r.detection.gossip.HandleMessage(r.now, from, body[1:])
+	case body[0] == componentChallenges:
+		err = r.detection.challenges.HandleMessage(r.now, from, body[1:])
 	case body[0] == componentResolver:
 		err = r.detection.resolver.HandleMessage(from, body[1:])
 	case body[0] == componentRulesVersion && len(body) == 2 && from.Ledger == r.config.ID.Ledger:
@@ -126,12 +137,18 @@ func (r *Replica) inspectCommittedState() receipt.Timestamp {
 		delete(d.accusations, accused)
 		r.logger.Warn("a ledger is faulty; receipts whose labels name it are tainted", "faulty_ledger", accused)
 	}
+	if disputed := r.ledger.DisputedLedgers(); disputed != d.disputed {
+		d.disputed = disputed
+		r.logger.Warn("the ledgers with an overdue challenge changed; receipts whose labels name one are disputed", "disputed_ledgers", disputed)
+	}
 	r.ledger.ScanForwardedFaults(r.handleForwardedFault)
 	ledgerTime := r.getLedgerTime()
-	if next := d.resolver.Advance(ledgerTime, r.ledger); next != receipt.Never {
-		return r.now + (next - ledgerTime)
+	next := d.challenges.Advance(r.now, r.ledger.ListChallenges)
+	nextScan := d.resolver.Advance(ledgerTime, r.ledger)
+	if nextScan != receipt.Never {
+		next = min(next, r.now+(nextScan-ledgerTime))
 	}
-	return receipt.Never
+	return next
 }
 
 func (r *Replica) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {

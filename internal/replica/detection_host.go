@@ -8,10 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxSegmentBlocks bounds the blocks that one search for a header reads.
-const maxSegmentBlocks = 64
-
-// detectionHost implements gossip.Host and resolver.Host.
+// detectionHost implements gossip.Host, resolver.Host and resolver.ChallengeHost.
 type detectionHost struct{ *Replica }
 
 func (h detectionHost) SendGossip(to proof.ReplicaID, encoded []byte) {
@@ -20,6 +17,16 @@ func (h detectionHost) SendGossip(to proof.ReplicaID, encoded []byte) {
 
 func (h detectionHost) SendToResolver(to proof.ReplicaID, encoded []byte) {
 	h.host.Send(to, append([]byte{FrameDetection, componentResolver}, encoded...))
+}
+
+func (h detectionHost) SendToChallenges(to proof.ReplicaID, encoded []byte) {
+	h.host.Send(to, append([]byte{FrameDetection, componentChallenges}, encoded...))
+}
+
+// coversSince implements resolver.Archive.CoversSince.
+func (h detectionHost) coversSince(since receipt.Timestamp) bool {
+	height, time := h.store.FirstHeight()
+	return height == 1 || (time > 0 && time < int64(since))
 }
 
 func (h detectionHost) IsAccused(ledger label.LedgerID) bool {
@@ -63,9 +70,11 @@ func (h detectionHost) FindSegment(ledger label.LedgerID, height uint64, done fu
 }
 
 // findSegment skips unreadable blocks, since the ledger's other replicas also compare heads.
+// A liar chooses receipt IDs, and with them which other blocks share the index key. So any limit on
+// the blocks would let it hide a fork; gossip bounds the number of concurrent searches instead.
 func findSegment(store Store, ledger label.LedgerID, height uint64) *gossip.Segment {
 	heights, _ := store.FindHeights(gossip.IndexKey(ledger, height))
-	for _, ownHeight := range heights[:min(len(heights), maxSegmentBlocks)] {
+	for _, ownHeight := range heights {
 		deliveries, _ := readDeliveries(store, ownHeight)
 		for _, delivery := range deliveries {
 			if segment := (gossip.Segment{Certified: delivery.Certified, Links: delivery.Links}); delivery.Sender() == ledger && segment.Covers(height) {

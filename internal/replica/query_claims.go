@@ -117,6 +117,9 @@ func (r *Replica) handleAuditEventsQuery(q query) {
 	if heights, ok := r.parseHeightRange(q); ok {
 		r.answerFromArchive(q, auditquery.Page{Height: heights.Through}, heights, func(height uint64) ([]byte, error) {
 			_, events, err := r.store.ReadCommit(height)
+			if heights.EventKind != 0 {
+				events = auditquery.SelectEvents(events, heights.EventKind)
+			}
 			return events, err
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -36,6 +37,8 @@ type Config struct {
 	Verifier signature.Verifier
 	// Marks holds the high-water mark of the Store.
 	Marks consensus.MarkStore
+	// VerifyAuditor checks the certificate in a challenge. It must be safe on any thread.
+	VerifyAuditor challenge.AuditorVerifier
 	// Seed must be unpredictable and fresh at each start.
 	Seed   [32]byte
 	Tables table.Options
@@ -127,7 +130,7 @@ func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica
 	r.pool.byID = map[receipt.OrderID]*pooledRequest{}
 	r.watches.byID = map[receipt.OrderID]*watch{}
 	r.ledger = ledger.New(ledger.Config{
-		ID: config.ID.Ledger, Genesis: config.Genesis, Keyring: config.Keyring,
+		ID: config.ID.Ledger, Genesis: config.Genesis, Keyring: config.Keyring, VerifyAuditor: config.VerifyAuditor,
 		TombstoneMemoryBytes:  config.Options.TombstoneMemoryBytes,
 		ParkedStepMemoryBytes: config.Options.ParkedStepMemoryBytes,
 	}, r.tables, config.Verifier)

@@ -1,7 +1,7 @@
 // Package auditor follows the statements that every ledger receives, and submits
 // evidence of the contradictions that no single honest issuer sees, such as an
-// issuer that spends its own receipt twice. Nobody has to trust it: ledgers
-// verify its evidence like any other.
+// issuer that spends its own receipt twice. Where no evidence can exist, it
+// challenges the exporter. Nobody has to trust it: ledgers verify what it submits.
 package auditor
 
 import (
@@ -44,13 +44,14 @@ type Options struct {
 func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, MaxReceipts: 40_000_000} }
 
 type auditor struct {
-	client    *client.Client
-	options   Options
-	logger    *slog.Logger
-	tracker   *tracker
-	submitter *submitter
-	locations *locationTable
-	alarms    *alarmSet
+	client     *client.Client
+	options    Options
+	logger     *slog.Logger
+	tracker    *tracker
+	submitter  *submitter
+	challenger *challenger
+	locations  *locationTable
+	alarms     *alarmSet
 	// scanBudgetMutex serializes the delays of the scanners.
 	scanBudgetMutex sync.Mutex
 	// reportedEvictionCount is the value of evictedCount.
@@ -62,8 +63,13 @@ type auditor struct {
 	hasOverflowed                    [label.MaxLedgers]atomic.Bool
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
+	// caughtUpAt is, by ledger, the start of the last poll that left no known block unread, in Unix nanoseconds.
+	caughtUpAt [label.MaxLedgers]atomic.Int64
+	// advancingBackfillCount is the number of backfills that have neither ended nor stalled.
+	advancingBackfillCount atomic.Int64
 
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
+	brokenPathCount, challengeCount, prunedGapCount                                 prometheus.Counter
 
 	scanPassCount      *prometheus.CounterVec
 	backfillBlockCount prometheus.Gauge
@@ -78,14 +84,18 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 	}
 	a := &auditor{
 		client: connection, options: options, logger: logger, tracker: newTracker(options.MaxReceipts),
-		submitter: &submitter{submitToAll: submitToAll, logger: logger},
-		locations: newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
-		claimCount:    newCounter("claims_total", "Exports and order outcomes checked."),
-		suspectCount:  newCounter("suspects_total", "Claims that may conflict with an earlier one."),
-		droppedCount:  newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
-		evidenceCount: newCounter("evidence_total", "Ledgers proven dishonest."),
-		alarmCount:    newCounter("alarms_total", "Receipts found live twice without evidence."),
-		evictedCount:  newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
+		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
+		challenger: &challenger{client: connection, logger: logger},
+		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
+		claimCount:      newCounter("claims_total", "Exports and order outcomes checked."),
+		suspectCount:    newCounter("suspects_total", "Claims that may conflict with an earlier one."),
+		droppedCount:    newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
+		evidenceCount:   newCounter("evidence_total", "Ledgers proven dishonest."),
+		alarmCount:      newCounter("alarms_total", "Receipts found live twice without evidence."),
+		evictedCount:    newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
+		brokenPathCount: newCounter("broken_paths_total", "Investigations of a receipt that a ledger exported without a known arrival."),
+		challengeCount:  newCounter("challenges_total", "Version gaps that their exporter did not answer."),
+		prunedGapCount:  newCounter("pruned_gaps_total", "Version gaps whose exporter says that it has pruned the arrival."),
 		scanPassCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "scan_passes_total", Help: "Complete scans of the ledger's live receipts.",
 		}, []string{"ledger"}),
@@ -108,8 +118,10 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	a := newAuditor(connection, options, logger, factory)
 	running, stop := context.WithCancelCause(ctx)
 	defer a.submitter.submissions.Wait()
+	defer a.challenger.submissions.Wait()
 	defer stop(nil)
 	var group sync.WaitGroup
+	group.Go(func() { a.investigateBrokenPaths(running) })
 	for ledgerCount := 0; running.Err() == nil; sleepFor(running, manifestInterval) {
 		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
 			f := newFollower(a, label.LedgerID(ledgerCount), factory)
@@ -126,6 +138,11 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 }
 
 func (a *auditor) reportEvictions() {
+	droppedCount := a.tracker.paths.takeDroppedCount()
+	if droppedCount > 0 {
+		a.droppedCount.Add(float64(droppedCount))
+		a.logger.Warn("dropped receipts whose version gaps stay unchecked; run tessera reconcile", "dropped_count", droppedCount)
+	}
 	totalCount := a.tracker.countEvictedReceipts() + a.locations.countEvictedReceipts()
 	if newCount := totalCount - a.reportedEvictionCount; newCount > 0 {
 		a.reportedEvictionCount = totalCount
@@ -142,16 +159,17 @@ func sleepFor(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) {
-	addBlock, queues := a.tracker.addBlock, &a.suspects
+// auditBlock reports whether the block has a Return, for which the caller must call addRestorations.
+func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) (hasReturn bool) {
+	queues := &a.suspects
 	if isOld {
-		addBlock, queues = a.tracker.addOldBlock, &a.oldSuspects
+		queues = &a.oldSuspects
 	}
-	claimCount, suspects, err := addBlock(receiver, block)
+	counts, suspects, err := a.tracker.addBlock(receiver, block, isOld)
 	if err != nil {
 		a.logger.Error("two replicas sent the same malformed claims", "ledger", receiver, "height", height, "error", err)
 	}
-	a.claimCount.Add(float64(claimCount))
+	a.claimCount.Add(float64(counts.claimCount))
 	a.suspectCount.Add(float64(len(suspects)))
 	for _, suspect := range suspects {
 		queue := queues[suspect.Author]
@@ -167,4 +185,5 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 			}
 		}
 	}
+	return counts.returnCount > 0
 }

@@ -34,7 +34,7 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 	tracker := newTracker(100)
 	expectSuspects := func(expected int, author, receiver label.LedgerID, sequence int, encoded []byte) {
 		t.Helper()
-		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, uint64(sequence), encoded)); err != nil || len(suspects) != expected {
+		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, uint64(sequence), encoded), false); err != nil || len(suspects) != expected {
 			t.Fatalf("suspects are %v and error is %v, expected %d suspects", suspects, err, expected)
 		}
 	}
@@ -85,8 +85,8 @@ func TestEvictedChunkHidesNoSecondExport(t *testing.T) {
 
 func TestInventedVersionDoesNotHideSecondExport(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, 1<<60)...))
-	if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, 7)); len(suspects) != 1 {
+	_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, 1<<60)...), false)
+	if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, 7), false); len(suspects) != 1 {
 		t.Fatal("an invented version hides a second export")
 	}
 }
@@ -134,8 +134,8 @@ func FuzzParseClaims(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		page, _ := auditquery.ParsePage(encoded)
 		for _, block := range page.Items {
-			if claimCount, suspects, _ := newTracker(4).addBlock(0, block); len(suspects) > claimCount {
-				t.Fatalf("%d claims have %d suspects", claimCount, len(suspects))
+			if counts, suspects, _ := newTracker(4).addBlock(0, block, false); len(suspects) > counts.claimCount {
+				t.Fatalf("%d claims have %d suspects", counts.claimCount, len(suspects))
 			}
 		}
 	})
@@ -145,9 +145,9 @@ func FuzzParseClaims(f *testing.F) {
 func TestGapDoesNotHideOldSecondExport(t *testing.T) {
 	for _, latestVersion := range []uint64{9, 7 + 64, 1000} {
 		tracker := newTracker(10)
-		_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, latestVersion)...))
+		_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, latestVersion)...), false)
 		for version, expectedCount := range map[uint64]int{6: 0, 7: 1, 8: 0} {
-			if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, version)); len(suspects) != expectedCount {
+			if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, version), false); len(suspects) != expectedCount {
 				t.Errorf("after versions 7 and %d, version %d has %d suspects, expected %d", latestVersion, version, len(suspects), expectedCount)
 			}
 		}

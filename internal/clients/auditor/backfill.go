@@ -32,6 +32,8 @@ type backfill struct {
 	queryBlockCount uint64
 	// prunedPairCount is the number of successive pairs of replicas that lacked the next block.
 	prunedPairCount int
+	// returnHeights is as for a follower.
+	returnHeights []uint64
 }
 
 func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
@@ -50,12 +52,34 @@ func (b *backfill) getNextRange() auditquery.HeightRange {
 func (b *backfill) readArchive(ctx context.Context) {
 	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
 	for ctx.Err() == nil && b.countRemainingBlocks() > 0 {
-		startTime, previousCount := time.Now(), b.countRemainingBlocks()
-		pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, b.getNextRange())
-		delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
-		b.backfillBlockCount.Sub(float64(previousCount - b.countRemainingBlocks()))
-		sleepFor(ctx, delay)
+		b.advancingBackfillCount.Add(1)
+		for failureCount := 0; failureCount < proof.ReplicaCount && b.countRemainingBlocks() > 0; failureCount++ {
+			hasAdvanced := b.readNextRange(ctx)
+			if hasAdvanced {
+				failureCount = 0
+			}
+		}
+		// A ledger that is down must not hold back the check of the other ledgers' paths.
+		b.advancingBackfillCount.Add(-1)
+		for hasAdvanced := false; !hasAdvanced && ctx.Err() == nil && b.countRemainingBlocks() > 0; {
+			hasAdvanced = b.readNextRange(ctx)
+		}
 	}
+}
+
+// readNextRange makes one query, and waits until the next one is due.
+func (b *backfill) readNextRange(ctx context.Context) (hasAdvanced bool) {
+	startTime, previousCount := time.Now(), b.countRemainingBlocks()
+	pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, auditquery.QueryClaims, b.getNextRange())
+	delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
+	startTime = time.Now()
+	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, true)
+	b.returnHeights = nil
+	b.backfillBlockCount.Sub(float64(previousCount - b.countRemainingBlocks()))
+	if b.countRemainingBlocks() > 0 {
+		sleepFor(ctx, delay+backfillDelayFactor*time.Since(startTime))
+	}
+	return b.countRemainingBlocks() < previousCount
 }
 
 // handlePages audits the answers for getNextRange if they are complete and

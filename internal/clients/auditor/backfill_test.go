@@ -57,11 +57,11 @@ func TestBackfillReachesFirstArchivedBlock(t *testing.T) {
 
 func TestOldClaimsDoNotEvictRecentClaims(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, encodeExportClaim(1000, 255, 0))
+	_, _, _ = tracker.addBlock(1, encodeExportClaim(1000, 255, 0), false)
 	for id := range byte(100) {
-		_, _, _ = tracker.addOldBlock(1, encodeExportClaim(uint64(id), id, 0))
+		_, _, _ = tracker.addBlock(1, encodeExportClaim(uint64(id), id, 0), true)
 	}
-	_, suspects, _ := tracker.addOldBlock(2, encodeExportClaim(0, 255, 0))
+	_, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 255, 0), true)
 	if entryCount := len(tracker.exports.receipts.current) + len(tracker.exports.receipts.previous); len(suspects) != 1 || entryCount > 10 {
 		t.Fatalf("tracker has %d suspects and %d entries, expected 1 and at most 10", len(suspects), entryCount)
 	}
@@ -69,8 +69,8 @@ func TestOldClaimsDoNotEvictRecentClaims(t *testing.T) {
 
 func TestVersionGapInBackfillIsNotSuspect(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, encodeExportClaim(1, 1, 8192))
-	if _, suspects, err := tracker.addOldBlock(2, encodeExportClaim(0, 1, 0)); len(suspects) != 0 || err != nil {
+	_, _, _ = tracker.addBlock(1, encodeExportClaim(1, 1, 8192), false)
+	if _, suspects, err := tracker.addBlock(2, encodeExportClaim(0, 1, 0), true); len(suspects) != 0 || err != nil {
 		t.Fatalf("suspects are %v and error is %v, expected none", suspects, err)
 	}
 }

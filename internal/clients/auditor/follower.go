@@ -7,7 +7,6 @@ import (
 	"math"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,17 +36,17 @@ type follower struct {
 	firstReplica uint8
 	// height is that of the last audited block, or math.MaxUint64 before the first answer.
 	height uint64
-	// caughtUpAt is the start of the last poll that left no known block unread, in Unix nanoseconds.
-	caughtUpAt atomic.Int64
+	// returnHeights holds the audited blocks whose restorations are not added yet.
+	returnHeights []uint64
 }
 
 func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *follower {
 	f := &follower{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, height: math.MaxUint64}
-	f.caughtUpAt.Store(time.Now().UnixNano())
+	f.caughtUpAt[f.ledger].Store(time.Now().UnixNano())
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lag_seconds", Help: "Time since the auditor had checked every committed block of the ledger.",
 		ConstLabels: prometheus.Labels{"ledger": strconv.Itoa(int(ledger))},
-	}, func() float64 { return time.Since(time.Unix(0, f.caughtUpAt.Load())).Seconds() })
+	}, func() float64 { return time.Since(time.Unix(0, f.caughtUpAt[f.ledger].Load())).Seconds() })
 	return f
 }
 
@@ -59,7 +58,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 	isBackfillStarted := false
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
+		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.QueryClaims, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
 		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
 		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
 			if f.refusingCount.Add(1) == int64(len(f.client.Manifest().Ledgers)) {
@@ -83,6 +82,8 @@ func (f *follower) followLedger(ctx context.Context) error {
 		}
 		failureCount = 0
 		delay := f.auditPages(&pages[0], &pages[1], startTime)
+		f.addRestorations(ctx, f.ledger, f.firstReplica, f.returnHeights, false)
+		f.returnHeights = nil
 		if !isBackfillStarted && f.height != math.MaxUint64 {
 			isBackfillStarted = true
 			b := newBackfill(f.auditor, f.ledger, f.height)
@@ -93,14 +94,14 @@ func (f *follower) followLedger(ctx context.Context) error {
 	return nil
 }
 
-func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights auditquery.HeightRange) (pages [2]auditquery.Page, errs [2]error) {
+func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, kind string, heights auditquery.HeightRange) (pages [2]auditquery.Page, errs [2]error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for offset := range uint8(len(pages)) {
 		replica := proof.ReplicaID{Ledger: ledger, Index: (firstReplica + offset) % proof.ReplicaCount}
 		group.Go(func() {
-			pages[offset], errs[offset] = incident.QueryPage(ctx, a.client, replica, auditquery.QueryClaims, heights)
+			pages[offset], errs[offset] = incident.QueryPage(ctx, a.client, replica, kind, heights)
 		})
 	}
 	group.Wait()
@@ -122,17 +123,20 @@ func (f *follower) auditPages(first, second *auditquery.Page, startTime time.Tim
 	blockCount := 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
 		f.height++
-		f.auditBlock(f.ledger, f.height, first.Items[blockCount], false)
+		hasReturn := f.auditBlock(f.ledger, f.height, first.Items[blockCount], false)
+		if hasReturn {
+			f.returnHeights = append(f.returnHeights, f.height)
+		}
 	}
 	switch {
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
 		f.firstReplica++
 		return pollInterval / proof.ReplicaCount
 	case blockCount == 0:
-		f.caughtUpAt.Store(startTime.UnixNano())
+		f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
 		return idlePollInterval
 	default:
-		f.caughtUpAt.Store(startTime.UnixNano())
+		f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
 		return pollInterval
 	}
 }

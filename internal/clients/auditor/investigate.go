@@ -2,8 +2,6 @@ package auditor
 
 import (
 	"context"
-	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
@@ -68,41 +66,13 @@ func (a *auditor) investigateClaim(ctx context.Context, claim auditquery.Claim) 
 // collectEvidence asks every replica for the statements that decide subject, until
 // two conflict. isComplete reports whether an honest replica of each ledger answered.
 func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (evidence *proof.Evidence, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
-	defer cancel()
-	body, _ := json.Marshal(subject) // A Subject always marshals.
-	type answer struct {
-		ledger label.LedgerID
-		body   []byte
-	}
-	answerCounts := make([]int, len(a.client.Manifest().Ledgers))
-	answers := make(chan answer, len(answerCounts)*proof.ReplicaCount)
-	for index := range cap(answers) {
-		replica := proof.ReplicaID{Ledger: label.LedgerID(index / proof.ReplicaCount), Index: uint8(index % proof.ReplicaCount)}
-		go func() {
-			result, _ := a.client.QueryReplica(ctx, replica, auditquery.QueryDecisions, body) // An empty result does not parse.
-			answers <- answer{replica.Ledger, result}
-		}()
-	}
 	var statements []proof.StatementProof
-	for range cap(answers) {
-		received := <-answers
-		relay, err := proof.ParseRelay(received.body)
-		if err != nil {
-			continue
-		}
-		answerCounts[received.ledger]++
-		for _, statement := range relay.Statements {
-			if statement.Verify(a.client.Keyring()) != nil {
-				continue
-			}
-			if evidence := proof.FindConflict(a.client.Keyring(), &statement, statements); evidence != nil {
-				return evidence, true
-			}
-			statements = append(statements, statement)
-		}
-	}
-	return nil, slices.Min(answerCounts) > proof.MaxFaultyReplicas
+	isComplete = a.collectStatements(ctx, investigationTimeout, auditquery.QueryDecisions, subject, func(statement proof.StatementProof) bool {
+		evidence = proof.FindConflict(a.client.Keyring(), &statement, statements)
+		statements = append(statements, statement)
+		return evidence == nil
+	})
+	return evidence, isComplete
 }
 
 func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) (isFirst bool) {

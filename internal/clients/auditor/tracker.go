@@ -3,6 +3,7 @@ package auditor
 import (
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
@@ -29,38 +30,42 @@ type tracker struct {
 	batches  recentMap[struct{}]
 	exports  exportedVersions
 	outcomes recentMap[message.Kind]
+	paths    *pathTracker
 }
+
+// blockCounts holds the number of new claims of a block, and of the Returns among them.
+type blockCounts struct{ claimCount, returnCount int }
 
 func newTracker(maxReceipts int) *tracker {
 	return &tracker{
 		seed: maphash.MakeSeed(), batches: newRecentMap[struct{}](maxTrackedBatches), outcomes: newRecentMap[message.Kind](maxTrackedOrders),
 		exports: exportedVersions{newRecentMap[versionRange](maxReceipts), newRecentMap[uint64](maxTrackedChunks)},
+		paths:   newPathTracker(maxReceipts),
 	}
 }
 
-// addBlock adds the claims of one block of receiver. It returns their count and those that may conflict.
-func (t *tracker) addBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
-	return t.addClaims(receiver, block, false)
-}
-
-// addOldBlock is like addBlock, for a block of the backfill.
-func (t *tracker) addOldBlock(receiver label.LedgerID, block []byte) (int, []suspect, error) {
-	return t.addClaims(receiver, block, true)
-}
-
-func (t *tracker) addClaims(receiver label.LedgerID, block []byte, isOld bool) (claimCount int, suspects []suspect, err error) {
+// addBlock adds the claims of one block of receiver, and returns those that may conflict. isOld marks a block of the backfill.
+func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (counts blockCounts, suspects []suspect, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNewBatch := func(encoded []byte) bool {
 		return t.batches.addKey(maphash.Bytes(t.seed, encoded) + uint64(receiver))
 	}
+	now := time.Now()
 	err = auditquery.VisitClaims(block, isNewBatch, func(claim auditquery.Claim) {
-		claimCount++
+		counts.claimCount++
+		switch claim.Kind {
+		case message.KindExport:
+			t.paths.addMove(claim.Subject.Receipt, newMove(claim.Subject.Version, false, claim.Author, receiver), isOld, now)
+		case message.KindReturn:
+			counts.returnCount++
+		default:
+		}
 		if class := t.addClaim(receiver, &claim, isOld); class != claimNew {
 			suspects = append(suspects, suspect{claim, class})
 		}
 	})
-	return claimCount, suspects, err
+	return counts, suspects, err
 }
 
 func (t *tracker) countEvictedReceipts() uint64 {

@@ -28,12 +28,19 @@ func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentence
 	if view.Confirmed {
 		removedFormat = "Endorsed away: %s. The issuers have confirmed this state, so that trust is not needed."
 	}
+	// Only an issuer whose confirmation is missing can dispute the state itself.
+	challenged := view.Label.DisputedBy
+	if !view.Confirmed {
+		challenged = challenged.Subtract(view.State.Backing.Issuers())
+	}
 	for _, statement := range []struct {
 		ledgers label.Set
 		format  string
 	}{
 		{view.TaintedBy, "TAINTED: the label names %s, known to be faulty. This receipt may be forged or a second copy."},
-		{view.Label.DisputedBy, "DISPUTED by %s: the issuer cannot trace this state to an issuance. A network partition can also cause this."},
+		{challenged, "DISPUTED: %s exported two versions of a receipt, and has not shown that it came back in between. This receipt may be a second copy."},
+		{view.Label.DisputedBy.Subtract(challenged), "DISPUTED by %s: the issuer cannot trace this state to an issuance, " +
+			"or has not answered an auditor's challenge. A network partition can also cause this."},
 		{view.Label.Ledgers(), "The holder must trust %s. No other operator could have corrupted this receipt."},
 		{view.Label.Removed, removedFormat},
 	} {

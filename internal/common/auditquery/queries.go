@@ -24,6 +24,10 @@ const (
 	QueryEvents = "audit/events"
 	// QueryDecisions takes a proof.Subject. The answer is a proof.Relay of the received statements that decide it.
 	QueryDecisions = "audit/decisions"
+	// QueryMoves takes a receipt.ID. The answer is a proof.Relay of its latest received Exports and Returns.
+	QueryMoves = "audit/moves"
+	// QueryAnswer takes a challenge.Gap of the ledger. The answer is an encoded challenge.Answer, or empty.
+	QueryAnswer = "audit/answer"
 	// QueryReceipts takes a ReceiptScan. The answer is a Page of encoded message.ReceiptView values.
 	QueryReceipts = "audit/receipts"
 	// QueryTotals has no body. The answer is a JSON Totals.
@@ -48,6 +52,20 @@ const (
 type HeightRange struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
+	// EventKind, unless 0, lets a replica omit the other kinds from the answer to QueryEvents.
+	EventKind message.EventKind `json:"event_kind,omitzero"`
+}
+
+// SelectEvents returns the events of the given kind among a block's length-prefixed events, in the same encoding.
+func SelectEvents(events []byte, kind message.EventKind) (selected []byte) {
+	reader := codec.NewReader(events)
+	for reader.Len() > 0 {
+		event := reader.ReadBytes()
+		if len(event) > 0 && message.EventKind(event[0]) == kind {
+			selected = codec.AppendBytes(selected, event)
+		}
+	}
+	return selected
 }
 
 // ReceiptScan selects live receipts.

@@ -15,6 +15,7 @@ type cache struct {
 	manifest        *proof.Manifest
 	encodedManifest []byte
 	knownLedgers    label.Set
+	disputed        label.Set
 	faulty          label.Set
 	rulesVersion    uint8
 	announced       [label.MaxLedgers]announcement
@@ -39,6 +40,7 @@ func (l *Ledger) refreshCache() {
 		l.setManifest(manifest, encoded)
 	}
 	l.loadChannels()
+	l.loadDisputedLedgers()
 	l.loadAnnouncements()
 }
 

@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -23,6 +24,8 @@ type Config struct {
 	Genesis *proof.Manifest
 	// Keyring verifies evidence and relay proofs in PrepareRequests. Execution never uses it.
 	Keyring *proof.Keyring
+	// VerifyAuditor verifies challenges, likewise.
+	VerifyAuditor challenge.AuditorVerifier
 	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
 	// tables; older records move to the store's overflow. 0 selects the default.
 	// The limits of waiting orders, decisions, early confirmations and timers
@@ -78,7 +81,7 @@ type Ledger struct {
 
 // New declares the ledger's tables in store and returns the ledger.
 func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger {
-	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, verifier}, tables: declareTables(&config, store)}
+	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier}, tables: declareTables(&config, store)}
 }
 
 // ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
@@ -159,6 +162,10 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.handleAccusation(id, request)
 	case message.RequestRelay:
 		l.handleRelay(id, request.relayed)
+	case message.RequestChallenge:
+		l.handleChallenge(id, request.challenge)
+	case message.RequestAnswer:
+		l.handleAnswer(id, request.answeredGap)
 	case message.RequestUpdateManifest:
 		l.handleUpdateManifest(id, request)
 	case message.RequestSetPolicy:

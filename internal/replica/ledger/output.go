@@ -40,6 +40,9 @@ func (l *Ledger) emitEvent(event *message.Event) { l.emitReceipts(event, nil) }
 
 // emitReceipts is emitEvent with the statesAndLabels of Event.AppendWithEncodedReceipts.
 func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
+	if !l.disputed.IsEmpty() {
+		statesAndLabels = nil // The stored labels lack the disputes that fillView adds.
+	}
 	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
 	if event.ID != (receipt.OrderID{}) {

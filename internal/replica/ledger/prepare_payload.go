@@ -22,6 +22,8 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 	case message.RequestMigrateWarrants:
 		body.numbers, err = message.ParseWarrantNumbers(body.Payload)
 		return err
+	case message.RequestChallenge, message.RequestAnswer:
+		return p.openChallengePayload(body, verify)
 	case message.RequestRelay:
 		return p.openRelay(body, verify)
 	default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -14,10 +15,11 @@ import (
 // preparer is the immutable part of a Ledger. A manifest update changes none of
 // the keys that it reads from the genesis manifest.
 type preparer struct {
-	id       label.LedgerID
-	genesis  *proof.Manifest
-	keyring  *proof.Keyring
-	verifier signature.Verifier
+	id            label.LedgerID
+	genesis       *proof.Manifest
+	keyring       *proof.Keyring
+	verifyAuditor challenge.AuditorVerifier
+	verifier      signature.Verifier
 }
 
 // PreparedRequest is a request, decoded and ready for ExecuteBlock.
@@ -45,6 +47,9 @@ type requestBody struct {
 	accused  label.LedgerID
 	relayed  []*preparedMessage
 	manifest *proof.Manifest
+
+	challenge   *challenge.Challenge
+	answeredGap *challenge.Gap
 }
 
 type issuedState struct {

@@ -41,6 +41,9 @@ func (l *Ledger) fillView(view *message.ReceiptView, source *record) {
 	if !l.faulty.IsEmpty() {
 		view.TaintedBy = source.label.Ledgers().Intersect(l.faulty)
 	}
+	if !l.disputed.IsEmpty() {
+		view.Label.DisputedBy = view.Label.DisputedBy.Union(source.label.Ledgers().Intersect(l.disputed))
+	}
 	if source.isOutgoing {
 		view.Status, view.MovedTo, view.OrderID = message.StatusOutgoing, source.outgoing.destination, source.outgoing.orderID
 	}

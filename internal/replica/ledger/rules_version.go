@@ -36,10 +36,12 @@ func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.lo
 // getRequiredRulesVersion returns the first version that executes requests of kind.
 // Earlier versions drop them, as a binary that cannot decode them does.
 func getRequiredRulesVersion(kind message.RequestKind) uint8 {
-	if kind == message.RequestMigrateWarrants || kind == message.RequestAcceptWarrantGaps || kind == message.RequestSetPolicy {
+	switch kind {
+	case message.RequestMigrateWarrants, message.RequestAcceptWarrantGaps, message.RequestSetPolicy, message.RequestChallenge, message.RequestAnswer:
 		return rulesVersion2
+	default:
+		return 0
 	}
-	return 0
 }
 
 // RulesVersion returns the version of the rules in effect.

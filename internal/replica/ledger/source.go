@@ -154,7 +154,7 @@ func (l *Ledger) checkLabel(header *receipt.OrderHeader, ledgers, disputedBy lab
 		return message.ReasonNone
 	case ledgers.Intersects(l.faulty):
 		return message.ReasonTainted
-	case !disputedBy.IsEmpty():
+	case !disputedBy.IsEmpty() || ledgers.Intersects(l.disputed):
 		return message.ReasonDisputed
 	}
 	return message.ReasonNone

@@ -64,6 +64,7 @@ type tables struct {
 	faults            *table.Table // faulty ledger -> Fault
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
 	invalidStatements *table.Table // author -> height of its first invalid statement
+	challenges        *table.Table // exporter, auditor's key -> OpenChallenge
 
 	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
 
@@ -112,6 +113,7 @@ func declareTables(config *Config, store *table.Store) tables {
 		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
 
 		announcements: store.NewBlobTable("announcements", 1).MarkOptional(),
+		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})).MarkOptional(),
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	timerEarlyConfirm                      // key of the record
 	timerStepCheck                         // stepCheck
 	timerWaitingOrderScan                  // scan cursor
+	timerChallengeCheck                    // height that opened the challenge, its key
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -82,6 +83,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.maybeDisputeStep(argument, due)
 	case timerStepCheck:
 		l.checkParkedStep(argument, due)
+	case timerChallengeCheck:
+		l.checkChallenge(argument)
 	case timerTick:
 		l.maybeSendTick(label.LedgerID(argument[0]))
 	case timerRequestDecision:

@@ -23,6 +23,10 @@ type Archive struct {
 	Keyring *proof.Keyring
 	// FindHeights returns the blocks that may have been committed with indexKey.
 	FindHeights func(indexKey uint64) ([]uint64, error)
+	// FindHeightsSince is FindHeights, but may omit the blocks before minTime.
+	FindHeightsSince func(indexKey uint64, minTime int64) ([]uint64, error)
+	// CoversSince reports whether the archive has every block whose time is since or later.
+	CoversSince func(since receipt.Timestamp) bool
 	// ReadBlock returns the deliveries and the relayed statements of a committed block.
 	ReadBlock func(height uint64) ([]*proof.Delivery, []proof.StatementProof, error)
 }
@@ -33,6 +37,9 @@ type search struct {
 	substring []byte
 	accept    func(author label.LedgerID, encoded []byte) bool
 	results   []proof.StatementProof
+	// authorLimit bounds the results of one author.
+	authorLimit     int
+	hasSkippedBlock bool
 }
 
 func (s *search) isNewResult(author label.LedgerID, encoded []byte) bool {
@@ -42,7 +49,7 @@ func (s *search) isNewResult(author label.LedgerID, encoded []byte) bool {
 	authorCount := 0
 	for index := range s.results {
 		if result := &s.results[index]; result.Author() == author {
-			if authorCount++; authorCount == maxResultsPerAuthor || bytes.Equal(result.Message, encoded) {
+			if authorCount++; authorCount == s.authorLimit || bytes.Equal(result.Message, encoded) {
 				return false
 			}
 		}
@@ -55,6 +62,7 @@ func (s *search) isNewResult(author label.LedgerID, encoded []byte) bool {
 func (a Archive) searchBlock(s *search, height uint64) {
 	deliveries, relayed, err := a.ReadBlock(height)
 	if err != nil {
+		s.hasSkippedBlock = true
 		return
 	}
 	for _, delivery := range deliveries {
@@ -73,19 +81,23 @@ func (a Archive) searchBlock(s *search, height uint64) {
 	}
 }
 
+func (a Archive) newStatementSearch(substring []byte, authorLimit int, accept func(*message.Statement) bool) *search {
+	var statement message.Statement
+	return &search{substring: substring, authorLimit: authorLimit, accept: func(author label.LedgerID, encoded []byte) bool {
+		return statement.Parse(a.Keyring.Network(), author, encoded) == nil && accept(&statement)
+	}}
+}
+
 // findStatements searches the latest blockLimit blocks under indexKey.
 func (a Archive) findStatements(indexKey uint64, substring []byte, blockLimit int, accept func(*message.Statement) bool) []proof.StatementProof {
 	heights, err := a.FindHeights(indexKey)
 	if err != nil {
 		return nil
 	}
-	var statement message.Statement
-	s := search{substring: substring, accept: func(author label.LedgerID, encoded []byte) bool {
-		return statement.Parse(a.Keyring.Network(), author, encoded) == nil && accept(&statement)
-	}}
+	s := a.newStatementSearch(substring, maxResultsPerAuthor, accept)
 	slices.Sort(heights)
 	for _, height := range heights[max(0, len(heights)-blockLimit):] {
-		a.searchBlock(&s, height)
+		a.searchBlock(s, height)
 	}
 	return s.results
 }
@@ -133,7 +145,7 @@ func findProducingStep(statement *message.Statement, digest receipt.Digest) *mes
 
 // findInvalidStatement returns the evidence against accused in the block at height, or nil.
 func (a Archive) findInvalidStatement(accused label.LedgerID, height uint64) *proof.Evidence {
-	s := search{accept: func(author label.LedgerID, encoded []byte) bool {
+	s := search{authorLimit: maxResultsPerAuthor, accept: func(author label.LedgerID, encoded []byte) bool {
 		return author == accused && proof.CheckStatement(a.Keyring, author, encoded) != nil
 	}}
 	if a.searchBlock(&s, height); len(s.results) == 0 {

@@ -156,6 +156,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	replicaConfig := replica.Config{
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
+		VerifyAuditor: self.VerifyAuditor,
 	}
 	clock := openClockFile(config.DataDirectory, s.logger)
 	defer clock.startSynchronizing()()

@@ -133,6 +133,8 @@ func (d *dishonestLedger) SendMessage(to label.LedgerID, encoded []byte, urgent 
 	}
 	sent, _ := message.ParseMessage(encoded) // the honest ledger has just encoded it
 	switch {
+	case policy.IgnoreProbes && sent.Kind == message.KindProbeReply:
+		return
 	case len(sent.Labels) > 0:
 		if policy.EraseLabels {
 			clear(sent.Labels)

@@ -39,6 +39,8 @@ type Policy struct {
 	WithholdFrom label.Set
 	// EraseLabels sends each Export with empty labels.
 	EraseLabels bool
+	// IgnoreProbes drops each ProbeReply.
+	IgnoreProbes bool
 }
 
 // Flood makes Issuer park two steps per receipt, one of them by Destination.
@@ -100,10 +102,11 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 }
 
 func (p *Policy) appendTo(buffer []byte) []byte {
-	return codec.AppendBool(p.WithholdFrom.AppendTo(buffer), p.EraseLabels)
+	return codec.AppendBool(codec.AppendBool(p.WithholdFrom.AppendTo(buffer), p.EraseLabels), p.IgnoreProbes)
 }
 
 func (p *Policy) decode(reader *codec.Reader) {
 	p.WithholdFrom.Decode(reader)
 	p.EraseLabels = reader.ReadBool()
+	p.IgnoreProbes = reader.ReadBool()
 }

@@ -18,17 +18,24 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // startScript starts three honest ledgers and one that can lie.
 func startScript(t *testing.T) (*Cluster, lieScript) {
+	return startScriptWithLiars(t, proof.Policies{}, 1)
+}
+
+// startScriptWithLiars returns the script of the first liar, which has recoveryTimeout per liar.
+func startScriptWithLiars(t *testing.T, policies proof.Policies, liarCount int) (*Cluster, lieScript) {
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
 	t.Parallel()
 	const liar = minHonestLedgerCount
-	cluster, err := StartCluster(t.Context(), t.TempDir(), devnet.Options{LedgerCount: liar + 1}, liar)
+	liars := label.NewRangeSet(liar + liarCount).Members()[liar:]
+	cluster, err := StartCluster(t.Context(), t.TempDir(), devnet.Options{LedgerCount: liar + liarCount, Policies: policies}, liars...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +49,7 @@ func startScript(t *testing.T) (*Cluster, lieScript) {
 		t.Fatal(err)
 	}
 	t.Cleanup(sdk.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(liarCount)*recoveryTimeout)
 	t.Cleanup(cancel)
 	owner := client.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	return cluster, lieScript{ctx: ctx, client: sdk, profile: identity.Profile{Directory: cluster.Directory}, owner: owner, liar: liar}

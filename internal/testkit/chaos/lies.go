@@ -20,6 +20,7 @@ var lieScripts = map[string]func(*lieScript){
 	"fork":                (*lieScript).runFork,
 	"double_spend":        (*lieScript).runDoubleSpend,
 	"issuer_double_spend": (*lieScript).runIssuerDoubleSpend,
+	"issuer_version_gap":  (*lieScript).runIssuerVersionGap,
 	"unconfirmed_copies":  (*lieScript).runUnconfirmedCopies,
 	"settle_and_return":   (*lieScript).runSettleAndReturn,
 	"theft":               (*lieScript).runTheft,
@@ -33,7 +34,7 @@ var lieScripts = map[string]func(*lieScript){
 }
 
 // liesUnderRequireConfirmed are those whose scripts need no honest ledger to save an unconfirmed copy.
-var liesUnderRequireConfirmed = []string{"unconfirmed_copies", "settle_and_return", floodLie}
+var liesUnderRequireConfirmed = []string{"unconfirmed_copies", "issuer_version_gap", "settle_and_return", floodLie}
 
 // spendReceipt returns a state that the liar has exported, and the first buyer's confirmed copy.
 func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {

@@ -40,6 +40,7 @@ var (
 		"internal/replica",
 		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/replica/statesync internal/common/auditquery",
 		"internal/replica/ledger",
+		"internal/common/challenge",
 		"proof",
 		"message api",
 		"receipt",

@@ -22,6 +22,7 @@ const (
 	dishonestLedgerCount   = 4
 	dishonestOrderCount    = 50
 	maxLieCount            = 12
+	falseChallengeCount    = 4
 	maxDishonestFaultCount = 3
 	safetyCheckInterval    = 200 * time.Millisecond
 )
@@ -30,11 +31,12 @@ const (
 // lies that they are sent. It inspects the ledgers' state directly.
 type dishonestNetwork struct {
 	*Simulation
-	honest   label.Set
-	checker  *soundness.Checker
-	ledgers  map[*Node]*ledger.Ledger
-	observer *channelObserver
-	orders   []*knownOrder
+	honest     label.Set
+	checker    *soundness.Checker
+	ledgers    map[*Node]*ledger.Ledger
+	observer   *channelObserver
+	challenger *gapChallenger
+	orders     []*knownOrder
 	// provedFaulty holds the ledgers that every honest ledger must end up holding faulty.
 	provedFaulty label.Set
 	// recordedEventCounts is, per ledger, how many events the checker has seen.
@@ -64,6 +66,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 	}
 	d.Simulation = New(options)
 	d.Dishonest, d.observer = dishonest, newChannelObserver(d)
+	d.challenger = newGapChallenger(d)
 	return d
 }
 
@@ -89,6 +92,7 @@ func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err erro
 	if !dishonest.IsEmpty() {
 		d.scheduleActions(1+d.Random.IntN(maxLieCount), d.submitRandomLie)
 	}
+	d.scheduleActions(falseChallengeCount, d.challenger.challengeHonestLedger)
 	targets := d.drawTargets()
 	d.scheduleActions(d.Random.IntN(maxDishonestFaultCount+1), func() { drawElement(d.Random, targets...).injectFault(func() {}) })
 	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
@@ -179,5 +183,5 @@ func (d *dishonestNetwork) checkConvergence() error {
 			return true
 		})
 	}
-	return errors.Join(err, d.checker.CheckDetection(current))
+	return errors.Join(err, d.checker.CheckDetection(current), d.challenger.checkGapsAreMarked(current))
 }

@@ -48,6 +48,7 @@ var lieKinds = []lieKind{
 		state.Controller, state.Version = c.liar, state.Version+1+c.Random.Uint64N(8)
 		return c.forgeSignedExport(c.victim, state)
 	}},
+	{"VersionGap", getSource, lieContext.forgeVersionGap},
 	// The colluder passes the second copy on in later random orders, possibly with erased labels.
 	{"Collusion", getSource, func(c lieContext) byzantine.Lie {
 		return c.forgeSignedExport(c.Dishonest.Members()[c.Dishonest.Len()-1]-c.liar, c.order.states[0])
@@ -116,6 +117,16 @@ func (c lieContext) forgeSignedExport(destination label.LedgerID, state receipt.
 func (c lieContext) forgeExport(forged *knownOrder) byzantine.Lie {
 	forgery := byzantine.ForgeStatement(message.KindExport, &forged.request, forged.states, c.drawReceivers(getDestination(forged)))
 	return byzantine.Lie{Messages: []byzantine.Forgery{forgery}}
+}
+
+// forgeVersionGap exports a spent receipt again at a higher version, and confirms that, in case the liar is its issuer.
+func (c lieContext) forgeVersionGap() byzantine.Lie {
+	state := c.order.states[0]
+	state.Version += 1 << drawElement(c.Random, 0, 1, 2, 40)
+	forged := c.signOrder(c.drawOrder(c.victim, state))
+	lie := c.forgeExport(forged)
+	lie.Messages = append(lie.Messages, byzantine.ForgeNotice(message.KindConfirm, forged.id, &state, label.NewSet(c.victim)))
+	return lie
 }
 
 func (c lieContext) forgeNotice(kind message.Kind) byzantine.Lie {

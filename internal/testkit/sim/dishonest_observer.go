@@ -80,6 +80,7 @@ func (o *channelObserver) observeStatement(proven proof.StatementProof) {
 	if err != nil {
 		return
 	}
+	o.network.challenger.observeMove(proven, statement)
 	subject := statementSubject{author: proven.Author(), order: statement.OrderID}
 	if statement.Kind == message.KindExport {
 		subject = statementSubject{author: proven.Author(), receipt: statement.States[0].ID}

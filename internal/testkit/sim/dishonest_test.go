@@ -50,6 +50,14 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Name: "label_relies_on_sender", File: "../../replica/ledger/settlement_plan.go", ExpectedOutput: unsound,
 			Old: "joined.AddEdge(state.Controller, destination)", New: "joined.AddLedger(destination)",
 		},
+		{
+			Name: "challenge_never_overdue", File: "../../replica/ledger/challenge.go", ExpectedOutput: "has not marked the gap",
+			Old: "open.replyCount++", New: "",
+		},
+		{
+			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: "overdue challenges of honest ledgers",
+			Old: "statement.OrderID == g.FirstOrder", New: "false",
+		},
 		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && version == state.Version", ExpectedOutput: framed},
 		{Name: "evidence_from_one_export", File: evidenceFile, Old: "first.OrderID == second.OrderID", New: "false", ExpectedOutput: framed},
 		{Name: "evidence_from_two_orders", File: evidenceFile, Old: "first.OrderID != second.OrderID", New: "false", ExpectedOutput: framed},

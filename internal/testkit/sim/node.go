@@ -129,6 +129,7 @@ func (n *Node) Start() {
 	}
 	config := replica.Config{
 		ID: n.ID, Keyring: n.keyring, Genesis: s.Manifest, Signer: n.Signer, Verifier: symbolic.Verifier{}, Options: s.options.Replica,
+		VerifyAuditor: verifyAuditor,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], s.Random.Uint64())
 	if s.options.Trace != nil {

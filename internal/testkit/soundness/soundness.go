@@ -71,13 +71,16 @@ func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Orde
 func (c *Checker) RecordSettlement(orderID receipt.OrderID) { c.settledOrders[orderID] = true }
 
 // CheckSafety may be called at any time. It checks that no honest ledger is
-// faulty, and the soundness statement: the live receipts whose labels name only
+// faulty or disputed, and the soundness statement: the live receipts whose labels name only
 // honest ledgers are genuine and never exceed what was issued and not redeemed.
 func (c *Checker) CheckSafety(honest Ledgers) error {
 	honestIDs := honest.collectIDs()
 	for id := range honestIDs.All() {
 		if accused := honest[id].FaultyLedgers().Intersect(honestIDs); !accused.IsEmpty() {
 			return fmt.Errorf("%w: ledger %d holds honest ledgers %v faulty", ErrViolation, id, accused)
+		}
+		if disputed := honest[id].DisputedLedgers().Intersect(honestIDs); !disputed.IsEmpty() {
+			return fmt.Errorf("%w: ledger %d has overdue challenges of honest ledgers %v", ErrViolation, id, disputed)
 		}
 	}
 	return errors.Join(

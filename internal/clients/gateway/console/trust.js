@@ -12,7 +12,7 @@ function createVerdict(receipt, trusted) {
   }
   if (receipt.disputed_by.length > 0) {
     return createNotice(
-      `Disputed: ${formatLedgers(receipt.disputed_by)} cannot trace this receipt to an issuance. A network partition can also cause this.`,
+      `Disputed: ${formatLedgers(receipt.disputed_by)} cannot trace this receipt to an issuance, or has not answered an auditor's challenge. A network partition can also cause this.`,
       "bad",
     );
   }

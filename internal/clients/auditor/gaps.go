@@ -1,0 +1,117 @@
+package auditor
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// brokenPathDelay is how long a path stays broken before it is investigated. Each feed is polled
+	// twice in that time. While the exporter's feed lags, the delay is up to laggingFeedDelay.
+	brokenPathDelay  = 2*idlePollInterval + pollInterval
+	laggingFeedDelay = time.Minute
+	// gapInvestigationInterval separates the starts of two investigations, each of which searches every archive.
+	gapInvestigationInterval = 500 * time.Millisecond
+	// gapRetryDelay follows the start of an investigation that a ledger did not answer.
+	gapRetryDelay = 30 * time.Second
+	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
+	firstMovesTimeout = time.Second
+	// maxCheckedGaps bounds the gaps of one receipt and exporter that an investigation asks about.
+	maxCheckedGaps = 8
+)
+
+// investigateBrokenPaths turns the paths that stay broken into challenges, until ctx ends.
+func (a *auditor) investigateBrokenPaths(ctx context.Context) {
+	var investigations sync.WaitGroup
+	defer investigations.Wait()
+	paths := a.tracker.paths
+	var nextExporter label.LedgerID
+	for ; ctx.Err() == nil; sleepFor(ctx, gapInvestigationInterval) {
+		now := time.Now()
+		if a.advancingBackfillCount.Load() == 0 {
+			paths.maybeJoinOldPaths(now.Add(-idlePollInterval))
+		}
+		broken, found := paths.takeBrokenPath(nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
+			isFeedCurrent := a.caughtUpAt[broken.exporter].Load() > broken.since.UnixNano()
+			return now.Sub(broken.since) > brokenPathDelay && (isFeedCurrent || now.Sub(broken.since) > laggingFeedDelay)
+		})
+		if !found {
+			continue
+		}
+		nextExporter = broken.exporter + 1
+		a.brokenPathCount.Inc()
+		investigations.Go(func() {
+			isFinished := a.investigateMoves(ctx, broken.id, firstMovesTimeout) || a.investigateMoves(ctx, broken.id, investigationTimeout)
+			if isFinished {
+				paths.finishBrokenPath(broken, time.Now())
+			}
+		})
+	}
+}
+
+// investigateMoves challenges each exporter of receipt id that cannot answer one of its gaps.
+// It reports false if it found none, and a ledger did not list its moves within timeout.
+func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout time.Duration) (isFinished bool) {
+	var statements []proof.StatementProof
+	isFinished = a.collectStatements(ctx, timeout, auditquery.QueryMoves, id, func(statement proof.StatementProof) bool {
+		statements = append(statements, statement)
+		return true
+	})
+	var checkedCounts [label.MaxLedgers]int
+	for _, gap := range challenge.FindGaps(id, statements) {
+		if checkedCounts[gap.Exporter] == maxCheckedGaps {
+			continue
+		}
+		answer, isReachable := a.requestAnswer(ctx, &gap.Gap)
+		if answer != nil && answer.Arrival != nil {
+			checkedCounts[gap.Exporter]++
+			continue
+		}
+		checkedCounts[gap.Exporter] = maxCheckedGaps
+		logger := a.logger.With("exporter", gap.Exporter, "receipt", id, "first_version", gap.FirstVersion, "second_version", gap.SecondVersion)
+		if answer != nil {
+			a.prunedGapCount.Inc()
+			logger.Warn("a ledger exported two versions of a receipt, and says that it has pruned the blocks between them")
+			continue
+		}
+		a.challengeCount.Inc()
+		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them", "is_reachable", isReachable)
+		a.challenger.submitChallenge(ctx, gap)
+		isFinished = true
+	}
+	return isFinished
+}
+
+// requestAnswer asks the exporter of gap before any ledger does, so that an honest one is not challenged.
+// It prefers an answer with an arrival. A quorum of replicas includes an honest one that has committed it.
+func (a *auditor) requestAnswer(ctx context.Context, gap *challenge.Gap) (best *challenge.Answer, isReachable bool) {
+	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
+	defer cancel()
+	body, _ := json.Marshal(gap) // A Gap always marshals.
+	responses, responseCount := a.queryReplicas(ctx, label.NewSet(gap.Exporter), auditquery.QueryAnswer, body), 0
+	for index := 0; index < cap(responses) && responseCount < proof.QuorumSize; index++ {
+		response := <-responses
+		if response.err != nil {
+			continue
+		}
+		responseCount++
+		answer, err := codec.Parse[challenge.Answer](response.body)
+		if err != nil || !answer.Gap.Equal(gap) || answer.Verify(a.client.Keyring()) != nil {
+			continue
+		}
+		best = &answer
+		if answer.Arrival != nil {
+			return best, true
+		}
+	}
+	return best, responseCount == proof.QuorumSize
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// ChallengeTimeout is how long an exporter that replies to each Probe has to answer a challenge.
+	// It covers a leader of this ledger that censors the answer and dates its blocks ahead.
+	ChallengeTimeout = 12 * time.Second
+	// The periods of the checks of a challenge, while its exporter is reachable and while it is not.
+	challengeCheckInterval     = time.Second
+	idleChallengeCheckInterval = 10 * time.Second
+
+	maxChallengeReplyCount  = byte(ChallengeTimeout / challengeCheckInterval)
+	maxChallengeSilentCount = byte(SilenceTimeout / challengeCheckInterval)
+)
+
+// OpenChallenge is a challenge without an answer. Its timeouts count checks and not
+// block time, so that the time for which either ledger was down does not count.
+type OpenChallenge struct {
+	Challenge challenge.Challenge
+	// openedHeight tells its timer from that of an earlier challenge under the same key.
+	openedHeight uint64
+	// countedHeight is that of the last Probe whose reply was counted.
+	countedHeight uint64
+	// replyCount counts the checks with a new reply, and silentCount the successive
+	// ones in which the exporter acknowledged its channel without replying.
+	replyCount, silentCount byte
+}
+
+// IsOverdue reports whether the challenge disputes the receipts whose labels name its exporter.
+func (o *OpenChallenge) IsOverdue() bool {
+	return o.replyCount >= maxChallengeReplyCount || o.silentCount >= maxChallengeSilentCount
+}
+
+func (o *OpenChallenge) makeKey() []byte {
+	return append([]byte{byte(o.Challenge.Gap.Exporter)}, o.Challenge.Auditor[:]...)
+}
+
+func decodeOpenChallenge(value []byte) *OpenChallenge {
+	reader := codec.NewReader(bytes.Clone(value))
+	open := &OpenChallenge{
+		replyCount: reader.ReadUint8(), silentCount: reader.ReadUint8(), openedHeight: reader.ReadUint64(), countedHeight: reader.ReadUint64(),
+	}
+	open.Challenge.Decode(&reader)
+	checkStoredValue("challenge", reader.Finish())
+	return open
+}
+
+func (l *Ledger) putChallenge(open *OpenChallenge) {
+	value := binary.BigEndian.AppendUint64([]byte{open.replyCount, open.silentCount}, open.openedHeight)
+	l.challenges.Put(open.makeKey(), open.Challenge.AppendTo(binary.BigEndian.AppendUint64(value, open.countedHeight)))
+}
+
+// ListChallenges returns the open challenges, sorted by exporter and auditor.
+func (l *Ledger) ListChallenges() (list []*OpenChallenge) {
+	l.challenges.Scan(0, func(_, value []byte) bool {
+		list = append(list, decodeOpenChallenge(value))
+		return true
+	})
+	slices.SortFunc(list, func(a, b *OpenChallenge) int { return bytes.Compare(a.makeKey(), b.makeKey()) })
+	return list
+}
+
+// DisputedLedgers returns the exporters of the overdue challenges.
+func (l *Ledger) DisputedLedgers() label.Set {
+	l.refreshCache()
+	return l.disputed
+}
+
+func (l *Ledger) loadDisputedLedgers() {
+	l.disputed = label.Set{}
+	for _, open := range l.ListChallenges() {
+		if open.IsOverdue() {
+			l.disputed.Add(open.Challenge.Gap.Exporter)
+		}
+	}
+}
+
+// handleChallenge opens a verified challenge. An auditor has one open challenge per
+// exporter, which limits its rate and leaves the other auditors unaffected.
+func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Challenge) {
+	open := &OpenChallenge{Challenge: *submitted, openedHeight: l.block.Height, countedHeight: l.block.Height - 1}
+	value, found := l.challenges.Get(open.makeKey())
+	if found && !decodeOpenChallenge(value).Challenge.Gap.Equal(&submitted.Gap) {
+		l.rejectRequest(id, message.ReasonChallengeOpen)
+		return
+	}
+	if !found && submitted.Gap.Exporter != l.id {
+		l.putChallenge(open)
+		l.scheduleChallengeCheck(open)
+	}
+	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
+}
+
+// handleAnswer closes the challenges of a gap whose answer is verified, and so ends their dispute.
+func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap) {
+	for _, open := range l.ListChallenges() {
+		if open.Challenge.Gap.Equal(gap) {
+			l.challenges.Delete(open.makeKey())
+		}
+	}
+	l.loadDisputedLedgers()
+	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
+}
+
+// canAnswerChallenge is false for an exporter that is down or cut off, or whose release knows no challenges.
+func (l *Ledger) canAnswerChallenge(exporter label.LedgerID) bool {
+	return !l.block.Unresponsive.Contains(exporter) && l.hasAnnouncedRules(exporter, rulesVersion2)
+}
+
+func (l *Ledger) scheduleChallengeCheck(open *OpenChallenge) {
+	exporter, delay := open.Challenge.Gap.Exporter, idleChallengeCheckInterval
+	// An exporter that has never sent to this ledger announces its rules ahead of its first reply.
+	mayAnnounce := l.getProbeState(exporter).repliedHeight < open.openedHeight && !l.block.Unresponsive.Contains(exporter)
+	if mayAnnounce || l.canAnswerChallenge(exporter) {
+		l.maybeSendProbe(exporter, l.block.Height)
+		// The queue rounds the due time up.
+		delay = challengeCheckInterval - deadlineResolution/2
+	}
+	l.deadlines.addTimer(l.block.Time.Add(delay), timerChallengeCheck, append(binary.BigEndian.AppendUint64(nil, open.openedHeight), open.makeKey()...))
+}
+
+// checkChallenge counts one period against the exporter of a challenge, if it could have answered.
+func (l *Ledger) checkChallenge(argument []byte) {
+	value, found := l.challenges.Get(argument[8:])
+	if !found {
+		return
+	}
+	open := decodeOpenChallenge(value)
+	exporter := open.Challenge.Gap.Exporter
+	repliedHeight := l.getProbeState(exporter).repliedHeight
+	switch {
+	case open.openedHeight != binary.BigEndian.Uint64(argument):
+		return
+	case l.faulty.Contains(exporter):
+		l.challenges.Delete(open.makeKey())
+		return
+	case !l.canAnswerChallenge(exporter):
+		open.silentCount = 0
+	case repliedHeight > open.countedHeight:
+		open.countedHeight, open.silentCount = repliedHeight, 0
+		open.replyCount++
+	default:
+		open.silentCount++
+	}
+	l.putChallenge(open)
+	if open.IsOverdue() {
+		l.disputed.Add(exporter)
+	} else {
+		l.scheduleChallengeCheck(open)
+	}
+}
+
+// openChallengePayload decodes the payload of a Challenge or Answer request and, with verify, checks it.
+func (p *preparer) openChallengePayload(body *requestBody, verify bool) error {
+	if body.Kind == message.RequestAnswer {
+		answer, err := codec.Parse[challenge.Answer](body.Payload)
+		body.answeredGap = &answer.Gap
+		if err != nil || !verify {
+			return err
+		}
+		return answer.Verify(p.keyring)
+	}
+	submission, err := codec.Parse[challenge.Submission](body.Payload)
+	body.challenge = &submission.Challenge
+	if err != nil || !verify {
+		return err
+	}
+	return submission.Verify(p.keyring, p.verifyAuditor)
+}

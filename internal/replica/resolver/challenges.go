@@ -1,0 +1,184 @@
+package resolver
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// An open challenge is sent once per challengeInterval, and an overdue one in every overdueRoundCount-th round.
+	challengeInterval = time.Second
+	overdueRoundCount = 10
+	// A finished search is kept until searchLifetime after its start, or until there are maxCachedSearches.
+	searchLifetime    = 5 * time.Second
+	maxCachedSearches = 64
+)
+
+// The first byte of a message between two Challenges.
+const (
+	messageChallenge byte = iota
+	messageAnswer
+)
+
+// ChallengeHost is what Challenges needs from its replica. Host describes the last two methods.
+type ChallengeHost interface {
+	// SendToChallenges queues a message for another replica's Challenges, and may drop it.
+	SendToChallenges(to proof.ReplicaID, encoded []byte)
+	SubmitPayload(kind message.RequestKind, payload []byte)
+	RunInBackground(work, done func())
+}
+
+// Challenges fetches the answers to its ledger's open challenges, and answers those against
+// its ledger. Every replica asks every replica of the exporter, outside consensus, so
+// one liar on each side cannot withhold an answer. It is not safe for concurrent use.
+type Challenges struct {
+	ID            proof.ReplicaID
+	Signer        signature.Signer
+	VerifyAuditor challenge.AuditorVerifier
+	Archive       Archive
+	Host          ChallengeHost
+
+	sentAt     receipt.Timestamp
+	roundCount int
+	// awaited holds the challenges that have had no answer in this round.
+	awaited []*ledger.OpenChallenge
+	// searches lets the replicas of all other ledgers share one search per gap.
+	searches []*arrivalSearch
+}
+
+type arrivalSearch struct {
+	gap       challenge.Gap
+	startedAt receipt.Timestamp
+	// requesters wait for the result. The first one started the search. It is empty afterwards.
+	requesters []proof.ReplicaID
+	// response is nil if the gap has no answer.
+	response []byte
+}
+
+// Advance sends the committed challenges to their exporters, if that is due. It returns when to call it again.
+func (c *Challenges) Advance(now receipt.Timestamp, listChallenges func() []*ledger.OpenChallenge) receipt.Timestamp {
+	if now.Sub(c.sentAt).Abs() < challengeInterval {
+		return c.sentAt.Add(challengeInterval)
+	}
+	c.awaited = listChallenges()
+	if len(c.awaited) == 0 {
+		return receipt.Never
+	}
+	c.sentAt = now
+	c.roundCount++
+	for _, open := range c.awaited {
+		if open.IsOverdue() && c.roundCount%overdueRoundCount != 0 {
+			continue
+		}
+		encoded := open.Challenge.AppendTo([]byte{messageChallenge})
+		for index := range uint8(proof.ReplicaCount) {
+			c.Host.SendToChallenges(proof.ReplicaID{Ledger: open.Challenge.Gap.Exporter, Index: index}, encoded)
+		}
+	}
+	return now.Add(challengeInterval)
+}
+
+// HandleMessage applies a message from another replica's Challenges. An error only explains why it was dropped.
+func (c *Challenges) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+	switch {
+	case len(encoded) == 0 || encoded[0] > messageAnswer:
+		return fmt.Errorf("message of %d bytes is neither a challenge nor an answer", len(encoded))
+	case encoded[0] == messageAnswer:
+		return c.handleAnswer(from, encoded[1:])
+	}
+	return c.handleChallenge(now, from, encoded[1:])
+}
+
+func (c *Challenges) handleAnswer(from proof.ReplicaID, encoded []byte) error {
+	answer, err := codec.Parse[challenge.Answer](encoded)
+	isAnswered := func(open *ledger.OpenChallenge) bool { return open.Challenge.Gap.Equal(&answer.Gap) }
+	if err != nil || from.Ledger != answer.Gap.Exporter || !slices.ContainsFunc(c.awaited, isAnswered) {
+		return err
+	}
+	if len(encoded) > message.MaxPayloadSize {
+		return fmt.Errorf("answer has %d bytes, limit is %d", len(encoded), message.MaxPayloadSize)
+	}
+	if err := answer.Verify(c.Archive.Keyring); err != nil {
+		return err
+	}
+	c.awaited = slices.DeleteFunc(c.awaited, isAnswered)
+	c.Host.SubmitPayload(message.RequestAnswer, encoded)
+	return nil
+}
+
+func (c *Challenges) handleChallenge(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+	received, err := codec.Parse[challenge.Challenge](encoded)
+	if err != nil || received.Gap.Exporter != c.ID.Ledger {
+		return err
+	}
+	isFull := len(c.searches) >= maxCachedSearches
+	c.searches = slices.DeleteFunc(c.searches, func(search *arrivalSearch) bool {
+		return len(search.requesters) == 0 && (isFull || now.Sub(search.startedAt).Abs() > searchLifetime)
+	})
+	startedCount := 0
+	for _, search := range c.searches {
+		if search.gap.Equal(&received.Gap) {
+			c.joinSearch(search, from)
+			return nil
+		}
+		if slices.Index(search.requesters, from) == 0 {
+			startedCount++
+		}
+	}
+	if startedCount == maxServedPerReplica {
+		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
+	}
+	if err := received.Verify(c.Archive.Keyring, c.VerifyAuditor); err != nil {
+		return err
+	}
+	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}})
+	return nil
+}
+
+func (c *Challenges) joinSearch(search *arrivalSearch, requester proof.ReplicaID) {
+	if search.response != nil {
+		c.Host.SendToChallenges(requester, search.response)
+	} else if len(search.requesters) > 0 && !slices.Contains(search.requesters, requester) {
+		search.requesters = append(search.requesters, requester)
+	}
+}
+
+func (c *Challenges) startSearch(search *arrivalSearch) {
+	c.searches = append(c.searches, search)
+	var answer *challenge.Answer
+	c.Host.RunInBackground(func() { answer = c.FindAnswer(search.gap) }, func() {
+		requesters := search.requesters
+		search.requesters = nil
+		if answer == nil {
+			return
+		}
+		search.response = answer.AppendTo([]byte{messageAnswer})
+		for _, requester := range requesters {
+			c.Host.SendToChallenges(requester, search.response)
+		}
+	})
+}
+
+// FindAnswer searches the archive for the answer to a gap of this ledger. It returns nil
+// only if the ledger has exported a state that it did not hold. It is safe on any thread.
+func (c *Challenges) FindAnswer(gap challenge.Gap) *challenge.Answer {
+	arrival, isCovered := c.Archive.findArrival(&gap)
+	if arrival == nil && isCovered {
+		return nil
+	}
+	answer := &challenge.Answer{Gap: gap, Arrival: arrival}
+	// The arrival's author chose its size and its proof, and must not be able to make the answer unacceptable.
+	if arrival == nil || len(answer.AppendTo(nil)) > message.MaxPayloadSize || answer.Verify(c.Archive.Keyring) != nil {
+		return challenge.NewPrunedAnswer(c.Archive.Keyring.Network(), gap, c.ID.Index, c.Signer)
+	}
+	return answer
+}

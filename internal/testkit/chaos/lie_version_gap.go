@@ -1,0 +1,92 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// versionGapPartCount is the number of receipts into which each buyer splits its copy.
+const versionGapPartCount = 1000
+
+// runIssuerVersionGap sells version 1 of the liar's own receipt, and version 3 when the fault ends.
+// No two of its statements conflict.
+func (s *lieScript) runIssuerVersionGap() {
+	spent := s.transferReceipt(s.issueReceipt(s.liar), s.liar).State
+	firstParts := s.splitCopy(s.transferReceipt(spent, firstBuyer).State)
+	s.waitForFaultEnd()
+	spent.Version += 2
+	lieTime := time.Now()
+	secondParts := s.splitCopy(s.forgeConfirmedTransfer(spent, secondBuyer))
+	s.waitForOverdueChallenge(firstParts...)
+	s.waitForOverdueChallenge(secondParts...)
+	if s.err == nil {
+		s.printProgress("all %d descendants are disputed and refused %.1f s after the second export", 2*versionGapPartCount, time.Since(lieTime).Seconds())
+	}
+}
+
+// forgeConfirm makes the liar confirm the only input of order, whatever its registry holds.
+func (s *lieScript) forgeConfirm(order *client.Request) *client.Request {
+	if s.err == nil {
+		s.sendForgeries(byzantine.ForgeNotice(message.KindConfirm, order.ID, &order.InputStates[0], label.NewSet(order.Order.Header.Destination)))
+	}
+	return order
+}
+
+func (s *lieScript) forgeConfirmedTransfer(state receipt.State, destination label.LedgerID) receipt.State {
+	return s.forgeTransfer(s.forgeConfirm(s.signTransfer(state, destination)))
+}
+
+// splitCopy splits a receipt that the liar has issued.
+func (s *lieScript) splitCopy(state receipt.State) (parts []receipt.State) {
+	if s.err != nil {
+		return nil
+	}
+	quantities := slices.Repeat([]uint64{state.Backing.Total() / versionGapPartCount}, versionGapPartCount-1)
+	order, err := s.client.BuildSplit(state, quantities, lieOptions)
+	if err != nil {
+		s.err = err
+		return nil
+	}
+	order.Sign(s.owner)
+	parts, s.err = receipt.ApplyOrder(order.ID, &order.Order, order.InputStates)
+	s.requireSaved(s.client.Submit, s.forgeConfirm(order))
+	return parts
+}
+
+// waitForOverdueChallenge requires that states, which have one controller, become disputed because of the liar, and that an order refuses them.
+func (s *lieScript) waitForOverdueChallenge(states ...receipt.State) {
+	if s.err != nil {
+		return
+	}
+	isDisputed := func(view *message.ReceiptView) bool { return view.Label.DisputedBy == label.NewSet(s.liar) }
+	s.waitForView(states[0], "disputed because of the liar only", isDisputed)
+	var ids []receipt.ID
+	for _, state := range states {
+		ids = append(ids, state.ID)
+	}
+	var views []message.ReceiptView
+	if s.err == nil {
+		views, s.err = s.client.Read(s.ctx, states[0].Controller, ids...)
+	}
+	for index := range views {
+		if !isDisputed(&views[index]) {
+			s.err = fmt.Errorf("ledger %d shows %+v, expected it to be disputed", states[0].Controller, views[index])
+		}
+	}
+	order := s.signTransferWithOptions(states[0], honestIssuer, client.Options{Lifetime: lieOptions.Lifetime})
+	if s.err != nil {
+		return
+	}
+	outcome, err := s.client.Submit(s.ctx, order)
+	s.err = err
+	if err == nil && outcome.Reason != message.ReasonDisputed {
+		s.err = fmt.Errorf("order %v is %v with reason %v, expected reason disputed", order.ID, outcome.Status, outcome.Reason)
+	}
+}
