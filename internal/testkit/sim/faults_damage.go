@@ -91,6 +91,7 @@ func (t target) truncateLogs() {
 	t.Tracef("truncates the logs of %v", nodes)
 	for _, node := range nodes {
 		node.ReplaceDisk(node.Disk)
+		node.resetMark()
 		names := node.listLogFiles()
 		size := len(bytes.TrimRight(node.Disk.ReadFile(names[len(names)-1]), "\x00"))
 		node.truncateFile(names[len(names)-1], size/2+t.Random.IntN(size/2))

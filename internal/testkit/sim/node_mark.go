@@ -46,3 +46,14 @@ func (n *Node) replaceVolumes(replacement volumes) volumes {
 	n.markDisk = replacement.mark
 	return previous
 }
+
+// resetMark gives a stopped node the lowest mark, as if a power loss had dropped every later write of it.
+func (n *Node) resetMark() {
+	marks, err := storage.OpenMark(n.Disk, n.getMarkLocation())
+	if err == nil {
+		err = marks.WriteMark(nil)
+	}
+	if err != nil {
+		n.simulation.Failf("reset the mark of replica %s: %v", n, err)
+	}
+}
