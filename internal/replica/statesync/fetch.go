@@ -47,17 +47,15 @@ func (f *fetcher) selectTarget() (target Offer) {
 	return target
 }
 
-func (f *fetcher) isObsolete(target Offer) bool {
-	return target.Height <= max(f.store.CommittedHeight(), f.store.SnapshotHeight())
-}
-
 func (f *fetcher) isUnavailable(now receipt.Timestamp, d *download) bool {
 	count := f.countAttestations(d.target)
 	return d.chunks[d.storedCount] == nil && (count == 0 || (count < attestationQuorum && now >= d.progressTime+stallTimeout))
 }
 
-func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight uint64) receipt.Timestamp {
-	if d := f.download; d != nil && !d.isWriting && (f.isObsolete(d.target) || f.isUnavailable(now, d)) {
+// advanceFetch ignores snapshots up to replayableHeight, which the replica reaches from its own log.
+func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight, replayableHeight uint64) receipt.Timestamp {
+	obsoleteHeight := max(replayableHeight, f.store.SnapshotHeight())
+	if d := f.download; d != nil && !d.isWriting && (d.target.Height <= obsoleteHeight || f.isUnavailable(now, d)) {
 		f.closeDownload()
 	}
 	if f.download == nil {
@@ -65,7 +63,7 @@ func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight uint64) receipt.
 			clear(f.offers[:])
 			return receipt.Never
 		}
-		if target := f.selectTarget(); target.Height >= minHeight && !f.isObsolete(target) {
+		if target := f.selectTarget(); target.Height >= minHeight && target.Height > obsoleteHeight {
 			f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now
 		}
 	}

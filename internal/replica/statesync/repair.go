@@ -34,7 +34,7 @@ func (s *Syncer) AdvanceRepair(now receipt.Timestamp, height, maxLagBlocks uint6
 	if s.repair.timeout > minRequestTimeout {
 		minSnapshotHeight = height
 	}
-	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight), s.repair.requestTime+s.repair.timeout), nil
+	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, height-1), s.repair.requestTime+s.repair.timeout), nil
 }
 
 func (s *Syncer) requestRepairEntry(now receipt.Timestamp, height uint64, timeout receipt.Timestamp) {

@@ -105,7 +105,7 @@ func (s *Syncer) Advance(now receipt.Timestamp, minSnapshotHeight uint64) (recei
 	if s.err != nil {
 		return receipt.Never, s.err
 	}
-	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight), s.backfill.advanceBackfill(now)), nil
+	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, s.store.CommittedHeight()), s.backfill.advanceBackfill(now)), nil
 }
 
 // Progress reports on the snapshot that is being fetched. Without one, height is 0.

@@ -60,6 +60,13 @@ func TestSnapshotRecovery(t *testing.T) {
 		node.ReplaceDisk(node.Disk)
 		s.expectFetchedSnapshot(node)
 	})
+	// No peer takes a snapshot above the end of the damaged replica's log.
+	runAfterSnapshots(t, "corrupt_snapshot/pruned_log_of_idle_ledger", 32<<10, func(s scenario, node *Node) {
+		s.RunFor(2 * time.Minute)
+		corruptSnapshot(node)
+		node.Kill()
+		s.expectFetchedSnapshot(node)
+	})
 	runAfterSnapshots(t, "replica_data_rollback/whole_archive", 0, func(_ scenario, node *Node) {
 		node.Wipe()
 		node.Start()
