@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -89,6 +90,7 @@ func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time
 	}
 	for {
 		parameters := url.Values{"timeout": {timeout.String()}, "cursor": {q.cursor}, "limit": {q.pageSize}, "ledger": {q.ledger}}
+		maps.DeleteFunc(parameters, func(_ string, values []string) bool { return values[0] == "" })
 		status, content, err := selected.sendRequest(ctx, q.path+"?"+parameters.Encode(), q.body, recorded.IdempotencyKey)
 		if recorded.Code = status; err == nil {
 			err = decodeResponse(content, recorded)

@@ -143,7 +143,7 @@ func testKeyRotationDuringOutage(t *testing.T) {
 	retired := proof.ReplicaID{Ledger: rotated, Index: 1}
 	restartWithKey(t, network, retired, "replica.key")
 	requireNoError(t, network.StopReplica(proof.ReplicaID{Ledger: rotated, Index: 2}))
-	user.requireExitCode(4, "issue", "--ledger", "0", "--owner", state.Owner.String(), "--kind", "tin/A", "--quantity", "1t", "--warrant", "T1", "--timeout", "3s")
+	user.requireExitCode(4, "issue", "--ledger", "0", "--owner", state.Owner.Address().String(), "--kind", "tin/A", "--quantity", "1t", "--warrant", "T1", "--timeout", "3s")
 	waitForCause(t, network, proof.ReplicaID{Ledger: rotated, Index: 0}, "no quorum")
 	restartWithKey(t, network, retired, "next.key")
 	holder.transferReceipt(state, rotated)
