@@ -64,6 +64,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The auditor found a receipt that is live twice; its log names the receipt."
+      - alert: TesseraVersionGap
+        expr: increase(tessera_auditor_challenges_total[1d]) > 0 or increase(tessera_auditor_pruned_gaps_total[1d]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A ledger exported two versions of a receipt and showed no arrival between them; the auditor's log names both."
       - alert: TesseraCertificateExpiring
         expr: tessera_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

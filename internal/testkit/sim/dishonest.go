@@ -48,8 +48,12 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 		honest: label.NewRangeSet(options.LedgerCount).Subtract(dishonest), checker: soundness.NewChecker(),
 		ledgers: map[*Node]*ledger.Ledger{}, recordedEventCounts: map[label.LedgerID]int{},
 	}
+	configureReplica := options.ConfigureReplica
 	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
 		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor { return honest }
+		if configureReplica != nil {
+			host = configureReplica(node, config, host)
+		}
 		if dishonest.Contains(node.ID.Ledger) {
 			var signers [proof.ReplicaCount]signature.Signer
 			for index, member := range node.simulation.Replicas(node.ID.Ledger) {
