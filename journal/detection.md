@@ -45,6 +45,7 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
   location changed without a higher version: an honest transfer never does that, and scans that alternate between two copies must.
   Two rounds of quorum reads precede an alarm, so lag costs only reads. Not solved: a copy that gets a new ID before the scan reaches it.
   We left that open, since the same issuer can issue a receipt without metal, which nothing detects, and the label names it either way.
+  [challenges.md](challenges.md) closes it.
 - A liar can fill its suspect queue without evidence by repeating one `Export`, and a longer queue does not help at one investigation a
   second. One version from one author to two destinations is always evidence, so it has its own queue. Recognizing it costs 8 bytes per
   receipt for the first and last version; the versions between them rely on the ordinary queue and the scan.

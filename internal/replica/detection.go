@@ -137,7 +137,8 @@ func (r *Replica) inspectCommittedState() receipt.Timestamp {
 		delete(d.accusations, accused)
 		r.logger.Warn("a ledger is faulty; receipts whose labels name it are tainted", "faulty_ledger", accused)
 	}
-	if disputed := r.ledger.DisputedLedgers(); disputed != d.disputed {
+	disputed := r.ledger.DisputedLedgers()
+	if disputed != d.disputed {
 		d.disputed = disputed
 		r.logger.Warn("the ledgers with an overdue challenge changed; receipts whose labels name one are disputed", "disputed_ledgers", disputed)
 	}

@@ -65,8 +65,8 @@ type auditor struct {
 	refusingCount atomic.Int64
 	// caughtUpAt is, by ledger, the start of the last poll that left no known block unread, in Unix nanoseconds.
 	caughtUpAt [label.MaxLedgers]atomic.Int64
-	// advancingBackfillCount is the number of backfills that have neither ended nor stalled.
-	advancingBackfillCount atomic.Int64
+	// backfillDeadlines is, by ledger, when its backfill counts as stalled, in Unix nanoseconds. It is 0 after its end.
+	backfillDeadlines [label.MaxLedgers]atomic.Int64
 
 	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
 	brokenPathCount, challengeCount, prunedGapCount                                 prometheus.Counter

@@ -20,6 +20,8 @@ const (
 	// A query takes fewer blocks after one that exceeded either of these.
 	backfillQueryDuration = 500 * time.Millisecond
 	backfillQueryBytes    = auditquery.PageBytes / 4
+	// backfillStallTimeout is how long after it was due a query must have succeeded.
+	backfillStallTimeout = pollTimeout + idlePollInterval
 )
 
 // backfill audits the archived blocks that precede the auditor's start, newest first.
@@ -52,23 +54,23 @@ func (b *backfill) getNextRange() auditquery.HeightRange {
 func (b *backfill) readArchive(ctx context.Context) {
 	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
 	for ctx.Err() == nil && b.countRemainingBlocks() > 0 {
-		b.advancingBackfillCount.Add(1)
-		for failureCount := 0; failureCount < proof.ReplicaCount && b.countRemainingBlocks() > 0; failureCount++ {
-			hasAdvanced := b.readNextRange(ctx)
-			if hasAdvanced {
-				failureCount = 0
-			}
-		}
-		// A ledger that is down must not hold back the check of the other ledgers' paths.
-		b.advancingBackfillCount.Add(-1)
-		for hasAdvanced := false; !hasAdvanced && ctx.Err() == nil && b.countRemainingBlocks() > 0; {
-			hasAdvanced = b.readNextRange(ctx)
+		b.readNextRange(ctx)
+	}
+	b.backfillDeadlines[b.ledger].Store(0)
+}
+
+// hasAdvancingBackfill ignores stalled ones, so that a ledger that is down does not hold back the check of the others' paths.
+func (a *auditor) hasAdvancingBackfill(now time.Time) bool {
+	for ledger := range a.backfillDeadlines {
+		if a.backfillDeadlines[ledger].Load() > now.UnixNano() {
+			return true
 		}
 	}
+	return false
 }
 
 // readNextRange makes one query, and waits until the next one is due.
-func (b *backfill) readNextRange(ctx context.Context) (hasAdvanced bool) {
+func (b *backfill) readNextRange(ctx context.Context) {
 	startTime, previousCount := time.Now(), b.countRemainingBlocks()
 	pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, auditquery.QueryClaims, b.getNextRange())
 	delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
@@ -76,10 +78,14 @@ func (b *backfill) readNextRange(ctx context.Context) (hasAdvanced bool) {
 	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, true)
 	b.returnHeights = nil
 	b.backfillBlockCount.Sub(float64(previousCount - b.countRemainingBlocks()))
-	if b.countRemainingBlocks() > 0 {
-		sleepFor(ctx, delay+backfillDelayFactor*time.Since(startTime))
+	if b.countRemainingBlocks() == 0 {
+		return
 	}
-	return b.countRemainingBlocks() < previousCount
+	delay += backfillDelayFactor * time.Since(startTime)
+	if b.countRemainingBlocks() < previousCount {
+		b.backfillDeadlines[b.ledger].Store(time.Now().Add(delay + backfillStallTimeout).UnixNano())
+	}
+	sleepFor(ctx, delay)
 }
 
 // handlePages audits the answers for getNextRange if they are complete and

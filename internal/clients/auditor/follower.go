@@ -43,6 +43,7 @@ type follower struct {
 func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *follower {
 	f := &follower{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, height: math.MaxUint64}
 	f.caughtUpAt[f.ledger].Store(time.Now().UnixNano())
+	f.backfillDeadlines[ledger].Store(time.Now().Add(backfillStallTimeout).UnixNano())
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lag_seconds", Help: "Time since the auditor had checked every committed block of the ledger.",
 		ConstLabels: prometheus.Labels{"ledger": strconv.Itoa(int(ledger))},

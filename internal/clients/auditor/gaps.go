@@ -37,8 +37,8 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 	var nextExporter label.LedgerID
 	for ; ctx.Err() == nil; sleepFor(ctx, gapInvestigationInterval) {
 		now := time.Now()
-		if a.advancingBackfillCount.Load() == 0 {
-			paths.maybeJoinOldPaths(now.Add(-idlePollInterval))
+		if !a.hasAdvancingBackfill(now) {
+			paths.joinOldPaths(now)
 		}
 		broken, found := paths.takeBrokenPath(nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 			isFeedCurrent := a.caughtUpAt[broken.exporter].Load() > broken.since.UnixNano()

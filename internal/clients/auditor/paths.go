@@ -67,8 +67,7 @@ type pathTracker struct {
 	spans   recentMap[pathSpan]
 	broken  map[uint64]brokenPath
 	// oldPaths holds the backfill's moves. It reads the archives at different rates, so most of these are broken until it ends.
-	oldPaths       map[receipt.ID]path
-	oldMoveAddedAt time.Time
+	oldPaths map[receipt.ID]path
 	// droppedCount counts the broken paths and old moves that exceeded a limit.
 	droppedCount uint64
 }
@@ -104,7 +103,6 @@ func (t *pathTracker) addMove(id receipt.ID, move pathSpan, isOld bool, now time
 		t.addPath(id, added, false, now)
 		return
 	}
-	t.oldMoveAddedAt = now
 	known, found := t.oldPaths[id]
 	switch {
 	case found:
@@ -147,18 +145,16 @@ func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Ti
 	return key, false
 }
 
-// maybeJoinOldPaths adds the backfill's paths to the others, unless it has added a move since idleSince.
-func (t *pathTracker) maybeJoinOldPaths(idleSince time.Time) {
-	var oldPaths map[receipt.ID]path
+// joinOldPaths adds the backfill's paths to the others.
+func (t *pathTracker) joinOldPaths(now time.Time) {
 	t.mutex.Lock()
-	if len(t.oldPaths) > 0 && t.oldMoveAddedAt.Before(idleSince) {
-		oldPaths, t.oldPaths = t.oldPaths, map[receipt.ID]path{}
-	}
+	oldPaths := t.oldPaths
+	t.oldPaths = map[receipt.ID]path{}
 	t.mutex.Unlock()
 	brokenCount := 0
 	for id, old := range oldPaths {
 		t.mutex.Lock()
-		key, isNewlyBroken := t.addPath(id, old, true, idleSince)
+		key, isNewlyBroken := t.addPath(id, old, true, now)
 		if isNewlyBroken && brokenCount == maxOldBrokenPaths {
 			delete(t.broken, key)
 			t.droppedCount++

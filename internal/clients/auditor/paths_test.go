@@ -42,7 +42,7 @@ func TestOnlyForgedMovesBreakPaths(t *testing.T) {
 		for _, index := range random.Perm(len(moves)) {
 			paths.addMove(receipt.ID{1}, moves[index], random.IntN(2) == 0, now)
 		}
-		paths.maybeJoinOldPaths(now.Add(time.Second))
+		paths.joinOldPaths(now)
 		if len(paths.broken) != expectedCount || len(paths.oldPaths) != 0 {
 			t.Fatalf("seed %d: %d paths are broken and %d are old, expected %d and 0", seed, len(paths.broken), len(paths.oldPaths), expectedCount)
 		}

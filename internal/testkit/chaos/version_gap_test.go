@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -20,9 +21,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+const versionGapLiarCount = 3
+
 // TestVersionGaps has one liar per lie, because an overdue challenge marks all receipts of its exporter.
 func TestVersionGaps(t *testing.T) {
-	cluster, s := startScriptWithLiars(t, proof.DefaultPolicies(), 3)
+	cluster, s := startScriptWithLiars(t, proof.DefaultPolicies(), versionGapLiarCount)
 	s.printProgress = t.Logf
 	runScripts := func(firstLiar label.LedgerID, scripts ...func(*lieScript)) {
 		var group errgroup.Group
@@ -124,11 +127,28 @@ func (s *lieScript) runGapBeforeAuditorStart(logger *slog.Logger) {
 
 	ctx, cancel := context.WithCancel(s.ctx)
 	var started errgroup.Group
-	started.Go(func() error { return auditor.Run(ctx, s.client, auditor.DefaultOptions(), logger, nil) })
+	registry := prometheus.NewRegistry()
+	started.Go(func() error { return auditor.Run(ctx, s.client, auditor.DefaultOptions(), logger, registry) })
 	s.waitForOverdueChallenge(firstParts...)
 	s.waitForOverdueChallenge(secondParts...)
 	cancel()
 	if err := started.Wait(); err != nil {
 		s.err = fmt.Errorf("auditor: %w", err)
 	}
+	// The archives hold one gap of each liar. A further investigation would be one of honest traffic.
+	count := readCounter(registry, "tessera_auditor_broken_paths_total")
+	if s.err == nil && count != versionGapLiarCount {
+		s.err = fmt.Errorf("the auditor investigated %v paths, expected %d", count, versionGapLiarCount)
+	}
+}
+
+// readCounter returns 0 if registry has no such counter.
+func readCounter(registry *prometheus.Registry, name string) float64 {
+	families, _ := registry.Gather()
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	return 0
 }

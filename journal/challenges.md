@@ -1,0 +1,59 @@
+# Challenges
+
+## Problem
+
+An issuer exported one receipt as version 1 to one ledger and as version 3 to another, and each copy was split into 1,000. After 92 s nothing
+was marked or logged. The two statements do not conflict: an honest ledger signs the same pair if the receipt came back in between. The scan
+for IDs that are live twice misses copies that get new IDs or keep moving.
+
+## What the exporter must show
+
+| Option | Result |
+|---|---|
+| For any exported state, a chain back to another ledger's statement or to the issuance | Not built. Same-ledger transfers, splits and merges make the chain unbounded, and a liar certifies such a chain itself. |
+| Make a version gap evidence, by changing how versions count | Not built. The proof would still be the absence of a statement, and old ledgers count as before. |
+| **For two exports of one ID, one statement of another ledger between them** | Chosen. The challenge proves that the answer must exist, so an auditor cannot frame a ledger. The answer is one proof. |
+
+A liar could refuse the real receipt and then show that `Export` as its answer. So a challenge lists the orders that the exporter returned, with proofs.
+
+## Transport and timeout
+
+The first plan sent the challenge and the answer over the channels. That needs state at the exporter, and puts two leaders that may censor on
+the path. The replicas now talk directly, four to four, and only the challenging ledger's leader can delay the answer.
+
+The timeout counts seconds in which a `Probe` was answered, so outages do not count. A censoring leader is replaced after 4.6 s and can date a
+block 5 s ahead; hence 12. With 2.4 s for the auditor's feeds, that leaves little of the 20 s target.
+
+A limit of one open challenge per exporter would let the liar occupy it with answerable ones. Admission by the client's role would leave that to
+a lying replica. So the auditor signs, and the limit is per auditor.
+
+## Pruning
+
+An honest ledger that has pruned the arrival, facing a dishonest buyer that denies having sent it, looks exactly like the liar. Keeping every
+arrival would end pruning. So a replica may answer that its archive lacks the blocks, and a liar may say so too. The auditor counts and logs that.
+Requiring a ledger to announce pruning a day ahead would make the excuse visible beforehand. It was not built.
+
+## Finding the gaps
+
+- Suspecting every version gap fails on each same-ledger transfer. Remembering the last holder fails because feeds arrive out of order.
+- The auditor keeps the two ends of a receipt's path, and for broken paths a sum of random weights that is zero when the moves connect.
+  The order of the moves does not matter. `BenchmarkAddMove`: 550 ns per export with 4 million receipts, on a busy machine.
+- A receipt that moves faster than the feeds is broken nearly always, at changing positions. So only the imbalance up to a fixed position ages.
+- The claim of a `Return` has no receipt. A new claim format would make old and new replicas of one ledger disagree, so the auditor reads the
+  `Restored` events of those blocks, which every release serves.
+- The backfill reads ledgers at different rates, so its paths are checked only at its end. On a large archive, a gap that spans the start
+  of every auditor is therefore found late, and a liar that serves an endless archive prevents that check.
+
+5 ledgers at 2,000 transfers/s, 105,136 claims: both auditors had 0 investigations and 0 challenges, live and after a restart with a full backfill.
+
+## Measured
+
+`TestVersionGaps`, default policies, 6 ledgers as processes on a busy machine, from the second export until all 2,000 parts read as disputed and
+an order is refused: 25.6 s and 25.0 s at first. We blamed the load. The cause was that the second buyer had received only forged messages, and so no
+announcement of the liar's rules; it waited one idle period of 10 s. A new challenge now always starts with a `Probe`: 15.2 s.
+
+## Index collisions
+
+A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first
+64 blocks under a key. Reading the last 64 would fail to a flood after the fork, and a new key would change the digests that replicas compare.
+The search now has no limit; its cost is at most the blocks that the liar caused, and gossip runs one search per peer and ledger.
