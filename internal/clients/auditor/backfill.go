@@ -110,7 +110,10 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 	}
 	size := 0
 	for _, block := range slices.Backward(blocks) {
-		b.auditBlock(b.ledger, b.remaining.Through, block, true)
+		hasReturn := b.auditBlock(b.ledger, b.remaining.Through, block, true)
+		if hasReturn {
+			b.returnHeights = append(b.returnHeights, b.remaining.Through)
+		}
 		b.remaining.Through--
 		size += len(block)
 	}
