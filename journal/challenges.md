@@ -50,7 +50,7 @@ Requiring a ledger to announce pruning a day ahead would make the excuse visible
 
 `TestVersionGaps`, default policies, 6 ledgers as processes on a busy machine, from the second export until all 2,000 parts read as disputed and
 an order is refused: 25.6 s and 25.0 s at first. We blamed the load. The cause was that the second buyer had received only forged messages, and so no
-announcement of the liar's rules; it waited one idle period of 10 s. A new challenge now always starts with a `Probe`: 15.2 s.
+announcement of the liar's rules; it waited one idle period of 10 s. A new challenge now always starts with a `Probe`: 15.2, 15.3, 16.1 and 15.4 s.
 
 ## Index collisions
 
