@@ -19,7 +19,7 @@ import (
 const (
 	ownerCount = 3
 	// recordedKind distinguishes the recorded receipts from those of the background load and of the lies.
-	recordedKind = "tin/recorded"
+	recordedKind = "tin/RECORDED"
 	callTimeout  = 3 * time.Second
 	retryDelay   = 100 * time.Millisecond
 )
