@@ -74,6 +74,9 @@ func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Recei
 // LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger.
 func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]Receipt, error) {
 	views, err := c.readRecords(ctx, ledger, ids...)
+	for index := 0; err == nil && index < len(views); index++ {
+		err = c.maybeReplaceForgery(ctx, ledger, &views[index])
+	}
 	found := make([]Receipt, len(views))
 	for index, view := range views {
 		found[index] = Receipt{ReceiptView: view, Ledger: ledger}
@@ -106,10 +109,14 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, records []Receipt, answered label.Set) (Receipt, error) {
 	var previous exportConflict
 	for errorCount := 0; ; errorCount++ {
-		selected, cause := c.selectRecord(ctx, id, records, answered)
+		credible, forged, err := c.separateForgeries(ctx, records, answered)
+		if err != nil {
+			return Receipt{}, err
+		}
+		selected, cause := c.selectRecord(ctx, id, credible, forged, answered)
 		awaited := answered
 		if cause == nil {
-			export := c.findConflictingExport(ctx, &selected, records, answered)
+			export := c.findConflictingExport(ctx, &selected, credible, forged, answered)
 			if export == nil {
 				selected.Unavailable = label.NewRangeSet(c.keyring.LedgerCount()).Subtract(answered.Union(label.NewSet(selected.Ledger)))
 				return selected, nil
@@ -128,7 +135,6 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 		case <-time.After(computeBackoff(errorCount)):
 		}
 		var repeated [][]Receipt
-		var err error
 		if repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, awaited); ctx.Err() != nil {
 			return Receipt{}, fmt.Errorf("%w: %w", cause, ctx.Err())
 		} else if err != nil {
@@ -140,7 +146,7 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 
 // selectRecord prefers a live record to a tombstone, which has no label and which
 // any dishonest ledger can invent, also as the successor of an invented export.
-func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Receipt, reachable label.Set) (selected Receipt, err error) {
+func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records, forged []Receipt, reachable label.Set) (selected Receipt, err error) {
 	selected.State.ID = id
 	var active, outgoing []Receipt
 	for _, record := range records {
@@ -159,11 +165,11 @@ func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records []Rece
 	case len(active) == 1:
 		return active[0], nil
 	case len(outgoing) == 0:
-		return c.followReceipt(ctx, selected, reachable)
+		return c.followReceipt(ctx, selected, forged, reachable)
 	}
 	slices.SortFunc(outgoing, func(a, b Receipt) int { return cmp.Compare(b.State.Version, a.State.Version) })
 	for _, record := range outgoing {
-		if selected, err = c.followReceipt(ctx, record, reachable); err != nil || selected.Status.IsLive() {
+		if selected, err = c.followReceipt(ctx, record, forged, reachable); err != nil || selected.Status.IsLive() {
 			break
 		}
 	}
@@ -180,7 +186,7 @@ func (c *Client) readRecords(ctx context.Context, ledger label.LedgerID, ids ...
 func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited label.Set) (records [][]Receipt, answered label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := callAllLedgers(c, func(ledger label.LedgerID) ([]message.ReceiptView, error) { return c.readRecords(ctx, ledger, ids...) })
+	responses := callAllLedgers(c, func(ledger label.LedgerID) ([][]Receipt, error) { return c.readAllSlots(ctx, ledger, ids...) })
 	records = make([][]Receipt, len(ids))
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
@@ -193,10 +199,8 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 				continue
 			}
 			answered.Add(response.ledger)
-			for index, view := range response.value {
-				if view.Status != message.StatusUnknown {
-					records[index] = append(records[index], Receipt{ReceiptView: view, Ledger: response.ledger})
-				}
+			for index := range response.value {
+				records[index] = append(records[index], response.value[index]...)
 			}
 		}
 		if awaited.IsSubsetOf(answered) && !slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
@@ -222,7 +226,7 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 		if ledgers.Add(found.Ledger); c.faults.getProvenFaults().Contains(found.Ledger) {
 			continue // It could change its copy forever.
 		}
-		views, err := c.readRecords(ctx, found.Ledger, found.State.ID)
+		views, err := c.readRecords(ctx, found.Ledger, found.ComputeKey())
 		if err != nil {
 			return Receipt{}, err
 		}
@@ -233,7 +237,7 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 	_ = c.addTaint(ctx, copies, reachable) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
 	for _, clean := range copies {
 		if clean.TaintedBy.IsEmpty() && clean.Label.DisputedBy.IsEmpty() && !slices.ContainsFunc(copies, func(other Receipt) bool {
-			return other.Ledger != clean.Ledger && !c.supersedesCopy(ctx, &clean, &other, reachable)
+			return !clean.hasSameSlot(other) && !c.supersedesCopy(ctx, &clean, &other, reachable)
 		}) {
 			return clean, nil
 		}
@@ -243,16 +247,19 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 
 // followReceipt follows a record to the ledgers that took the receipt over. An
 // OUTGOING receipt stays at its source if the destination is not reachable.
-func (c *Client) followReceipt(ctx context.Context, found Receipt, reachable label.Set) (Receipt, error) {
+func (c *Client) followReceipt(ctx context.Context, found Receipt, forged []Receipt, reachable label.Set) (Receipt, error) {
 	for found.Status == message.StatusMoved || found.Status == message.StatusOutgoing && reachable.Contains(found.MovedTo) {
-		views, err := c.readRecords(ctx, found.MovedTo, found.State.ID)
+		records, err := c.readAllSlots(ctx, found.MovedTo, found.State.ID)
 		if err != nil {
 			return Receipt{}, err
 		}
-		if !isLater(&views[0], &found.ReceiptView) {
+		index := slices.IndexFunc(records[0], func(next Receipt) bool {
+			return isLater(&next.ReceiptView, &found.ReceiptView) && !slices.ContainsFunc(forged, next.hasSameSlot)
+		})
+		if index < 0 {
 			break
 		}
-		found = Receipt{ReceiptView: views[0], Ledger: found.MovedTo}
+		found = records[0][index]
 	}
 	return found, nil
 }

@@ -39,7 +39,7 @@ func (c *Client) supersedesCopy(ctx context.Context, clean, other *Receipt, answ
 
 // findConflictingExport returns an export by which the real receipt may have gone
 // elsewhere than to selected, or nil.
-func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, records []Receipt, answered label.Set) *Receipt {
+func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, records, forged []Receipt, answered label.Set) *Receipt {
 	for index := range records {
 		export := &records[index]
 		switch {
@@ -48,7 +48,7 @@ func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, r
 		case c.faults.getProvenFaults().Contains(export.Ledger):
 		case export.Status == message.StatusMoved && answered.Contains(export.MovedTo):
 			// The destination either denies the export, or was read before it settled.
-			if next, err := c.followReceipt(ctx, *export, answered); err != nil || next.Status.IsLive() && next.Ledger != selected.Ledger {
+			if next, err := c.followReceipt(ctx, *export, forged, answered); err != nil || next.Status.IsLive() && next.Ledger != selected.Ledger {
 				return export
 			}
 		case !c.mayDescendFromExport(ctx, selected, export, answered):

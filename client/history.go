@@ -91,8 +91,8 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		}
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
-	history.Events = sortCausally(history.Events)
-	return history, nil
+	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))
+	return history, err
 }
 
 // findOpenDestinations returns the destinations of the exports of id that events
@@ -128,7 +128,7 @@ func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.
 		}
 		for _, event := range history.events {
 			for _, view := range event.Details.Receipts {
-				if view.Status.IsLive() && view.State.ID == consumed.ID && view.State.Version == consumed.Version {
+				if view.Status.IsLive() && view.State.ID == consumed.ID && view.State.Version == consumed.Version && tombstone.mayHaveVariant(&view.State) {
 					return view.State, nil
 				}
 			}

@@ -37,7 +37,7 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := c.Submit(ctx, c.newReadRequest(ledger, []receipt.ID{id}))
+	outcome, err := c.Submit(ctx, c.newReadRequest(ledger, []receipt.ID{views[0].ComputeKey()}))
 	switch {
 	case err != nil:
 		return nil, err

@@ -37,15 +37,20 @@ type readCall struct {
 	ledger         label.LedgerID
 	// addsTaint adds the proven faults, and verifiesTaint also requires another ledger's report.
 	addsTaint, verifiesTaint bool
+	// ambiguousIndexes are those of the views that the ledger selected from several records of an ID.
+	ambiguousIndexes []int
 	// One of these is set.
 	done    func([]message.ReceiptView, error)
 	doneOne func(message.ReceiptView, error)
 }
 
 func (call *readCall) finishCall(c *Client) {
-	if call.addsTaint {
+	switch {
+	case len(call.ambiguousIndexes) > 0:
+		go c.completeAmbiguousRead(call)
+	case call.addsTaint:
 		c.completeTaint(call)
-	} else {
+	default:
 		call.runCallback(call.views, nil)
 	}
 }
@@ -105,6 +110,9 @@ func (b *readBatch) hasCanceledEntry() bool {
 // linearizable: it shows every order that the ledger acknowledged before the
 // call. Different views may be of different blocks.
 //
+// If ledger has a receipt and a forgery under one ID, Read asks the other ledgers
+// which is real. It returns ErrDuplicateReceipt if they cannot tell.
+//
 // TaintedBy also has each ledger of the label against which any reachable ledger
 // has valid evidence, so the first read of a Client waits for the other ledgers.
 // If none of them answers, Read returns the views together with ErrTaintUnverified.
@@ -113,7 +121,8 @@ func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt
 }
 
 // ReadClaims is Read with TaintedBy as ledger claims it, which a faulty ledger
-// can understate. It is for auditing a ledger, and contacts no other.
+// can understate. It is for auditing a ledger, and contacts no other. Of several records
+// under one ID, it returns the one that ledger prefers.
 func (c *Client) ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	return c.readViews(ledger, ids, &readCall{ctx: ctx})
 }
@@ -264,13 +273,16 @@ func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) 
 // resolveRead checks the view of entry, which the caller has filled.
 func (s *session) resolveRead(entry *readEntry) {
 	call, view := entry.call, entry.getView()
-	if view.State.ID != entry.id {
+	if view.State.ID != entry.id && view.ComputeKey() != entry.id {
 		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrDishonestLedger, s.ledger, view.State.ID, entry.id))
 		return
 	}
 	if err := checkView(s.ledger, view); err != nil {
 		s.failRead(call, err)
 		return
+	}
+	if view.Slot != receipt.NoSlot && view.State.ID == entry.id && call.verifiesTaint {
+		call.ambiguousIndexes = append(call.ambiguousIndexes, entry.index)
 	}
 	entry.call = nil
 	if call.remainingCount--; call.remainingCount == 0 {

@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -50,12 +51,21 @@ type ReceiptView struct {
 	MovedTo label.LedgerID
 	// OrderID is the open order of a StatusOutgoing receipt.
 	OrderID receipt.OrderID
+	// Slot is set in the answer to a read if the ledger has several records under the ID,
+	// of which at most one is real. Variant is then set for a tombstone, if it is known.
+	Slot    receipt.Slot
+	Variant receipt.Variant
 }
+
+// ComputeKey returns the ID or slot key that selects the record of v in a read or an endorsement.
+func (v *ReceiptView) ComputeKey() receipt.ID { return v.State.ID.ComputeSlotKey(v.Slot) }
 
 const (
 	viewStatusMask    = 0x0f
 	viewFlagConfirmed = 0x10
 	viewFlagTainted   = 0x20
+	// viewSlotPrefix, Slot and Variant precede a view that has a slot.
+	viewSlotPrefix = 0x40
 )
 
 func (s Status) hasDestination() bool { return s >= StatusOutgoing && s <= StatusConsumed }
@@ -65,6 +75,9 @@ func (v *ReceiptView) AppendTo(buffer []byte) []byte { return v.appendFields(buf
 
 // appendFields copies stateAndLabel instead of encoding those fields, unless it is nil.
 func (v *ReceiptView) appendFields(buffer, stateAndLabel []byte) []byte {
+	if v.Slot != receipt.NoSlot {
+		buffer = binary.BigEndian.AppendUint32(binary.AppendUvarint(append(buffer, viewSlotPrefix), uint64(v.Slot)), uint32(v.Variant))
+	}
 	if v.Status.IsLive() {
 		buffer = v.appendLiveFields(buffer, stateAndLabel)
 	} else {
@@ -100,6 +113,15 @@ func (v *ReceiptView) appendLiveFields(buffer, stateAndLabel []byte) []byte {
 // Decode reads v from reader, reusing v's slices.
 func (v *ReceiptView) Decode(reader *codec.Reader) {
 	flags := reader.ReadUint8()
+	v.Slot, v.Variant = receipt.NoSlot, 0
+	if flags == viewSlotPrefix {
+		v.Slot = receipt.Slot(reader.ReadBounded("slot", math.MaxUint16))
+		if !v.Slot.IsValid() {
+			reader.Failf("slot is %d, expected the primary slot or an issuer's", v.Slot)
+		}
+		v.Variant = receipt.Variant(reader.ReadUint32())
+		flags = reader.ReadUint8()
+	}
 	v.Status, v.Confirmed = Status(flags&viewStatusMask), flags&viewFlagConfirmed != 0
 	v.TaintedBy, v.MovedTo, v.OrderID = label.Set{}, 0, receipt.OrderID{}
 	switch {

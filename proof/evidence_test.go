@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -159,5 +160,18 @@ func TestVersion1EvidenceFile(t *testing.T) {
 	expectError(t, err, nil, "")
 	if description, err := accusation.Explain(keyring); !strings.Contains(description, "(ledger 1) exported version 1 of receipt") {
 		t.Fatalf("description is %q and error is %v, expected a double export by ledger 1", description, err)
+	}
+}
+
+func TestDoubleExportNeedsOneVariant(t *testing.T) {
+	for issuer, isEvidence := range []bool{0: false, 1: true} {
+		state := prooftest.NewState(1, 1)
+		state.Backing[0].Issuer = label.LedgerID(issuer)
+		forged := state.Clone()
+		forged.Backing[0].Quantity++
+		evidence := newEvidence(proof.EvidenceDoubleExport, prooftest.NewTransfer(state, 0).Export, prooftest.NewTransfer(forged, 2).Export)
+		if err := evidence.Verify(prooftest.NewKeyring(3)); (err == nil) != isEvidence {
+			t.Errorf("ledger 1 exports two quantities of issuer %d: error is %v, expected evidence: %t", issuer, err, isEvidence)
+		}
 	}
 }

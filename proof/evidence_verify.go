@@ -121,14 +121,15 @@ func findDoubleExport(first, second *message.Statement) (string, error) {
 	if first.OrderID == second.OrderID {
 		return "", fmt.Errorf("both Exports belong to order %s", first.OrderID)
 	}
-	versions := make(map[receipt.ID]uint64, len(first.States))
+	// An honest ledger can export one version of a real receipt and of a forgery under its ID.
+	exported := make(map[receipt.ID]*receipt.State, len(first.States))
 	for index := range first.States {
-		versions[first.States[index].ID] = first.States[index].Version
+		exported[first.States[index].ID] = &first.States[index]
 	}
 	for index := range second.States {
 		state := &second.States[index]
-		if version, found := versions[state.ID]; found && version == state.Version {
-			return fmt.Sprintf("exported version %d of receipt %s twice, in orders %s and %s", version, state.ID, first.OrderID, second.OrderID), nil
+		if other := exported[state.ID]; other != nil && other.Version == state.Version && other.ComputeVariant(first.Author) == state.ComputeVariant(first.Author) {
+			return fmt.Sprintf("exported version %d of receipt %s twice, in orders %s and %s", state.Version, state.ID, first.OrderID, second.OrderID), nil
 		}
 	}
 	return "", errors.New("the Exports have no receipt version in common")

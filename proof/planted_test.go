@@ -15,7 +15,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"unchecked_links", "f.Links.Verify(high); err != nil", "f.Links.Verify(high); false"},
 		{"fork_across_heights", "hashes[low.Height-baseHeight]", "hashes[len(hashes)-1]"},
 		{"two_copies_of_one_export", "first.OrderID == second.OrderID", "false"},
-		{"exports_of_two_versions", "found && version == state.Version", "found"},
+		{"exports_of_two_versions", " && other.Version == state.Version", ""},
 		{"outcomes_of_two_orders", "first.OrderID != second.OrderID", "false"},
 	} {
 		bugs = append(bugs, planted.Bug{

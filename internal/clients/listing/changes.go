@@ -46,12 +46,12 @@ func (s *ledgerScan[T]) getChange(version message.ReceiptVersion) *change[T] {
 // findSettledExports asks the destination of each OUTGOING receipt whether it has
 // settled the order, which may have been before the listing's first event.
 func (l *listing[T]) findSettledExports(ctx context.Context) {
-	exports := map[label.LedgerID][]HeldVersion{}
+	exports := map[label.LedgerID][]heldRecord{}
 	for _, scan := range l.scans {
 		for _, page := range scan.pages {
 			for _, scanned := range page {
 				if scanned.isExported {
-					exports[scanned.destination] = append(exports[scanned.destination], scanned.HeldVersion)
+					exports[scanned.destination] = append(exports[scanned.destination], scanned.heldRecord)
 				}
 			}
 		}
@@ -132,10 +132,10 @@ func (s *ledgerScan[T]) applyChanges(ctx context.Context) error {
 			return changed != nil
 		})
 	}
-	var unconsumed []HeldVersion
+	var unconsumed []heldRecord
 	for _, changed := range s.changes {
 		if changed.entry != nil && !changed.isConsumed() {
-			unconsumed = append(unconsumed, changed.entry.HeldVersion)
+			unconsumed = append(unconsumed, changed.entry.heldRecord)
 		}
 	}
 	return readVersions(ctx, s.source, s.ledger, unconsumed, func(held HeldVersion, view *message.ReceiptView) {

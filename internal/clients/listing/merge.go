@@ -77,5 +77,5 @@ func compareEntries[T any](a, b entry[T]) int {
 // may have consumed e in events that the listing lacks.
 func (e *entry[T]) isSupersededBy(other *entry[T], complete label.Set) bool {
 	lacksEvents := !complete.Contains(e.Controller) || e.isExported && !complete.Contains(e.destination)
-	return e.HeldVersion == other.HeldVersion || e.ID == other.ID && e.Version < other.Version && lacksEvents
+	return e.heldRecord == other.heldRecord || e.ID == other.ID && e.variant == other.variant && e.Version < other.Version && lacksEvents
 }

@@ -28,7 +28,7 @@ const (
 
 // entry is one selected receipt version at its controller.
 type entry[T any] struct {
-	HeldVersion
+	heldRecord
 	isExported  bool
 	destination label.LedgerID
 	value       T
@@ -58,7 +58,7 @@ func (s *ledgerScan[T]) selectEntry(view *message.ReceiptView) (selected entry[T
 		return selected, false
 	}
 	value, isSelected := s.source.SelectReceipt(s.ledger, view)
-	return entry[T]{HeldVersion{GetVersion(view), s.ledger}, view.Status == message.StatusOutgoing, view.MovedTo, value}, isSelected
+	return entry[T]{heldRecord{HeldVersion{GetVersion(view), s.ledger}, computeVariant(&view.State)}, view.Status == message.StatusOutgoing, view.MovedTo, value}, isSelected
 }
 
 func (s *ledgerScan[T]) scanTable(ctx context.Context) (err error) {
@@ -107,8 +107,8 @@ func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page 
 	return page, isLastRange, err
 }
 
-// readVersions visits the view that ledger now has of the ID of each of versions.
-func readVersions[T any](ctx context.Context, source Source[T], ledger label.LedgerID, versions []HeldVersion, visit func(HeldVersion, *message.ReceiptView)) error {
+// readVersions visits the view that ledger now has of the ID and variant of each of versions.
+func readVersions[T any](ctx context.Context, source Source[T], ledger label.LedgerID, versions []heldRecord, visit func(HeldVersion, *message.ReceiptView)) error {
 	for chunk := range slices.Chunk(versions, readChunkSize) {
 		ids := make([]receipt.ID, len(chunk))
 		for index := range chunk {
@@ -116,11 +116,15 @@ func readVersions[T any](ctx context.Context, source Source[T], ledger label.Led
 		}
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		views, err := source.ReadClaims(ctx, ledger, ids...)
-		if cancel(); err != nil {
+		for index := 0; err == nil && index < len(views); index++ {
+			err = selectVariant(ctx, source, ledger, &chunk[index], &views[index])
+		}
+		cancel()
+		if err != nil {
 			return err
 		}
 		for index := range views {
-			visit(chunk[index], &views[index])
+			visit(chunk[index].HeldVersion, &views[index])
 		}
 	}
 	return nil

@@ -259,5 +259,9 @@ func (e *Endorse) BuildRequest(ctx context.Context, w *Wallet) (*client.Request,
 	if err != nil {
 		return nil, err
 	}
-	return w.signAsOperator(w.Client.BuildEndorse(state.Controller, []receipt.ID{state.ID}, options))
+	found, err := w.Client.LocateReceiptsAt(ctx, state.Controller, state.ID)
+	if err != nil {
+		return nil, err
+	}
+	return w.signAsOperator(w.Client.BuildEndorse(state.Controller, []receipt.ID{found[0].ComputeKey()}, options))
 }

@@ -51,6 +51,9 @@ func (l *Ledger) handleAnnouncement(received *preparedMessage) {
 		return
 	}
 	l.putAnnouncement(received.Author, announcement{received.RulesVersion, received.Policy})
+	if previousVersion < rulesVersion2 && received.RulesVersion >= rulesVersion2 {
+		l.unblockOrders(awaitedUpgradesKey)
+	}
 	switch sender := label.NewSet(received.Author); {
 	case received.RulesVersion == previousVersion:
 	case l.hasChangedPolicy():

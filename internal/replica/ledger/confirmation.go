@@ -16,12 +16,14 @@ func (m *preparedMessage) isAwaitedBy(holder *record) bool {
 // Export that it refers to, it is kept for that message.
 func (l *Ledger) handleConfirm(confirm *preparedMessage) {
 	holder := &l.record
-	isLive := l.loadRecord(confirm.ReceiptID, holder)
+	isForRecord := l.findRecord(confirm.ReceiptID, holder, func(candidate *record) bool {
+		return confirm.isAwaitedBy(candidate) || candidate.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(candidate)
+	})
 	switch {
-	case isLive && confirm.isAwaitedBy(holder):
+	case isForRecord && confirm.isAwaitedBy(holder):
 		l.confirmRecord(holder, confirm.Author)
 		l.storeRecord(holder)
-	case isLive && holder.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(holder):
+	case isForRecord:
 		holder.outgoing.returnConfirmedBy.Add(confirm.Author)
 		l.storeRecord(holder)
 	case l.block.Time <= confirm.OrderID.Deadline() && !hasKey(l.orderDecisions, confirm.OrderID[:]):
@@ -86,7 +88,7 @@ func (l *Ledger) countConfirmation(orderID receipt.OrderID) {
 
 func (l *Ledger) handleDispute(dispute *preparedMessage) {
 	holder := &l.record
-	if !l.loadRecord(dispute.ReceiptID, holder) || !dispute.isAwaitedBy(holder) || holder.label.DisputedBy.Contains(dispute.Author) {
+	if !l.findRecord(dispute.ReceiptID, holder, dispute.isAwaitedBy) || holder.label.DisputedBy.Contains(dispute.Author) {
 		return
 	}
 	holder.label.DisputedBy.Add(dispute.Author)

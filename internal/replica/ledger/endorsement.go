@@ -50,9 +50,10 @@ func (l *Ledger) emitEndorsement(holder *record, dropped label.Set) {
 
 // handleEndorse endorses all the receipts that the operator names, or none.
 func (l *Ledger) handleEndorse(id receipt.OrderID, receiptIDs []receipt.ID) {
-	holder := &l.record
-	for _, receiptID := range receiptIDs {
-		if !l.loadRecord(receiptID, holder) || holder.isOutgoing {
+	holder, keys := &l.record, make([]receipt.ID, len(receiptIDs))
+	for index, receiptID := range receiptIDs {
+		keys[index], _ = l.resolveID(receiptID)
+		if !l.loadRecord(keys[index], holder) || holder.isOutgoing {
 			l.rejectRequest(id, message.ReasonInputNotActive)
 			return
 		}
@@ -61,8 +62,8 @@ func (l *Ledger) handleEndorse(id receipt.OrderID, receiptIDs []receipt.ID) {
 			return
 		}
 	}
-	for _, receiptID := range receiptIDs {
-		l.loadRecord(receiptID, holder)
+	for _, key := range keys {
+		l.loadRecord(key, holder)
 		l.emitEndorsement(holder, holder.label.Endorse(holder.state.Backing.Issuers(), l.id))
 		l.storeRecord(holder)
 	}

@@ -34,6 +34,7 @@ func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 	}
 	l.completeRequest(&message.Event{Kind: message.EventLedgerFaulty, ID: id, Ledger: accused, Payload: request.AppendTo(nil)})
 	l.output.AddIndexKey(message.IndexKeyOfFaults)
+	l.unblockOrders(awaitedUpgradesKey)
 	l.forwardFault(&Fault{Accused: accused, Kind: request.Kind, Payload: request.Payload}, l.knownLedgers)
 }
 

@@ -76,11 +76,12 @@ func (l *Ledger) handleRedeem(id receipt.OrderID, input *receipt.Input) {
 	}
 	state := &l.record.state
 	l.registry.Delete(input.Digest[:])
-	l.retireReceipt(input.ID, tombstone{status: message.StatusRedeemed, version: state.Version})
+	l.retireReceipt(l.record.computeKey(), tombstone{status: message.StatusRedeemed, variant: l.computeTombstoneVariant(&l.record), version: state.Version})
 	total := l.getIssuerTotal(state.Kind)
 	total.Redeemed.Add(total.Redeemed, new(big.Int).SetUint64(state.Backing.Total()))
 	l.putIssuerTotal(total)
-	l.completeRequest(&message.Event{Kind: message.EventRedeemed, ID: id, Receipts: l.readReceipts([]receipt.ID{input.ID})})
+	redeemed := message.ReceiptView{Status: message.StatusRedeemed, State: receipt.State{ID: state.ID, Version: state.Version}}
+	l.completeRequest(&message.Event{Kind: message.EventRedeemed, ID: id, Receipts: []message.ReceiptView{redeemed}})
 }
 
 // checkRedeem loads the input into l.record and returns why it cannot be redeemed.

@@ -10,7 +10,7 @@ import (
 )
 
 // An open export is its destination and pinned height, then each OUTGOING
-// input's ID with the tombstone that a Settle will leave.
+// input's key with the tombstone that a Settle will leave.
 const (
 	openExportPrefixSize = 9
 	openInputSize        = idSize + tombstoneSize
@@ -20,11 +20,13 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
 	for index := range inputs {
 		input := &inputs[index]
-		retired := tombstone{status: message.StatusConsumed, movedTo: destination, version: input.state.Version}
+		retired := tombstone{status: message.StatusConsumed, movedTo: destination, variant: l.computeTombstoneVariant(input), version: input.state.Version}
 		if items[input.outgoing.position.Item].Type == receipt.Transfer {
 			retired.status = message.StatusMoved
 		}
-		if value = retired.appendTo(append(value, input.state.ID[:]...)); !input.isConfirmed() {
+		key := input.computeKey()
+		value = l.appendTombstone(append(value, key[:]...), key, retired)
+		if !input.isConfirmed() {
 			pinnedHeight = min(pinnedHeight, input.pinnedHeight)
 			l.unpinHeight(input.pinnedHeight)
 		}
@@ -49,7 +51,12 @@ func (l *Ledger) closeExport(orderID receipt.OrderID) {
 	value, _ := l.openExports.Get(orderID[:])
 	l.unpinHeight(binary.BigEndian.Uint64(value[1:]))
 	l.openExports.Delete(orderID[:])
-	l.valueBuffer = l.blockedOrders.takeValues(l.valueBuffer[:0], orderID)
+	l.unblockOrders(orderID)
+}
+
+// unblockOrders queues the orders that wait under key in blockedOrders.
+func (l *Ledger) unblockOrders(key receipt.OrderID) {
+	l.valueBuffer = l.blockedOrders.takeValues(l.valueBuffer[:0], key)
 	for blocked := range slices.Chunk(l.valueBuffer, orderIDSize) {
 		l.readyOrders = append(l.readyOrders, receipt.OrderID(blocked))
 	}

@@ -17,12 +17,12 @@ func TestPlantedBugs(t *testing.T) {
 			"holder.isOutgoing || !holder.isConfirmed() ||", "holder.isOutgoing ||",
 		},
 		{
-			"loop_erasure", "unsound_loop_erasure", unsound, "settle.go", "l.tombstones.Delete(input.ID[:])",
-			"if hasLeft := l.tombstones.Delete(input.ID[:]); hasLeft { output.label.Endorse(output.state.Backing.Issuers(), l.id) }",
+			"loop_erasure", "unsound_loop_erasure", unsound, "settle.go", "l.tombstones.Delete(key[:])",
+			"if hasLeft := l.tombstones.Delete(key[:]); hasLeft { output.label.Endorse(output.state.Backing.Issuers(), l.id) }",
 		},
 		{
 			"input_matches_by_id_alone", "input_id_mismatch", `"r2" is not ACTIVE`, "source.go",
-			"!input.MatchesEncoded(&destination.state, destination.encodedState)", "false",
+			"input.MatchesEncoded(&candidate.state, candidate.encodedState)", "true",
 		},
 		{
 			"confirm_before_return_is_lost", "confirm_overtakes_return", unsound, "confirmation.go",
@@ -33,12 +33,12 @@ func TestPlantedBugs(t *testing.T) {
 			"one_step_parks_its_statement", "fake_item_in_statement", different + "|" + unsound, "registry.go",
 			"l.registerStep()", "count := l.parkedSteps.Len()\nif l.registerStep(); l.parkedSteps.Len() > count { return }",
 		},
-		{"new_id_overwrites_record", "id_squatting", different, "settle.go", "hasNewID(output) &&", "false &&"},
+		{"new_id_overwrites_record", "id_squatting", different, "conflict.go", "hasNewID(output) {", "false {"},
 		{"idle_channel_has_no_tick", "idle_channel_pruning", different, "source.go", "l.scheduleTick(destination, orderID.Deadline())", ""},
 		{"late_export_reopens_order", "reopened_order", different, "destination.go", "clock <= deadline &&", ""},
 		{"channel_clock_goes_back", "reopened_order", different, "clock.go", "max(state.clock, sendTime)", "sendTime"},
 		{"version_is_unbounded", "version_overflow", different, "../../../receipt/apply.go", "uint64 = 1<<63 - 1", "uint64 = 1<<64 - 2"},
-		{"outgoing_receipt_is_redeemed", "redeem_outgoing", different, "source.go", " || destination.isOutgoing", ""},
+		{"outgoing_receipt_is_redeemed", "redeem_outgoing", different, "source.go", "if candidate.isOutgoing {", "if false {"},
 		{"empty_backing_is_valid", "empty_backing", different, "../../../receipt/backing.go", "if len(b) == 0 {", "if false {"},
 		{"any_ledger_disputes", "false_confirm_and_dispute", different, "confirmation.go", "holder.pendingIssuers.Contains(m.Author) &&", ""},
 		{
@@ -59,7 +59,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"issuer_skips_signatures", "", unsound, "prepare_batch.go", "p.addExportSignatures(&work.signatures, m, len(arena.summaries))", ""},
 		{"relay_skips_signatures", "theft", unsound, "prepare_payload.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
 		{"restore_is_never_disputed", "", unsound, "dispute.go", "!step.producesTransit()", "step.kind == message.KindSettle"},
-		{"tombstone_is_ignored", "", "exported twice", "settle.go", "found && retired.version >= input.Version", "found && retired.version == 1<<62"},
+		{"tombstone_is_ignored", "", "exported twice", "conflict.go", " || state.Version < contents.minVersion", ""},
 		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},
 	} {
 		pattern := "TestScripts/^" + bug.script + "$"
@@ -94,9 +94,9 @@ func TestPlantedBugs(t *testing.T) {
 func TestPlantedTransferBugs(t *testing.T) {
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, file, old, new string }{
-		{"same_ledger", "settle.go", "if input.Source == l.id {", "if false {"},
+		{"same_ledger", "conflict.go", "if input.Source != l.id {", "if true {"},
 		{"destination", "source.go", "l.checkDestination(order.Header.Destination)", "message.ReasonNone"},
-		{"outgoing", "source.go", " || destination.isOutgoing", ""},
+		{"outgoing", "source.go", "if candidate.isOutgoing {", "if false {"},
 		{"input_owner", "../../../receipt/item.go", "i.Owner == state.Owner && ", ""},
 		{"input_digest", "../../../receipt/item.go", " && i.Digest == HashEncodedState(encoded)", ""},
 		{"source_label", "source.go", "l.checkLabel(header, input.label.Ledgers(), input.label.DisputedBy)", "message.ReasonNone"},
@@ -107,9 +107,12 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"channel_clock", "destination.go", "!l.isAdmissible(export.author, &orderID)", "false"},
 		{"arrival", "export_check.go", "l.block.Time > deadline", "false"},
 		{"version_limit", "export_check.go", "export.highestVersion > receipt.MaxInputVersion", "false"},
-		{"tombstone", "settle.go", "retired.version >= input.Version", "retired.version == 1<<62"},
+		{"tombstone", "conflict.go", " || state.Version < contents.minVersion", ""},
 		{"decision", "destination.go", "decided.state != DecisionNone", "false"},
-		{"live_receipt", "settle.go", "if l.loadRecord(input.ID, &l.record) {", "if false {"},
+		{"live_receipt", "conflict.go", "contents.status == message.StatusActive || ", ""},
+		{"secondary_confirmation", "settle.go", "s.hasSecondarySlot || ", ""},
+		{"outdated_peer", "conflict.go", "l.maybeAwaitUpgrades(s)", ""},
+		{"replaced_tombstone", "conflict.go", "slot.replacedMinVersion > 0", "false"},
 		{"awaited_confirm", "confirmation.go", " && confirm.isAwaitedBy(holder)", ""},
 		{"planned_order_id", "prepare_export.go", "e.summary.orderID = digests.OrderID", ""},
 		{"planned_transit", "prepare_export.go", "e.plan.transits[0].digest = digests.Transit", ""},

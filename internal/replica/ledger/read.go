@@ -10,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// ReadReceipt returns the answer to a read of id. It shares no memory with the ledger.
+// ReadReceipt returns the answer to a read of id, which may be a slot key. It shares no memory with the ledger.
 func (l *Ledger) ReadReceipt(id receipt.ID) message.ReceiptView {
 	var view message.ReceiptView
 	l.loadView(id, new(record), &view)
@@ -26,12 +26,17 @@ func (l *Ledger) AppendReceiptView(buffer []byte, id receipt.ID) []byte {
 
 func (l *Ledger) loadView(id receipt.ID, buffer *record, view *message.ReceiptView) {
 	l.refreshCache()
-	if l.loadRecord(id, buffer) {
+	key, slot := l.resolveID(id)
+	view.Slot = slot
+	if l.loadRecord(key, buffer) {
 		l.fillView(view, buffer)
 		return
 	}
-	retired, _ := l.getTombstone(id)
+	retired := l.getTombstone(key)
 	view.Status, view.State.ID, view.State.Version, view.MovedTo = retired.status, id, retired.version, retired.movedTo
+	if slot != receipt.NoSlot {
+		view.State.ID, view.Variant = l.findReceiptID(key), retired.variant
+	}
 }
 
 // fillView sets view to the answer to a read of source, sharing its slices.
@@ -91,7 +96,7 @@ func (l *Ledger) ScanReceiptRange(start, end uint64, visit func(*message.Receipt
 	})
 }
 
-// AppendOwnedIDs appends the IDs of owner's live receipts in the table slots from
+// AppendOwnedIDs appends the keys of owner's live receipts in the table slots from
 // start up to end, and reports whether no slot follows.
 func (l *Ledger) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool) {
 	var buffer record

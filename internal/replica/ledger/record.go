@@ -17,6 +17,9 @@ const (
 	flagOutgoing byte = 1 << iota
 	flagUnconfirmed
 	flagHasTail
+	flagHasOwnSlot
+	// flagSecondary also means that the record starts with its ID, which is not its key.
+	flagSecondary
 )
 
 // record is a live receipt.
@@ -31,6 +34,11 @@ type record struct {
 	// pinnedHeight is set while the receipt is unconfirmed. The statement that
 	// produced transit arrived no earlier. An open export takes the pin over.
 	pinnedHeight uint64
+
+	// isSecondary means that another variant of the ID was here first.
+	isSecondary bool
+	// hasOwnSlot can be set from rulesVersion2 on: the record's tombstone need not cover other variants.
+	hasOwnSlot bool
 
 	isOutgoing bool
 	outgoing   outgoingInput
@@ -62,19 +70,25 @@ func (r *record) setPendingIssuers(issuers label.Set) {
 	r.label.DisputedBy = r.label.DisputedBy.Intersect(issuers)
 }
 
-// loadRecord reads the receipt id into destination and reports whether it is live.
-func (l *Ledger) loadRecord(id receipt.ID, destination *record) bool {
-	head, found := l.receipts.Get(id[:])
+// loadRecord reads the record under key into destination and reports whether it is live.
+// findRecord also covers the secondary records of an ID.
+func (l *Ledger) loadRecord(key receipt.ID, destination *record) bool {
+	head, found := l.receipts.Get(key[:])
 	if found {
-		l.decodeRecord(id, head, destination)
+		l.decodeRecord(key, head, destination)
 	}
 	return found
 }
 
-func (l *Ledger) decodeRecord(id receipt.ID, head []byte, destination *record) {
-	encoded := append(append(destination.encodedState[:0], id[:]...), head[1:]...)
+func (l *Ledger) decodeRecord(key receipt.ID, head []byte, destination *record) {
+	destination.isSecondary, destination.hasOwnSlot = head[0]&flagSecondary != 0, head[0]&flagHasOwnSlot != 0
+	encoded := destination.encodedState[:0]
+	if !destination.isSecondary {
+		encoded = append(encoded, key[:]...)
+	}
+	encoded = append(encoded, head[1:]...)
 	if head[0]&flagHasTail != 0 {
-		tail, _ := l.receiptTails.Get(id[:])
+		tail, _ := l.receiptTails.Get(key[:])
 		encoded = append(encoded, tail...)
 	}
 	reader := codec.NewReader(encoded)
@@ -105,6 +119,9 @@ func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
 	stateAndLabel = source.label.AppendTo(source.encodedState)
 	buffer := stateAndLabel
 	var head [recordHeadSize]byte
+	if source.hasOwnSlot {
+		head[0] |= flagHasOwnSlot
+	}
 	if !source.isConfirmed() {
 		head[0] |= flagUnconfirmed
 		buffer = binary.AppendUvarint(append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...), source.pinnedHeight)
@@ -117,6 +134,10 @@ func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
 	}
 	source.encodedState = buffer[:len(source.encodedState)]
 	key, body := buffer[:idSize], buffer[idSize:]
+	if source.isSecondary {
+		head[0] |= flagSecondary
+		key, body = new(source.computeKey())[:], buffer
+	}
 	if tail := body[copy(head[1:], body):]; len(tail) > 0 {
 		head[0] |= flagHasTail
 		l.receiptTails.Put(key, tail)

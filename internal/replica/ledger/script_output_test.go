@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // printLine prints the fields that are not empty.
@@ -73,11 +74,22 @@ func (s *script) printMessage(from label.LedgerID, sent sentMessage) {
 	s.printLine(fields...)
 }
 
-// printReceipts takes references such as r1@B.
+// readReference reads a receipt at a ledger (r1@B), or one of its slots there (r1@B/primary, r1@B/A).
+func (s *script) readReference(reference string) message.ReceiptView {
+	name, location, _ := strings.Cut(reference, "@")
+	ledgerName, slotName, hasSlot := strings.Cut(location, "/")
+	slot := receipt.NoSlot
+	if slotName == "primary" {
+		slot = receipt.PrimarySlot
+	} else if hasSlot {
+		slot = receipt.GetIssuerSlot(parseLedger(slotName))
+	}
+	return s.nodes[parseLedger(ledgerName)].ReadReceipt(s.receiptIDs[name].ComputeSlotKey(slot))
+}
+
 func (s *script) printReceipts(a *arguments) {
 	for _, reference := range a.values {
-		name, ledgerName, _ := strings.Cut(reference, "@")
-		view := s.nodes[parseLedger(ledgerName)].ReadReceipt(s.receiptIDs[name])
+		view := s.readReference(reference)
 		fields := []string{reference, view.Status.String()}
 		if view.Status != message.StatusUnknown {
 			fields = append(fields, fmt.Sprint("version=", view.State.Version))

@@ -51,10 +51,11 @@ func (s *script) findState(reference string) receipt.State {
 	if state, found := s.states[reference]; found {
 		return state
 	}
-	name, ledgerName, hasLedger := strings.Cut(reference, "@")
-	for index, holder := range s.nodes {
-		view := holder.ReadReceipt(s.receiptIDs[name])
-		if (hasLedger && int(parseLedger(ledgerName)) == index) || (!hasLedger && view.Status == message.StatusActive) {
+	if strings.Contains(reference, "@") {
+		return s.readReference(reference).State
+	}
+	for _, holder := range s.nodes {
+		if view := holder.ReadReceipt(s.receiptIDs[reference]); view.Status == message.StatusActive {
 			return view.State
 		}
 	}

@@ -13,10 +13,20 @@ import (
 type settlement struct {
 	*settlementPlan
 	orderID receipt.OrderID
+	// firstHeight is the block that received the first Export.
+	firstHeight uint64
 	// records holds the outputs.
 	records []record
 	// ownDigests are those of the outputs that carry this ledger's backing.
 	ownDigests []receipt.Digest
+
+	// assignSlots sets the remaining fields. inputSlots is parallel to inputs.
+	inputSlots []slotAssignment
+	// hasSecondarySlot makes the order wait for all issuers, so that no forgery takes an honest issuer's slot.
+	hasSecondarySlot bool
+	// isBlocked means that the order waits under blockingKey in blockedOrders.
+	isBlocked   bool
+	blockingKey receipt.OrderID
 }
 
 func (s *settlement) decodeOutputs() {
@@ -48,49 +58,20 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 		return false, message.ReasonInvalidItem
 	}
 	s := &l.settlement
-	s.settlementPlan, s.orderID = plan, *orderID
+	s.settlementPlan, s.orderID, s.firstHeight = plan, *orderID, waiting.firstHeight
 	if s.decodeOutputs(); len(s.inputs) > 1 || len(s.records) > 1 {
 		l.prefetchSettlement(s)
 	}
-	hasConflict, isBlocked := l.findConflict(s)
+	hasConflict := l.assignSlots(s)
 	if hasConflict {
 		return false, message.ReasonConflict
 	}
 	l.collectConfirmations(s, waiting)
-	if isBlocked || waiting.missingConfirmCount > 0 {
+	if s.isBlocked || waiting.missingConfirmCount > 0 {
 		return false, message.ReasonNone
 	}
-	l.settleOrder(s, waiting.sources, waiting.firstHeight)
+	l.settleOrder(s, waiting.sources)
 	return true, message.ReasonNone
-}
-
-// findConflict checks the order's IDs against this ledger's records. If an ID
-// is OUTGOING under another order, it registers a wake-up on that order's outcome.
-func (l *Ledger) findConflict(s *settlement) (hasConflict, isBlocked bool) {
-	var blockingOrder receipt.OrderID
-	for index := range s.inputs {
-		input := &s.inputs[index]
-		if input.Source == l.id {
-			continue
-		}
-		if l.loadRecord(input.ID, &l.record) {
-			if !l.record.isOutgoing {
-				return true, false
-			}
-			isBlocked, blockingOrder = true, l.record.outgoing.orderID
-		} else if retired, found := l.getTombstone(input.ID); found && retired.version >= input.Version {
-			return true, false
-		}
-	}
-	for index := range s.records {
-		if output := &s.records[index]; hasNewID(output) && l.hasAnyRecord(output.state.ID) {
-			return true, false
-		}
-	}
-	if isBlocked {
-		l.blockedOrders.appendValue(blockingOrder, s.orderID[:])
-	}
-	return false, isBlocked
 }
 
 // collectConfirmations sets the outputs' pending issuers, and the confirmations that waiting lacks.
@@ -99,7 +80,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	for index := range s.inputs {
 		input, transit := &s.inputs[index], &s.transits[index]
 		pendingIssuers := transit.issuers.Subtract(l.getEarlyConfirms(&s.orderID, &transit.digest))
-		if input.Source == l.id && l.loadRecord(input.ID, &l.record) && l.record.isConfirmed() {
+		if input.Source == l.id && l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed() {
 			pendingIssuers = label.Set{}
 		}
 		// This ledger's own confirmation is the transit digest in its registry.
@@ -107,7 +88,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
 			waiting.addMissingIssuers(label.NewSet(l.id))
 		}
-		if l.needsConfirmation(s.mode, input.Source, l.id) {
+		if s.hasSecondarySlot || l.needsConfirmation(s.mode, input.Source, l.id) {
 			waiting.addMissingIssuers(pendingIssuers)
 		}
 		// Only an item with one input can settle unconfirmed.
@@ -120,7 +101,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 }
 
 // settleOrder is the commit point of an order.
-func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight uint64) {
+func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 	l.hashOwnOutputs(s)
 	l.putDecision(l.orderDecisions, &s.orderID, DecisionSettled, message.ReasonNone)
 	l.scheduleDecisionPruning(s.orderID, sources)
@@ -129,13 +110,21 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set, receivedHeight ui
 		input := &s.inputs[index]
 		output := &s.records[input.FirstOutput]
 		issuers, adopted = issuers.Union(s.transits[index].issuers), adopted.Union(output.label.Removed)
+		slot := &s.inputSlots[index]
+		key := slot.computeKey(input.ID)
+		l.recordSlotUse(input.ID, slot)
 		if hasNewID(output) {
-			l.retireReceipt(input.ID, tombstone{status: message.StatusConsumed, movedTo: l.id, version: input.Version})
+			l.retireReceipt(key, tombstone{status: message.StatusConsumed, movedTo: l.id, variant: slot.variant, version: input.Version})
 		} else {
-			l.tombstones.Delete(input.ID[:])
+			l.tombstones.Delete(key[:])
 		}
 	}
-	l.activateRecords(s.records, receivedHeight, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.inputs, Ledgers: adopted})
+	for index := range s.records {
+		if output := &s.records[index]; output.isSecondary && hasNewID(output) {
+			l.addSecondaryIssuer(output.state.ID, output.state.Backing[0].Issuer)
+		}
+	}
+	l.activateRecords(s.records, s.firstHeight, &message.Event{Kind: message.EventSettled, ID: s.orderID, Inputs: s.inputs, Ledgers: adopted})
 
 	if issuers.Contains(l.id) {
 		l.registerOwnSettlement(s)

@@ -33,6 +33,8 @@ type planLists struct {
 type inputTransit struct {
 	digest  receipt.Digest
 	issuers label.Set
+	// variant is that of the input at the destination.
+	variant receipt.Variant
 }
 
 func (p *planLists) reset() {
@@ -118,6 +120,7 @@ func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutp
 	copy(input.OwnerPrefix[:], state.Owner[:])
 	transit.digest = export.Steps[stateIndex].Produced[0]
 	transit.issuers = state.Backing.Issuers()
+	transit.variant = state.ComputeVariant(export.Order.Header.Destination)
 }
 
 // joinLabels turns the label of an item's first input into that of its outputs, and returns it.

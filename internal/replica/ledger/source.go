@@ -136,13 +136,18 @@ func (l *Ledger) markOutgoing(input *record, orderID *receipt.OrderID, header *r
 }
 
 func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) message.Reason {
-	if !l.loadRecord(input.ID, destination) || destination.isOutgoing {
-		return message.ReasonInputNotActive
+	reason := message.ReasonInputNotActive
+	isFound := l.findRecord(input.ID, destination, func(candidate *record) bool {
+		if candidate.isOutgoing {
+			return false
+		}
+		reason = message.ReasonInputMismatch
+		return input.MatchesEncoded(&candidate.state, candidate.encodedState)
+	})
+	if isFound {
+		return message.ReasonNone
 	}
-	if !input.MatchesEncoded(&destination.state, destination.encodedState) {
-		return message.ReasonInputMismatch
-	}
-	return message.ReasonNone
+	return reason
 }
 
 // checkLabel applies an order's trust terms to the ledgers of an input's label.
@@ -186,7 +191,7 @@ func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderI
 	}
 	// The destination role has already replaced the inputs of a same-ledger order.
 	for ; destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
-		l.retireReceipt(receipt.ID(inputs), decodeTombstone(inputs[idSize:]))
+		l.storeTombstone(inputs[:idSize], inputs[idSize:openInputSize])
 	}
 	l.closeExport(orderID)
 }
@@ -200,13 +205,14 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 	l.export.records = l.export.records[:0]
 	for index := range returned.Steps {
 		l.export.records = extendSlice(l.export.records)
-		if input := &l.export.records[index]; !l.loadRecord(returned.States[index].ID, input) || !input.isOutgoingUnder(&returned.OrderID) {
+		if !l.findOutgoingRecord(returned.States[index].ID, &returned.OrderID, &l.export.records[index]) {
 			return
 		}
 	}
 	for index := range l.export.records {
 		input := &l.export.records[index]
 		input.isOutgoing, input.transit = false, returned.Steps[index].Produced[0]
+		input.hasOwnSlot = l.computeTombstoneVariant(input) != 0
 		input.setState(new(receipt.RestoreState(&input.state, input.transit)))
 		input.label.AddEdge(returned.Author, l.id)
 		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))

@@ -44,6 +44,11 @@ type tables struct {
 	receiptTails *table.Table // receipt ID -> the rest of a long record
 	tombstones   *table.Table // receipt ID -> tombstone
 
+	largeVersions        *table.Table // key of a tombstone -> its version, if that is largeVersion or more
+	secondaryIssuers     *table.Table // receipt ID -> the first issuers of its secondary records
+	primarySlots         *table.Table // primary slot key of such an ID -> the ID
+	minSecondaryVersions *table.Table // receipt ID -> slotAssignment.replacedMinVersion
+
 	requestDecisions *table.Table // request ID, or order ID at a source -> decision
 	openExports      *table.Table // order ID -> see openExportPrefixSize
 
@@ -112,6 +117,11 @@ func declareTables(config *Config, store *table.Store) tables {
 		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution, decisionBytes, parkedBytes),
 		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
 
+		largeVersions:        store.NewTable("large_versions", idSize, 8).MarkOptional().SpillAbove(parkedBytes),
+		secondaryIssuers:     store.NewBlobTable("secondary_issuers", idSize).MarkOptional().SpillAbove(parkedBytes),
+		primarySlots:         store.NewTable("primary_slots", idSize, idSize).MarkOptional().SpillAbove(parkedBytes),
+		minSecondaryVersions: store.NewTable("min_secondary_versions", idSize, 8).MarkOptional().SpillAbove(parkedBytes),
+
 		announcements: store.NewBlobTable("announcements", 1).MarkOptional(),
 		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})).MarkOptional(),
 	}
@@ -146,6 +156,14 @@ func appendTime(buffer []byte, value receipt.Timestamp) []byte {
 }
 
 func readTime(reader *codec.Reader) receipt.Timestamp { return receipt.Timestamp(reader.ReadUint64()) }
+
+// getUint64 returns the value of key, or 0 if it is absent.
+func getUint64(source *table.Table, key []byte) uint64 {
+	if value, found := source.Get(key); found {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
 
 func hasKey(source *table.Table, key []byte) bool {
 	_, found := source.Get(key)

@@ -64,7 +64,7 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 // lieOptions keep a script's orders valid once the liar is suspected, and across overlapping faults.
 var lieOptions = client.Options{AllowTainted: true, Lifetime: 10 * time.Minute}
 
-// requireSaved calls wait, which is Submit or Watch, and returns the first output of request.
+// requireSaved calls wait, which is Submit or Watch, and returns the first output of request, if any.
 func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (client.Outcome, error), request *client.Request) message.ReceiptView {
 	if s.err != nil {
 		return message.ReceiptView{}
@@ -73,7 +73,7 @@ func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (cl
 	if s.err = err; err == nil && outcome.Status != client.Saved {
 		s.err = fmt.Errorf("%v request %v is %v with reason %v, expected SAVED", request.Kind, request.ID, outcome.Status, outcome.Reason)
 	}
-	if s.err != nil {
+	if s.err != nil || len(outcome.Receipts) == 0 {
 		return message.ReceiptView{}
 	}
 	return outcome.Receipts[0]

@@ -1,0 +1,45 @@
+package listing
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// heldRecord distinguishes a receipt version from a forgery under its ID.
+type heldRecord struct {
+	HeldVersion
+	variant receipt.Variant
+}
+
+// computeVariant returns the variant of state at any ledger but its first issuer.
+func computeVariant(state *receipt.State) receipt.Variant {
+	if len(state.Backing) == 0 {
+		return 0
+	}
+	return state.ComputeVariant(state.Backing[0].Issuer + 1)
+}
+
+func (r *heldRecord) matchesView(view message.ReceiptView) bool {
+	if view.Status.IsLive() {
+		return computeVariant(&view.State) == r.variant
+	}
+	return view.Status != message.StatusUnknown && (view.Variant == 0 || view.Variant.FirstIssuer() == r.variant.FirstIssuer())
+}
+
+// selectVariant replaces view, the answer of ledger for the ID of expected, by the record with its variant.
+func selectVariant[T any](ctx context.Context, source Source[T], ledger label.LedgerID, expected *heldRecord, view *message.ReceiptView) (err error) {
+	candidates := []message.ReceiptView{*view}
+	if view.Slot != receipt.NoSlot {
+		issuerSlot := receipt.GetIssuerSlot(expected.variant.FirstIssuer())
+		candidates, err = source.ReadClaims(ctx, ledger, expected.ID.ComputeSlotKey(issuerSlot), expected.ID.ComputeSlotKey(receipt.PrimarySlot))
+	}
+	*view = message.ReceiptView{State: receipt.State{ID: expected.ID}}
+	if index := slices.IndexFunc(candidates, expected.matchesView); index >= 0 {
+		*view = candidates[index]
+	}
+	return err
+}

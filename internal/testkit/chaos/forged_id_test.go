@@ -1,0 +1,162 @@
+package chaos
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// TestForgeryUnderRealID runs on fast ledgers, and again after they require confirmations.
+func TestForgeryUnderRealID(t *testing.T) {
+	_, shared := startScript(t)
+	run := func(name string, scenario func(*forgeryScript)) {
+		t.Run(name, func(t *testing.T) {
+			_, key, err := ed25519.GenerateKey(nil)
+			expectNoError(t, err)
+			s := &forgeryScript{lieScript: shared, t: t, namedIssuer: shared.liar}
+			s.owner = client.NewSigner(key)
+			scenario(s)
+			expectNoError(t, s.err)
+		})
+	}
+	run("fast/live", (*forgeryScript).passLiveForgeries)
+	run("fast/tombstone", (*forgeryScript).passForgedTombstone)
+	run("fast/names_real_issuer", func(s *forgeryScript) {
+		s.namedIssuer = honestIssuer
+		s.passForgedTombstone()
+	})
+	run("fast/copy_of_redeemed", (*forgeryScript).copyRedeemedReceipt)
+	for ledger := range label.LedgerID(minHonestLedgerCount) {
+		shared.submitAsOperator(shared.client.BuildSetPolicy(ledger, message.Policy{RequireConfirmed: true}, lieOptions))
+	}
+	run("require_confirmed/live", (*forgeryScript).passLiveForgeries)
+	run("require_confirmed/tombstone", (*forgeryScript).passForgedTombstone)
+}
+
+type forgeryScript struct {
+	lieScript
+	t           *testing.T
+	namedIssuer label.LedgerID
+}
+
+// plantForgery returns 1 g that destination has saved under id, from the given version.
+func (s *forgeryScript) plantForgery(id receipt.ID, version uint64, destination label.LedgerID) receipt.State {
+	forged := byzantine.InventState(s.liar, s.namedIssuer, s.owner.PublicKey(), 0)
+	forged.ID, forged.Version, forged.Backing[0].Quantity = id, version, receipt.Gram
+	order := s.signTransfer(forged, destination)
+	s.forgeConfirm(order)
+	return s.forgeTransfer(order)
+}
+
+func (s *forgeryScript) forgeConfirm(order *client.Request) {
+	expectNoError(s.t, s.err)
+	s.sendForgeries(byzantine.ForgeNotice(message.KindConfirm, order.ID, &order.InputStates[0], label.NewSet(order.Order.Header.Destination)))
+}
+
+func (s *forgeryScript) passLiveForgeries() {
+	state := s.issueReceipt(honestIssuer)
+	forgeries := []receipt.State{s.plantForgery(state.ID, 0, firstBuyer)}
+	state = s.transferAndCheck(state, firstBuyer)
+	forgeries = append(forgeries, s.plantForgery(state.ID, 1000, honestIssuer))
+	for _, destination := range []label.LedgerID{secondBuyer, firstBuyer, honestIssuer} {
+		state = s.transferAndCheck(state, destination)
+	}
+	s.redeemReceipt(state)
+	s.expectRealRecord(state, message.StatusRedeemed)
+	s.expectHoldings(forgeries...)
+}
+
+func (s *forgeryScript) passForgedTombstone() {
+	state := s.issueReceipt(honestIssuer)
+	resale := s.signTransfer(s.plantForgery(state.ID, 1<<40, firstBuyer), secondBuyer)
+	s.forgeConfirm(resale)
+	s.requireSaved(s.client.Submit, resale)
+	for _, destination := range []label.LedgerID{firstBuyer, secondBuyer, firstBuyer} {
+		state = s.transferAndCheck(state, destination)
+	}
+	s.requireSaved(s.client.Submit, s.signSplit(state))
+	s.expectRealRecord(state, message.StatusConsumed)
+}
+
+func (s *forgeryScript) copyRedeemedReceipt() {
+	state := s.issueReceipt(honestIssuer)
+	s.redeemReceipt(state)
+	copied := state
+	copied.Controller = s.liar
+	s.forgeTransfer(s.signTransfer(copied, firstBuyer))
+	s.expectRealRecord(state, message.StatusRedeemed)
+}
+
+func (s *forgeryScript) redeemReceipt(state receipt.State) {
+	request := s.client.BuildRedeem(state, lieOptions)
+	request.Sign(s.owner)
+	s.submitAsOperator(request)
+}
+
+func (s *forgeryScript) signSplit(state receipt.State) *client.Request {
+	expectNoError(s.t, s.err)
+	request, err := s.client.BuildSplit(state, []uint64{1}, lieOptions)
+	expectNoError(s.t, err)
+	request.Sign(s.owner)
+	return request
+}
+
+func (s *forgeryScript) transferAndCheck(state receipt.State, destination label.LedgerID) receipt.State {
+	state = s.transferReceipt(state, destination).State
+	s.expectRealRecord(state, message.StatusActive)
+	s.expectHoldings(state)
+	return state
+}
+
+// expectRealRecord checks the search, a read, a proof and the history.
+func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Status) {
+	expectNoError(s.t, s.err)
+	found, err := s.client.FindReceipts(s.ctx, state.ID)
+	expectNoError(s.t, err)
+	views, err := s.client.Read(s.ctx, state.Controller, state.ID)
+	expectNoError(s.t, err)
+	file, err := s.client.ExportProof(s.ctx, state.Controller, state.ID)
+	expectNoError(s.t, err)
+	proven, err := client.VerifyProof(s.client.Manifest(), file)
+	expectNoError(s.t, err)
+	for call, view := range map[string]message.ReceiptView{"search": found[0].ReceiptView, "read": views[0], "proof": proven.ReceiptView} {
+		if view.Status != status || view.State.ID != state.ID || view.State.Version != state.Version ||
+			status.IsLive() && !view.State.Equal(&state) || !view.TaintedBy.IsEmpty() {
+			s.t.Fatalf("%s returns %+v, expected %v %+v", call, view, status, state)
+		}
+	}
+	history, err := s.client.GetHistory(s.ctx, state.Controller, state.ID)
+	expectNoError(s.t, err)
+	var versionCount uint64
+	for _, event := range history.Events {
+		for _, view := range event.Details.Receipts {
+			if !view.Status.IsLive() || view.State.ID != state.ID {
+				continue
+			}
+			if !view.State.HasSameAsset(&state) || view.State.Version != versionCount {
+				s.t.Fatalf("history has %+v, expected version %d of the real receipt", view.State, versionCount)
+			}
+			versionCount++
+		}
+	}
+	if versionCount != state.Version+1 {
+		s.t.Fatalf("history has %d versions, expected %d", versionCount, state.Version+1)
+	}
+}
+
+func (s *forgeryScript) expectHoldings(states ...receipt.State) {
+	owner := client.Owner{PublicKey: s.owner.PublicKey(), Signer: s.owner}
+	views, _, err := s.client.ListHoldings(s.ctx, owner, label.NewRangeSet(minHonestLedgerCount))
+	expectNoError(s.t, err)
+	for _, state := range states {
+		if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) }) {
+			s.t.Fatalf("the %d holdings lack %+v", len(views), state)
+		}
+	}
+}
