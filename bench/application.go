@@ -51,7 +51,8 @@ func (a *application) PrepareProposal(ctx context.Context, request *abci.Request
 	// Every block is the next part of the queue, so executedCount is a position in it.
 	pending, size := a.ledger.listSubmitted(a.executedCount), 0
 	for count, encoded := range pending {
-		if size += len(encoded) + transactionOverhead; int64(size) > request.MaxTxBytes || count == maxBlockTransactions {
+		size += len(encoded) + transactionOverhead
+		if int64(size) > request.MaxTxBytes || count == maxBlockTransactions {
 			pending = pending[:count]
 			break
 		}
@@ -69,7 +70,8 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	for index := range outcomes {
 		next := &outcomes[index]
 		results[index] = rejected
-		if next.isAccepted = next.isAccepted && a.applyTransaction(&next.transaction); next.isAccepted {
+		next.isAccepted = next.isAccepted && a.applyTransaction(&next.transaction)
+		if next.isAccepted {
 			results[index] = accepted
 			writes.Write(request.Txs[index])
 		}

@@ -89,7 +89,8 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 				system, rate, tesseraSystem, peerSystem, minRate)
 		}
 	}
-	if c.directory, err = os.MkdirTemp("", "tessera-peer-"); err != nil {
+	c.directory, err = os.MkdirTemp("", "tessera-peer-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(c.directory)

@@ -147,7 +147,8 @@ func (l *peerLedger) stopNodes() {
 func (l *peerLedger) feedMempool(ctx context.Context, nodeIndex int, pool mempool.Mempool) {
 	for position := 0; ctx.Err() == nil; time.Sleep(feedInterval) {
 		for _, encoded := range l.listSubmitted(position) {
-			if position++; l.options.mempool == mempoolDirect || position%nodesPerLedger == nodeIndex {
+			position++
+			if l.options.mempool == mempoolDirect || position%nodesPerLedger == nodeIndex {
 				// It may be committed already. If it is lost, its operation counts as failed.
 				_ = pool.CheckTx(encoded, nil, mempool.TxInfo{})
 			}

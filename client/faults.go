@@ -77,7 +77,8 @@ func (c *Client) waitForFirstReports() {
 				continue
 			}
 			// One of two ledgers is not the controller.
-			if reachedCount++; reachedCount == 2 {
+			reachedCount++
+			if reachedCount == 2 {
 				timeout = time.After(activeGracePeriod)
 			}
 		}
@@ -155,7 +156,8 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 		claimed.Add(label.LedgerID(ledger))
 	}
 	reports := &s.faultReports
-	if claimed = claimed.Subtract(s.client.faults.getProvenFaults()); claimed.IsEmpty() {
+	claimed = claimed.Subtract(s.client.faults.getProvenFaults())
+	if claimed.IsEmpty() {
 		reports.verified.add(replica)
 		s.recordReports(1 << replica.id.Index)
 		s.maybeSendFirstReport()
@@ -163,7 +165,8 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 	}
 	known := claimed.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
 	reports.unverified, s.needsRefresh = reports.unverified.Union(known), s.needsRefresh || known != claimed
-	if reports.claimants.add(replica); !reports.isVerifying {
+	reports.claimants.add(replica)
+	if !reports.isVerifying {
 		reports.isVerifying = true
 		go s.verifyFaultReports()
 	}
@@ -201,7 +204,8 @@ func (s *session) verifyFaultReports() {
 		isProven := s.client.verifyClaims(ctx, s.ledger, claimed)
 		hasTimedOut := ctx.Err() != nil
 		cancel()
-		if s.lock(); !isProven {
+		s.lock()
+		if !isProven {
 			reports.retryAt = s.now + falseClaimDelay
 		}
 		if !hasTimedOut {

@@ -54,11 +54,13 @@ func TestFirstReadHasTaintThatControllerOmits(t *testing.T) {
 		isAccused.Store(true)
 		network.setAccusationScript(signer, &isAccused)
 		views, err := network.client.Read(ctx, sourceLedger, receipt.ID{1})
-		if requireNoError(t, err); views[0].TaintedBy != expected {
+		requireNoError(t, err)
+		if views[0].TaintedBy != expected {
 			t.Errorf("isForged is %t: receipt is tainted by %v, expected %v", isForged, views[0].TaintedBy, expected)
 		}
 		views, err = network.client.ReadClaims(ctx, sourceLedger, receipt.ID{1})
-		if requireNoError(t, err); !views[0].TaintedBy.IsEmpty() {
+		requireNoError(t, err)
+		if !views[0].TaintedBy.IsEmpty() {
 			t.Errorf("the controller's claim is tainted by %v, expected no ledger", views[0].TaintedBy)
 		}
 	}
@@ -71,7 +73,8 @@ func TestReadHasTaintThatIsReportedLater(t *testing.T) {
 	network.setAccusationScript(network.authority, &isAccused)
 	for {
 		views, err := network.client.Read(ctx, sourceLedger, receipt.ID{1})
-		if requireNoError(t, err); views[0].TaintedBy == label.NewSet(sourceLedger) {
+		requireNoError(t, err)
+		if views[0].TaintedBy == label.NewSet(sourceLedger) {
 			break
 		}
 		isAccused.Store(true)

@@ -55,7 +55,8 @@ func TestEditedProofProvesNothingElse(t *testing.T) {
 func TestOrderFileRejectsEdits(t *testing.T) {
 	manifest, content := loadFixture(t, "order-v1.json")
 	request, err := ParseOrderFile(manifest, content)
-	if requireNoError(t, err); len(request.ListMissingSigners()) != 1 {
+	requireNoError(t, err)
+	if len(request.ListMissingSigners()) != 1 {
 		t.Fatalf("missing signers are %v, expected one", request.ListMissingSigners())
 	}
 	for name, edit := range map[string]func(*orderFile){

@@ -43,7 +43,8 @@ func TestPlantedRecordDoesNotReplaceExportedReceipt(t *testing.T) {
 			}
 			views := [...]*message.ReceiptView{network.newView(id, 0, sourceLedger), nil, network.newView(id, 2, thirdLedger)}
 			views[sourceLedger].Status, views[sourceLedger].MovedTo = test.sourceStatus, destinationLedger
-			if test.editView(views[thirdLedger]); test.isDestinationUp {
+			test.editView(views[thirdLedger])
+			if test.isDestinationUp {
 				views[destinationLedger] = &message.ReceiptView{State: receipt.State{ID: id}}
 			}
 			digest := views[thirdLedger].State.Digest()
@@ -99,7 +100,8 @@ func TestSearchNamesLedgersThatMayHoldTheRealReceipt(t *testing.T) {
 		return [...]*message.ReceiptView{nil, {State: receipt.State{ID: id}}, network.newView(id, 1, thirdLedger)}[replica.Ledger]
 	}})
 	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1})
-	if requireNoError(t, err); !found[0].Unavailable.Contains(sourceLedger) || found[0].Unavailable.Contains(thirdLedger) {
+	requireNoError(t, err)
+	if !found[0].Unavailable.Contains(sourceLedger) || found[0].Unavailable.Contains(thirdLedger) {
 		t.Fatalf("unavailable ledgers are %v, expected ledger %d", found[0].Unavailable, sourceLedger)
 	}
 }

@@ -118,10 +118,12 @@ func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, qu
 		if err != nil {
 			return err
 		}
-		if pages[replicaIndex] = page; page.isPruned {
+		pages[replicaIndex] = page
+		if page.isPruned {
 			pruned |= 1 << replicaIndex
 		}
-		if longest = cmp.Or(selectLongestPage(slices.Collect(maps.Values(pages))), longest); longest == nil {
+		longest = cmp.Or(selectLongestPage(slices.Collect(maps.Values(pages))), longest)
+		if longest == nil {
 			return errTooFewAnswers
 		}
 		if !longest.isPruned || len(pages) == proof.ReplicaCount {

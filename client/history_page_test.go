@@ -133,7 +133,8 @@ func TestHistoryOfReceiptThatReturnsDuringTheCall(t *testing.T) {
 		return encodeQuery(result)
 	}})
 	history, err := network.client.GetHistory(newContext(t, hangTimeout), sourceLedger, receipt.ID{})
-	if requireNoError(t, err); len(history.Events) != len(controllers)-1 {
+	requireNoError(t, err)
+	if len(history.Events) != len(controllers)-1 {
 		t.Fatalf("history has %d settlements, expected %d", len(history.Events), len(controllers)-1)
 	}
 }

@@ -47,7 +47,8 @@ func TestLyingAndLaggingReplicaCannotHideNewestEvents(t *testing.T) {
 				return encodeQuery(result)
 			}})
 			history, err := network.client.GetHistory(newContext(t, hangTimeout), sourceLedger, id)
-			if requireNoError(t, err); len(history.Events) != committedHeight {
+			requireNoError(t, err)
+			if len(history.Events) != committedHeight {
 				t.Errorf("replica %d claims height %d: event count is %d, expected %d", liar, claimedHeight, len(history.Events), committedHeight)
 			}
 		}

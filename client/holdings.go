@@ -119,13 +119,15 @@ func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, quer
 	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) (err error) {
 		claim, isDecoded := claimOfAnswer[string(answer)]
 		if !isDecoded {
-			if ids, claim, err = appendListedIDs(ids, answer); err != nil {
+			ids, claim, err = appendListedIDs(ids, answer)
+			if err != nil {
 				return err
 			}
 			claimOfAnswer[string(answer)] = claim
 		}
 		claims[claim] |= 1 << replicaIndex
-		if isLastRange = claim; !claims[claim].hasHonestReplica() {
+		isLastRange = claim
+		if !claims[claim].hasHonestReplica() {
 			isLastRange = !claim
 		}
 		if (claims[false] | claims[true]).count() < proof.QuorumSize {

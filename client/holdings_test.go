@@ -31,7 +31,8 @@ func TestHoldingsIncludeSettlementDuringListing(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
 			input, output := network.newView(inputID, 0, sourceLedger), network.newView(test.outputID, 1, destinationLedger)
-			if input.Status, input.MovedTo = test.statusAtSource, destinationLedger; test.isSold {
+			input.Status, input.MovedTo = test.statusAtSource, destinationLedger
+			if test.isSold {
 				output.State.Owner[0] ^= 1
 			}
 			settled := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{*output}, Inputs: []message.SettledInput{
@@ -104,7 +105,8 @@ func TestLyingAndLaggingReplicaCannotHideLastRange(t *testing.T) {
 			},
 		})
 		views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
-		if requireNoError(t, err); len(views) != 1 {
+		requireNoError(t, err)
+		if len(views) != 1 {
 			t.Errorf("with lying replica %d the receipt count is %d, expected 1", liar, len(views))
 		}
 	}
@@ -145,7 +147,8 @@ func TestHoldingsOmitVersionConsumedBeforeStartHeight(t *testing.T) {
 	})
 	owner := Owner{PublicKey: network.owner.PublicKey()}
 	views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), owner, label.NewSet(sourceLedger, destinationLedger))
-	if requireNoError(t, err); len(views) != 1 || views[0].State.ID != output.State.ID {
+	requireNoError(t, err)
+	if len(views) != 1 || views[0].State.ID != output.State.ID {
 		t.Fatalf("holdings have %d receipts, expected only %v", len(views), output.State.ID)
 	}
 }
@@ -166,7 +169,8 @@ func TestPlantedCopyDoesNotHideHolding(t *testing.T) {
 	})
 	owner := Owner{PublicKey: network.owner.PublicKey()}
 	views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), owner, label.NewSet(sourceLedger, thirdLedger))
-	if requireNoError(t, err); len(views) != 2 || views[1].State.Controller != sourceLedger {
+	requireNoError(t, err)
+	if len(views) != 2 || views[1].State.Controller != sourceLedger {
 		t.Fatalf("holdings have %d receipts, expected the copy and then the receipt at ledger %d", len(views), sourceLedger)
 	}
 }

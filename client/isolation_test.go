@@ -36,7 +36,8 @@ func TestOrderOfLedgerThatIsDownIsVisitedRarely(t *testing.T) {
 		t.Errorf("visitCount is %d, expected at most %d", visitCount, maxVisitCount)
 	}
 	s.getLeader().err = nil
-	if runScans(s, 1100*time.Millisecond); len(s.getLeader().queued) == 0 {
+	runScans(s, 1100*time.Millisecond)
+	if len(s.getLeader().queued) == 0 {
 		t.Error("the order was not sent after the leader had reconnected")
 	}
 }
@@ -54,7 +55,8 @@ func TestViewIsRefreshedUntilASecondReplicaConfirmsIt(t *testing.T) {
 	s := newSession(&Client{}, 0)
 	for responseIndex := range 2 {
 		s.needsRefresh = false
-		if s.learnView(s.streams[0], 1); !s.needsRefresh {
+		s.learnView(s.streams[0], 1)
+		if !s.needsRefresh {
 			t.Fatalf("response %d with a higher view caused no refresh", responseIndex)
 		}
 	}

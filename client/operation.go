@@ -85,7 +85,8 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 	remaining, buffer := op.expectedOutputs, make([]byte, 0, 256)
 	for index := range outputs {
 		var isEqual bool
-		if remaining, isEqual = bytes.CutPrefix(remaining, outputs[index].State.AppendTo(buffer)); !isEqual {
+		remaining, isEqual = bytes.CutPrefix(remaining, outputs[index].State.AppendTo(buffer))
+		if !isEqual {
 			var expected receipt.State
 			expected.Decode(new(codec.NewReader(remaining)))
 			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v", ErrDishonestLedger, op.id, index, outputs[index].State, expected)

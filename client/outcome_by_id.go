@@ -64,7 +64,8 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			if err != nil {
 				return err
 			}
-			if request = NewRequest(c.Network(), content); request.ID != id {
+			request = NewRequest(c.Network(), content)
+			if request.ID != id {
 				return fmt.Errorf("%w: a replica returned request %v, expected %v", ErrNotFound, request.ID, id)
 			}
 			return nil
@@ -80,7 +81,8 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 		case isDecided:
 			return nil, fmt.Errorf("%w: ledger %d has an outcome for order %v, but not the order that names its destination", ErrPruned, ledger, id)
 		}
-		if isDecided, err = c.pollDecision(ctx, ledger, id); err != nil {
+		isDecided, err = c.pollDecision(ctx, ledger, id)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -38,7 +38,8 @@ func TestReadNeedsQuorumOrCertificate(t *testing.T) {
 			if test.ordersReads {
 				script.exchange = network.newReadCertifier(certifiedVersion)
 			}
-			if network.setScript(script); test.expected == noAnswer {
+			network.setScript(script)
+			if test.expected == noAnswer {
 				timeout = pendingTimeout
 			}
 			ids := make([]receipt.ID, 2*message.MaxReceiptIDs+1)
@@ -113,7 +114,8 @@ func TestFindReceipts(t *testing.T) {
 					return nil
 				}
 				view := network.newView(id, record.version, replica.Ledger)
-				if view.Status, view.MovedTo = record.status, destinationLedger; record.isTainted {
+				view.Status, view.MovedTo = record.status, destinationLedger
+				if record.isTainted {
 					view.TaintedBy.Add(replica.Ledger)
 				}
 				return view
@@ -174,7 +176,8 @@ func TestLyingAndLaggingReplicaCannotHideHoldings(t *testing.T) {
 			},
 		})
 		views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
-		if requireNoError(t, err); len(views) != 1 {
+		requireNoError(t, err)
+		if len(views) != 1 {
 			t.Fatalf("with liar %d the holdings are %+v, expected %v", liar, views, owned)
 		}
 	}
@@ -188,7 +191,8 @@ func TestQueryMatchingIgnoresOneLiar(t *testing.T) {
 			return encodeQuery(replica.Index != liar)
 		}})
 		answer, err := network.client.QueryMatching(newContext(t, hangTimeout), sourceLedger, "test", nil)
-		if requireNoError(t, err); string(answer) != "true" {
+		requireNoError(t, err)
+		if string(answer) != "true" {
 			t.Fatalf("answer is that of the lying replica %d", liar)
 		}
 	}
@@ -218,7 +222,8 @@ func TestOneReplicaCannotHideOrInventHoldings(t *testing.T) {
 				},
 			})
 			views, _, err := network.client.ListHoldings(newContext(t, hangTimeout), Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
-			if requireNoError(t, err); len(views) != 1 || views[0].State.ID != owned {
+			requireNoError(t, err)
+			if len(views) != 1 || views[0].State.ID != owned {
 				t.Fatalf("with liar %d the holdings are %+v, expected only %v", liar, views, owned)
 			}
 		}

@@ -118,7 +118,8 @@ func (s *session) runReportRound(round *reportRound) {
 	}
 	s.lock()
 	defer s.unlock()
-	if close(round.done); round.isAnswered {
+	close(round.done)
+	if round.isAnswered {
 		s.faultReports.round = nil
 	} else {
 		round.failedAt = s.now

@@ -48,7 +48,8 @@ func TestTaintIsUnverifiedWhileOnlyTheControllerAnswers(t *testing.T) {
 		t.Errorf("first read: error is %v, expected %v", err, ErrTaintUnverified)
 	}
 	views, _, err := network.client.ListHoldings(ctx, Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
-	if partition.Unlock(); len(views) != 1 || !errors.Is(err, ErrTaintUnverified) {
+	partition.Unlock()
+	if len(views) != 1 || !errors.Is(err, ErrTaintUnverified) {
 		t.Fatalf("holdings have %d views and error %v, expected 1 and %v", len(views), err, ErrTaintUnverified)
 	}
 	for err != nil {

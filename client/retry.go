@@ -59,7 +59,8 @@ func (s *session) advanceUnicast(t *tracker) {
 	switch {
 	case target == nil:
 	case (t.sent == 0 && target != primary || age > s.pacer.getBroadcastDelay()) && s.pacer.spendRetryBudget():
-		if t.startedAt = s.now; t.isWatch {
+		t.startedAt = s.now
+		if t.isWatch {
 			t.overdueWatcher.add(primary)
 		}
 		s.broadcastTracker(t)
@@ -116,24 +117,28 @@ func (s *session) handleTrackerError(t *tracker, replica *stream, err error) {
 	isOverloaded := errors.Is(err, ErrOverloaded)
 	isTransient := isOverloaded || errors.Is(err, ErrUnavailable)
 	if !isTransient && isPermanent(err) {
-		if t.invalid.add(replica); t.invalid.hasHonestReplica() {
+		t.invalid.add(replica)
+		if t.invalid.hasHonestReplica() {
 			s.completeTracker(t, &outcomeResult{err: err})
 			return
 		}
 	}
 	if !isOverloaded || t.errorCount >= maxOverloadRetries {
-		if t.skipped.add(replica); !t.broadcast && (!isTransient || s.pacer.spendRetryBudget()) {
+		t.skipped.add(replica)
+		if !t.broadcast && (!isTransient || s.pacer.spendRetryBudget()) {
 			s.broadcastTracker(t)
 		}
 	}
-	if t.sent.remove(replica); t.sent == 0 && isTransient {
+	t.sent.remove(replica)
+	if t.sent == 0 && isTransient {
 		t.broadcast = false
 	}
 	if s.now >= t.retryAt {
 		t.retryAt = s.now + computeBackoff(int(t.errorCount))
 		t.errorCount++
 	}
-	if t.idleUntil = t.retryAt; !t.broadcast {
+	t.idleUntil = t.retryAt
+	if !t.broadcast {
 		t.startedAt = t.retryAt
 	}
 }

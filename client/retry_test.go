@@ -72,7 +72,8 @@ func TestBacklogDoesNotMultiplyLoad(t *testing.T) {
 				}
 			}
 			mean := float64(messageCount) / orderCount
-			if t.Logf("%.2f messages per order", mean); mean > test.maxMessages {
+			t.Logf("%.2f messages per order", mean)
+			if mean > test.maxMessages {
 				t.Errorf("expected at most %.2f", test.maxMessages)
 			}
 		})

@@ -153,7 +153,8 @@ func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger tim
 	if !replica.canQueue() {
 		return false
 	}
-	if replica.queued.AppendEntry(entry); len(replica.queued) >= fullBatchBytes {
+	replica.queued.AppendEntry(entry)
+	if len(replica.queued) >= fullBatchBytes {
 		linger = min(linger, s.pacer.minLinger)
 	}
 	s.scheduleFlush(linger)

@@ -58,7 +58,8 @@ func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQu
 
 // takeBatch empties the queue. gRPC keeps the result for an unknown time, so it is not reused.
 func (r *stream) takeBatch() (batch api.EncodedRequests) {
-	if batch, r.queued = r.queued, nil; cap(batch) <= maxReusedBytes {
+	batch, r.queued = r.queued, nil
+	if cap(batch) <= maxReusedBytes {
 		batch, r.queued = slices.Clone(batch), batch[:0]
 	}
 	return batch

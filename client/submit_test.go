@@ -117,7 +117,8 @@ func TestLyingLeaderCannotKeepOrderFromFollowers(t *testing.T) {
 				}
 			})
 			outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
-			if requireOutcome(t, outcome, err, Refused, nil); outcome.Reason != message.ReasonInputNotActive {
+			requireOutcome(t, outcome, err, Refused, nil)
+			if outcome.Reason != message.ReasonInputNotActive {
 				t.Fatalf("reason is %v, expected that of the followers", outcome.Reason)
 			}
 		})
@@ -153,7 +154,8 @@ func TestOutcomeRules(t *testing.T) {
 			}
 			request := network.scriptReplies(t, test.ledger, test.answer)
 			outcome, err := network.client.Submit(newContext(t, timeout), request)
-			if requireOutcome(t, outcome, err, test.expected, test.err); outcome.OrderID != request.ID {
+			requireOutcome(t, outcome, err, test.expected, test.err)
+			if outcome.OrderID != request.ID {
 				t.Fatalf("order ID is %v, expected %v", outcome.OrderID, request.ID)
 			}
 		})
@@ -278,7 +280,8 @@ func TestMaxInFlightAndClose(t *testing.T) {
 func TestOneReplicaCannotChooseLeader(t *testing.T) {
 	s := newSession(&Client{}, 0)
 	for _, step := range []struct{ replica, view, expectedLeader uint8 }{{3, 103, 0}, {2, 1, 1}, {1, 2, 2}} {
-		if s.learnView(s.streams[step.replica], uint64(step.view)); s.getLeader().id.Index != step.expectedLeader {
+		s.learnView(s.streams[step.replica], uint64(step.view))
+		if s.getLeader().id.Index != step.expectedLeader {
 			t.Fatalf("after %+v the leader is %v", step, s.getLeader().id)
 		}
 	}

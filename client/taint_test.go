@@ -29,7 +29,8 @@ func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
 			declaration := proof.Declaration{Network: network.client.Network(), Ledger: test.controller, Reason: "test"}
-			if declaration.Sign(network.authority); test.isForged {
+			declaration.Sign(network.authority)
+			if test.isForged {
 				declaration.Sign(network.owner)
 			}
 			network.setScript(fakeScript{

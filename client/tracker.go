@@ -42,7 +42,8 @@ func (s *session) addTracker(added tracker) {
 	t := s.trackers.insertTracker(added)
 	s.pacer.addRetryBudget(retryBudgetPerRequest)
 	s.scheduleTick()
-	if s.advanceTracker(t); t.sent != 0 && !t.broadcast {
+	s.advanceTracker(t)
+	if t.sent != 0 && !t.broadcast {
 		t.idleUntil = s.now + s.pacer.getSilenceTimeout(t.isWatch)
 	}
 }
@@ -99,7 +100,8 @@ func (s *session) handleOutcome(t *tracker, replica *stream, result *outcomeResu
 		t.accepted = allReplicas
 	default:
 		if t.isOrder {
-			if result.err = t.checkOutputs(s.ledger, outcome.Receipts); result.err != nil {
+			result.err = t.checkOutputs(s.ledger, outcome.Receipts)
+			if result.err != nil {
 				outcome.Status, outcome.Receipts = Pending, nil
 			}
 			for index := range outcome.Receipts {
@@ -135,11 +137,13 @@ func (s *session) handleNotFound(replica *stream, response *api.NotFound) {
 	switch {
 	case t == nil:
 	case t.canRefuse && t.isCoveredBy(response):
-		if t.expired.add(replica); t.expired.count() >= proof.QuorumSize {
+		t.expired.add(replica)
+		if t.expired.count() >= proof.QuorumSize {
 			s.completeTracker(t, &outcomeResult{outcome: Outcome{Status: Refused, Reason: message.ReasonExpired}})
 		}
 	case t.isDecider:
-		if t.pruned.add(replica); t.pruned.hasHonestReplica() && (t.pruned|t.expired).count() >= proof.QuorumSize {
+		t.pruned.add(replica)
+		if t.pruned.hasHonestReplica() && (t.pruned|t.expired).count() >= proof.QuorumSize {
 			s.completeTracker(t, &outcomeResult{err: fmt.Errorf("%w: the archive of ledger %d does not cover order %v", ErrPruned, s.ledger, t.id)})
 		}
 	default:

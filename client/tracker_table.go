@@ -53,7 +53,8 @@ func (table *trackerTable) deleteTracker(t *tracker) {
 	page := table.findPage(t.tag)
 	t.operation = nil
 	table.count--
-	if page.count--; page.count == 0 {
+	page.count--
+	if page.count == 0 {
 		delete(table.pages, page.number)
 		table.recent = nil
 	}

@@ -136,7 +136,8 @@ func (v *outcomeVerifier) verifyEvent(response *api.Outcome, leaf proof.Hash) (O
 	}
 	event, reader := &v.event, codec.NewReader(response.Event)
 	event.Receipts = allocateView()
-	if event.Decode(&reader); len(event.Receipts) == 0 {
+	event.Decode(&reader)
+	if len(event.Receipts) == 0 {
 		event.Receipts = nil
 	}
 	err := reader.Finish()

@@ -170,7 +170,8 @@ func (s *Set) Decode(reader *codec.Reader) {
 	for ; lastSize > 8 && index < len(s)-1; index, lastSize = index+1, lastSize-8 {
 		s[index] = reader.ReadLittleEndian(8)
 	}
-	if s[index] = reader.ReadLittleEndian(min(lastSize, 8)); (bits.Len64(s[index])+7)/8 != lastSize {
+	s[index] = reader.ReadLittleEndian(min(lastSize, 8))
+	if (bits.Len64(s[index])+7)/8 != lastSize {
 		reader.Failf("ledger bitmap of %d bytes is too long or has a trailing zero byte", size)
 		*s = Set{}
 	}

@@ -93,7 +93,8 @@ func parseLastStep(t *testing.T, author label.LedgerID, sent *message.Message) m
 	var reloaded message.Statement
 	reloaded.Reload(author, sent.AppendTo(nil), parsed.OrderID, parsed.Digests())
 	for index, step := range reloaded.Steps {
-		if step.Item = parsed.Steps[index].Item; !reflect.DeepEqual(step, parsed.Steps[index]) {
+		step.Item = parsed.Steps[index].Item
+		if !reflect.DeepEqual(step, parsed.Steps[index]) {
 			t.Errorf("%v: reloaded step %d is %+v, expected %+v", sent.Kind, index, step, parsed.Steps[index])
 		}
 	}

@@ -53,7 +53,8 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 	} {
 		request := newRequest(change.kind)
 		original, foreign := request.ComputeID(network), request.ComputeID(receipt.NetworkID{})
-		if change.modify(request); request.ComputeID(network) == original || foreign == original {
+		change.modify(request)
+		if request.ComputeID(network) == original || foreign == original {
 			t.Errorf("the ID of a %v request does not cover its %s and network", change.kind, name)
 		}
 	}

@@ -45,7 +45,8 @@ func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, enco
 func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID, err error) error {
 	s.Author, s.Steps = author, s.Steps[:0]
 	if err == nil && (s.Kind.IsStatement() || s.Kind == KindDecline) {
-		if s.OrderID, err = s.Order.ComputeID(network); err == nil {
+		s.OrderID, err = s.Order.ComputeID(network)
+		if err == nil {
 			err = s.validate()
 		}
 	}

@@ -38,7 +38,8 @@ func (s *Statement) ComputeSteps() {
 	for index := range s.Steps {
 		s.hashInputs(&s.Steps[index])
 	}
-	if s.restoreStates(); s.Kind != KindSettle && s.Kind != KindRestore {
+	s.restoreStates()
+	if s.Kind != KindSettle && s.Kind != KindRestore {
 		return
 	}
 	for index := range s.Steps {
@@ -103,14 +104,16 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 	switch s.Kind {
 	case KindExport:
 		step.Holder = s.Order.Header.Destination
-		if step.SignatureIndex = FindSignature(s.Signatures, &first.Owner); step.SignatureIndex < 0 {
+		step.SignatureIndex = FindSignature(s.Signatures, &first.Owner)
+		if step.SignatureIndex < 0 {
 			step.Err = fmt.Errorf("%w: Export of receipt %v lacks its owner's signature", ErrInvalidStatement, first.ID)
 		}
 	case KindSettle:
 		start := len(s.outputs)
 		step.States, step.Holder = states[:len(step.Item.Inputs)], s.Author
 		s.outputs, step.Err = receipt.ApplyDecodedItem(s.outputs, s.OrderID, &s.Order.Header, step.Position.Item, step.Item, step.States)
-		if step.Outputs = s.outputs[start:]; step.Err != nil {
+		step.Outputs = s.outputs[start:]
+		if step.Err != nil {
 			step.Err = fmt.Errorf("%w: Settle of item %d: %w", ErrInvalidStatement, step.Position.Item, step.Err)
 		}
 	case KindRestore:

@@ -77,7 +77,8 @@ func (c *Certificate) AppendTo(buffer []byte) []byte {
 // Decode reads c from reader. It rejects signers that are not a quorum.
 func (c *Certificate) Decode(reader *codec.Reader) {
 	c.View = reader.ReadUvarint()
-	if c.Signers = SignerSet(reader.ReadUint8()); !c.Signers.IsQuorum() {
+	c.Signers = SignerSet(reader.ReadUint8())
+	if !c.Signers.IsQuorum() {
 		reader.Failf("signer set is %#b, expected %d of %d replicas", c.Signers, QuorumSize, ReplicaCount)
 	}
 	for index := range c.Signatures {

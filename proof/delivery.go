@@ -84,7 +84,8 @@ func (d *Delivery) Decode(reader *codec.Reader) {
 			batch.Messages[messageIndex] = reader.ReadBytes()
 		}
 	}
-	if d.Encoded = reader.SliceFrom(start); len(d.Encoded) > MaxDeliveryBytes {
+	d.Encoded = reader.SliceFrom(start)
+	if len(d.Encoded) > MaxDeliveryBytes {
 		reader.Failf("delivery has %d bytes, limit is %d", len(d.Encoded), MaxDeliveryBytes)
 	}
 }

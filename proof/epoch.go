@@ -109,7 +109,8 @@ func (k *Keyring) AddEpochChain(chain []byte) error { return k.addEpochChain(cha
 func (k *Keyring) addEpochChain(chain []byte, lastEpoch uint32) error {
 	var change EpochChange
 	for reader := codec.NewReader(chain); reader.Len() > 0; {
-		if change.Decode(&reader); reader.Err() != nil {
+		change.Decode(&reader)
+		if reader.Err() != nil {
 			return reader.Err()
 		}
 		if change.Certified.Header.Epoch >= lastEpoch {

@@ -114,7 +114,8 @@ func (e *Evidence) AppendTo(buffer []byte) []byte {
 
 // Decode reads e from reader, aliasing the input.
 func (e *Evidence) Decode(reader *codec.Reader) {
-	if *e = (Evidence{Kind: EvidenceKind(reader.ReadUint8())}); !e.Kind.isValid() {
+	*e = (Evidence{Kind: EvidenceKind(reader.ReadUint8())})
+	if !e.Kind.isValid() {
 		reader.Failf("evidence kind is %d, expected 1 to %d", uint8(e.Kind), evidenceKindCount-1)
 		return
 	}

@@ -47,7 +47,8 @@ func (l *Links) Verify(header *Header) error {
 
 // AppendTo appends the canonical encoding of l.
 func (l *Links) AppendTo(buffer []byte) []byte {
-	if buffer = codec.AppendHashes(buffer, l.Bodies); len(l.Bodies) > 0 {
+	buffer = codec.AppendHashes(buffer, l.Bodies)
+	if len(l.Bodies) > 0 {
 		buffer = append(buffer, l.Base[:]...)
 	}
 	return buffer
@@ -55,7 +56,8 @@ func (l *Links) AppendTo(buffer []byte) []byte {
 
 // Decode reads at most limit links from reader.
 func (l *Links) Decode(reader *codec.Reader, limit int) {
-	if *l = (Links{Bodies: reader.ReadHashes(l.Bodies, "hash link", limit)}); len(l.Bodies) > 0 {
+	*l = (Links{Bodies: reader.ReadHashes(l.Bodies, "hash link", limit)})
+	if len(l.Bodies) > 0 {
 		reader.ReadInto(l.Base[:])
 	}
 }

@@ -86,7 +86,8 @@ func ApplyOrder(orderID OrderID, order *Order, states []State) ([]State, error) 
 	for index := range order.Items {
 		item := &order.Items[index]
 		var err error
-		if outputs, err = ApplyItem(outputs, orderID, &order.Header, index, item, states[:len(item.Inputs)]); err != nil {
+		outputs, err = ApplyItem(outputs, orderID, &order.Header, index, item, states[:len(item.Inputs)])
+		if err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
 		}
 		states = states[len(item.Inputs):]
@@ -121,7 +122,8 @@ func applyMerge(merged *State, states []State) error {
 			return fmt.Errorf("%w: receipt %v is %q, expected %q", ErrKindMismatch, state.ID, state.Kind, merged.Kind)
 		}
 		// No share can overflow unless the total does.
-		if total, carry = bits.Add64(total, state.Backing.Total(), 0); carry != 0 {
+		total, carry = bits.Add64(total, state.Backing.Total(), 0)
+		if carry != 0 {
 			return fmt.Errorf("%w: merged quantity exceeds 64 bits", ErrOverflow)
 		}
 		for _, share := range state.Backing {

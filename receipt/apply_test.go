@@ -73,7 +73,8 @@ func TestOrdersConserveBacking(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		order, states := drawOrder(t)
 		outputs, err := receipt.ApplyOrder(order.ComputeID(network), &order, states)
-		if err = errors.Join(err, order.Validate(ledgerCount)); err != nil {
+		err = errors.Join(err, order.Validate(ledgerCount))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if consumed, produced := sumByIssuer(states), sumByIssuer(outputs); !maps.Equal(consumed, produced) {

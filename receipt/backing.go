@@ -92,7 +92,8 @@ func (b Backing) Divide(quantities []uint64) ([]Backing, error) {
 			taken := min(quantity, remainder[0].Quantity)
 			parts[index] = append(parts[index], Share{Issuer: remainder[0].Issuer, Quantity: taken})
 			quantity -= taken
-			if remainder[0].Quantity -= taken; remainder[0].Quantity == 0 {
+			remainder[0].Quantity -= taken
+			if remainder[0].Quantity == 0 {
 				remainder = remainder[1:]
 			}
 		}

@@ -103,7 +103,8 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 		buffer = item.appendPrefix(buffer)
 		for index := range item.Inputs {
 			hasState := len(states) > 0 && states[0].ID == item.Inputs[index].ID
-			if buffer = codec.AppendBool(buffer, hasState); hasState {
+			buffer = codec.AppendBool(buffer, hasState)
+			if hasState {
 				buffer, states = states[0].AppendTo(buffer), states[1:]
 			} else {
 				buffer = item.Inputs[index].appendTo(buffer)
@@ -143,7 +144,8 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, ha
 			input := &item.Inputs[index]
 			input.Source, input.Digest = state.Controller, Digest{}
 			input.ID = state.ID
-			if input.Owner = state.Owner; hashesStates {
+			input.Owner = state.Owner
+			if hashesStates {
 				input.Digest = state.Digest()
 			}
 		}
@@ -153,7 +155,8 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, ha
 }
 
 func (p *PartialOrder) appendProof(buffer []byte) []byte {
-	if buffer = codec.AppendCount(buffer, p.OmittedCount); p.IsComplete() {
+	buffer = codec.AppendCount(buffer, p.OmittedCount)
+	if p.IsComplete() {
 		return buffer
 	}
 	for _, index := range p.Indexes {
@@ -164,7 +167,8 @@ func (p *PartialOrder) appendProof(buffer []byte) []byte {
 
 func (p *PartialOrder) decodeProof(reader *codec.Reader) {
 	p.OmittedCount = int(reader.ReadBounded("item index", MaxInputs-1))
-	if p.Indexes, p.Proof = p.Indexes[:0], p.Proof[:0]; p.IsComplete() {
+	p.Indexes, p.Proof = p.Indexes[:0], p.Proof[:0]
+	if p.IsComplete() {
 		return
 	}
 	for range p.Items {

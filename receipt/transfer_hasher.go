@@ -69,7 +69,8 @@ func (h *TransferHasher) ComputeDigests() []TransferDigests {
 	}
 	digests = h.outputs.computeDigests()
 	for index, transit := range h.transits.computeDigests() {
-		if h.results[index].Transit = transit; h.transfers[index].hasOutput {
+		h.results[index].Transit = transit
+		if h.transfers[index].hasOutput {
 			h.results[index].Output, digests = digests[0], digests[1:]
 		}
 	}
@@ -96,7 +97,8 @@ func (l *hashInputList) getSuffix(index, size int) []byte {
 
 // computeDigests hashes and removes the inputs.
 func (l *hashInputList) computeDigests() [][32]byte {
-	if l.digests = codec.Resize(l.digests, len(l.inputs)); len(l.inputs) > 0 {
+	l.digests = codec.Resize(l.digests, len(l.inputs))
+	if len(l.inputs) > 0 {
 		hashing.Sum256Batch(l.digests, l.buffer[0], l.inputs)
 	}
 	l.buffer, l.inputs = l.buffer[:0], l.inputs[:0]

@@ -65,7 +65,8 @@ func runExample(profileDirectory string) error {
 
 	transfers := make([]*client.Request, len(issued))
 	for index, view := range issued {
-		if transfers[index], err = sdk.BuildTransfer([]receipt.State{view.State}, destination, owner.PublicKey(), client.Options{}); err != nil {
+		transfers[index], err = sdk.BuildTransfer([]receipt.State{view.State}, destination, owner.PublicKey(), client.Options{})
+		if err != nil {
 			return err
 		}
 		transfers[index].Sign(owner)

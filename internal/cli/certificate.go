@@ -72,10 +72,12 @@ func newIssueCertificateCommand(env *environment) *cobra.Command {
 
 func (f certificateFlags) parseClient(manifest *proof.Manifest, publicKey string) (subject identity.Client, err error) {
 	subject = identity.Client{Network: manifest.Network, Name: f.name, Expiry: time.Now().UTC().AddDate(0, 0, int(f.dayCount)).Truncate(time.Second)}
-	if subject.PublicKey, err = parseValidKey(publicKey); err != nil {
+	subject.PublicKey, err = parseValidKey(publicKey)
+	if err != nil {
 		return subject, err
 	}
-	switch subject.Role, err = identity.ParseRole(f.role); {
+	subject.Role, err = identity.ParseRole(f.role)
+	switch {
 	case err != nil:
 	case f.dayCount == 0:
 		err = errors.New("--days is 0, expected at least 1")

@@ -67,14 +67,16 @@ func (d *demo) runOnTemporaryNetwork(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	fmt.Fprintf(d.output, "Starting %d ledgers of 4 replica processes in %s\n", demoLedgerCount, directory)
-	if d.network, err = devnet.Create(directory, devnet.Options{LedgerCount: demoLedgerCount, Policies: proof.DefaultPolicies()}); err != nil {
+	d.network, err = devnet.Create(directory, devnet.Options{LedgerCount: demoLedgerCount, Policies: proof.DefaultPolicies()})
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.network.Stop()) }()
 	if err := d.network.Start(ctx); err != nil {
 		return err
 	}
-	if d.session, err = (&environment{directory: directory}).openSession(); err != nil {
+	d.session, err = (&environment{directory: directory}).openSession()
+	if err != nil {
 		return err
 	}
 	defer d.Close()

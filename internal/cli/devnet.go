@@ -64,7 +64,8 @@ func (c *devnetCommand) newUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err = c.startNetwork(command.Context(), network, timeout); detach {
+			err = c.startNetwork(command.Context(), network, timeout)
+			if detach {
 				return err
 			}
 			if err == nil {
@@ -114,7 +115,8 @@ func (c *devnetCommand) createNetwork() (network *devnet.Network, err error) {
 		return nil, newUsageError("--ledgers is %d, expected 1 to %d", c.options.LedgerCount, label.MaxLedgers)
 	}
 	if c.options.DataRoot != "" {
-		if c.options.DataRoot, err = filepath.Abs(c.options.DataRoot); err != nil {
+		c.options.DataRoot, err = filepath.Abs(c.options.DataRoot)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -127,7 +129,8 @@ func (c *devnetCommand) openNetwork() (*devnet.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if network.Host = c.host; len(network.ListReplicas()) == 0 {
+	network.Host = c.host
+	if len(network.ListReplicas()) == 0 {
 		return nil, newUsageError("--host is %q, but the devnet in %s has no replica on that host", c.host, c.env.directory)
 	}
 	return network, nil

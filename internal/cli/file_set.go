@@ -13,7 +13,8 @@ type fileSet struct {
 
 func (f *fileSet) addFile(open func(string) (*os.File, error), path string) (file *os.File) {
 	if f.err == nil {
-		if file, f.err = open(path); f.err == nil {
+		file, f.err = open(path)
+		if f.err == nil {
 			f.files = append(f.files, file)
 		}
 	}

@@ -55,7 +55,8 @@ func (f *endorsementFlag) String() string {
 }
 
 func (f *endorsementFlag) Set(text string) error {
-	if *f = text == "manual"; text != f.String() {
+	*f = text == "manual"
+	if text != f.String() {
 		return errors.New("expected auto or manual")
 	}
 	return nil

@@ -75,7 +75,8 @@ func listenForGateway(address, certificateFile, keyFile string) (listener net.Li
 	case certificateFile == "" && !resolved.IP.IsLoopback():
 		return nil, "", newUsageError("--listen %s is not a loopback address, so the token needs --tls-certificate and --tls-key", address)
 	}
-	if listener, err = net.ListenTCP("tcp", resolved); err != nil {
+	listener, err = net.ListenTCP("tcp", resolved)
+	if err != nil {
 		return nil, "", err
 	}
 	if certificateFile == "" {

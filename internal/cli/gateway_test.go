@@ -76,7 +76,8 @@ func TestGatewayWithCertificateServesOnlyTLS(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+test.token)
 		response, err := httpClient.Do(request)
 		requireNoError(t, err)
-		if response.Body.Close(); response.StatusCode != test.expected {
+		response.Body.Close()
+		if response.StatusCode != test.expected {
 			t.Errorf("GET %s with token %q: status is %d, expected %d", test.url, test.token, response.StatusCode, test.expected)
 		}
 	}

@@ -19,7 +19,8 @@ func requireJSONOf(t *testing.T, value any, text *bytes.Buffer, writeError error
 	t.Helper()
 	var actual, expected any
 	encoded, err := json.Marshal(value)
-	if err = errors.Join(writeError, err, json.Unmarshal(encoded, &expected), json.Unmarshal(text.Bytes(), &actual)); err != nil || !reflect.DeepEqual(actual, expected) {
+	err = errors.Join(writeError, err, json.Unmarshal(encoded, &expected), json.Unmarshal(text.Bytes(), &actual))
+	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("output is %.900s with error %v, expected %.900s", text, err, encoded)
 	}
 }

@@ -155,7 +155,8 @@ func checkAddresses(ledgers []proof.LedgerInfo) error {
 			if isUsed[replica.Address] {
 				err = fmt.Errorf("another replica has address %q", replica.Address)
 			}
-			if isUsed[replica.Address] = true; err != nil {
+			isUsed[replica.Address] = true
+			if err != nil {
 				return fmt.Errorf("replica %d of %q: %w", index, ledger.Operator, err)
 			}
 		}

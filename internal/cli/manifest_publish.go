@@ -94,7 +94,8 @@ func compareManifest(ctx context.Context, connection *client.Client, expected *p
 		if err != nil {
 			return err
 		}
-		if actual = keyring.Manifest(); actual.Network != expected.Network || actual.AuthorityKey != expected.AuthorityKey || actual.Version < expected.Version {
+		actual = keyring.Manifest()
+		if actual.Network != expected.Network || actual.AuthorityKey != expected.AuthorityKey || actual.Version < expected.Version {
 			return fmt.Errorf("%w: a replica lacks manifest version %d", client.ErrUnavailable, expected.Version)
 		}
 		return nil

@@ -139,7 +139,8 @@ func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.R
 	}
 	fmt.Fprint(env.stderr, "\nSign this order? [y/N] ")
 	answer, _ := bufio.NewReader(env.stdin).ReadString('\n') // An error leaves the answer "no".
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+	answer = strings.ToLower(strings.TrimSpace(answer))
+	if answer != "y" && answer != "yes" {
 		return errors.New("the order was not signed: answer y, or pass --yes")
 	}
 	return nil

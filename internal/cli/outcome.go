@@ -17,7 +17,8 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 			for _, created := range result.Receipts {
 				fmt.Fprintln(output, created.ID)
 			}
-			if output = s.env.stderr; outcome.Status == client.Saved {
+			output = s.env.stderr
+			if outcome.Status == client.Saved {
 				return
 			}
 		}

@@ -21,7 +21,8 @@ func init() {
 
 // loadStorageIdentity returns a replica's configuration and the identity of its ledger's disks.
 func loadStorageIdentity(configPath string) (config server.Config, identity string, err error) {
-	if config, err = server.LoadConfig(configPath); err != nil {
+	config, err = server.LoadConfig(configPath)
+	if err != nil {
 		return config, "", err
 	}
 	genesis, err := config.LoadGenesis()
@@ -49,7 +50,8 @@ func (env *environment) setCopyAction(command *cobra.Command, backupFlag string,
 		}
 		addProgress, endProgress := env.startProgressBar("Copying", -1)
 		summary, err := copyData(storage.NewDirectoryFS(config.DataDirectory), storage.NewDirectoryFS(*backupPath), identity, addProgress)
-		if endProgress(); err != nil {
+		endProgress()
+		if err != nil {
 			return fmt.Errorf("%s of %s with --%s %s: %w", command.Name(), config.DataDirectory, backupFlag, *backupPath, err)
 		}
 		return env.printResult(summary, func(output io.Writer) {
@@ -97,7 +99,8 @@ func newRebuildCommand(env *environment) *cobra.Command {
 			}
 			addProgress, endProgress := env.startProgressBar("Copying", -1)
 			result, err := rebuild.RecreateReplicas([2]rebuild.Disk(disks), [2]rebuild.Disk(disks[2:]), identity, addProgress)
-			if endProgress(); err != nil {
+			endProgress()
+			if err != nil {
 				return err
 			}
 			return env.printResult(result, func(output io.Writer) {
@@ -118,7 +121,8 @@ func loadLedgerDisks(configPaths []string) (disks []rebuild.Disk, ledgerIdentity
 		if err != nil {
 			return nil, "", err
 		}
-		if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+		config.DataDirectory, err = filepath.Abs(config.DataDirectory)
+		if err != nil {
 			return nil, "", err
 		}
 		for index, other := range configs {

@@ -26,7 +26,8 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		view := &found[0].ReceiptView
 		result := display.NewFoundReceipt(&found[0])
-		if result.TaintUnverified = err != nil; result.TaintUnverified {
+		result.TaintUnverified = err != nil
+		if result.TaintUnverified {
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)

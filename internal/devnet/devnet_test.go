@@ -70,7 +70,8 @@ func TestProcessIsFoundByItsLock(t *testing.T) {
 	}
 	err = network.StartReplica(id)
 	firstPID := network.FindPID(id)
-	if err = errors.Join(err, network.StartReplica(id)); err != nil || firstPID == 0 || network.FindPID(id) != firstPID {
+	err = errors.Join(err, network.StartReplica(id))
+	if err != nil || firstPID == 0 || network.FindPID(id) != firstPID {
 		t.Errorf("two starts give PIDs %d and %d with error %v, expected one process", firstPID, network.FindPID(id), err)
 	}
 	if err := network.KillReplica(id); err != nil || network.FindPID(id) != 0 {

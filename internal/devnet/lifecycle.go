@@ -58,7 +58,8 @@ func (n *Network) pollReadiness(ctx context.Context, beforePoll func() error) er
 			return err
 		}
 		statuses := n.getStatuses(ctx, waiting)
-		if statuses = slices.DeleteFunc(statuses, func(status ReplicaStatus) bool { return status.Ready }); len(statuses) == 0 {
+		statuses = slices.DeleteFunc(statuses, func(status ReplicaStatus) bool { return status.Ready })
+		if len(statuses) == 0 {
 			return nil
 		}
 		if ctx.Err() == nil {

@@ -36,7 +36,8 @@ func FindFreePorts(count int) (int, error) {
 		if basePort < minFreePort || basePort > maxFreePort-count {
 			basePort = minFreePort
 		}
-		if err = checkFreePorts(basePort, count); err == nil {
+		err = checkFreePorts(basePort, count)
+		if err == nil {
 			_, err = cursor.WriteAt(fmt.Appendf(nil, "%5d\n", basePort+count), 0)
 			return basePort, err
 		}

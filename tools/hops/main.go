@@ -56,7 +56,8 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runOnDevnet(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -98,7 +99,8 @@ func compareAges(ctx context.Context, driver *driver) error {
 		states, windows := oldStates, &oldWindows
 		if index%2 == 0 {
 			windows = &newWindows
-			if states, err = driver.createReceipts(ctx, baselineHop-windowHopCount/2); err != nil {
+			states, err = driver.createReceipts(ctx, baselineHop-windowHopCount/2)
+			if err != nil {
 				return fmt.Errorf("set-up: %w", err)
 			}
 		}

@@ -46,7 +46,8 @@ func (c *checker) checkListing(recorded *call) {
 			continue
 		}
 		l.isListed[origin] = true
-		if c.computeAncestry(origin); recorded.Kind == callExposure {
+		c.computeAncestry(origin)
+		if recorded.Kind == callExposure {
 			c.require(origin.getReachedLedgers(view.Status).Contains(recorded.Ledger), ruleListing, recorded, "receipt %v never reached this ledger", state.ID)
 		} else if c.require(l.isRequired(origin) && origin.matchesState(state), ruleListing, recorded, "%+v is not a receipt of the owner", *state) {
 			c.checkLabel(recorded, &view, origin)

@@ -100,7 +100,8 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 	for index := range calls {
 		recorded := &calls[index]
 		c.checkOutage(recorded)
-		switch c.checkCode(recorded); recorded.Kind {
+		c.checkCode(recorded)
+		switch recorded.Kind {
 		case callFind:
 			c.checkSearch(recorded)
 		case callHoldings, callExposure:

@@ -172,7 +172,8 @@ func TestSwapMustExchangeOwners(t *testing.T) {
 	inputs := []receipt.State{{Owner: receipt.PublicKey{1}}, {Owner: receipt.PublicKey{2}}}
 	swap := call{IsSwap: true, Inputs: inputs, Views: []message.ReceiptView{{State: inputs[1], Confirmed: true}, {State: inputs[1], Confirmed: true}}}
 	var c checker
-	if c.checkConservation(&decision{call: &swap}); len(c.violations) != 1 {
+	c.checkConservation(&decision{call: &swap})
+	if len(c.violations) != 1 {
 		t.Errorf("violations are %v, expected one for the second output's owner", c.violations)
 	}
 }
@@ -183,7 +184,8 @@ func TestEndorsementMustReduceLabel(t *testing.T) {
 	origin := output{State: view.State, controllers: label.NewRangeSet(3), reached: label.NewRangeSet(3)}
 	for expectedCount, kind := range []callKind{callRead, callEndorse} {
 		var c checker
-		if c.checkLabel(&call{Kind: kind}, &view, &origin); len(c.violations) != expectedCount {
+		c.checkLabel(&call{Kind: kind}, &view, &origin)
+		if len(c.violations) != expectedCount {
 			t.Errorf("%s call has violations %v, expected %d", kind, c.violations, expectedCount)
 		}
 	}

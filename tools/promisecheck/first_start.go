@@ -37,7 +37,8 @@ func recreateDisks(cluster *chaos.Cluster, indexes ...uint8) error {
 func delayFirstStart(ctx context.Context, cluster *chaos.Cluster) (finishFirstStart func() error, err error) {
 	startLate, lateError := cluster.InjectFault(ctx, chaos.Fault{Kind: chaos.Kill, Target: "*/3"})
 	startOthers, err := cluster.InjectFault(ctx, chaos.Fault{Kind: chaos.Kill, Target: "*"})
-	if err = errors.Join(lateError, err, cluster.Stop(), recreateDisks(cluster, 0, 1, 2, 3)); err != nil {
+	err = errors.Join(lateError, err, cluster.Stop(), recreateDisks(cluster, 0, 1, 2, 3))
+	if err != nil {
 		return nil, err
 	}
 	return func() error {

@@ -45,7 +45,8 @@ func main() {
 	violations, err := runCheck(ctx, parseOptions(os.Args[1:]))
 	violationCounts := map[rule]int{}
 	for _, found := range violations {
-		if violationCounts[found.rule]++; violationCounts[found.rule] <= maxPrintedViolationsPerRule {
+		violationCounts[found.rule]++
+		if violationCounts[found.rule] <= maxPrintedViolationsPerRule {
 			fmt.Printf("%s: %s\n", found.rule, found.text)
 		}
 	}
@@ -123,7 +124,8 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.background.LedgerCount -= len(dishonest); o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
+	o.background.LedgerCount -= len(dishonest)
+	if o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
 		return nil, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
 	}
 	directory, err := os.MkdirTemp("", "promisecheck-")
@@ -153,7 +155,8 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	finishFirstStart := func() error { return nil }
 	if o.hasLateStart {
 		var err error
-		if finishFirstStart, err = delayFirstStart(ctx, cluster); err != nil {
+		finishFirstStart, err = delayFirstStart(ctx, cluster)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -165,7 +168,8 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	var loops loopGroup
 	r.startWorkers(&loops, o.workerCount, o.background.Seed)
 	r.startObservers(&loops)
-	if err = finishFirstStart(); err == nil {
+	err = finishFirstStart()
+	if err == nil {
 		err = runBackgroundLoad(ctx, cluster, &background, faults)
 	}
 	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
@@ -184,7 +188,8 @@ func runBackgroundLoad(ctx context.Context, cluster *chaos.Cluster, background *
 	if err != nil {
 		return err
 	}
-	if result.WriteText(os.Stdout); !result.Passed {
+	result.WriteText(os.Stdout)
+	if !result.Passed {
 		return errors.New("the background run failed")
 	}
 	return nil

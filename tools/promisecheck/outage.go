@@ -40,7 +40,8 @@ func (r *recorder) recordOutages(cluster *chaos.Cluster) error {
 	states := make([]receipt.State, len(routes))
 	for index, route := range routes {
 		var err error
-		if states[index], err = r.createReceiptAlong(route); err != nil {
+		states[index], err = r.createReceiptAlong(route)
+		if err != nil {
 			return err
 		}
 	}

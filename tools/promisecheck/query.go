@@ -65,7 +65,8 @@ func (r *recorder) runCommand(ctx context.Context, recorded *call, timeout time.
 		}
 		defer os.Remove(file.Name())
 		_, err = file.Write(q.body)
-		if err = errors.Join(err, file.Close()); err != nil {
+		err = errors.Join(err, file.Close())
+		if err != nil {
 			return err
 		}
 		arguments = append(arguments, file.Name())
@@ -77,7 +78,8 @@ func (r *recorder) runCommand(ctx context.Context, recorded *call, timeout time.
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
-	if recorded.Code = command.ProcessState.ExitCode(); err != nil && !json.Valid(output) {
+	recorded.Code = command.ProcessState.ExitCode()
+	if err != nil && !json.Valid(output) {
 		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return decodeResponse(output, recorded)
@@ -92,10 +94,12 @@ func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time
 		parameters := url.Values{"timeout": {timeout.String()}, "cursor": {q.cursor}, "limit": {q.pageSize}, "ledger": {q.ledger}}
 		maps.DeleteFunc(parameters, func(_ string, values []string) bool { return values[0] == "" })
 		status, content, err := selected.sendRequest(ctx, q.path+"?"+parameters.Encode(), q.body, recorded.IdempotencyKey)
-		if recorded.Code = status; err == nil {
+		recorded.Code = status
+		if err == nil {
 			err = decodeResponse(content, recorded)
 		}
-		if q.cursor = recorded.nextCursor; err != nil || q.pageSize == "" || q.cursor == "" {
+		q.cursor = recorded.nextCursor
+		if err != nil || q.pageSize == "" || q.cursor == "" {
 			return err
 		}
 	}

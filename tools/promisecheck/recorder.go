@@ -79,10 +79,12 @@ func openRecorder(ctx context.Context, directory string) (_ *recorder, err error
 		}
 		r.owners = append(r.owners, client.NewSigner(key))
 	}
-	if r.writer, err = client.New(config); err != nil {
+	r.writer, err = client.New(config)
+	if err != nil {
 		return nil, err
 	}
-	if r.reader, err = client.New(config); err != nil {
+	r.reader, err = client.New(config)
+	if err != nil {
 		r.writer.Close()
 		return nil, err
 	}
@@ -148,7 +150,8 @@ func (c *call) setOutcome(outcome client.Outcome, err error) error {
 // submitOrder draws the interface for each attempt, so the attempts of one order use several.
 func (r *recorder) submitOrder(signed order, timeout time.Duration) call {
 	terms := signed.terms
-	if terms.Kind = callSubmit; signed.request == nil {
+	terms.Kind = callSubmit
+	if signed.request == nil {
 		return r.postTransfer(terms, signed.body, timeout)
 	}
 	file, err := client.EncodeOrderFile(r.writer.Network(), signed.request)

@@ -118,7 +118,8 @@ func (w *worker) transferRepeatedly() error {
 			return err
 		}
 		result := w.submitUntilFinal(signed, callTimeout)
-		if w.applyResult(result); len(result.outputStates) == 0 {
+		w.applyResult(result)
+		if len(result.outputStates) == 0 {
 			break
 		}
 		state = result.outputStates[0]
@@ -189,7 +190,8 @@ func (w *worker) tradeReceipts() error {
 		})
 		choice := w.random.IntN(12)
 		group.Go(func() {
-			switch time.Sleep(readDelay); choice {
+			time.Sleep(readDelay)
+			switch choice {
 			case 0:
 				w.findReceipt(call{Interface: drawWeightedInterface()}, callTimeout, first.ID)
 			case 1:

@@ -33,11 +33,13 @@ func (w *worker) transferWithKey() error {
 	}
 	result := w.submitUntilFinal(order{terms: terms, body: body}, w.drawLifetime())
 	retries.Wait()
-	if w.applyResult(result); result.Status == client.Pending {
+	w.applyResult(result)
+	if result.Status == client.Pending {
 		return nil
 	}
 	fields["reference"] = "another trade"
-	if body, err = json.Marshal(fields); err == nil {
+	body, err = json.Marshal(fields)
+	if err == nil {
 		w.postTransfer(call{Kind: callKeyReuse, IdempotencyKey: terms.IdempotencyKey}, body, callTimeout)
 	}
 	return err

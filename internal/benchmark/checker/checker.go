@@ -149,11 +149,13 @@ func (c *Checker) AddRecord(record *calllog.Record) {
 // CheckPromises returns the verdict on all added records. Call it once. It
 // fails for a history without receipts, which would pass vacuously.
 func (c *Checker) CheckPromises() (*Result, error) {
-	if c.linkOrders(); len(c.chains) == 0 {
+	c.linkOrders()
+	if len(c.chains) == 0 {
 		return nil, fmt.Errorf("%w: it mentions no receipt", calllog.ErrInvalidHistory)
 	}
 	for _, chain := range c.chains {
-		if c.resolveChain(chain); chain.isConsistent {
+		c.resolveChain(chain)
+		if chain.isConsistent {
 			c.checkReads(chain)
 			c.checkEndorsements(chain)
 		}
@@ -169,7 +171,8 @@ func (c *Checker) formatLocation(at call) string {
 }
 
 func (c *Checker) reportViolation(promise Promise, at call, format string, arguments ...any) {
-	if c.result.ViolationCount++; len(c.result.Violations) < MaxListedViolations {
+	c.result.ViolationCount++
+	if len(c.result.Violations) < MaxListedViolations {
 		c.result.Violations = append(c.result.Violations,
 			Violation{Promise: promise, Location: c.formatLocation(at), Description: fmt.Sprintf(format, arguments...)})
 	}

@@ -74,7 +74,8 @@ func (c *Checker) resolveCreation(chain *chain) bool {
 	created := version{state: &creation.item.Outputs[creation.index], order: creation.order}
 	for _, input := range creation.item.Inputs {
 		parent := c.chainByID[input.ID]
-		if c.resolveChain(parent); input.Version >= uint64(len(parent.versions)) {
+		c.resolveChain(parent)
+		if input.Version >= uint64(len(parent.versions)) {
 			c.reportViolation(SingleControl, creation.order.call,
 				"receipt %v descends from version %d of %v, which no saved order produced", chain.id, input.Version, input.ID)
 			return false

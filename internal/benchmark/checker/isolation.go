@@ -44,14 +44,16 @@ func (c *Checker) checkIsolation() {
 			if c.findInvolvedLedgers(order).Intersects(affected) {
 				continue
 			}
-			if startedCount++; order.outcome != calllog.Pending && order.end < current.end {
+			startedCount++
+			if order.outcome != calllog.Pending && order.end < current.end {
 				finishedCount++
 			}
 		}
 		if startedCount < minIsolationOrderCount {
 			continue
 		}
-		if c.result.IsolationCheckCount++; 2*finishedCount < startedCount {
+		c.result.IsolationCheckCount++
+		if 2*finishedCount < startedCount {
 			c.reportViolation(Atomicity, current.call, "only %d of %d orders that avoid ledgers %v finished during fault %q",
 				finishedCount, startedCount, affected, current.description)
 		}

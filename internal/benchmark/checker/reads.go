@@ -93,7 +93,8 @@ func (c *Checker) checkAnswer(chain *chain, read read) (stageRange, bool) {
 	allowed := stageRange{number + 1, chain.findNextVersionAt(read.ledger, number+1) - 1}
 	if view.Status == calllog.Active || view.Status == calllog.Outgoing {
 		c.checkLiveAnswer(&chain.versions[number], read)
-		if allowed.first = number; view.Status == calllog.Active || chain.isRetiredAt(number, read.ledger) {
+		allowed.first = number
+		if view.Status == calllog.Active || chain.isRetiredAt(number, read.ledger) {
 			allowed.last = number
 		}
 	}

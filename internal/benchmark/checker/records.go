@@ -65,7 +65,8 @@ func (c *Checker) addRecord(at call, record *calllog.Record) {
 				continue
 			}
 			chain.reads = append(chain.reads, added)
-			if c.result.ReadCount++; record.Final {
+			c.result.ReadCount++
+			if record.Final {
 				c.result.FinalReadCount++
 			}
 		}

@@ -103,7 +103,8 @@ func TestBenchRun(t *testing.T) {
 			t.Errorf("%d transfers avoid ledger 2 and the gap is %v, expected 1 and a positive gap", report.Unrelated.TransferCount, report.MaxRelatedGap)
 		}
 		var result checker.Result
-		if network.requireSuccess(&result, "", "check", network.getPath("history")); result.ReceiptCount != 8 || result.FinalReadCount == 0 {
+		network.requireSuccess(&result, "", "check", network.getPath("history"))
+		if result.ReceiptCount != 8 || result.FinalReadCount == 0 {
 			t.Errorf("check result is %+v, expected 8 receipts with final reads", result)
 		}
 	})
@@ -120,7 +121,8 @@ func TestBenchRun(t *testing.T) {
 			combine = append(combine, part+".result")
 		}
 		var report loadgen.Report
-		if network.requireSuccess(&report, "", combine...); report.TransferCount != 2 {
+		network.requireSuccess(&report, "", combine...)
+		if report.TransferCount != 2 {
 			t.Errorf("combined report has %d transfers, expected 2", report.TransferCount)
 		}
 		network.assertDigest(&report, mixedTraceFinalState)
@@ -148,7 +150,8 @@ func TestBenchRun(t *testing.T) {
 		for _, name := range []string{"manifest.json", "client.pem", "client.key"} {
 			err = errors.Join(err, os.Symlink(network.getPath("network/"+name), filepath.Join(profile, name)))
 		}
-		if err = errors.Join(err, os.Remove(filepath.Join(profile, "keys", "operator-2.key"))); err != nil {
+		err = errors.Join(err, os.Remove(filepath.Join(profile, "keys", "operator-2.key")))
+		if err != nil {
 			t.Fatal(err)
 		}
 		exitCode, stderr := operator.runCommand(nil, issueLine, "bench", "run", "--trace", "-")

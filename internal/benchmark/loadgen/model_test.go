@@ -48,7 +48,8 @@ func TestModelStoresSparseNumbersInBoundedPages(t *testing.T) {
 		state := receipt.State{Backing: receipt.Backing{{Quantity: uint64(numbers[index])}}}
 		stored.storeExpectation(stored.findOrCreateRecord(numbers[index], true), &expectation{state: state, owner: stored.getOwner(1)})
 	}
-	if slices.Sort(numbers); !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
+	slices.Sort(numbers)
+	if !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
 		t.Fatalf("model lists %d of %d numbers in %d pages", len(stored.listNumbers()), len(numbers), len(stored.pages))
 	}
 	for _, number := range numbers {
@@ -86,7 +87,8 @@ func FuzzCombine(f *testing.F) {
 			return
 		}
 		reversed, reversedErr := Combine([]io.Reader{strings.NewReader(second), strings.NewReader(first)})
-		if err = errors.Join(err, reversedErr); err != nil || report.FinalDigest != reversed.FinalDigest {
+		err = errors.Join(err, reversedErr)
+		if err != nil || report.FinalDigest != reversed.FinalDigest {
 			t.Fatalf("the final digest depends on the order of the partial results; error is %v", err)
 		}
 	})

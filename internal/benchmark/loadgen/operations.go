@@ -130,7 +130,8 @@ func (r *runner) buildRequest(current *task, request *client.Request) (err error
 	case workload.Issue, workload.Redeem:
 		err = r.buildOperatorRequest(current, request)
 	default:
-		if err = r.buildOrder(current, request); err != nil {
+		err = r.buildOrder(current, request)
+		if err != nil {
 			err = newTraceError(current.lineNumber, "%v", err)
 		}
 	}
@@ -179,7 +180,8 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 	if !r.Confirmed {
 		order.Header.Mode = order.DefaultMode()
 	}
-	if request.ID = request.ComputeID(r.client.Network()); current.operationType != workload.Transfer {
+	request.ID = request.ComputeID(r.client.Network())
+	if current.operationType != workload.Transfer {
 		current.created, err = receipt.ApplyOrder(request.ID, order, states)
 	}
 	return err

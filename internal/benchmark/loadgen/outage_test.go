@@ -26,7 +26,8 @@ func TestWeightLimitGrowsOnlyWhileALedgerIsDown(t *testing.T) {
 			s.measurements.addSample(time.Now(), &sample{destination: destination}, label.Set{})
 		}
 		s.weight.Store(step.weight)
-		if s.updateWeightLimit(); s.weightLimit.Load() != step.expectedLimit {
+		s.updateWeightLimit()
+		if s.weightLimit.Load() != step.expectedLimit {
 			t.Fatalf("%s: weightLimit is %d, expected %d", step.name, s.weightLimit.Load(), step.expectedLimit)
 		}
 	}

@@ -102,7 +102,8 @@ func (r *runner) refreshInputs(current *task, index int) {
 	}
 	expected := &current.inputs[index]
 	r.readReceipt(expected.state.Controller, expected.state.ID, func(view message.ReceiptView, err error) {
-		if err = ignoreUnverifiedTaint(err); r.shouldRepeatCall(err) || view.Status == message.StatusOutgoing {
+		err = ignoreUnverifiedTaint(err)
+		if r.shouldRepeatCall(err) || view.Status == message.StatusOutgoing {
 			r.retryWhenRestored(current, index)
 			return
 		}

@@ -48,7 +48,8 @@ func (q *readyQueue) runWorker(startTasks func([]*task)) {
 	q.mutex.Lock()
 	for q.workerCount++; !q.isClosed; q.mutex.Lock() {
 		batch := q.tasks[:min(len(q.tasks), workerBatchSize)]
-		if q.tasks = q.tasks[len(batch):]; len(batch) == 0 {
+		q.tasks = q.tasks[len(batch):]
+		if len(batch) == 0 {
 			q.idleWorkers = append(q.idleWorkers, wakeUp)
 		}
 		q.mutex.Unlock()

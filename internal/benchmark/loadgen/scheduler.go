@@ -99,7 +99,8 @@ func (r *runner) dispatchOperation(operation *workload.Operation) error {
 		return err
 	}
 	// During the set-up, a batched issue must not overtake an earlier line.
-	if r.parsed = append(r.parsed, next); len(r.parsed) == workerBatchSize || !r.hasTimedTask {
+	r.parsed = append(r.parsed, next)
+	if len(r.parsed) == workerBatchSize || !r.hasTimedTask {
 		r.admitParsedTasks()
 	}
 	return nil
@@ -197,13 +198,15 @@ func (r *runner) drainSchedule() {
 	for len(r.upcoming) > 0 {
 		r.releaseEarliestTask()
 	}
-	if r.waitForWeight(0); !r.hasTimedTask {
+	r.waitForWeight(0)
+	if !r.hasTimedTask {
 		r.startClock()
 	}
 }
 
 func (s *scheduler) releaseTask(due *task) {
-	if s.due = append(s.due, due); len(s.due) == workerBatchSize {
+	s.due = append(s.due, due)
+	if len(s.due) == workerBatchSize {
 		s.flushDueTasks()
 	}
 }
@@ -235,7 +238,8 @@ func (r *runner) finishTask(finished *task, err error) {
 	successors := finished.unlinkTask()
 	now := r.measureElapsed()
 	for _, successor := range successors {
-		if successor.predecessorEnd.Store(int64(now)); r.removeBlocker(successor) {
+		successor.predecessorEnd.Store(int64(now))
+		if r.removeBlocker(successor) {
 			r.ready.pushTasks(successor)
 		}
 	}

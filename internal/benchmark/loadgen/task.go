@@ -84,7 +84,8 @@ func (r *runner) newTask(operation *workload.Operation) *task {
 		isTimed: operation.IsTimed(), scheduled: time.Duration(operation.AtMicroseconds) * time.Microsecond,
 		destination: label.LedgerID(operation.ToLedger), splitOutputs: operation.Outputs, weight: 1,
 	}
-	if t.records, t.numbers = t.firstRecord[:0], t.firstNumber[:0]; operation.Type == workload.Issue {
+	t.records, t.numbers = t.firstRecord[:0], t.firstNumber[:0]
+	if operation.Type == workload.Issue {
 		t.destination = label.LedgerID(operation.Ledger)
 	}
 	return t

@@ -228,7 +228,8 @@ func (g *generator) writeTimedOperations() {
 			now := int64(second)*1e6 + offset
 			g.writeFollowUps(now)
 			g.writePooledTransfer(now)
-			if transferCount++; transferCount%transfersPerRead == 0 {
+			transferCount++
+			if transferCount%transfersPerRead == 0 {
 				g.writeRead(now)
 			}
 			if transferCount%transfersPerMerge == 0 {
@@ -249,7 +250,8 @@ func (g *generator) drawLedgerExcept(excluded ...int) int {
 // drawMove redraws both ledgers when they are equal. The flow between two
 // ledgers is then symmetric, so that no ledger's pool drains during a run.
 func (g *generator) drawMove() (pool receiptPool, source, index, destination int) {
-	if pool = g.cold; g.random.Float64() < hotOperationShare {
+	pool = g.cold
+	if g.random.Float64() < hotOperationShare {
 		pool = g.hot
 	}
 	for source == destination || len(pool[source]) == 0 {

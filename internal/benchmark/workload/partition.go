@@ -73,7 +73,8 @@ func (d disjointSets) findRoot(element int64) int64 {
 }
 
 func (d disjointSets) uniteSets(first, second int64) {
-	if first, second = d.findRoot(first), d.findRoot(second); first != second {
+	first, second = d.findRoot(first), d.findRoot(second)
+	if first != second {
 		d[second] = first
 	}
 }

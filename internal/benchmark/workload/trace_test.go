@@ -44,7 +44,8 @@ func replayTrace(t *testing.T, encoded []byte) map[string]int {
 			if !found || (index > 0 && input.owner != next.owner) {
 				t.Fatalf("line %d: receipt %d is not live or has another owner", operation.LineNumber, number)
 			}
-			if next, sources[input.ledger] = input, true; operation.Type != workload.Read {
+			next, sources[input.ledger] = input, true
+			if operation.Type != workload.Read {
 				delete(live, number)
 			}
 		}
@@ -110,7 +111,8 @@ func TestPartitionGivesValidTraces(t *testing.T) {
 	remaining := bytes.Count(encoded, []byte("\n"))
 	for index := range parts {
 		counts := replayTrace(t, parts[index].Bytes())
-		if remaining -= counts["all"]; counts["merge"] < 20 {
+		remaining -= counts["all"]
+		if counts["merge"] < 20 {
 			t.Errorf("part %d has %d of 100 merges", index, counts["merge"])
 		}
 	}

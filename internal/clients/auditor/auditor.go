@@ -131,7 +131,8 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 		}
 		a.reportEvictions()
 	}
-	if group.Wait(); ctx.Err() != nil {
+	group.Wait()
+	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(running)

@@ -118,10 +118,12 @@ func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
 			f.auditPages(&honest, &lie, time.Now())
 			rest := auditquery.Page{Height: 2, Items: blocks[1:]}
 			lie.Items = lie.Items[1:]
-			if f.auditPages(&rest, &lie, time.Now()); f.height != 1 || f.firstReplica == 0 || len(f.suspects[0]) != 0 {
+			f.auditPages(&rest, &lie, time.Now())
+			if f.height != 1 || f.firstReplica == 0 || len(f.suspects[0]) != 0 {
 				t.Fatalf("height is %d and first replica is %d, expected 1 and another pair, without suspects", f.height, f.firstReplica)
 			}
-			if f.auditPages(&rest, &rest, time.Now()); len(f.suspects[0]) != 1 {
+			f.auditPages(&rest, &rest, time.Now())
+			if len(f.suspects[0]) != 1 {
 				t.Fatalf("suspect count is %d, expected 1", len(f.suspects[0]))
 			}
 		})

@@ -39,7 +39,8 @@ func TestBackfillReachesFirstArchivedBlock(t *testing.T) {
 				if heights := b.getNextRange(); heights.After >= prunedHeight {
 					err = nil
 					for offset := range uint8(len(pages)) {
-						if pages[offset].Items = archive[heights.After:heights.Through]; (b.firstReplica+offset)%proof.ReplicaCount == liar {
+						pages[offset].Items = archive[heights.After:heights.Through]
+						if (b.firstReplica+offset)%proof.ReplicaCount == liar {
 							pages[offset].Items, err = falsifyAnswer(pages[offset].Items)
 						}
 					}
@@ -80,7 +81,8 @@ func TestLyingReplicaCannotLowerStartHeight(t *testing.T) {
 	f := newFollower(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), factory), 1, factory)
 	honest := auditquery.Page{Height: 1000}
 	f.auditPages(&honest, &auditquery.Page{Height: 0}, time.Now())
-	if f.auditPages(&honest, &honest, time.Now()); f.height != honest.Height {
+	f.auditPages(&honest, &honest, time.Now())
+	if f.height != honest.Height {
 		t.Fatalf("start height is %d, expected %d", f.height, honest.Height)
 	}
 }

@@ -59,7 +59,8 @@ func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRo
 		known.bitmap |= bit
 	} else {
 		key := makeChunkKey(receiptKey, chunk)
-		if bitmap, found = e.chunks.getValue(key); !found && chunk >= known.lowestChunk && e.chunks.evictedCount > 0 {
+		bitmap, found = e.chunks.getValue(key)
+		if !found && chunk >= known.lowestChunk && e.chunks.evictedCount > 0 {
 			bitmap = ^uint64(0)
 		}
 		e.chunks.setValue(key, bitmap|bit, isOld)

@@ -71,7 +71,8 @@ func (f *follower) followLedger(ctx context.Context) error {
 		}
 		if err := errors.Join(errs[:]...); err != nil {
 			f.firstReplica++
-			if failureCount++; failureCount == proof.ReplicaCount {
+			failureCount++
+			if failureCount == proof.ReplicaCount {
 				f.logger.Warn("cannot follow a ledger", "ledger", f.ledger, "error", err)
 			}
 			if failureCount >= proof.ReplicaCount && isBoth(client.ErrPruned) {

@@ -53,7 +53,8 @@ func (a *auditor) investigateClaim(ctx context.Context, claim auditquery.Claim) 
 				return evidence
 			}
 		}
-		if sleepFor(ctx, investigationInterval); isComplete || evidence != nil {
+		sleepFor(ctx, investigationInterval)
+		if isComplete || evidence != nil {
 			break
 		}
 	}
@@ -76,7 +77,8 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (e
 }
 
 func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) (isFirst bool) {
-	if isFirst = a.submitter.submitEvidence(ctx, evidence); isFirst {
+	isFirst = a.submitter.submitEvidence(ctx, evidence)
+	if isFirst {
 		description, _ := evidence.Explain(a.client.Keyring())
 		a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
 		a.evidenceCount.Inc()

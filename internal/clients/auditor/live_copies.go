@@ -72,7 +72,8 @@ func (a *auditor) checkLiveCopies(ctx context.Context, ids ...receipt.ID) {
 func findSimultaneousCopies(ids []receipt.ID, readCopies func([]receipt.ID) map[receipt.ID]liveCopies) map[receipt.ID]liveCopies {
 	isUnique := func(_ receipt.ID, copies liveCopies) bool { return len(copies) < 2 }
 	first := readCopies(ids)
-	if maps.DeleteFunc(first, isUnique); len(first) == 0 {
+	maps.DeleteFunc(first, isUnique)
+	if len(first) == 0 {
 		return nil
 	}
 	second := readCopies(slices.Collect(maps.Keys(first)))

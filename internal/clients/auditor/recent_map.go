@@ -13,7 +13,8 @@ func newRecentMap[V any](capacity int) recentMap[V] {
 }
 
 func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
-	if value, found = m.current[key]; !found {
+	value, found = m.current[key]
+	if !found {
 		value, found = m.previous[key]
 	}
 	return value, found

@@ -73,7 +73,8 @@ func (s *scanner) scanNextRange(ctx context.Context, firstReplica uint8) (candid
 			s.cursor += auditquery.ScanRangeSize
 			return candidates, false
 		}
-		if lastRangeVotes++; lastRangeVotes > proof.MaxFaultyReplicas {
+		lastRangeVotes++
+		if lastRangeVotes > proof.MaxFaultyReplicas {
 			s.cursor = 0
 			return candidates, true
 		}
@@ -91,7 +92,8 @@ func (s *scanner) visitRange(ctx context.Context, replicaIndex uint8, visit func
 	var view message.ReceiptView
 	for _, item := range items {
 		reader := codec.NewReader(item)
-		if view.Decode(&reader); reader.Err() != nil {
+		view.Decode(&reader)
+		if reader.Err() != nil {
 			return false, reader.Err()
 		}
 		visit(&view)

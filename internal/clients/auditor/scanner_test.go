@@ -28,7 +28,8 @@ func TestLyingReplicaCannotShortenOrStallScan(t *testing.T) {
 		s.locations.addLocation(view.State.ID, 1, 1000)
 		s.queryPage = func(_ context.Context, replica proof.ReplicaID, scan auditquery.ReceiptScan) (auditquery.Page, error) {
 			page := auditquery.Page{Cursor: scan.Cursor + auditquery.ScanRangeSize/2}
-			if page.IsLast = page.Cursor >= rangeCount*auditquery.ScanRangeSize; page.IsLast {
+			page.IsLast = page.Cursor >= rangeCount*auditquery.ScanRangeSize
+			if page.IsLast {
 				page.Items = [][]byte{view.AppendTo(nil)}
 			}
 			if replica.Index == liar {

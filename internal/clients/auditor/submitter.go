@@ -34,7 +34,8 @@ func (s *submitter) submitEvidence(ctx context.Context, evidence proof.Accusatio
 		for ctx.Err() == nil {
 			attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
 			result, err := s.submitToAll(attempt, evidence)
-			switch cancel(); {
+			cancel()
+			switch {
 			case err != nil:
 				s.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
 				sleepFor(ctx, investigationInterval)

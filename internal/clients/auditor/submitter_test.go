@@ -19,7 +19,8 @@ func TestEvidenceIsResubmittedUntilEveryLedgerHasIt(t *testing.T) {
 		s := submitter{logger: slog.New(slog.DiscardHandler)}
 		// At first no ledger answers, and then all but one.
 		s.submitToAll = func(ctx context.Context, _ proof.Accusation) (incident.Submission, error) {
-			if attemptCount++; attemptCount == 1 {
+			attemptCount++
+			if attemptCount == 1 {
 				<-ctx.Done()
 				return incident.Submission{}, ctx.Err()
 			}
@@ -34,7 +35,8 @@ func TestEvidenceIsResubmittedUntilEveryLedgerHasIt(t *testing.T) {
 			t.Errorf("isFirst is %t and then %t, expected true and then false", first, second)
 		}
 		time.Sleep(time.Hour)
-		if synctest.Wait(); len(completedAfter) != 1 || completedAfter[0] > outage+resubmissionInterval {
+		synctest.Wait()
+		if len(completedAfter) != 1 || completedAfter[0] > outage+resubmissionInterval {
 			t.Errorf("all ledgers committed after %v, expected once within %v of %v", completedAfter, resubmissionInterval, outage)
 		}
 	})

@@ -94,7 +94,8 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 		method, target, _ := strings.Cut(test.request, " ")
 		request, response := httptest.NewRequest(method, target, strings.NewReader(test.body)), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+test.token)
-		if handler.ServeHTTP(response, request); response.Code != test.status || !strings.Contains(response.Body.String(), test.expected) {
+		handler.ServeHTTP(response, request)
+		if response.Code != test.status || !strings.Contains(response.Body.String(), test.expected) {
 			t.Errorf("%s: response is %d %.200s, expected %d with %q", test.request, response.Code, response.Body, test.status, test.expected)
 		}
 	}
@@ -179,7 +180,8 @@ func TestTokenIsPrivateStableAndLong(t *testing.T) {
 	created, createError := LoadOrCreateToken(path)
 	loaded, loadError := LoadOrCreateToken(path)
 	info, statError := os.Stat(path)
-	if requireNoError(t, errors.Join(createError, loadError, statError)); created != loaded || info.Mode().Perm() != 0o600 {
+	requireNoError(t, errors.Join(createError, loadError, statError))
+	if created != loaded || info.Mode().Perm() != 0o600 {
 		t.Fatalf("tokens are %q and %q with mode %v, expected equal ones with mode 0600", created, loaded, info.Mode())
 	}
 	requireNoError(t, os.WriteFile(path, []byte("\n"), 0o600))

@@ -71,7 +71,8 @@ func newLedgerCut(c *client.Client, replica proof.ReplicaID) *ledgerCut {
 func scanLedger(ctx context.Context, c *client.Client, ledger label.LedgerID, firstIndex uint8) (cut *ledgerCut, err error) {
 	for offset := range uint8(proof.ReplicaCount) {
 		cut = newLedgerCut(c, proof.ReplicaID{Ledger: ledger, Index: (firstIndex + offset) % proof.ReplicaCount})
-		if cut.height, err = scanReceipts(ctx, c, cut.replica, cut.addScannedView); err == nil {
+		cut.height, err = scanReceipts(ctx, c, cut.replica, cut.addScannedView)
+		if err == nil {
 			cut.scannedCount = len(cut.holdings)
 			return cut, nil
 		}
@@ -80,7 +81,8 @@ func scanLedger(ctx context.Context, c *client.Client, ledger label.LedgerID, fi
 }
 
 func (l *ledgerCut) addScannedView(view *message.ReceiptView) {
-	if l.addView(view); view.Status == message.StatusOutgoing {
+	l.addView(view)
+	if view.Status == message.StatusOutgoing {
 		l.addOutgoing(view.MovedTo, view.OrderID, listing.GetVersion(view))
 	}
 }
@@ -138,7 +140,8 @@ func visitEvents(block []byte, visit func(*message.Event)) error {
 	var event message.Event
 	for events := codec.NewReader(block); events.Len() > 0; visit(&event) {
 		reader := codec.NewReader(events.ReadBytes())
-		if event.Decode(&reader); reader.Finish() != nil {
+		event.Decode(&reader)
+		if reader.Finish() != nil {
 			return reader.Err()
 		}
 	}
@@ -164,7 +167,8 @@ func (l *ledgerCut) applyEvent(event *message.Event) {
 		case message.EventSettled, message.EventRestored:
 			l.addView(view)
 		case message.EventIssued:
-			if l.addView(view); l.height > l.totals.Height {
+			l.addView(view)
+			if l.height > l.totals.Height {
 				l.addOutstanding(view.State.Kind, new(big.Int).SetUint64(view.State.Backing.Total()))
 			}
 		case message.EventRedeemed:

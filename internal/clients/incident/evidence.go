@@ -103,7 +103,8 @@ type Submission struct {
 // SubmitAccusation verifies accusation and submits it to all ledgers but the accused
 // one. It succeeds if one has committed it, since that one forwards it to the others.
 func SubmitAccusation(ctx context.Context, c *client.Client, accusation proof.Accusation) (result Submission, err error) {
-	if result.Incident, err = VerifyAccusation(c.Keyring(), accusation); err != nil {
+	result.Incident, err = VerifyAccusation(c.Keyring(), accusation)
+	if err != nil {
 		return result, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -131,7 +132,8 @@ func SubmitAccusation(ctx context.Context, c *client.Client, accusation proof.Ac
 			result.AlreadyKnownBy.Add(label.LedgerID(index))
 		}
 	}
-	if result.Failures = listFailures(errs); result.CommittedBy.IsEmpty() {
+	result.Failures = listFailures(errs)
+	if result.CommittedBy.IsEmpty() {
 		return result, fmt.Errorf("no ledger has committed the %s: %w", result.Kind, errors.Join(errs...))
 	}
 	return result, nil

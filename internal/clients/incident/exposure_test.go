@@ -35,7 +35,8 @@ type fakeLedgers struct {
 func (f *fakeLedgers) GetFeedEnd(_ context.Context, ledgers label.Set) (client.FeedCursor, error) {
 	heights := client.FeedCursor{}
 	for ledger := range ledgers.All() {
-		if heights[ledger] = 1; f.isScanned[ledger].Load() {
+		heights[ledger] = 1
+		if f.isScanned[ledger].Load() {
 			heights[ledger] = 2
 		}
 	}

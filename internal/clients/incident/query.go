@@ -108,7 +108,8 @@ func visitViews(encodedViews [][]byte, visit func(*message.ReceiptView)) error {
 	var view message.ReceiptView
 	for _, encoded := range encodedViews {
 		reader := codec.NewReader(encoded)
-		if view.Decode(&reader); reader.Finish() != nil {
+		view.Decode(&reader)
+		if reader.Finish() != nil {
 			return reader.Err()
 		}
 		visit(&view)

@@ -25,7 +25,8 @@ func buildView(ledger label.LedgerID, status message.Status) message.ReceiptView
 
 func (r *returningReceipt) GetHeight(_ context.Context, ledger label.LedgerID) (uint64, error) {
 	// A listing asks for the start height, the scan height and then the end of the events.
-	if r.heightCallCounts[ledger]++; r.heightCallCounts[ledger] > 3 || r.heightCallCounts[ledger] == 3 && ledger == lastLedger {
+	r.heightCallCounts[ledger]++
+	if r.heightCallCounts[ledger] > 3 || r.heightCallCounts[ledger] == 3 && ledger == lastLedger {
 		return 2, nil
 	}
 	return 1, nil

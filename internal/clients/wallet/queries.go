@@ -50,10 +50,12 @@ func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText stri
 // ParseScope resolves whose receipts to list or follow, with the signer if the
 // profile has that key, and where: on one ledger or, if ledger is empty, on all visible ones.
 func (w *Wallet) ParseScope(ctx context.Context, ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
-	if owner.PublicKey, err = w.parseCurrentOwner(ownerText); err != nil {
+	owner.PublicKey, err = w.parseCurrentOwner(ownerText)
+	if err != nil {
 		return owner, ledgers, err
 	}
-	if owner.Signer, err = w.FindSigner(owner.PublicKey); err != nil && !errors.Is(err, identity.ErrKeyNotFound) {
+	owner.Signer, err = w.FindSigner(owner.PublicKey)
+	if err != nil && !errors.Is(err, identity.ErrKeyNotFound) {
 		return owner, ledgers, err
 	}
 	if ledger == "" {
@@ -83,7 +85,8 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 	ids := make([]receipt.ID, len(idTexts))
 	for index, text := range idTexts {
 		var err error
-		if ids[index], err = receipt.ParseID(text); err != nil {
+		ids[index], err = receipt.ParseID(text)
+		if err != nil {
 			return nil, newValueError(err)
 		}
 	}

@@ -26,7 +26,8 @@ type OwnerName string
 
 // Set rejects an empty name, so that a caller's unset variable cannot turn a sale into a move.
 func (n *OwnerName) Set(name string) error {
-	if *n = OwnerName(name); name == "" {
+	*n = OwnerName(name)
+	if name == "" {
 		return errors.New("the new owner is empty, expected an address or the name of a key or contact")
 	}
 	return nil
@@ -59,7 +60,8 @@ func (t *Terms) parseOptions() (client.Options, error) {
 		return options, nil
 	}
 	var err error
-	if options.Lifetime, err = time.ParseDuration(t.Deadline); err != nil || options.Lifetime <= 0 || options.Lifetime > message.MaxLifetime {
+	options.Lifetime, err = time.ParseDuration(t.Deadline)
+	if err != nil || options.Lifetime <= 0 || options.Lifetime > message.MaxLifetime {
 		return options, newValueError(fmt.Errorf("deadline is %q, expected a positive duration such as 30s, at most %v", t.Deadline, message.MaxLifetime))
 	}
 	return options, nil

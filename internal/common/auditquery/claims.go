@@ -32,7 +32,8 @@ type ClaimWriter struct {
 // the current batch. The caller omits the copies that only issuers get, so that
 // an honest network has one claim per exported version.
 func (w *ClaimWriter) AddClaim(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion) {
-	if w.batch = append(w.batch, byte(kind)); kind == message.KindExport {
+	w.batch = append(w.batch, byte(kind))
+	if kind == message.KindExport {
 		w.batch = binary.AppendUvarint(append(w.batch, exported.ID[:]...), exported.Version)
 	} else {
 		w.batch = append(w.batch, orderID[:]...)

@@ -34,7 +34,8 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(fro
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // It is already gone after a rename.
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	if err != nil {
 		return err
 	}
 	if err := publish(file.Name(), path); err != nil {

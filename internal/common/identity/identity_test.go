@@ -66,7 +66,8 @@ func TestVerifyClient(t *testing.T) {
 		certificate, err := x509.ParseCertificate(encoded)
 		requireNoError(t, err)
 		actual, err := VerifyClient(network.manifest, certificate, time.Now())
-		if checkRejection(t, name, err, test.expectedText); err == nil && actual != expected {
+		checkRejection(t, name, err, test.expectedText)
+		if err == nil && actual != expected {
 			t.Errorf("%s: client is %+v, expected %+v", name, actual, expected)
 		}
 		_, err = VerifyReplica(proof.NewKeyring(network.manifest, nil), certificate)
@@ -85,7 +86,8 @@ func TestVerifyReplica(t *testing.T) {
 		certificate, err := x509.ParseCertificate(presented.Certificate[0])
 		requireNoError(t, err)
 		actual, err := VerifyReplica(keyring, certificate)
-		if checkRejection(t, claimed.String(), err, expectedText); err == nil && actual != claimed {
+		checkRejection(t, claimed.String(), err, expectedText)
+		if err == nil && actual != claimed {
 			t.Errorf("replica is %s, expected %s", actual, claimed)
 		}
 		_, err = VerifyClient(network.manifest, certificate, time.Now())

@@ -71,7 +71,8 @@ func TestSubsetProofBindsLeaves(t *testing.T) {
 		if verifyProof(append(hashes, leaves[0])) || (len(hashes) > 0 && verifyProof(hashes[1:])) {
 			t.Fatal("a proof of the wrong length verifies")
 		}
-		if subset[rapid.IntRange(0, len(subset)-1).Draw(t, "modifiedLeaf")][0]++; verifyProof(hashes) {
+		subset[rapid.IntRange(0, len(subset)-1).Draw(t, "modifiedLeaf")][0]++
+		if verifyProof(hashes) {
 			t.Fatal("a modified leaf verifies")
 		}
 	})

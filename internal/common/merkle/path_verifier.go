@@ -24,7 +24,8 @@ type PathVerifier struct {
 // index to root. The caller must not modify path before the next call returns.
 func (v *PathVerifier) VerifyPath(root *Hash, leaf Hash, index, leafCount uint32, path []byte) bool {
 	isValid := index < leafCount && v.followPath(root, leaf, index, leafCount, path)
-	if v.root, v.index, v.leafCount, v.path = *root, index, leafCount, path; !isValid {
+	v.root, v.index, v.leafCount, v.path = *root, index, leafCount, path
+	if !isValid {
 		v.leafCount = 0
 	}
 	return isValid
@@ -37,7 +38,8 @@ func (v *PathVerifier) followPath(root *Hash, node Hash, index, leafCount uint32
 		if isSameTree && index == v.index>>level {
 			return node == previous.node && bytes.Equal(path, v.path[len(v.path)-previous.pathBytes:])
 		}
-		if previous.node, previous.pathBytes = node, len(path); index^1 >= width {
+		previous.node, previous.pathBytes = node, len(path)
+		if index^1 >= width {
 			continue
 		}
 		if len(path) < len(node) {

@@ -43,7 +43,8 @@ type pairQueue struct {
 func (q *pairQueue) addPair(nodes []Hash, left, right int) {
 	pair := q.children[q.count][:]
 	*(*Hash)(pair), *(*Hash)(pair[len(Hash{}):]), q.leftIndexes[q.count] = nodes[left], nodes[right], left
-	if q.count++; q.count == pairsPerBatch {
+	q.count++
+	if q.count == pairsPerBatch {
 		q.hashPairs(nodes)
 	}
 }

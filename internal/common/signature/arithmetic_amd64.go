@@ -37,7 +37,8 @@ type elementVector [limbCount][maxLaneCount]uint64
 func (b *backend) setLane(v *elementVector, lane int, value uint256) {
 	limbs := [limbCount]uint64{value[0], value[0]>>51 | value[1]<<13, value[1]>>38 | value[2]<<26, value[2]>>25 | value[3]<<39, value[3] >> 12}
 	for index, limb := range limbs {
-		if limb &= limbMask; b.laneCount == avx2LaneCount {
+		limb &= limbMask
+		if b.laneCount == avx2LaneCount {
 			v[index][lane], v[index][lane+avx2LaneCount] = limb&(1<<lowHalfBits-1), limb>>lowHalfBits
 		} else {
 			v[index][lane] = limb

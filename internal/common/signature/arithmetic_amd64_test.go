@@ -174,7 +174,8 @@ func FuzzCombMultiplication(f *testing.F) {
 		factor, _ := edwards25519.NewScalar().SetUniformBytes(slices.Concat(input, make([]byte, 64))[:64])
 		encodedPoint := deriveKey(uint64(len(input)))[32:]
 		expected, _ := new(edwards25519.Point).SetBytes(encodedPoint)
-		if expected.ScalarMult(factor, expected); isNegated {
+		expected.ScalarMult(factor, expected)
+		if isNegated {
 			expected.Negate(expected)
 		}
 		for _, b := range requireBackends(t) {

@@ -90,7 +90,8 @@ func (w *workspace) appendSums(termLists ...[]combTerm) {
 	sum := &w.sums[len(w.sums)-1]
 	for column := schedule.columnCount - 1; column >= 0; column-- {
 		start, end := schedule.steps[column+1], schedule.steps[column]
-		if w.addEntries(sum, &w.selections[start], int(end-start)); column > 0 {
+		w.addEntries(sum, &w.selections[start], int(end-start))
+		if column > 0 {
 			w.doublePoint(sum, 1)
 		}
 	}

@@ -73,7 +73,8 @@ func TestExtremeEncodingsMatchSpecification(t *testing.T) {
 		isValid, hasOnlyValidItems := map[Item]bool{}, random.IntN(3) == 0
 		for range 1 + random.IntN(1<<random.IntN(10)) {
 			item := generateExtremeItem(random, smallOrder, keys.Uint64())
-			if isValid[item] = verifyBySpecification(item); isValid[item] || !hasOnlyValidItems {
+			isValid[item] = verifyBySpecification(item)
+			if isValid[item] || !hasOnlyValidItems {
 				items = append(items, item)
 				verdictCounts[isValid[item]]++
 			}

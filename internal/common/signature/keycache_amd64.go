@@ -64,7 +64,8 @@ func (c *keyCache) pinKeys(items []Item, keys []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range items {
-		if keys[index] = c.wide.pinKey(&items[index].PublicKey); keys[index].cached == nil {
+		keys[index] = c.wide.pinKey(&items[index].PublicKey)
+		if keys[index].cached == nil {
 			keys[index] = c.narrow.pinKey(&items[index].PublicKey)
 		}
 	}
@@ -91,7 +92,8 @@ func (c *keyCache) unpinKeys(items []Item, keys []itemKey, valid []bool) (promot
 			promoted = append(promoted, c.promoteKey(key.cached)...)
 		}
 	}
-	if c.usesSinceAged += len(items); c.usesSinceAged >= agingInterval {
+	c.usesSinceAged += len(items)
+	if c.usesSinceAged >= agingInterval {
 		c.halveCounts()
 	}
 	return promoted
@@ -108,7 +110,8 @@ func (c *keyCache) promoteKey(key *cachedKey) (promoted []itemKey) {
 		}
 		c.unbuilt = append(c.unbuilt, admitted)
 	}
-	if key.useCount = 0; isAdmitted || len(c.unbuilt) == maxLaneCount {
+	key.useCount = 0
+	if isAdmitted || len(c.unbuilt) == maxLaneCount {
 		promoted, c.unbuilt = c.unbuilt, nil
 	}
 	return promoted

@@ -91,8 +91,10 @@ func (v *libraryVerifier) decodeItem(decoded *decodedItem, item *Item) bool {
 		return false
 	}
 	slot := &v.keys[maphash.Bytes(v.seed, item.PublicKey[:])%maxDecodedKeys]
-	if decoded.key = slot.Load(); decoded.key == nil || decoded.key.encoded != item.PublicKey {
-		if decoded.key = (&decodedKey{encoded: item.PublicKey}); !decodePoint(&decoded.key.point, item.PublicKey[:]) {
+	decoded.key = slot.Load()
+	if decoded.key == nil || decoded.key.encoded != item.PublicKey {
+		decoded.key = (&decodedKey{encoded: item.PublicKey})
+		if !decodePoint(&decoded.key.point, item.PublicKey[:]) {
 			return false
 		}
 		slot.Store(decoded.key)

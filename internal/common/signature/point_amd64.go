@@ -52,7 +52,8 @@ func (w *workspace) decodePoints(p *pointVector, encodings []uint256) (isOnCurve
 	w.multiplyElements(&p.t, &p.x, &w.sqrtMinusOne)
 	for lane := range encodings {
 		isRotated := w.isZeroLane(&w.second, lane)
-		if isOnCurve[lane] = isRotated || w.isZeroLane(&w.first, lane); isRotated {
+		isOnCurve[lane] = isRotated || w.isZeroLane(&w.first, lane)
+		if isRotated {
 			w.copyLane(&p.x, lane, &p.t, lane)
 		}
 	}

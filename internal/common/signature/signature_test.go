@@ -96,7 +96,8 @@ func listSmallOrderEncodings() (encodings [][32]byte) {
 		y := [32]byte(getTorsionPoint(factor).Bytes())
 		y[31] &= 0x7f
 		addBothSigns(y)
-		if addToLittleEndian(y[:], modulus); y[31] < 0x80 {
+		addToLittleEndian(y[:], modulus)
+		if y[31] < 0x80 {
 			addBothSigns(y)
 		}
 	}
@@ -280,7 +281,8 @@ func checkSignBatch(t *testing.T, newSigner func(ed25519.PrivateKey) Signer) {
 		if size == 50 {
 			signers[3] = newLibrarySigner(deriveKey(3))
 		}
-		if SignBatch(signers, items); !slices.Equal(items, expected) {
+		SignBatch(signers, items)
+		if !slices.Equal(items, expected) {
 			t.Fatalf("a batch of %d differs from the library's signatures", size)
 		}
 	}

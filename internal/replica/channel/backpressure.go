@@ -80,7 +80,8 @@ func findLargestSenders(selected []*proof.Delivery, minBytes int) (senders label
 	var largest label.LedgerID
 	for _, delivery := range selected {
 		sender := delivery.Sender()
-		if senderBytes[sender] += len(delivery.Encoded); senderBytes[sender] > senderBytes[largest] {
+		senderBytes[sender] += len(delivery.Encoded)
+		if senderBytes[sender] > senderBytes[largest] {
 			largest = sender
 		}
 		if senderBytes[sender] >= minBytes {
@@ -95,7 +96,8 @@ func findLargestSenders(selected []*proof.Delivery, minBytes int) (senders label
 func measureDominantBytes(selected []*proof.Delivery, senders label.Set, minBytes int) int {
 	senderBytes, totalBytes := 0, 0
 	for _, delivery := range selected {
-		if totalBytes += len(delivery.Encoded); senders.Contains(delivery.Sender()) {
+		totalBytes += len(delivery.Encoded)
+		if senders.Contains(delivery.Sender()) {
 			senderBytes += len(delivery.Encoded)
 		}
 	}

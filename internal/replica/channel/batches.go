@@ -88,7 +88,8 @@ func (s *State) closeBatch(to label.LedgerID) {
 	key := makeOutboxKey(to, peer.sentCount)
 	s.outbox.Put(key[:], s.record)
 
-	if peer.sent.addBatch(peer.sentCount, open.digest); countUpdatedLevels(peer.sentCount) > 1 {
+	peer.sent.addBatch(peer.sentCount, open.digest)
+	if countUpdatedLevels(peer.sentCount) > 1 {
 		peer.upperLevels = peer.sent.foldLevels(1)
 	}
 	*open = openBatch{encoded: open.encoded[:0], messages: open.messages[:0]}

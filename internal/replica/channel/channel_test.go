@@ -26,7 +26,8 @@ func TestFaultScenarios(t *testing.T) {
 			}
 			network.isDropped = nil
 			network.runFor(300 * time.Millisecond)
-			if network.expectDelivered(); network.ledgers[0].state.outbox.Len() > 0 {
+			network.expectDelivered()
+			if network.ledgers[0].state.outbox.Len() > 0 {
 				t.Fatal("the outbox is not empty after one retransmission")
 			}
 			network.runFor(DefaultOptions().AcknowledgeDelay)
@@ -153,14 +154,16 @@ func TestForgedDeliveriesDisplaceNothing(t *testing.T) {
 		if err := network.deliverPacket(forged); err != nil {
 			t.Fatal(err)
 		}
-		if forged.to.Index = 1; !errors.Is(network.deliverPacket(forged), proof.ErrInvalidProof) {
+		forged.to.Index = 1
+		if !errors.Is(network.deliverPacket(forged), proof.ErrInvalidProof) {
 			t.Fatal("a follower accepted a forged delivery")
 		}
 	}
 	if count := network.ledgers[1].getLeader().Backlogs()[0].InboxDeliveries; count != maxQueuedDeliveries {
 		t.Fatalf("the inbox has %d deliveries, expected %d", count, maxQueuedDeliveries)
 	}
-	if genuine.to.Ledger = 2; !errors.Is(network.deliverPacket(genuine), ErrMisaddressed) {
+	genuine.to.Ledger = 2
+	if !errors.Is(network.deliverPacket(genuine), ErrMisaddressed) {
 		t.Fatal("ledger 2 accepted a delivery for ledger 1")
 	}
 	network.runFor(stepDuration)

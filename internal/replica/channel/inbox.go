@@ -115,7 +115,8 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 	}
 	peer := e.getPeer(id)
 	if len(delivery.Batches) > 0 && delivery.EndSequence() <= peer.receivedCount {
-		if e.Counters.DuplicatesReceived++; !isForwarded {
+		e.Counters.DuplicatesReceived++
+		if !isForwarded {
 			e.senders[id].waitingSenders |= 1 << from.Index
 			e.nextDue = min(e.nextDue, e.senders[id].repeatTime)
 		}
@@ -135,7 +136,8 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 		if err := e.VerifyDeliveries([]*proof.Delivery{delivery}); err != nil {
 			return err
 		}
-		if added.isVerified = true; !isForwarded && len(delivery.Batches) > 0 {
+		added.isVerified = true
+		if !isForwarded && len(delivery.Batches) > 0 {
 			e.queues[id].directSenders |= 1 << from.Index
 		}
 	}
@@ -173,7 +175,8 @@ func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
 	if view == e.view {
 		return
 	}
-	if e.view = view; e.isLeader() {
+	e.view = view
+	if e.isLeader() {
 		return
 	}
 	var entries []*entry

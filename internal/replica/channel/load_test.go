@@ -58,7 +58,8 @@ func TestOverloadAddsNoTraffic(t *testing.T) {
 	overloaded := newTestNetwork(t, 4, DefaultOptions()).runWorkload(30*time.Second, 20, func(elapsed time.Duration) time.Duration {
 		return min(elapsed/5, 1500*time.Millisecond)
 	})
-	if t.Logf("normal %+v, overloaded %+v", normal, overloaded); overloaded.DeliveriesSent > normal.DeliveriesSent*105/100 {
+	t.Logf("normal %+v, overloaded %+v", normal, overloaded)
+	if overloaded.DeliveriesSent > normal.DeliveriesSent*105/100 {
 		t.Fatal("a round trip of 3 s adds more than 5% to the deliveries")
 	}
 }

@@ -71,7 +71,8 @@ func (e *Endpoint) selectEntries(maxBytes int) (selected []*entry) {
 	defer clear(e.cursors)
 	active := make([]*cursor, 0, len(e.cursors))
 	for index := range e.cursors {
-		if e.cursors[index].findNext(); e.cursors[index].current != nil {
+		e.cursors[index].findNext()
+		if e.cursors[index].current != nil {
 			active = append(active, &e.cursors[index])
 		}
 	}

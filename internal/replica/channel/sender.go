@@ -132,7 +132,8 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 	if sender.retransmitTime == receipt.Never && peer.acknowledgedCount < peer.sentCount {
 		// Any progress satisfies the leader. A follower expects all current
 		// batches, so that a leader cannot delay them by sending slowly.
-		if sender.expectedCount = peer.sentCount; e.getRank() == 0 {
+		sender.expectedCount = peer.sentCount
+		if e.getRank() == 0 {
 			sender.expectedCount = peer.acknowledgedCount + 1
 		}
 		sender.timerStart, sender.extensionCount = now, 0
@@ -181,7 +182,8 @@ func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
 	if now < e.lastAdvance {
 		e.shiftTimers(now - e.lastAdvance)
 	}
-	if e.lastAdvance = now; now < e.nextDue {
+	e.lastAdvance = now
+	if now < e.nextDue {
 		return e.nextDue
 	}
 	e.nextDue = receipt.Never

@@ -24,7 +24,8 @@ func (e *Endpoint) verifyEntries(entries []*entry) bool {
 	}
 	allValid := true
 	for index, err := range e.verifyEach(deliveries) {
-		if entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil; err != nil {
+		entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil
+		if err != nil {
 			e.Counters.DeliveriesRejected++
 			allValid = false
 		}

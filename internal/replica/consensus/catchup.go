@@ -93,7 +93,8 @@ func (c *Core) maybeFetchBlocks() {
 		}
 	}
 	f.height, f.retryAt = height, c.timers.elapsed+c.getResendInterval()+estimateTransferTime(f.responseBytes)
-	if f.isPending = unavailable != allReplicas; f.isPending {
+	f.isPending = unavailable != allReplicas
+	if f.isPending {
 		f.selectPeer(unavailable)
 		c.counters.FetchesSent++
 		c.requestBlocks(f.peer, height)
@@ -144,7 +145,8 @@ func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
 	f := &c.fetch
 	f.responseBytes = min(responseBytes, maxFetchBytes)
-	if f.failed &^= 1 << from; responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights {
+	f.failed &^= 1 << from
+	if responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights {
 		f.failed |= 1 << from // Short responses would let a liar slow the catch-up.
 	}
 	// The leader's thread and its link to this replica are busy with the new blocks.

@@ -107,7 +107,8 @@ func (n *node) start() {
 			n.application.payloads = append(n.application.payloads, string(block.Payload))
 		}
 	}
-	if n.core, n.err = New(config, n.readClock()); n.err != nil {
+	n.core, n.err = New(config, n.readClock())
+	if n.err != nil {
 		c.t.Fatal(n.err)
 	}
 	if n.isLiar {
@@ -126,7 +127,8 @@ func (n *node) tick() {
 	if n.core == nil {
 		return
 	}
-	if n.err = n.core.Tick(n.readClock()); len(n.application.pending) > 0 && n.core.CanPropose() {
+	n.err = n.core.Tick(n.readClock())
+	if len(n.application.pending) > 0 && n.core.CanPropose() {
 		n.core.Propose(n.readClock())
 	}
 }
@@ -195,7 +197,8 @@ func (c *cluster) runFor(duration time.Duration, isBlocked func(envelope) bool) 
 				c.t.Fatalf("more than %d messages without a timer, the last is %T", maxMessagesPerStep, c.queue[0].message)
 			}
 			next := c.queue[0]
-			if c.queue = c.queue[1:]; !isBlocked(next) {
+			c.queue = c.queue[1:]
+			if !isBlocked(next) {
 				next.deliver()
 				next.to.tick()
 			}

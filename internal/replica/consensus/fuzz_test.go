@@ -36,7 +36,8 @@ func FuzzParseMessage(f *testing.F) {
 		c.runFor(0, deliverAll)
 		for _, n := range c.nodes[:2] {
 			n.core.HandleMessage(c.now, 1-n.index, encoded)
-			if n.tick(); n.err != nil {
+			n.tick()
+			if n.err != nil {
 				t.Fatal(n.err)
 			}
 		}

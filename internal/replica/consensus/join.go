@@ -36,11 +36,13 @@ func (c *Core) recordStartAnswer(from uint8, status *Status) {
 			c.start.responders |= 1 << from
 		}
 	case isRecorded:
-		if join.recorders |= 1 << from; join.recorders.Len() >= weakQuorumSize {
+		join.recorders |= 1 << from
+		if join.recorders.Len() >= weakQuorumSize {
 			c.beginRecovery()
 		}
 	case isFresh:
-		if join.deniers |= 1 << from; !status.Recovering {
+		join.deniers |= 1 << from
+		if !status.Recovering {
 			join.intactDeniers |= 1 << from
 		}
 	}

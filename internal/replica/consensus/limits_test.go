@@ -39,7 +39,8 @@ func TestProposalFloodUsesBoundedMemory(t *testing.T) {
 	}
 	c.nodes[0].application.addInput("a", c.now)
 	c.nodes[0].tick()
-	if c.runFor(0, deliverAll); !c.nodes[1].application.hasCommitted("a") {
+	c.runFor(0, deliverAll)
+	if !c.nodes[1].application.hasCommitted("a") {
 		t.Error("the flooded replica did not commit the leader's block")
 	}
 }

@@ -206,7 +206,8 @@ func (s *Status) Decode(reader *codec.Reader) {
 	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Recovering, s.Highest = reader.ReadBool(), decodeOptional[proof.CertifiedHeader](reader)
-	if s.Unjoined = readTrailingSet(reader, 0); s.Unjoined != 0 {
+	s.Unjoined = readTrailingSet(reader, 0)
+	if s.Unjoined != 0 {
 		if complement := reader.ReadUint8(); complement != ^byte(s.Unjoined) {
 			reader.Failf("complement of the unjoined replicas is %#b, expected %#b", complement, ^byte(s.Unjoined))
 		}
@@ -278,7 +279,8 @@ type encodable[T any] interface {
 }
 
 func appendOptional[T any, P encodable[T]](buffer []byte, value P) []byte {
-	if buffer = codec.AppendBool(buffer, value != nil); value == nil {
+	buffer = codec.AppendBool(buffer, value != nil)
+	if value == nil {
 		return buffer
 	}
 	return value.AppendTo(buffer)

@@ -114,7 +114,8 @@ func (c *Core) maybePrepare() {
 	if c.isOfCurrentRound(leader.lock) {
 		return // The others have prepared it, so the check of its signatures is not needed.
 	}
-	if c.rejection = c.checkProposal(proposal, leader.proposalTime); c.rejection == nil {
+	c.rejection = c.checkProposal(proposal, leader.proposalTime)
+	if c.rejection == nil {
 		c.syncParent()
 		c.prepareBlock(proposal.Block)
 	}
@@ -212,7 +213,8 @@ func (c *Core) maybeAcceptLock() {
 		return
 	}
 	if block := c.findBlock(lock.BlockHash); block != nil {
-		if leader.lock = nil; c.verifyLock(lock) {
+		leader.lock = nil
+		if c.verifyLock(lock) {
 			c.acceptLock(lock, block)
 		}
 	}

@@ -119,7 +119,8 @@ func (c *Core) updateWaiting() {
 		t.stallStart = t.elapsed
 	}
 	t.isStalled = isWaiting
-	if isWaiting = isWaiting && c.canSign() && !c.isBehind(); isWaiting && !t.isWaiting {
+	isWaiting = isWaiting && c.canSign() && !c.isBehind()
+	if isWaiting && !t.isWaiting {
 		t.waitStart = t.elapsed
 		c.postponeResend()
 	}

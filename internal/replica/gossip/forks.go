@@ -47,7 +47,8 @@ func (n *Node) compareSegment(other Segment, epochChain []byte) {
 	case !n.searchedLedgers.Contains(header.Ledger):
 		n.searchedLedgers.Add(header.Ledger)
 		n.host.FindSegment(header.Ledger, header.Height, func(own *Segment) {
-			if n.searchedLedgers.Remove(header.Ledger); own != nil {
+			n.searchedLedgers.Remove(header.Ledger)
+			if own != nil {
 				n.maybeSubmitFork(own, &other, epochChain)
 			}
 		})
@@ -80,7 +81,8 @@ func (n *Node) recordHeads(peer *peer, heads []head) {
 			changed.Add(reported.ledger)
 		}
 	}
-	if peer.unchecked = peer.unchecked.Union(changed); !changed.IsEmpty() {
+	peer.unchecked = peer.unchecked.Union(changed)
+	if !changed.IsEmpty() {
 		n.checkHeads(peer, true)
 	}
 }

@@ -122,7 +122,8 @@ func (n *Node) findPeer(id proof.ReplicaID) *peer {
 
 // Advance runs a round if one is due, and returns the time of the next.
 func (n *Node) Advance(now receipt.Timestamp) receipt.Timestamp {
-	if n.setTime(now); now < n.nextRound {
+	n.setTime(now)
+	if now < n.nextRound {
 		return n.nextRound
 	}
 	// Each ledger has its own phase, so that the network's rounds are spread over the interval.
@@ -215,7 +216,8 @@ func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encode
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
 	peer.hasAnswered = peer.hasAnswered || received.acknowledged >= n.startVersion && received.acknowledged <= n.version
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
-	if peer.acknowledged = received.acknowledged; received.isProbe || received.acknowledged > n.version {
+	peer.acknowledged = received.acknowledged
+	if received.isProbe || received.acknowledged > n.version {
 		peer.acknowledged = 0
 	}
 	if received.segment != nil {

@@ -182,7 +182,8 @@ func TestKeysSpreadAfterPartitionAndThenNothingIsSent(t *testing.T) {
 	}
 	network.runFor(10 * time.Second)
 	network.messageCount = 0
-	if network.runFor(time.Minute); network.messageCount > 0 {
+	network.runFor(time.Minute)
+	if network.messageCount > 0 {
 		t.Fatalf("an idle network sent %d messages", network.messageCount)
 	}
 }

@@ -53,7 +53,8 @@ func (s *summary) appendTo(buffer []byte) []byte {
 		buffer = append(binary.AppendUvarint(append(buffer, byte(head.ledger)), head.height), head.hash[:]...)
 	}
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.manifest), s.epochChain)
-	if buffer = codec.AppendBool(buffer, s.segment != nil); s.segment != nil {
+	buffer = codec.AppendBool(buffer, s.segment != nil)
+	if s.segment != nil {
 		buffer = codec.AppendBytes(s.segment.Links.AppendTo(s.segment.Certified.AppendTo(buffer)), s.segmentEpochs)
 	}
 	return buffer

@@ -134,7 +134,8 @@ func (n *Node) needsProbe(peer *peer) bool {
 // all orders until that time. And a ledger restored from an old backup must
 // hear of its later certificates before it signs a different block.
 func (n *Node) CheckReady(now receipt.Timestamp) error {
-	switch n.setTime(now); {
+	n.setTime(now)
+	switch {
 	case len(n.chains) == 1:
 	case n.isClockAhead():
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)

@@ -73,7 +73,8 @@ func BenchmarkWorkload(b *testing.B) {
 		start := readThreadTime(b)
 		pprof.Do(b.Context(), labels, func(context.Context) { execute(&output) })
 		elapsed := readThreadTime(b) - start
-		if totalTime += elapsed; id == 0 {
+		totalTime += elapsed
+		if id == 0 {
 			busiestTime += elapsed
 		}
 		for _, sent := range output.messages {

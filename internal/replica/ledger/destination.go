@@ -84,7 +84,8 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 			plan = l.planSettlement([]heldExport{getStatement()})
 		}
 		var isSettled bool
-		if isSettled, reason = l.maybeSettleOrder(&orderID, plan, &waiting); isSettled {
+		isSettled, reason = l.maybeSettleOrder(&orderID, plan, &waiting)
+		if isSettled {
 			return
 		}
 	}

@@ -67,7 +67,8 @@ func (l *Ledger) mayBeInTransit(step *registryStep, sender label.LedgerID) bool 
 // checkParkedStep disputes a step that is still parked, unless the missing statement may yet arrive.
 func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 	check, step := stepCheck{key: StepKey(argument[2:]), checkCount: argument[0] + 1}, &l.step
-	if l.stepCheckCount++; !l.loadParkedStep(check.key) || !l.isPending(step.produced[0]) {
+	l.stepCheckCount++
+	if !l.loadParkedStep(check.key) || !l.isPending(step.produced[0]) {
 		return
 	}
 	missing := l.findAwaitedDigest(step)
@@ -114,7 +115,8 @@ func (l *Ledger) disputeStep(step *registryStep) {
 func (l *Ledger) disputeDependentSteps() {
 	for offset := 0; offset < len(l.readySteps); offset += len(StepKey{}) {
 		key := StepKey(l.readySteps[offset:])
-		if l.stepCheckCount++; l.stepCheckCount > 2*maxBlockStepChecks {
+		l.stepCheckCount++
+		if l.stepCheckCount > 2*maxBlockStepChecks {
 			l.scheduleStepCheck(l.block.Time, stepCheck{key: key, checkCount: maxCheckCount})
 		} else if l.loadParkedStep(key) {
 			l.disputeStep(&l.step)

@@ -64,7 +64,8 @@ func TestMessageFloodUsesBoundedMemory(t *testing.T) {
 	// The second pass must find the spilled records, and so change nothing.
 	for pass := range 2 {
 		for index, encoded := range flood {
-			if n.enqueueMessage(liar, sentMessage{to: victim, encoded: encoded, sendTime: n.now}); (index+1)%blockSize == 0 {
+			n.enqueueMessage(liar, sentMessage{to: victim, encoded: encoded, sendTime: n.now})
+			if (index+1)%blockSize == 0 {
 				n.deliverMessages()
 			}
 		}

@@ -43,7 +43,8 @@ func TestMutatedMessagesMatchFirstRelease(t *testing.T) {
 		}
 		s.deliverMessages()
 	}
-	if t.Logf("%d blocks have the digest %x", blockCount, results.Sum(nil)); *mutationSeedCount == pinnedMutationSeedCount {
+	t.Logf("%d blocks have the digest %x", blockCount, results.Sum(nil))
+	if *mutationSeedCount == pinnedMutationSeedCount {
 		results.requireDigest(t, "2c0a9dc490a249457fc0f43ac880f48d4e7f688c64c74bee0bcefbc9fa05d713")
 	}
 }

@@ -109,7 +109,8 @@ func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes 
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
 	}, store, symbolic.Verifier{})
-	if n.nodes = append(n.nodes, &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion}); isHonest {
+	n.nodes = append(n.nodes, &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion})
+	if isHonest {
 		n.honest[id] = created
 	}
 }
@@ -233,7 +234,8 @@ func (n *network) advanceTime(duration time.Duration, stalled label.Set, afterBl
 				due, next = timer.Add(-n.nodes[id].clockOffset), id
 			}
 		}
-		if n.now = min(max(n.now, due), end); due > end {
+		n.now = min(max(n.now, due), end)
+		if due > end {
 			return
 		}
 		n.executeBlock(next, nil, nil)

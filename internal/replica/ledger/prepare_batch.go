@@ -152,7 +152,8 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	if m.Kind == message.KindConfirm {
 		arena.digests = append(arena.digests, m.Transit)
 	}
-	if summary.isSingleTransfer = isTransfer; isTransfer {
+	summary.isSingleTransfer = isTransfer
+	if isTransfer {
 		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
 	}
 	if isTransfer && m.isForDestination {

@@ -12,7 +12,8 @@ import (
 func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 	switch body.Kind {
 	case message.RequestUpdateManifest:
-		if body.manifest, err = proof.ParseManifest(body.Payload); err != nil || !verify {
+		body.manifest, err = proof.ParseManifest(body.Payload)
+		if err != nil || !verify {
 			return err
 		}
 		if body.manifest.AuthorityKey != p.genesis.AuthorityKey {

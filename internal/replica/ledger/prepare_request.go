@@ -75,18 +75,21 @@ func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequ
 	}
 	for index := range requests {
 		request, decoded := &requests[index], &work.request
-		if request.Encoded, request.body = encoded[index], orderBody; !bytes.HasPrefix(request.Encoded, []byte{byte(message.RequestOrder)}) {
+		request.Encoded, request.body = encoded[index], orderBody
+		if !bytes.HasPrefix(request.Encoded, []byte{byte(message.RequestOrder)}) {
 			request.body = new(requestBody)
 			decoded = &request.body.Request
 		}
-		if request.Err = decoded.Parse(request.Encoded); request.Err != nil {
+		request.Err = decoded.Parse(request.Encoded)
+		if request.Err != nil {
 			continue
 		}
 		isTransfer, itemStart := decoded.Order.IsSingleTransfer(), len(work.signatures.items)
 		if !isTransfer {
 			request.ID = decoded.ComputeID(p.genesis.Network)
 		}
-		if request.Err = p.prepareRequest(request, decoded, verify); request.Err == nil && verify {
+		request.Err = p.prepareRequest(request, decoded, verify)
+		if request.Err == nil && verify {
 			request.Err = p.addRequestSignatures(&work.signatures, request.ID, decoded, index)
 		}
 		if isTransfer {

@@ -17,7 +17,8 @@ type digestStore func(inputIndex int, digests *receipt.TransferDigests)
 
 // deferTransfer records the hasher's latest transfer, whose signatures start at itemStart.
 func (w *workspace) deferTransfer(inputIndex, itemStart int, storeDigests digestStore) {
-	if w.unhashed = append(w.unhashed, unhashedTransfer{inputIndex, itemStart, len(w.signatures.items)}); len(w.unhashed) == maxUnhashedTransfers {
+	w.unhashed = append(w.unhashed, unhashedTransfer{inputIndex, itemStart, len(w.signatures.items)})
+	if len(w.unhashed) == maxUnhashedTransfers {
 		w.hashTransfers(storeDigests)
 	}
 }

@@ -177,11 +177,13 @@ func (s *schedule) drawOrder(states []receipt.State, isSigned bool) *scriptOrder
 	if len(states) > 1 && s.drawOneIn(2) {
 		order.Items = []receipt.Item{receipt.NewMerge(states, s.drawOwner())}
 	}
-	if order.Header.Mode = receipt.ModeFast; s.drawOneIn(4) || order.Validate(len(s.nodes)) != nil {
+	order.Header.Mode = receipt.ModeFast
+	if s.drawOneIn(4) || order.Validate(len(s.nodes)) != nil {
 		order.Header.Mode = receipt.ModeConfirmed
 	}
 	drawn := &scriptOrder{states: states}
-	if drawn.id, drawn.request = signOrder(&order); isSigned {
+	drawn.id, drawn.request = signOrder(&order)
+	if isSigned {
 		s.checker.RecordSignedOrder(drawn.id, &order, states)
 	} else {
 		for index := range drawn.request.Signatures {
@@ -245,7 +247,8 @@ func (s *schedule) checkHonestStatements() {
 			isReturned[statement.OrderID] = kind == message.KindReturn
 		}
 		for _, step := range statement.Steps {
-			if s.requireNoError(step.Err); statement.Kind == message.KindExport {
+			s.requireNoError(step.Err)
+			if statement.Kind == message.KindExport {
 				key := export{statement.Author, message.ReceiptVersion{ID: step.States[0].ID, Version: step.States[0].Version}}
 				if previous, found := exports[key]; found && previous != statement.OrderID {
 					s.t.Fatalf("an honest ledger exported twice: %+v", key)

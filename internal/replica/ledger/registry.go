@@ -160,7 +160,8 @@ func (l *Ledger) registerOwnSettlement(s *settlement) {
 // applyStep replaces the step's consumed digests by its produced ones. If one
 // of them is not in the registry, it changes nothing and returns that one.
 func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
-	if missing = l.findMissingDigest(step.consumed[1:]); missing != nil {
+	missing = l.findMissingDigest(step.consumed[1:])
+	if missing != nil {
 		return missing
 	}
 	for index := range step.consumed {

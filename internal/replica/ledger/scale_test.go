@@ -85,7 +85,8 @@ func runLongHistory(t *testing.T, policies proof.Policies) {
 			states = n.settleOrder(destination, states)
 		}
 		expected := states[0].Backing.Issuers().Union(label.NewSet(destination))
-		if visited = visited.Union(expected); policies.ManualEndorsement {
+		visited = visited.Union(expected)
+		if policies.ManualEndorsement {
 			expected = visited
 		}
 		actual := n.nodes[destination].ReadReceipt(states[0].ID).Label
@@ -217,7 +218,8 @@ func TestStateBytesPerReceipt(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 1), label.Set{}, 0)
 	n.issueStates(0, message.MaxWarrants)
 	size := n.nodes[0].store.SizeBytes() / message.MaxWarrants
-	if t.Logf("record, registry entry and warrant take %d bytes", size); size > maxBytesPerReceipt {
+	t.Logf("record, registry entry and warrant take %d bytes", size)
+	if size > maxBytesPerReceipt {
 		t.Errorf("expected at most %d", maxBytesPerReceipt)
 	}
 }

@@ -27,7 +27,8 @@ func (s *script) createOrder(a *arguments) {
 	addInput := func(reference string) (*receipt.State, receipt.PublicKey) {
 		reference, ownerName, hasOwner := strings.Cut(reference, ":")
 		state := s.findState(reference)
-		if created.states = append(created.states, state); hasOwner {
+		created.states = append(created.states, state)
+		if hasOwner {
 			return &state, s.getOwner(ownerName)
 		}
 		return &state, state.Owner

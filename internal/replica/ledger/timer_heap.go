@@ -57,7 +57,8 @@ func (h timerKeyHeap) popKey() timerKey {
 	count := h.nodes.Len() - 1
 	lowest, _ := h.getKey(0)
 	last, _ := h.getKey(count)
-	if h.nodes.Delete(encodeHeapIndex(count)); count == 0 {
+	h.nodes.Delete(encodeHeapIndex(count))
+	if count == 0 {
 		return lowest
 	}
 	index := 0

@@ -49,7 +49,8 @@ func (s *search) isNewResult(author label.LedgerID, encoded []byte) bool {
 	authorCount := 0
 	for index := range s.results {
 		if result := &s.results[index]; result.Author() == author {
-			if authorCount++; authorCount == s.authorLimit || bytes.Equal(result.Message, encoded) {
+			authorCount++
+			if authorCount == s.authorLimit || bytes.Equal(result.Message, encoded) {
 				return false
 			}
 		}
@@ -148,7 +149,8 @@ func (a Archive) findInvalidStatement(accused label.LedgerID, height uint64) *pr
 	s := search{authorLimit: maxResultsPerAuthor, accept: func(author label.LedgerID, encoded []byte) bool {
 		return author == accused && proof.CheckStatement(a.Keyring, author, encoded) != nil
 	}}
-	if a.searchBlock(&s, height); len(s.results) == 0 {
+	a.searchBlock(&s, height)
+	if len(s.results) == 0 {
 		return nil
 	}
 	return proof.FindEvidence(a.Keyring, s.results[0])

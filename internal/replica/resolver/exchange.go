@@ -117,7 +117,8 @@ func (r *Resolver) serveRequest(from proof.ReplicaID, request *proofRequest) {
 	r.runSearch(func(archive Archive) { producers = archive.findProducer(request, from.Ledger) }, func(readBytes int) {
 		r.servedBudgets[key] = r.servedBudgets[key].addBytes(r.now, readBytes, servedBytesPerSecond)
 		index := slices.Index(r.served, from)
-		if r.served = slices.Delete(r.served, index, index+1); len(producers) > 0 {
+		r.served = slices.Delete(r.served, index, index+1)
+		if len(producers) > 0 {
 			r.host.SendToResolver(from, producers[0].AppendTo(request.encode()))
 		}
 	})

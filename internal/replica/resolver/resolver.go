@@ -134,12 +134,14 @@ func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Tim
 	if now < r.lastScan {
 		r.resetTimers()
 	}
-	if r.now = now; now < r.nextScan {
+	r.now = now
+	if now < r.nextScan {
 		return r.nextScan
 	}
 	r.lastScan, r.nextScan, r.isBacklogged = now, receipt.Never, r.host.IsBacklogged()
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
-		if r.scheduleScan(idleScanInterval); !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
+		r.scheduleScan(idleScanInterval)
+		if !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
 			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
 			r.searchForEvidence(examination{}, func(archive Archive) *proof.Evidence { return archive.findInvalidStatement(author, height) })
 		}
@@ -169,7 +171,8 @@ func (r *Resolver) examineSecondSpends(steps []ledger.ParkedStep) {
 		if previous.count >= urgentAttemptCount || r.host.IsAccused(step.Source) {
 			continue
 		}
-		if r.scheduleScan(scanInterval); r.now >= previous.nextTime && r.urgentBudget.isAvailable(r.now) && r.searchCount < 2*burstStepCount {
+		r.scheduleScan(scanInterval)
+		if r.now >= previous.nextTime && r.urgentBudget.isAvailable(r.now) && r.searchCount < 2*burstStepCount {
 			r.examineStep(step, true)
 		}
 	}
@@ -184,7 +187,8 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 	remaining := scanStepCount
 	visit := func(step ledger.ParkedStep) bool {
 		remaining--
-		if r.scheduleScan(idleScanInterval); now.Sub(step.ParkedAt) < r.options.ParkedDelay {
+		r.scheduleScan(idleScanInterval)
+		if now.Sub(step.ParkedAt) < r.options.ParkedDelay {
 			r.scheduleScan(scanInterval)
 		} else if previous := r.attempts[step.Key]; now < previous.nextTime {
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
@@ -204,8 +208,10 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 		return remaining > 0
 	}
 	var isDone bool
-	if r.cursor, isDone = registry.ScanParkedSteps(r.cursor, visit); isDone {
-		if r.cursor = 0; r.isMidScan {
+	r.cursor, isDone = registry.ScanParkedSteps(r.cursor, visit)
+	if isDone {
+		r.cursor = 0
+		if r.isMidScan {
 			r.scheduleScan(idleScanInterval)
 		}
 	}
@@ -298,7 +304,8 @@ func (r *Resolver) searchForEvidence(current examination, find func(Archive) *pr
 	r.searchCount++
 	r.runSearch(func(archive Archive) { evidence = find(archive) }, func(readBytes int) {
 		r.chargeAttempt(current, readBytes)
-		if r.searchCount--; evidence != nil {
+		r.searchCount--
+		if evidence != nil {
 			r.host.SubmitAccusation(evidence)
 		}
 	})

@@ -100,7 +100,8 @@ func (r *testReplica) RunInBackground(work, done func()) {
 
 func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (uint64, bool) {
 	for int(cursor) < len(r.parked) {
-		if cursor++; !visit(r.parked[cursor-1]) {
+		cursor++
+		if !visit(r.parked[cursor-1]) {
 			return cursor, false
 		}
 	}
@@ -230,7 +231,8 @@ func TestMissingExportIsRelayedDespiteSilentReplica(t *testing.T) {
 	network.firstHonestIndex = 1
 	network.sendStatement(liar, firstVictim, first.Export)
 	network.parkStatement(firstVictim, first.Settle)
-	if network.runFor(ledger.DisputeDelay - time.Second); len(network.relayed) == 0 || !bytes.Equal(network.relayed[0], first.Export) {
+	network.runFor(ledger.DisputeDelay - time.Second)
+	if len(network.relayed) == 0 || !bytes.Equal(network.relayed[0], first.Export) {
 		t.Fatalf("relayed %x, expected the Export before a dispute is due", network.relayed)
 	}
 	network.expectEvidence("")
@@ -254,7 +256,8 @@ func TestFloodHasBoundedCostAndHidesNoOtherAuthor(t *testing.T) {
 		replica.parked = append(replica.parked, ledger.ParkedStep{Key: ledger.StepKey{byte(index), byte(index >> 8)}, Kind: message.KindExport, Author: firstVictim})
 	}
 	network.sendStatement(liar, issuer, first.Export)
-	if network.runFor(10 * time.Second); replica.blockReadCount > burstStepCount+40 {
+	network.runFor(10 * time.Second)
+	if replica.blockReadCount > burstStepCount+40 {
 		t.Fatalf("the flood caused %d searches in 10 s, limit is %d", replica.blockReadCount, burstStepCount+40)
 	}
 	network.parkStatement(liar, second.Export)

@@ -17,7 +17,8 @@ func TestLagPostponesSearchesUpToALimit(t *testing.T) {
 		network.sendStatement(liar, issuer, first.Export)
 		network.parkStatement(secondVictim, second.Settle)
 		network.sendStatement(liar, secondVictim, second.Export)
-		if network.runFor(maxLagDelay); replica.blockReadCount > 0 {
+		network.runFor(maxLagDelay)
+		if replica.blockReadCount > 0 {
 			t.Fatalf("hasBacklog=%t: %d blocks were read during the lag", hasBacklog, replica.blockReadCount)
 		}
 		network.runFor(time.Second)

@@ -118,7 +118,8 @@ func checkDistinctKeys(content []byte) error {
 	}
 	isSet := make(map[string]bool)
 	for key := range values {
-		if key = strings.ToLower(key); isSet[key] {
+		key = strings.ToLower(key)
+		if isSet[key] {
 			return fmt.Errorf("key %q is set twice", key)
 		}
 		isSet[key] = true

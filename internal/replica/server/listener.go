@@ -96,7 +96,8 @@ func (l *clientListener) addConnectionCount(key receipt.PublicKey, difference in
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count := l.connectionCounts[key] + difference
-	if l.connectionCounts[key] = count; count == 0 {
+	l.connectionCounts[key] = count
+	if count == 0 {
 		delete(l.connectionCounts, key)
 	}
 	return count

@@ -65,7 +65,8 @@ func (l *eventLoop) run(advance func(now receipt.Timestamp) (next receipt.Timest
 	var inputs []input
 	for {
 		var isStopped bool
-		if inputs, isStopped = l.startRound(inputs[:0]); isStopped {
+		inputs, isStopped = l.startRound(inputs[:0])
+		if isStopped {
 			return nil
 		}
 		for _, call := range inputs {

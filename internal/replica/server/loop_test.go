@@ -61,7 +61,8 @@ func TestFloodingSourceBlocksOnlyItself(t *testing.T) {
 		loop.submitFrom(&sourceQuota{}, 1, func(receipt.Timestamp) {})
 		blockedCount := submittedCount.Load()
 		close(release)
-		if synctest.Wait(); blockedCount != 4 || submittedCount.Load() != 100 {
+		synctest.Wait()
+		if blockedCount != 4 || submittedCount.Load() != 100 {
 			t.Errorf("the source queued %d inputs, then %d, expected 4, then 100", blockedCount, submittedCount.Load())
 		}
 	})

@@ -58,7 +58,8 @@ func waitForResponse(t *testing.T, url, expected string) (text string) {
 		if response, err := http.Get(url); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			_ = response.Body.Close()
-			if text = fmt.Sprintf("%d %s", response.StatusCode, body); strings.Contains(text, expected) {
+			text = fmt.Sprintf("%d %s", response.StatusCode, body)
+			if strings.Contains(text, expected) {
 				return text
 			}
 		}

@@ -165,7 +165,8 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
-	if s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock()); err != nil {
+	s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock())
+	if err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)
 	}
 	return s.runMachine(ctx)
@@ -174,7 +175,8 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 func (s *server) runMachine(ctx context.Context) (err error) {
 	s.logger.Info("replica started", "height", s.machine.Status().Height)
 	defer context.AfterFunc(ctx, s.loop.stop)()
-	if err = s.loop.run(s.advance); err != nil {
+	err = s.loop.run(s.advance)
+	if err != nil {
 		s.logger.Error("replica failed", "error", err)
 	} else {
 		s.logger.Info("replica is stopping")

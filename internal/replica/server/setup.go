@@ -44,11 +44,13 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 }
 
 func (c Config) loadIdentity() (self *identity.Replica, genesis *proof.Manifest, err error) {
-	if genesis, err = c.LoadGenesis(); err != nil {
+	genesis, err = c.LoadGenesis()
+	if err != nil {
 		return nil, nil, err
 	}
 	self = &identity.Replica{Keyring: proof.NewKeyring(genesis, nil), ID: c.ID()}
-	if self.Key, err = identity.ReadKeyFile(c.KeyFile); err != nil {
+	self.Key, err = identity.ReadKeyFile(c.KeyFile)
+	if err != nil {
 		return nil, nil, fmt.Errorf("key_file: %w", err)
 	}
 	if err := loadKeyProof(self.Keyring, c.KeyFile+identity.KeyProofSuffix); err != nil {

@@ -20,13 +20,15 @@ func TestSlowClientIsPausedAndThenDisconnected(t *testing.T) {
 		queue.push(batch)
 		var code atomic.Value
 		go func() { code.Store(status.Code(queue.waitForCapacity())) }()
-		if synctest.Wait(); code.Load() != nil {
+		synctest.Wait()
+		if code.Load() != nil {
 			t.Fatalf("waitForCapacity returned %v, expected it to block", code.Load())
 		}
 		for range maxResponseBytes / pauseResponseBytes {
 			queue.push(batch)
 		}
-		if synctest.Wait(); code.Load() != codes.Unavailable || len(queue.batches) != 0 {
+		synctest.Wait()
+		if code.Load() != codes.Unavailable || len(queue.batches) != 0 {
 			t.Errorf("code is %v with %d queued batches, expected Unavailable and none", code.Load(), len(queue.batches))
 		}
 	})

@@ -47,7 +47,8 @@ func ReadBackupSummary(backup FS) (summary Summary, err error) {
 	if err != nil {
 		return summary, fmt.Errorf("%w: %w", ErrNotBackup, err)
 	}
-	if data, err = parseEnvelope(backupFileName, backupMagic, data); err == nil {
+	data, err = parseEnvelope(backupFileName, backupMagic, data)
+	if err == nil {
 		err = json.Unmarshal(data, &summary)
 	}
 	return summary, err

@@ -16,7 +16,8 @@ func writeCopy(target FS, replace bool, copyFiles func() error, finish func(Summ
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeFiles()) }()
-	if names = selectContentFiles(names); len(names) > 0 && !replace {
+	names = selectContentFiles(names)
+	if len(names) > 0 && !replace {
 		return fmt.Errorf("%w: it contains %s", ErrExists, names[0])
 	}
 	if err := writeRecoveryFile(target, "the directory was restored from a copy"); err != nil {

@@ -41,7 +41,8 @@ func (w *workload) runThrough(t *testing.T, lastHeight uint64) error {
 			requireError(t, store.Sync(), err)
 			return err
 		}
-		if w.syncedHeight = height; height%8 == 0 {
+		w.syncedHeight = height
+		if height%8 == 0 {
 			if err := writeSnapshot(store, height); err != nil {
 				return err
 			}

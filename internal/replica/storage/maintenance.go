@@ -46,7 +46,8 @@ func (s *Store) NextTask() func() {
 	if s.taskRunning || !s.mayHaveTask {
 		return nil
 	}
-	if s.mayHaveTask = false; s.selectStep() == nil {
+	s.mayHaveTask = false
+	if s.selectStep() == nil {
 		return nil
 	}
 	s.taskRunning = true

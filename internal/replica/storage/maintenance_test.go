@@ -8,7 +8,8 @@ func TestPinnedSegmentIsPrunedOnlyPastTheBound(t *testing.T) {
 	for pin, s := range map[string]*Store{"prune limit": {pruneLimit: 5, leasedHeight: 10}, "lease": {pruneLimit: 10, leasedHeight: 5}} {
 		s.options.RetentionBytes, s.closedSegments, s.snapshotHeight, s.pruneLimitTime = retentionBytes, []*segment{pinned}, 10, 1
 		for activeBytes, expected := range map[int64]bool{2 * retentionBytes: false, 2*retentionBytes + 1: true} {
-			if s.active = (&segment{firstHeight: 10, sizeBytes: activeBytes}); s.isPrunable(pinned) != expected {
+			s.active = (&segment{firstHeight: 10, sizeBytes: activeBytes})
+			if s.isPrunable(pinned) != expected {
 				t.Errorf("with a %s and %d more bytes, isPrunable is %t, expected %t", pin, activeBytes, !expected, expected)
 			}
 		}

@@ -34,7 +34,8 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	if err := removeFiles(s.directory, temporaryNames...); err != nil {
 		return err
 	}
-	if s.positionFile, err = s.directory.Open(positionFileName, ModeWrite); err != nil {
+	s.positionFile, err = s.directory.Open(positionFileName, ModeWrite)
+	if err != nil {
 		return err
 	}
 	position, err := readPosition(s.positionFile)

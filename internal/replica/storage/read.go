@@ -81,14 +81,16 @@ func (s *Store) locateRecord(height uint64, kind recordKind) (view segmentView, 
 	}
 	view = newSegmentView(found)
 	if height >= view.endHeight() {
-		if location = s.pendingBlocks[height]; location.size == 0 || kind != recordBlock {
+		location = s.pendingBlocks[height]
+		if location.size == 0 || kind != recordBlock {
 			return view, location, nil, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, view.endHeight()-1)
 		}
 	} else if view.memoryIndex != nil {
 		location = view.memoryIndex.locations[height-view.firstHeight].selectExtent(kind)
 	}
 	if found == s.active {
-		if view.sizeBytes = s.output.writtenBytes; location.end() > view.sizeBytes {
+		view.sizeBytes = s.output.writtenBytes
+		if location.end() > view.sizeBytes {
 			data = bytes.Clone(s.output.buffer[int64(location.offset)-s.output.bufferOffset:][:location.size])
 		}
 	}
@@ -108,7 +110,8 @@ func (s *Store) readRecord(height uint64, kind recordKind) (record, error) {
 		location = locations.selectExtent(kind)
 	}
 	if data == nil {
-		if data, err = s.readExtent(view, location); err != nil {
+		data, err = s.readExtent(view, location)
+		if err != nil {
 			return record{}, s.classifyReadError(view, err)
 		}
 	}

@@ -36,7 +36,8 @@ func (s *Store) newSnapshotWriter(entry storagetypes.Entry, epochChain []byte, n
 // CreateSnapshot starts the snapshot of the state after entry. It is concurrent.
 func (s *Store) CreateSnapshot(entry storagetypes.Entry, epochChain []byte) (storagetypes.SnapshotWriter, error) {
 	var err error
-	if s.staleDownload.Do(func() { err = removeFiles(s.directory, downloadFileName) }); err != nil {
+	s.staleDownload.Do(func() { err = removeFiles(s.directory, downloadFileName) })
+	if err != nil {
 		return nil, err
 	}
 	name := formatFileName(entry.Height, snapshotSuffix+temporarySuffix)
@@ -65,7 +66,8 @@ func (s *Store) ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.Sn
 		validBytes = reader.chunkOffsets[index+1]
 		writer.describeChunk(len(chunk), hash, validBytes)
 	}
-	if writer.output, err = resumeAppender(file, firstChunkOffset, validBytes); err != nil {
+	writer.output, err = resumeAppender(file, firstChunkOffset, validBytes)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return writer, nil

@@ -104,7 +104,8 @@ func (s *slab) removeLastSlot() {
 // overwriteSlot replaces the first oldSize bytes of a slot by data and zero padding.
 func (s *slab) overwriteSlot(index uint32, data []byte, oldSize int) {
 	target, slot := s.beginOverwrite(index, max(oldSize, len(data)))
-	if copy(slot, data); len(slot) > len(data) {
+	copy(slot, data)
+	if len(slot) > len(data) {
 		clear(slot[len(data):])
 	}
 	target.endOverwrite()

@@ -43,7 +43,8 @@ func (t *Table) getSpilled(keyHash uint64, key []byte) ([]byte, bool) {
 	s := t.store
 	s.keyBuffer = appendOverflowKey(s.keyBuffer[:0], s.namespace, t.id, key)
 	value, found, err := s.overflow.Get(s.keyBuffer)
-	if s.recordError(err); err != nil || !found {
+	s.recordError(err)
+	if err != nil || !found {
 		return nil, false
 	}
 	return value, true

@@ -204,7 +204,8 @@ func (t *Table) insertRecord(keyHash uint64, class int, record []byte) {
 	}
 	target, kind := &t.slabs[class], changeReused
 	if target.freeLink == 0 {
-		if kind = changeAppended; target.slotCount == t.getMaxSlotCount() {
+		kind = changeAppended
+		if target.slotCount == t.getMaxSlotCount() {
 			panic(fmt.Sprintf("table %s: size class %d is at its limit of %d records", t.name, class, target.slotCount))
 		}
 	}

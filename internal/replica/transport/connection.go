@@ -73,7 +73,8 @@ type flushingWriter struct {
 func (w *flushingWriter) Write(plaintext []byte) (int, error) {
 	for chunk := range slices.Chunk(plaintext, flushIntervalBytes) {
 		_, err := w.target.secured.Write(chunk)
-		if w.unflushedBytes += len(chunk); err == nil && w.unflushedBytes >= flushIntervalBytes {
+		w.unflushedBytes += len(chunk)
+		if err == nil && w.unflushedBytes >= flushIntervalBytes {
 			w.unflushedBytes, err = 0, w.target.socket.flush()
 		}
 		if err != nil {

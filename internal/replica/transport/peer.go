@@ -165,7 +165,8 @@ func (p *peer) connectIfNeeded() error {
 	if err != nil {
 		return err
 	}
-	if err = p.secureConnection(dialed); err != nil {
+	err = p.secureConnection(dialed)
+	if err != nil {
 		_ = dialed.Close()
 	}
 	return err

@@ -83,7 +83,8 @@ func (s *socket) tryFlush() (isComplete bool) {
 	}
 	data := *s.buffer
 	writtenBytes := s.writeWithoutBlocking(data)
-	if *s.buffer = data[:copy(data, data[writtenBytes:])]; len(*s.buffer) > 0 {
+	*s.buffer = data[:copy(data, data[writtenBytes:])]
+	if len(*s.buffer) > 0 {
 		return false
 	}
 	ciphertextBuffers.Put(s.buffer)
@@ -110,7 +111,8 @@ func (s *socket) flush() error {
 func (s *socket) Read(data []byte) (int, error) {
 	s.read.data = data
 	err := s.raw.Read(s.tryRead)
-	switch s.read.data = nil; {
+	s.read.data = nil
+	switch {
 	case err != nil || s.read.err != nil:
 		return 0, cmp.Or(err, s.read.err)
 	case s.read.byteCount == 0 && len(data) > 0:

@@ -58,7 +58,8 @@ var lieMarker = receipt.ID([]byte("dishonest ledger"))
 func (l *Lie) BuildRequest(liar label.LedgerID) (message.Request, error) {
 	encoded := codec.AppendBool(l.ForkVictims.AppendTo(nil), l.Disclose)
 	encoded = codec.AppendCount(append(encoded, byte(l.Flood.Issuer), byte(l.Flood.Destination)), int(l.Flood.Count))
-	if encoded = codec.AppendBool(encoded, l.Policy != nil); l.Policy != nil {
+	encoded = codec.AppendBool(encoded, l.Policy != nil)
+	if l.Policy != nil {
 		encoded = l.Policy.appendTo(encoded)
 	}
 	encoded = codec.AppendCount(encoded, len(l.Messages))

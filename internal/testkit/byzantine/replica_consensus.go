@@ -55,7 +55,8 @@ func (r *Replica) observeConsensus(from proof.ReplicaID, message consensus.Messa
 		if !r.variant.receivers.Contains(from.Index) || message.View != lock.View() || message.Height != lock.Height {
 			return
 		}
-		if lock.Prepares.AddSignature(from.Index, message.Signature); lock.Prepares.Signers.IsQuorum() {
+		lock.Prepares.AddSignature(from.Index, message.Signature)
+		if lock.Prepares.Signers.IsQuorum() {
 			r.host.Send(from, encodeConsensusFrame(lock))
 		}
 	}

@@ -67,7 +67,8 @@ func (t *blockTracker) recordExecution(height uint64, requests []ledger.Prepared
 	default:
 		isSelected = slices.ContainsFunc(requests, func(request ledger.PreparedRequest) bool { return request.ID == t.OrderID })
 	}
-	if t.observed.Height, t.observed.Receivers = 0, (label.Set{}); isSelected {
+	t.observed.Height, t.observed.Receivers = 0, (label.Set{})
+	if isSelected {
 		t.observed.Height, t.observed.Receivers = height, output.receivers
 	}
 	t.observed.IsSynced = isSelected && t.syncedHeight >= height
@@ -107,7 +108,8 @@ func (t *blockTracker) filterDelivery(delivery *proof.Delivery) bool {
 		}
 	}
 	if !senders.IsEmpty() && senders.Len() >= t.Block.SenderCount {
-		if t.observed.HasInput = true; t.Phase == phaseReceived {
+		t.observed.HasInput = true
+		if t.Phase == phaseReceived {
 			return false
 		}
 	}

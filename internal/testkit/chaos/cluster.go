@@ -72,7 +72,8 @@ func startClusterWithConditions(ctx context.Context, directory string, options d
 	for _, id := range network.ListReplicas() {
 		cluster.processes = append(cluster.processes, &process{id: id})
 	}
-	if err = cluster.reconcileProcesses(); err == nil {
+	err = cluster.reconcileProcesses()
+	if err == nil {
 		err = network.Start(ctx)
 	}
 	if err != nil {
@@ -252,7 +253,8 @@ func (f *activeFault) applyToLinks(receivers []proof.ReplicaID, state *processSt
 	for _, receiver := range receivers {
 		link := state.Links[getLinkKey(receiver)]
 		link.Delay += f.Delay.Duration
-		if link.LossPercent = max(link.LossPercent, f.LossPercent); f.Kind == Partition {
+		link.LossPercent = max(link.LossPercent, f.LossPercent)
+		if f.Kind == Partition {
 			link.LossPercent = 100
 		}
 		state.Links[getLinkKey(receiver)] = link

@@ -107,7 +107,8 @@ func (env *environment) printResult(value any, writeText func(io.Writer)) error 
 func (env *environment) runWithCluster(ctx context.Context, options devnet.Options, action func(*Cluster) error, dishonest ...label.LedgerID) (err error) {
 	directory := env.directory
 	if directory == "" {
-		if directory, err = os.MkdirTemp("", "tessera-chaos-"); err != nil {
+		directory, err = os.MkdirTemp("", "tessera-chaos-")
+		if err != nil {
 			return err
 		}
 	}

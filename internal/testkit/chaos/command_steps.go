@@ -142,7 +142,8 @@ func (env *environment) runUntilFailure(ctx context.Context, subdirectory string
 func newStepReport(results []stepResult) *stepReport {
 	report := &stepReport{CaseCount: len(results), Cases: results}
 	for _, result := range results {
-		if report.ReadCount += result.ReadCount; result.Progress != nil {
+		report.ReadCount += result.ReadCount
+		if result.Progress != nil {
 			report.ReachedCount++
 		}
 		switch {

@@ -93,7 +93,8 @@ func (c *Cluster) updateConditions(ctx context.Context, update func(common *cond
 	c.detectExits()
 	update(&c.common)
 	err := c.reconcileProcesses()
-	if c.mutex.Unlock(); err != nil {
+	c.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return c.waitUntilLoaded(ctx)

@@ -45,17 +45,20 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	}
 	stopLoad := trader.startLoad(ctx, unrelated)
 	report = &equivocationReport{UnrelatedCount: len(unrelated)}
-	if err = trader.measureTaint(ctx, options, outage, report, progress); err == nil {
+	err = trader.measureTaint(ctx, options, outage, report, progress)
+	if err == nil {
 		err = sleepUntil(ctx, time.Now().Add(options.loadDuration))
 	}
 	transfers, loadErr := stopLoad()
-	if err = errors.Join(err, loadErr); err != nil {
+	err = errors.Join(err, loadErr)
+	if err != nil {
 		return nil, err
 	}
 	report.TransferCount, report.TransferP99Ms = summarizeTransfers(transfers, time.Time{})
 	report.IncidentTransferCount, report.IncidentTransferP99Ms = summarizeTransfers(transfers, report.lieTime)
 	for _, found := range incident.ListIncidents(ctx, trader.client).Incidents {
-		if report.EvidenceKind, report.Evidence = found.Kind, found.Description; found.Accused != demoLiar {
+		report.EvidenceKind, report.Evidence = found.Kind, found.Description
+		if found.Accused != demoLiar {
 			return nil, fmt.Errorf("evidence against an honest ledger: %s", found.Description)
 		}
 	}
@@ -96,7 +99,8 @@ func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptio
 	report.DescendantCount = len(descendants)
 	if outage != nil {
 		fmt.Fprintf(progress, "Ledger %d has an outage (%s)\n", outage.ledger, options.outage)
-		if descendants, err = outage.beginOutage(ctx, descendants); err != nil {
+		descendants, err = outage.beginOutage(ctx, descendants)
+		if err != nil {
 			return err
 		}
 	}
@@ -108,10 +112,12 @@ func (t *demoTrader) measureTaint(ctx context.Context, options equivocationOptio
 		return err
 	}
 	report.TaintedCount, err = t.countTainted(ctx, descendants, taintWaitTimeout)
-	if report.TaintLatencyMs = time.Since(report.lieTime).Milliseconds(); err != nil || outage == nil {
+	report.TaintLatencyMs = time.Since(report.lieTime).Milliseconds()
+	if err != nil || outage == nil {
 		return err
 	}
-	if report.Outage, err = outage.measureRecovery(ctx, t); err == nil {
+	report.Outage, err = outage.measureRecovery(ctx, t)
+	if err == nil {
 		report.TaintedCount += report.Outage.TaintedCount
 	}
 	return err

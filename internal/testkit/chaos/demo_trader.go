@@ -110,7 +110,8 @@ func (t *demoTrader) createEndorsedReceipts(ctx context.Context, count int) ([]r
 	var group errgroup.Group
 	for index := range groups {
 		group.Go(func() (err error) {
-			if groups[index], err = t.issueReceipts(ctx, issuers[index%len(issuers)], fmt.Sprint(index), (count+index)/len(groups)); err == nil {
+			groups[index], err = t.issueReceipts(ctx, issuers[index%len(issuers)], fmt.Sprint(index), (count+index)/len(groups))
+			if err == nil {
 				groups[index], err = t.transferReceipts(ctx, groups[index], demoLiar, issuers[(index+1)%len(issuers)])
 			}
 			return err
@@ -132,7 +133,8 @@ func (t *demoTrader) startLoad(ctx context.Context, states []receipt.State) func
 		group.Go(func() error {
 			scheduled := start.Add(time.Second * time.Duration(index) / time.Duration(len(states)))
 			for hop := 0; ; hop, scheduled = hop+1, scheduled.Add(time.Second) {
-				if time.Sleep(time.Until(scheduled)); isStopped.Load() {
+				time.Sleep(time.Until(scheduled))
+				if isStopped.Load() {
 					return nil
 				}
 				position, count := slices.Index(t.loadLedgers, states[index].Controller), len(t.loadLedgers)

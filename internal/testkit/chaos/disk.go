@@ -37,7 +37,8 @@ func (c *Cluster) copyDataDirectory(target *process) error {
 // damageDisk kills replica id and applies the data loss of fault.
 func (c *Cluster) damageDisk(id proof.ReplicaID, fault Fault) error {
 	config, err := c.LoadConfig(id)
-	if err = errors.Join(err, c.KillReplica(id)); err != nil {
+	err = errors.Join(err, c.KillReplica(id))
+	if err != nil {
 		return err
 	}
 	if fault.Kind == CorruptLog {

@@ -43,7 +43,8 @@ func TestParkedStepFloodPastQuota(t *testing.T) {
 		expectNoError(t, workload.Generate(&input, workload.Parameters{LedgerCount: liar, ReceiptCount: 10_000, Rate: 100, Seconds: 3, Seed: uint64(index)}))
 		result, err := cluster.RunTrace(ctx, &input, []Fault{fault}, loadgen.Options{Progress: t.Output()})
 		expectNoError(t, err)
-		if result.WriteText(t.Output()); !result.Passed {
+		result.WriteText(t.Output())
+		if !result.Passed {
 			t.Fatalf("the run with fault %v failed", fault)
 		}
 		expectNoError(t, pollUntilSuccess(ctx, recoveryPollInterval, func() error { return checkSpilledSteps(ctx, cluster, sdk, 2*receiptCount) }))

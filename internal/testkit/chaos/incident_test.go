@@ -81,7 +81,8 @@ func waitForAlarms(t *testing.T, cluster *Cluster, s *lieScript, id receipt.ID) 
 	for _, auditor := range cluster.ListAuditors() {
 		var content []byte
 		for s.err == nil && !alarm.Match(content) {
-			if content, s.err = os.ReadFile(auditor.LogFile); s.err == nil {
+			content, s.err = os.ReadFile(auditor.LogFile)
+			if s.err == nil {
 				s.err = sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval))
 			}
 		}

@@ -48,7 +48,8 @@ func runReplica(parent context.Context, configPath string) error {
 		Clock: func() time.Time { return time.Now().Add(current.Load().ClockOffset) },
 		NewReplica: func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (server.Machine, error) {
 			config.Options.ParkedStepMemoryBytes = cmp.Or(current.Load().ParkedStepMemoryBytes, config.Options.ParkedStepMemoryBytes)
-			if host = newFaultyHost(ctx, host, current); current.Load().IsDishonest {
+			host = newFaultyHost(ctx, host, current)
+			if current.Load().IsDishonest {
 				signers, err := loadLedgerSigners(networkDirectory, config.ID.Ledger)
 				if err != nil {
 					return nil, err

@@ -105,10 +105,12 @@ func (c *Cluster) RunTrace(ctx context.Context, input io.Reader, faults []Fault,
 	schedule.Wait()
 	supervisor.Wait()
 	result.UnexpectedExits, err = c.RestartExited()
-	if err = errors.Join(err, options.History.Flush(), historyFile.Close()); err != nil || result.Report == nil {
+	err = errors.Join(err, options.History.Flush(), historyFile.Close())
+	if err != nil || result.Report == nil {
 		return nil, errors.Join(runErr, err)
 	}
-	if result.Check, err = checker.CheckFiles(historyFile.Name()); err != nil {
+	result.Check, err = checker.CheckFiles(historyFile.Name())
+	if err != nil {
 		return nil, errors.Join(runErr, err)
 	}
 	if runErr != nil {
@@ -122,7 +124,8 @@ func (c *Cluster) RunTrace(ctx context.Context, input io.Reader, faults []Fault,
 func (c *Cluster) superviseReplicas(ctx context.Context, result *Result) (err error) {
 	for start := time.Now(); err == nil; {
 		result.Resources = append(result.Resources, c.sampleResources(int(time.Since(start)/time.Second)))
-		if _, err = c.RestartExited(); err == nil {
+		_, err = c.RestartExited()
+		if err == nil {
 			err = sleepUntil(ctx, time.Now().Add(superviseInterval))
 		}
 	}

@@ -67,7 +67,8 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 	if len(exits) > 0 {
 		runErr = errors.Join(runErr, errors.New(strings.Join(exits, "\n")))
 	}
-	if err = errors.Join(err, run.history.Flush(), historyFile.Close()); err != nil {
+	err = errors.Join(err, run.history.Flush(), historyFile.Close())
+	if err != nil {
 		return errors.Join(runErr, err)
 	}
 	verdict, err := checker.CheckFiles(historyFile.Name())
@@ -85,7 +86,8 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 func (r *stepRun) runStages(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepCaseTimeout)
 	for _, runStage := range []func(context.Context) error{r.prepareOrder, r.waitUntilIdle, r.failAtStep, r.waitForOutcome, r.checkFinalState} {
-		if err = runStage(ctx); err != nil {
+		err = runStage(ctx)
+		if err != nil {
 			break
 		}
 	}
@@ -110,7 +112,8 @@ func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
 			if source == stepSource {
 				issuer = stepIssuer
 			}
-			if inputs[index], err = r.createReceipt(ctx, issuer, source); err == nil && source == stepSource && r.scenario.refusal == staleInput {
+			inputs[index], err = r.createReceipt(ctx, issuer, source)
+			if err == nil && source == stepSource && r.scenario.refusal == staleInput {
 				_, err = r.transferReceipts(ctx, inputs[index:index+1], source, client.Saved)
 			}
 			return err
@@ -123,7 +126,8 @@ func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
 	if r.scenario.isMerge {
 		buildOrder = r.sdk.BuildMerge
 	}
-	if r.order, err = buildOrder(inputs, stepDestination, r.owner.PublicKey(), r.getOptions(r.scenario.isConfirmed)); err != nil {
+	r.order, err = buildOrder(inputs, stepDestination, r.owner.PublicKey(), r.getOptions(r.scenario.isConfirmed))
+	if err != nil {
 		return err
 	}
 	r.order.Sign(r.owner)
@@ -179,7 +183,8 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 
 // injectFault returns once fault is in force in every replica.
 func (r *stepRun) injectFault(ctx context.Context, fault Fault) (endFault func() error, err error) {
-	if endFault, err = r.cluster.InjectFault(ctx, fault); err != nil {
+	endFault, err = r.cluster.InjectFault(ctx, fault)
+	if err != nil {
 		return nil, err
 	}
 	return endFault, r.cluster.waitUntilLoaded(ctx)
@@ -269,7 +274,8 @@ func (r *stepRun) waitForSources(ctx context.Context, isExpected func(message.St
 // waitForOutcome reads during the recovery, and checks the outcome against the scenario.
 func (r *stepRun) waitForOutcome(ctx context.Context) error {
 	err := r.waitForSources(ctx, func(status message.Status) bool { return status != message.StatusOutgoing })
-	if err = errors.Join(err, r.submission.Wait()); err != nil {
+	err = errors.Join(err, r.submission.Wait())
+	if err != nil {
 		return err
 	}
 	isSaved, isRefusalExpected := r.outcome.Status == client.Saved, r.scenario.refusal != noRefusal

@@ -98,7 +98,8 @@ func (c *recordingClient) readReceipts(ctx context.Context, ledgers label.Set, i
 	for ledger := range ledgers.All() {
 		group.Go(func() (err error) {
 			start := readClock()
-			if views[ledger], err = c.sdk.Read(ctx, ledger, ids...); err != nil {
+			views[ledger], err = c.sdk.Read(ctx, ledger, ids...)
+			if err != nil {
 				return fmt.Errorf("read at ledger %d: %w", ledger, err)
 			}
 			record := calllog.NewReadRecord(start, readClock(), ledger, views[ledger]...)

@@ -36,7 +36,8 @@ func (c *controlCheck) checkRound(views [][]message.ReceiptView) error {
 	wasSettled := c.isSettled
 	if answers := views[stepDestination]; answers != nil {
 		status := answers[len(c.inputs)].Status
-		if c.isSettled = status == message.StatusActive; wasSettled && !c.isSettled {
+		c.isSettled = status == message.StatusActive
+		if wasSettled && !c.isSettled {
 			return fmt.Errorf("%w: the order was settled, but its output %v is %v at the destination", errNoController, c.outputID, status)
 		}
 	}
@@ -69,7 +70,8 @@ func (c *controlCheck) checkView(ledger label.LedgerID, view *message.ReceiptVie
 func (c *controlCheck) checkSourceView(input *receipt.State, view *message.ReceiptView, wasSettled bool) error {
 	switch view.Status {
 	case message.StatusActive:
-		if c.isRestored = c.isRestored || view.State.Version > input.Version; wasSettled {
+		c.isRestored = c.isRestored || view.State.Version > input.Version
+		if wasSettled {
 			return errTwoControllers
 		}
 	case message.StatusOutgoing:

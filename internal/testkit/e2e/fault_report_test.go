@@ -21,7 +21,8 @@ func TestIdleStreamLearnsOfFaultyLedger(t *testing.T) {
 
 	user.runCommand("evidence", "declare", "1", "--reason", "test", "--yes")
 	response, err := stream.Recv()
-	if requireNoError(t, err); !bytes.Equal(response.FaultyLedgers, []byte{1}) {
+	requireNoError(t, err)
+	if !bytes.Equal(response.FaultyLedgers, []byte{1}) {
 		t.Fatalf("faulty_ledgers is %v, expected [1]", response.FaultyLedgers)
 	}
 }

@@ -29,7 +29,8 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(chaos.Main(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
 	}
-	if flag.Parse(); !testing.Short() {
+	flag.Parse()
+	if !testing.Short() {
 		os.Exit(buildAndRun(m))
 	}
 }

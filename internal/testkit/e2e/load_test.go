@@ -57,7 +57,8 @@ func (p profile) replayAndCheck(ctx context.Context, sdk *client.Client, workloa
 	report, err := loadgen.Run(ctx, sdk, bytes.NewReader(workload), loadgen.Options{
 		Profile: identity.Profile{Directory: p.directory}, History: recorder, Probes: true, StallTimeout: waitTimeout, OnStart: onStart,
 	})
-	if err = errors.Join(err, recorder.Flush(), file.Close()); err != nil {
+	err = errors.Join(err, recorder.Flush(), file.Close())
+	if err != nil {
 		return err
 	}
 	if report.FailedOperations > 0 {

@@ -53,7 +53,8 @@ func startReleasedNetwork(t *testing.T, archivePath string) profile {
 		t.Fatalf("extract %s: %v\n%s", archivePath, err, output)
 	}
 	backup, err := os.Stat(user.joinPath("backup"))
-	if requireNoError(t, err); time.Now().Before(backup.ModTime()) {
+	requireNoError(t, err)
+	if time.Now().Before(backup.ModTime()) {
 		t.Skipf("the clock precedes the fixture's blocks of %v, so every order would be expired", backup.ModTime())
 	}
 	network, err := devnet.Open(user.directory)

@@ -36,7 +36,8 @@ func TestLabelStaysBoundedOver500Hops(t *testing.T) {
 			}
 			// The issuer endorses on arrival, unless its policy is manual.
 			expected := map[string]label.Set{"auto": label.NewSet(0), "manual": visited}[policy]
-			if view = holder.transferReceipt(view.State, 0); view.Label.Ledgers() != expected {
+			view = holder.transferReceipt(view.State, 0)
+			if view.Label.Ledgers() != expected {
 				t.Errorf("final label is %v, expected %v", view.Label.Ledgers(), expected)
 			}
 		})

@@ -27,7 +27,8 @@ func TestImportIsValidatedFirstAndRepeatable(t *testing.T) {
 	user.runCommand("import", "first.csv", "--ledger", "0")
 	for _, expected := range []importer.Result{{Issued: 3, AlreadyIssued: 1}, {AlreadyIssued: 4}} {
 		var result importer.Result
-		if user.runJSONCommand(&result, "import", path, "--ledger", "0"); result.Issued != expected.Issued || result.AlreadyIssued != expected.AlreadyIssued {
+		user.runJSONCommand(&result, "import", path, "--ledger", "0")
+		if result.Issued != expected.Issued || result.AlreadyIssued != expected.AlreadyIssued {
 			t.Fatalf("result is %+v, expected %+v", result, expected)
 		}
 	}
@@ -93,7 +94,8 @@ func rebuildTwoReplicas(t *testing.T, user profile, network *devnet.Network) {
 	arguments := []string{"replica", "rebuild"}
 	for index, flag := range []string{"--lost", "--intact", "--intact", "--lost"} {
 		configPath, dataDirectory := killAndLocateData(t, network, uint8(index))
-		if arguments = append(arguments, flag, configPath); flag == "--lost" {
+		arguments = append(arguments, flag, configPath)
+		if flag == "--lost" {
 			requireNoError(t, os.RemoveAll(dataDirectory))
 		}
 	}

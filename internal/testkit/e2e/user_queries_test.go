@@ -134,7 +134,8 @@ func testHoldingsOfMovingReceipts(t *testing.T, user profile) {
 		group.Go(func() (err error) {
 			defer finishedCount.Add(1)
 			for hop := 1; hop <= hopCount && err == nil; hop++ {
-				if states, err = submitOrder(sdk.BuildSplit(states[0], []uint64{1, quantity - 1}, client.Options{})); err == nil {
+				states, err = submitOrder(sdk.BuildSplit(states[0], []uint64{1, quantity - 1}, client.Options{}))
+				if err == nil {
 					states, err = submitOrder(sdk.BuildMerge(states, label.LedgerID(hop%ledgerCount), signer.PublicKey(), client.Options{}))
 				}
 			}

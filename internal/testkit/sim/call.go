@@ -122,7 +122,8 @@ func (c *Call) handleResponse(answer response) {
 	case answer.event != nil || answer.isAccepted:
 		c.answered[ledger] |= sender
 	case answer.notFound != nil && ledger == c.decider:
-		if c.notFound |= sender; answer.notFound.Covered {
+		c.notFound |= sender
+		if answer.notFound.Covered {
 			c.covered |= sender
 		}
 		c.maybeExpire()

@@ -61,7 +61,8 @@ func (c *Client) Keyring() *proof.Keyring { return c.keyring }
 
 // addEntry returns the batch for node, and the tag whose response goes to handle.
 func (c *Client) addEntry(node *Node, handle func(response)) (batch *api.RequestBatch, tag uint64) {
-	if batch = c.outgoing[node]; batch == nil {
+	batch = c.outgoing[node]
+	if batch == nil {
 		batch = &api.RequestBatch{}
 		c.outgoing[node] = batch
 		c.simulation.Schedule(0, func() {
@@ -205,13 +206,15 @@ func (c *Client) readFromReplicas(ledger label.LedgerID, ids []receipt.ID, finis
 			return
 		}
 		key := string(bytes.Join(answer.read.Views, nil))
-		if senders[key] |= 1 << answer.from.ID.Index; senders[key].Len() < proof.QuorumSize {
+		senders[key] |= 1 << answer.from.ID.Index
+		if senders[key].Len() < proof.QuorumSize {
 			return
 		}
 		views := make([]message.ReceiptView, len(ids))
 		for index, encoded := range answer.read.Views {
 			var err error
-			if views[index], err = message.ParseReceiptView(encoded); err != nil {
+			views[index], err = message.ParseReceiptView(encoded)
+			if err != nil {
 				c.simulation.Failf("a quorum of ledger %d returned a malformed view: %v", ledger, err)
 			}
 		}

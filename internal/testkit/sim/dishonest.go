@@ -127,11 +127,13 @@ func (d *dishonestNetwork) findCurrentLedger(id label.LedgerID) *ledger.Ledger {
 func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 	current := soundness.Ledgers{}
 	for id := range d.honest.All() {
-		if current[id] = d.findCurrentLedger(id); current[id] == nil {
+		current[id] = d.findCurrentLedger(id)
+		if current[id] == nil {
 			return nil
 		}
 		for _, event := range d.Events(id)[d.recordedEventCounts[id]:] {
-			if d.Coverage["event."+event.Kind.String()]++; event.Kind == message.EventSettled {
+			d.Coverage["event."+event.Kind.String()]++
+			if event.Kind == message.EventSettled {
 				d.checker.RecordSettlement(event.ID)
 			}
 		}

@@ -90,7 +90,8 @@ func (o *channelObserver) observeStatement(proven proof.StatementProof) {
 	for _, earlier := range slices.Concat(o.statements[subject], o.statements[latestReturn]) {
 		o.reportEvidence(proof.FindEvidence(keyring, earlier, proven))
 	}
-	if o.statements[subject] = append(o.statements[subject], proven); statement.Kind == message.KindReturn {
+	o.statements[subject] = append(o.statements[subject], proven)
+	if statement.Kind == message.KindReturn {
 		o.statements[latestReturn] = []proof.StatementProof{proven}
 	}
 }

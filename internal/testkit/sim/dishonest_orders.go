@@ -47,7 +47,8 @@ func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
 func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...receipt.State) *knownOrder {
 	order := d.createOrder(destination, states, (&Workload{simulation: d.Simulation}).drawItems(states)...)
 	header := &order.request.Order.Header
-	if header.AllowTainted = d.drawOneIn(2); len(states) == 1 && !d.drawOneIn(4) {
+	header.AllowTainted = d.drawOneIn(2)
+	if len(states) == 1 && !d.drawOneIn(4) {
 		header.Mode = receipt.ModeFast
 	}
 	if d.drawOneIn(8) {

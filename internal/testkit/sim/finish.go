@@ -27,7 +27,8 @@ func (s *Simulation) Finish() error {
 	s.awaitRefusedDeadlines()
 	var model *controlModel
 	s.WaitUntil(LivenessTimeout, func() (err error) {
-		if model, err = s.replayControl(); err != nil {
+		model, err = s.replayControl()
+		if err != nil {
 			return err
 		}
 		return model.checkNoneOutgoing()
@@ -84,7 +85,8 @@ func (s *Simulation) readFinalState(receipts []*custody) {
 		pending := errors.New("the final read has no answer")
 		var check func(views []message.ReceiptView)
 		check = func(views []message.ReceiptView) {
-			if pending = checkFinalViews(ledger, receipts, views); pending != nil {
+			pending = checkFinalViews(ledger, receipts, views)
+			if pending != nil {
 				s.Schedule(time.Second, func() { s.Client.Read(ledger, ids, check) })
 			} else {
 				s.Client.readAndRecord(ledger, ids, true, func([]message.ReceiptView) {})

@@ -157,7 +157,8 @@ func (s *Simulation) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 }
 
 func (n *Node) createMachine(config replica.Config) (machine Machine, err error) {
-	if n.store, err = storage.Open(timedFS{n.Disk, n}, n.simulation.options.Storage); err != nil {
+	n.store, err = storage.Open(timedFS{n.Disk, n}, n.simulation.options.Storage)
+	if err != nil {
 		return nil, err
 	}
 	config.Marks, err = storage.OpenMark(n.Disk, n.getMarkLocation())
@@ -221,7 +222,8 @@ func (n *Node) runProcess() {
 	next, err := n.machine.Advance(now)
 	n.isInCall = false
 	n.simulation.observeNode(n)
-	if n.spinCount++; len(inputs) > 0 || next > now {
+	n.spinCount++
+	if len(inputs) > 0 || next > now {
 		n.spinCount = 0
 	}
 	switch {

@@ -91,7 +91,8 @@ func (s *Simulation) RotateKeys(nodes ...*Node) *Call {
 				continue
 			}
 			node.keyProof = s.Client.keyring.EncodeEpochChain(ledger)
-			if node.Signer = newSigner(node); node.IsRunning() {
+			node.Signer = newSigner(node)
+			if node.IsRunning() {
 				node.Kill()
 				node.Start()
 			}

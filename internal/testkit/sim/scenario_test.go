@@ -144,7 +144,8 @@ func carries[M consensus.Message](p *Packet) bool {
 func (s scenario) triggerAtEffect(nodes []*Node, number int, action func()) (hasTriggered func() bool) {
 	s.OnEffect = func(node *Node) {
 		if slices.Contains(nodes, node) {
-			if number--; number == -1 {
+			number--
+			if number == -1 {
 				action()
 			}
 		}

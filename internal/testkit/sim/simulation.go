@@ -176,7 +176,8 @@ func (s *Simulation) Tracef(format string, arguments ...any) {
 
 // Schedule calls action after delay.
 func (s *Simulation) Schedule(delay time.Duration, action func()) {
-	if s.eventCount++; s.eventCount > maxEventCount {
+	s.eventCount++
+	if s.eventCount > maxEventCount {
 		s.Failf("the run has scheduled more than %d events", maxEventCount)
 	}
 	heap.Push(&s.events, &event{at: s.elapsed + max(delay, 0), sequence: s.eventCount, action: action})

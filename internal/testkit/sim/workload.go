@@ -142,7 +142,8 @@ func (w *Workload) trackCalls(calls ...*Call) {
 			if slices.ContainsFunc(calls, func(other *Call) bool { return !other.IsDone() }) {
 				return
 			}
-			if w.busyCount--; !slices.ContainsFunc(calls, (*Call).IsSaved) {
+			w.busyCount--
+			if !slices.ContainsFunc(calls, (*Call).IsSaved) {
 				for _, input := range call.Inputs {
 					w.busyCount++
 					w.awaitRestoration(input, 100*time.Millisecond)

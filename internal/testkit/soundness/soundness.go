@@ -159,7 +159,8 @@ func (c *Checker) scanLiveReceipts(honest Ledgers, check func(*message.ReceiptVi
 			if view.Status == message.StatusOutgoing && c.settledOrders[view.OrderID] {
 				return true
 			}
-			if err = check(view); err != nil {
+			err = check(view)
+			if err != nil {
 				err = fmt.Errorf("%w: receipt %v, version %d, at ledger %d %w", ErrViolation, view.State.ID, view.State.Version, id, err)
 			}
 			return err == nil

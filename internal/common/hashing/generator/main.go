@@ -43,7 +43,8 @@ func declareRoots(name string, count, degree, wordSize int) operand.Mem {
 		}
 		radicand, root := new(big.Int).Lsh(big.NewInt(candidate), uint(64*degree)), new(big.Int)
 		for bit := 68; bit >= 0; bit-- {
-			if root.SetBit(root, bit, 1); new(big.Int).Exp(root, big.NewInt(int64(degree)), nil).Cmp(radicand) > 0 {
+			root.SetBit(root, bit, 1)
+			if new(big.Int).Exp(root, big.NewInt(int64(degree)), nil).Cmp(radicand) > 0 {
 				root.SetBit(root, bit, 0)
 			}
 		}

@@ -12,7 +12,8 @@ import (
 
 func main() {
 	isAVX2 := flag.Bool("avx2", false, "generate AVX2 instead of AVX-512 IFMA")
-	if flag.Parse(); *isAVX2 {
+	flag.Parse()
+	if *isAVX2 {
 		target = instructionSet{
 			name: "AVX2", laneCount: 4, newVector: asm.YMM,
 			move: func(operands ...operand.Op) { asm.VMOVDQU(operands[0], operands[1]) },

@@ -111,7 +111,8 @@ func (f *file) runOperation(operation string, mutates bool, apply func() error) 
 
 func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.runOperation("read", false, func() error {
-		if count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):]); count < len(buffer) {
+		count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):])
+		if count < len(buffer) {
 			return io.EOF
 		}
 		return nil
@@ -131,7 +132,8 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 		f.node.resize(len(f.node.data) + max(growth, 0))
 		start := min(int(offset), len(f.node.data))
 		f.node.markDirty(start, min(start+len(data), len(f.node.data)))
-		if count = copy(f.node.data[start:], data); count < len(data) {
+		count = copy(f.node.data[start:], data)
+		if count < len(data) {
 			return newPathError("write", f.name, syscall.ENOSPC)
 		}
 		return nil

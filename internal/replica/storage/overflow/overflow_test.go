@@ -23,7 +23,8 @@ func runWorkload(t *testing.T, spilled table.Overflow) (output []byte) {
 		key := binary.BigEndian.AppendUint64(nil, random.Uint64N(700))
 		value, _ := records.Get(key)
 		output = append(output, value...)
-		if store.Begin(); step%5 == 0 {
+		store.Begin()
+		if step%5 == 0 {
 			records.Delete(key)
 		} else {
 			records.Put(key, bytes.Repeat([]byte{byte(step)}, step%7))
