@@ -6,10 +6,20 @@ linters:
   enable:
     - bodyclose
     - errorlint
+    - gocritic
     - misspell
     - nolintlint
     - unconvert
     - wastedassign
+  settings:
+    gocritic:
+      disable-all: true
+      enabled-checks:
+        - ruleguard
+      settings:
+        ruleguard:
+          failOn: all
+          rules: ${config-path}/internal/testkit/lintrules/rules.go
   exclusions:
     generated: strict
     presets:

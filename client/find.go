@@ -135,7 +135,8 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 		case <-time.After(computeBackoff(errorCount)):
 		}
 		var repeated [][]Receipt
-		if repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, awaited); ctx.Err() != nil {
+		repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, awaited)
+		if ctx.Err() != nil {
 			return Receipt{}, fmt.Errorf("%w: %w", cause, ctx.Err())
 		} else if err != nil {
 			return Receipt{}, err
@@ -169,7 +170,8 @@ func (c *Client) selectRecord(ctx context.Context, id receipt.ID, records, forge
 	}
 	slices.SortFunc(outgoing, func(a, b Receipt) int { return cmp.Compare(b.State.Version, a.State.Version) })
 	for _, record := range outgoing {
-		if selected, err = c.followReceipt(ctx, record, forged, reachable); err != nil || selected.Status.IsLive() {
+		selected, err = c.followReceipt(ctx, record, forged, reachable)
+		if err != nil || selected.Status.IsLive() {
 			break
 		}
 	}
@@ -223,7 +225,8 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable label.Set) (Receipt, error) {
 	var ledgers label.Set
 	for _, found := range copies {
-		if ledgers.Add(found.Ledger); c.faults.getProvenFaults().Contains(found.Ledger) {
+		ledgers.Add(found.Ledger)
+		if c.faults.getProvenFaults().Contains(found.Ledger) {
 			continue // It could change its copy forever.
 		}
 		views, err := c.readRecords(ctx, found.Ledger, found.ComputeKey())

@@ -77,7 +77,8 @@ func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state
 	exported := export.State
 	if !export.Status.IsLive() {
 		var err error
-		if exported, err = c.GetLastState(ctx, export); err != nil {
+		exported, err = c.GetLastState(ctx, export)
+		if err != nil {
 			return errors.Is(err, ErrNotFound)
 		}
 	}

@@ -46,7 +46,8 @@ func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (he
 		if _, hasAnswered := firstHeights[replicaIndex]; !hasAnswered {
 			firstHeights[replicaIndex] = claimedHeight
 		}
-		if lastHeights[replicaIndex] = claimedHeight; len(lastHeights) < proof.QuorumSize {
+		lastHeights[replicaIndex] = claimedHeight
+		if len(lastHeights) < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		height = slices.Sorted(maps.Values(lastHeights))[len(lastHeights)-1-proof.MaxFaultyReplicas]

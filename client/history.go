@@ -69,7 +69,8 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			} else if response.err != nil {
 				return History{}, response.err
 			}
-			if history.Events = appendUnseenEvents(history.Events, response.value.events, seenEvents); response.value.isPruned {
+			history.Events = appendUnseenEvents(history.Events, response.value.events, seenEvents)
+			if response.value.isPruned {
 				history.Pruned.Add(response.ledger)
 			}
 			for _, id := range current[response.ledger] {
@@ -172,7 +173,8 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 				history.events = history.events[:firstIndex]
 				history.isPruned = true
 			}
-			if history.events, err = appendEvents(history.events, ledger, page.events); err != nil {
+			history.events, err = appendEvents(history.events, ledger, page.events)
+			if err != nil {
 				return ledgerHistory{}, err
 			}
 			lastHeight = page.lastHeight

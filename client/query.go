@@ -110,8 +110,10 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 			queryNextReplica()
 		case response := <-responses:
 			waiting = slices.DeleteFunc(waiting, func(replica *stream) bool { return replica == response.replica })
-			if lastError = response.err; lastError == nil {
-				if lastError = accept(response.replica.id.Index, response.body); lastError == nil {
+			lastError = response.err
+			if lastError == nil {
+				lastError = accept(response.replica.id.Index, response.body)
+				if lastError == nil {
 					s.suspectFirst(waiting)
 					return nil
 				}
@@ -121,7 +123,8 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 			} else {
 				finalCount++
 			}
-			if responseCount++; responseCount >= proof.ReplicaCount {
+			responseCount++
+			if responseCount >= proof.ReplicaCount {
 				timer.Reset(computeBackoff(responseCount/proof.ReplicaCount-1) / proof.ReplicaCount)
 			} else if responseCount >= initialCount || !errors.Is(lastError, errTooFewAnswers) {
 				queryNextReplica()

@@ -208,7 +208,8 @@ func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte
 	if len(views) == len(batch.entries) {
 		batch.answers[replica.id.Index] = views
 		// The last answer of the quorum could be a liar's, who would inflate the estimate.
-		if batch.answered.add(replica); batch.answered.count() == proof.QuorumSize-proof.MaxFaultyReplicas {
+		batch.answered.add(replica)
+		if batch.answered.count() == proof.QuorumSize-proof.MaxFaultyReplicas {
 			s.addLatencySample(&s.pacer.read, batch.sentAt)
 		}
 	} else {
@@ -285,7 +286,8 @@ func (s *session) resolveRead(entry *readEntry) {
 		call.ambiguousIndexes = append(call.ambiguousIndexes, entry.index)
 	}
 	entry.call = nil
-	if call.remainingCount--; call.remainingCount == 0 {
+	call.remainingCount--
+	if call.remainingCount == 0 {
 		s.queueCallback(call)
 	}
 }

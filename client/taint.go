@@ -51,7 +51,8 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 				record := &records[index]
 				record.TaintedBy = record.TaintedBy.Union(record.Label.Ledgers().Intersect(response.value))
 			}
-			if reachable = reachable.Subtract(label.NewSet(response.ledger)); response.err == nil {
+			reachable = reachable.Subtract(label.NewSet(response.ledger))
+			if response.err == nil {
 				unverified = unverified.Intersect(label.NewSet(response.ledger))
 			}
 		}
@@ -74,7 +75,8 @@ func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, su
 		if err := json.Unmarshal(answer, &faulty); err != nil {
 			return err
 		}
-		if claimed, answered = claimed.Union(faulty), answered|1<<replicaIndex; answered.count() < proof.QuorumSize {
+		claimed, answered = claimed.Union(faulty), answered|1<<replicaIndex
+		if answered.count() < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		return nil
@@ -111,7 +113,8 @@ func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.Ledg
 		if parsed.Accused() != accused {
 			return fmt.Errorf("%w: it accuses ledger %d, expected %d", proof.ErrInvalidEvidence, parsed.Accused(), accused)
 		}
-		if _, err = parsed.Explain(c.keyring); err == nil {
+		_, err = parsed.Explain(c.keyring)
+		if err == nil {
 			accusation, committedAt = parsed, fault.Time
 		}
 		return err

@@ -101,7 +101,8 @@ func (v *ReceiptView) appendLiveFields(buffer, stateAndLabel []byte) []byte {
 	if !v.TaintedBy.IsEmpty() {
 		flags |= viewFlagTainted
 	}
-	if buffer = append(append(buffer, flags), stateAndLabel...); stateAndLabel == nil {
+	buffer = append(append(buffer, flags), stateAndLabel...)
+	if stateAndLabel == nil {
 		buffer = v.Label.AppendTo(v.State.AppendTo(buffer))
 	}
 	if flags&viewFlagTainted != 0 {
@@ -129,7 +130,8 @@ func (v *ReceiptView) Decode(reader *codec.Reader) {
 		v.State.Decode(reader)
 		v.Label.Decode(reader)
 		if flags&viewFlagTainted != 0 {
-			if v.TaintedBy.Decode(reader); v.TaintedBy.IsEmpty() {
+			v.TaintedBy.Decode(reader)
+			if v.TaintedBy.IsEmpty() {
 				reader.Failf("tainted_by is present but empty")
 			}
 		}

@@ -86,7 +86,8 @@ func TestDamagedEvidenceIsRefused(t *testing.T) {
 				_, err := explainPayload(keyring, kind, payload[:offset])
 				expectError(t, err, proof.ErrInvalidEvidence, "malformed")
 				payload[offset] ^= 1
-				if _, err = explainPayload(keyring, kind, payload); err == nil {
+				_, err = explainPayload(keyring, kind, payload)
+				if err == nil {
 					t.Fatalf("evidence verifies with byte %d of %d changed", offset, len(payload))
 				}
 				payload[offset] ^= 1

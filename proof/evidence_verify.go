@@ -202,7 +202,8 @@ func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
 	if _, err := evidence.findContradiction(keyring); err != nil {
 		return nil
 	}
-	if evidence.AttachEpochs(keyring); evidence.verifyProofs(keyring) != nil {
+	evidence.AttachEpochs(keyring)
+	if evidence.verifyProofs(keyring) != nil {
 		return nil
 	}
 	return evidence

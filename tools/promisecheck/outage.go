@@ -98,8 +98,11 @@ func (r *recorder) createReceiptAlong(route []label.LedgerID) (state receipt.Sta
 		var signed order
 		if index == 0 {
 			signed = r.signIssuance(ledger, rand.Text(), r.owners[0].PublicKey(), options.Lifetime)
-		} else if signed, err = r.signTransfer(state, ledger, state.Owner, options); err != nil {
-			return state, err
+		} else {
+			signed, err = r.signTransfer(state, ledger, state.Owner, options)
+			if err != nil {
+				return state, err
+			}
 		}
 		result := r.submitUntilFinal(signed, outageCallTimeout)
 		if len(result.outputStates) != 1 {

@@ -127,8 +127,11 @@ func (r *runner) admitTask(next *task) {
 	// An untimed line after a timed one sorts first, so it is due at once.
 	if !r.hasTimedTask {
 		r.releaseTask(next)
-	} else if r.insertUpcoming(next); len(r.upcoming) > lookaheadCount {
-		r.releaseEarliestTask()
+	} else {
+		r.insertUpcoming(next)
+		if len(r.upcoming) > lookaheadCount {
+			r.releaseEarliestTask()
+		}
 	}
 	if limit := r.weightLimit.Load(); totalWeight >= limit {
 		r.waitForWeight(limit - maxWeight/16)

@@ -47,7 +47,7 @@ func (m *recentMap[V]) addKey(key uint64) (isNew bool) {
 func (m *recentMap[V]) setOldValue(key uint64, value V) {
 	if _, found := m.current[key]; found {
 		m.current[key] = value
-	} else if _, found = m.previous[key]; found || len(m.previous) < m.capacity/2 {
+	} else if _, found := m.previous[key]; found || len(m.previous) < m.capacity/2 {
 		m.previous[key] = value
 	} else {
 		m.evictedCount++

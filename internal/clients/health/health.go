@@ -163,7 +163,8 @@ func (l *Ledger) queryBacklog(ctx context.Context, connection *client.Client, so
 		case <-time.After(minAge):
 		case <-ctx.Done():
 		}
-		if backlog, err = queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog); err != nil {
+		backlog, err = queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
+		if err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,8 @@ func (c *change[T]) isConsumed() bool {
 }
 
 func (c *change[T]) setEntry(selected entry[T]) {
-	if c.entry = &selected; selected.isExported {
+	c.entry = &selected
+	if selected.isExported {
 		c.destinations.Add(selected.destination)
 	}
 }
@@ -140,7 +141,8 @@ func (s *ledgerScan[T]) applyChanges(ctx context.Context) error {
 	}
 	return readVersions(ctx, s.source, s.ledger, unconsumed, func(held HeldVersion, view *message.ReceiptView) {
 		changed := s.changes[held.ReceiptVersion]
-		if changed.isCurrent = view.Status.IsLive() && GetVersion(view) == held.ReceiptVersion; !changed.isCurrent {
+		changed.isCurrent = view.Status.IsLive() && GetVersion(view) == held.ReceiptVersion
+		if !changed.isCurrent {
 			return
 		}
 		if current, isSelected := s.selectEntry(view); isSelected {

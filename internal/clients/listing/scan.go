@@ -62,7 +62,8 @@ func (s *ledgerScan[T]) selectEntry(view *message.ReceiptView) (selected entry[T
 }
 
 func (s *ledgerScan[T]) scanTable(ctx context.Context) (err error) {
-	if s.scanHeight, err = s.source.GetHeight(ctx, s.ledger); err != nil {
+	s.scanHeight, err = s.source.GetHeight(ctx, s.ledger)
+	if err != nil {
 		return err
 	}
 	var (

@@ -49,10 +49,12 @@ func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, err
 		return nil, err
 	}
 	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind}
-	if warrant.Owner, err = w.ParseOwner(i.Owner); err != nil {
+	warrant.Owner, err = w.ParseOwner(i.Owner)
+	if err != nil {
 		return nil, err
 	}
-	if warrant.Quantity, err = receipt.ParseQuantity(i.Quantity); err != nil {
+	warrant.Quantity, err = receipt.ParseQuantity(i.Quantity)
+	if err != nil {
 		return nil, newValueError(err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
@@ -78,15 +80,18 @@ type resolvedTransfer struct {
 }
 
 func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resolvedTransfer, err error) {
-	if resolved.options, err = w.parseOrderOptions(&t.OrderTerms); err != nil {
+	resolved.options, err = w.parseOrderOptions(&t.OrderTerms)
+	if err != nil {
 		return resolved, err
 	}
-	if resolved.destination, err = w.ParseLedger(t.ToLedger); err != nil {
+	resolved.destination, err = w.ParseLedger(t.ToLedger)
+	if err != nil {
 		return resolved, err
 	}
 	var owner receipt.PublicKey
 	if t.ToOwner != "" {
-		if owner, err = w.ParseOwner(string(t.ToOwner)); err != nil {
+		owner, err = w.ParseOwner(string(t.ToOwner))
+		if err != nil {
 			return resolved, err
 		}
 	}
@@ -168,7 +173,8 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	}
 	quantities := make([]uint64, len(s.Quantities))
 	for index, text := range s.Quantities {
-		if quantities[index], err = receipt.ParseQuantity(text); err != nil {
+		quantities[index], err = receipt.ParseQuantity(text)
+		if err != nil {
 			return nil, newValueError(err)
 		}
 	}

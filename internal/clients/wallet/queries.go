@@ -121,8 +121,11 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 	for index, input := range found {
 		if input.Status.IsLive() {
 			states[index] = input.State
-		} else if states[index], err = w.Client.GetLastState(ctx, &input); err != nil {
-			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
+		} else {
+			states[index], err = w.Client.GetLastState(ctx, &input)
+			if err != nil {
+				return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
+			}
 		}
 	}
 	return states, nil

@@ -88,8 +88,11 @@ func (c *keyCache) unpinKeys(items []Item, keys []itemKey, valid []bool) (promot
 			if admitted := c.narrow.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: 1, isBuilt: true}); admitted.cached != nil {
 				copy(admitted.entries, key.entries)
 			}
-		} else if key.cached.useCount++; key.shape == narrowShape && key.cached.useCount >= minWideUseCount {
-			promoted = append(promoted, c.promoteKey(key.cached)...)
+		} else {
+			key.cached.useCount++
+			if key.shape == narrowShape && key.cached.useCount >= minWideUseCount {
+				promoted = append(promoted, c.promoteKey(key.cached)...)
+			}
 		}
 	}
 	c.usesSinceAged += len(items)

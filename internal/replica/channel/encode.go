@@ -17,8 +17,11 @@ func (e *Endpoint) encodeBatches(id label.LedgerID, count uint64) (frame []byte,
 	baseHeight := state.peers[id].acknowledgedHeight
 	if acknowledged := state.peers[id].acknowledgedCount; acknowledged >= peer.sentCount {
 		return e.encodeAcknowledgement(id), peer.sentCount, peer.sentBytes
-	} else if count = max(count, acknowledged); count > acknowledged {
-		baseHeight = state.readBatch(id, count).height
+	} else {
+		count = max(count, acknowledged)
+		if count > acknowledged {
+			baseHeight = state.readBatch(id, count).height
+		}
 	}
 	e.batchBytes = e.batchBytes[:0]
 	for endCount = count; endCount < min(peer.sentCount, count+proof.MaxDeliveryBatches); endCount++ {

@@ -104,8 +104,11 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 		e.updateRetransmitTimer(now, peer, sender)
 		if e.getRank() != 0 && now >= sender.fallbackEnd {
 			sender.sendTime = receipt.Never
-		} else if e.updateSendTimer(now, peer, sender); isNewView {
-			sender.sendTime = now // The certificate tells the peer who leads.
+		} else {
+			e.updateSendTimer(now, peer, sender)
+			if isNewView {
+				sender.sendTime = now // The certificate tells the peer who leads.
+			}
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())
 	}

@@ -12,7 +12,8 @@ func (l *Ledger) activateRecords(records []record, receivedHeight uint64, event 
 	dropped, statesAndLabels := make([]label.Set, 0, 1), make([][]byte, 0, 1)
 	l.views = l.views[:0]
 	for index := range records {
-		if records[index].pinnedHeight = receivedHeight; !records[index].isConfirmed() {
+		records[index].pinnedHeight = receivedHeight
+		if !records[index].isConfirmed() {
 			l.pinHeight(receivedHeight)
 		}
 		dropped = append(dropped, l.maybeEndorseRecord(&records[index]))

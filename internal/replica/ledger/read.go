@@ -104,7 +104,8 @@ func (l *Ledger) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end 
 		if head[0]&flagHasTail == 0 && !bytes.Contains(head, owner[:]) {
 			return
 		}
-		if l.decodeRecord(receipt.ID(key), head, &buffer); buffer.state.Owner == owner {
+		l.decodeRecord(receipt.ID(key), head, &buffer)
+		if buffer.state.Owner == owner {
 			ids = append(ids, key...)
 		}
 	})

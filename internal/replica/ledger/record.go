@@ -99,12 +99,14 @@ func (l *Ledger) decodeRecord(key receipt.ID, head []byte, destination *record) 
 
 func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
 	r.label.Decode(reader)
-	if r.pendingIssuers = (label.Set{}); flags&flagUnconfirmed != 0 {
+	r.pendingIssuers = (label.Set{})
+	if flags&flagUnconfirmed != 0 {
 		r.pendingIssuers.Decode(reader)
 		reader.ReadInto(r.transit[:])
 		r.pinnedHeight = reader.ReadUvarint()
 	}
-	if r.isOutgoing = flags&flagOutgoing != 0; r.isOutgoing {
+	r.isOutgoing = flags&flagOutgoing != 0
+	if r.isOutgoing {
 		outgoing := &r.outgoing
 		reader.ReadInto(outgoing.orderID[:])
 		outgoing.destination = label.LedgerID(reader.ReadUint8())

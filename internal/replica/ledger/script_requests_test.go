@@ -31,7 +31,8 @@ func (s *script) submitAndReport(id label.LedgerID, request *message.Request) {
 
 func (s *script) submitToLedger(a *arguments, request *message.Request) {
 	for id := range a.getLedgers("ledger").All() {
-		if s.addressRequest(id, request); a.getBool("bad-signature") {
+		s.addressRequest(id, request)
+		if a.getBool("bad-signature") {
 			request.OperatorSignature[0]++
 		}
 		s.submitAndReport(id, request)

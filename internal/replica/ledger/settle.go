@@ -59,7 +59,8 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 	}
 	s := &l.settlement
 	s.settlementPlan, s.orderID, s.firstHeight = plan, *orderID, waiting.firstHeight
-	if s.decodeOutputs(); len(s.inputs) > 1 || len(s.records) > 1 {
+	s.decodeOutputs()
+	if len(s.inputs) > 1 || len(s.records) > 1 {
 		l.prefetchSettlement(s)
 	}
 	hasConflict := l.assignSlots(s)

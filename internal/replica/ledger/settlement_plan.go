@@ -73,7 +73,8 @@ func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLis
 		item := &order.Items[index]
 		var err error
 		p.outputs, err = receipt.ApplyDecodedItem(p.outputs[:0], first.OrderID, &order.Header, index, item, states[:len(item.Inputs)])
-		if plan.hasInvalidItem = err != nil; plan.hasInvalidItem {
+		plan.hasInvalidItem = err != nil
+		if plan.hasInvalidItem {
 			return
 		}
 		for _, input := range exported[:len(item.Inputs)] {
@@ -92,7 +93,8 @@ func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLis
 
 // collectStates returns the states of all the order's inputs, and sets p.exported.
 func (p *settlementPlanner) collectStates(exports []heldExport) []receipt.State {
-	if p.exported = p.exported[:0]; len(exports) == 1 {
+	p.exported = p.exported[:0]
+	if len(exports) == 1 {
 		for index := range exports[0].States {
 			p.exported = append(p.exported, exportedInput{stateIndex: uint16(index)})
 		}

@@ -110,7 +110,8 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		if reason := l.markOutgoing(loaded, &orderID, &order.Header, position); reason != message.ReasonNone {
 			return reason
 		}
-		if entryCount += loaded.label.Size(); entryCount > maxExportLabelEntries {
+		entryCount += loaded.label.Size()
+		if entryCount > maxExportLabelEntries {
 			return message.ReasonLabelsTooLarge
 		}
 	}

@@ -194,15 +194,18 @@ func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (select
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
 		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.isAvailable(now)) {
 			r.scheduleScan(scanInterval)
-		} else if remaining -= computeLookupCost(step.Kind); r.needsExamination(step, registry) {
-			if previous.count == 0 {
-				r.scheduleScan(scanInterval)
-			}
-			index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
-			if index < 0 {
-				selected = append(selected, step)
-			} else if r.isMoreUrgent(&step, &selected[index]) {
-				selected[index] = step
+		} else {
+			remaining -= computeLookupCost(step.Kind)
+			if r.needsExamination(step, registry) {
+				if previous.count == 0 {
+					r.scheduleScan(scanInterval)
+				}
+				index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
+				if index < 0 {
+					selected = append(selected, step)
+				} else if r.isMoreUrgent(&step, &selected[index]) {
+					selected[index] = step
+				}
 			}
 		}
 		return remaining > 0

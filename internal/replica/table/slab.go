@@ -77,8 +77,11 @@ func (s *slab) fillSlot(record []byte, memory *arena) uint32 {
 		s.reserveSlot(index, memory)
 		s.slotCount++
 		PrefetchSpare(s.getPage(index).data[:s.getOffset(index)])
-	} else if s.freeLink = getFreeLink(s.getSlot(index)); s.freeLink != 0 {
-		s.prefetchSlot(s.freeLink - 1) // for the next insertion
+	} else {
+		s.freeLink = getFreeLink(s.getSlot(index))
+		if s.freeLink != 0 {
+			s.prefetchSlot(s.freeLink - 1) // for the next insertion
+		}
 	}
 	s.liveCount++
 	s.overwriteSlot(index, record, freeHeaderSize)

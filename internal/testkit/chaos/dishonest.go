@@ -55,7 +55,8 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 		honestLedgers: collectLedgers(e.cluster.ListReplicas()).Subtract(e.cluster.dishonest), printProgress: e.printProgress,
 	}
 	e.printProgress("begin %v", fault)
-	if lieScripts[fault.Lie](script); script.err == nil {
+	lieScripts[fault.Lie](script)
+	if script.err == nil {
 		e.printProgress("end lie %s: the honest ledgers reacted as required", fault.Lie)
 	}
 	return script.err
@@ -70,7 +71,8 @@ func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (cl
 		return message.ReceiptView{}
 	}
 	outcome, err := wait(s.ctx, request)
-	if s.err = err; err == nil && outcome.Status != client.Saved {
+	s.err = err
+	if err == nil && outcome.Status != client.Saved {
 		s.err = fmt.Errorf("%v request %v is %v with reason %v, expected SAVED", request.Kind, request.ID, outcome.Status, outcome.Reason)
 	}
 	if s.err != nil || len(outcome.Receipts) == 0 {
@@ -103,7 +105,8 @@ func (s *lieScript) signTransferWithOptions(state receipt.State, destination lab
 		return new(client.Request)
 	}
 	request, err := s.client.BuildTransfer([]receipt.State{state}, destination, state.Owner, options)
-	if s.err = err; err != nil {
+	s.err = err
+	if err != nil {
 		return new(client.Request)
 	}
 	request.Sign(s.owner)
@@ -153,7 +156,8 @@ func (s *lieScript) waitForView(state receipt.State, expected string, isExpected
 		if err == nil && isExpected(&views[0]) {
 			return
 		}
-		if err = errors.Join(err, sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval))); err != nil {
+		err = errors.Join(err, sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval)))
+		if err != nil {
 			s.err = fmt.Errorf("ledger %d shows %+v, expected receipt %v to be %s: %w", state.Controller, views, state.ID, expected, err)
 		}
 	}

@@ -32,8 +32,11 @@ func RunSeeds(run func(uint64, io.Writer) (Coverage, error), firstSeed, seedCoun
 				summary.Coverage.Add(coverage)
 				if err == nil {
 					summary.PassedCount++
-				} else if summary.Failures = append(summary.Failures, err); len(summary.Failures) >= maxFailureCount {
-					startedCount.Store(seedCount)
+				} else {
+					summary.Failures = append(summary.Failures, err)
+					if len(summary.Failures) >= maxFailureCount {
+						startedCount.Store(seedCount)
+					}
 				}
 				mutex.Unlock()
 			}
