@@ -51,27 +51,39 @@ type Status struct {
 func (r *Replica) Status() Status {
 	status := Status{
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
-		Height: r.committed.Header.Height, BlockTime: r.committed.Header.Time,
-		PendingRequests: len(r.pool.arrivals) + len(r.pool.queue), PendingBytes: r.sessions.pendingBytes,
-		StateBytes: r.tables.SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.ledger.RulesVersion(),
+		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
+		PendingRequests: r.pool.Len(), PendingBytes: r.sessions.PendingBytes(),
+		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.Ledger().RulesVersion(),
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
-	if err := cmp.Or(r.err, r.checkLogIntact(), r.core.CheckReady(), r.checkDetectionReady(), r.checkBlockTime()); err != nil {
+	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
+	err := cmp.Or(r.loop.Err(), r.repair.CheckReady(), r.core.CheckReady(), r.detector.CheckReady(), r.checkBlockTime())
+	if err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
-		if height, storedChunks, totalChunks := r.snapshots.syncer.Progress(); height > 0 {
+		if height, storedChunks, totalChunks := r.loader.Progress(); height > 0 {
 			status.Cause += fmt.Sprintf("; has %d of %d chunks of the snapshot at height %d", storedChunks, totalChunks, height)
 		}
 	}
 	return status
 }
 
+func (r *Replica) getStatusResult() api.StatusResult {
+	status := r.Status()
+	return api.StatusResult{
+		Ready: status.Ready, Cause: status.Cause, Leader: status.Leader, View: status.View,
+		Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
+		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion,
+		ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
+	}
+}
+
 // maxBlockTimeLead is above the clock difference that consensus tolerates, and below an order's default lifetime.
 const maxBlockTimeLead = 20 * time.Second
 
 func (r *Replica) checkBlockTime() error {
-	blockTime := r.committed.Header.Time
-	if lead := blockTime.Sub(r.now); lead > maxBlockTimeLead {
+	blockTime := r.engine.CommittedTime()
+	if lead := blockTime.Sub(r.loop.WallTime()); lead > maxBlockTimeLead {
 		return fmt.Errorf("the ledger's block time is %v ahead of this replica's clock; if the clock is right, orders expire until %v",
 			lead.Round(time.Second), blockTime)
 	}
@@ -79,7 +91,7 @@ func (r *Replica) checkBlockTime() error {
 }
 
 // Committed returns the certified header of the last committed block, or the zero value at genesis.
-func (r *Replica) Committed() proof.CertifiedHeader { return r.committed }
+func (r *Replica) Committed() proof.CertifiedHeader { return r.engine.Committed() }
 
 // Statistics are the sizes that metrics export. They may include the effects of
 // one uncommitted block.
@@ -93,8 +105,8 @@ type Statistics struct {
 // Statistics returns the current sizes, in time linear in the number of ledgers.
 func (r *Replica) Statistics() Statistics {
 	return Statistics{
-		Records: r.ledger.CountRecords(), Channels: r.listChannelBacklogs(),
-		FaultyLedgerCount: r.ledger.FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
+		Records: r.engine.Ledger().CountRecords(), Channels: r.queries.ListChannelBacklogs(),
+		FaultyLedgerCount: r.engine.Ledger().FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
 	}
 }
 

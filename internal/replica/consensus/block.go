@@ -25,6 +25,9 @@ type Block struct {
 	Time    receipt.Timestamp
 	Nonces  []Nonce
 	Payload []byte
+	// Decoded carries the Application's decoded form of Payload from one of its calls to
+	// the next, and may be nil. It is not encoded, and the Core does not read it.
+	Decoded any
 
 	encoded []byte
 	hash    proof.Hash

@@ -48,8 +48,8 @@ type Network interface {
 // It may call the Core's accessors, but no method that takes a time.
 type Application interface {
 	// BuildPayload returns the inputs of a new block, possibly none. The leader
-	// executes that payload without CheckBlock.
-	BuildPayload(blockTime receipt.Timestamp) []byte
+	// executes that payload without CheckBlock. decoded becomes Block.Decoded.
+	BuildPayload(blockTime receipt.Timestamp) (payload []byte, decoded any)
 	// CheckBlock reports why a follower must not prepare block.
 	CheckBlock(block *Block) error
 	// ExecuteBlock applies block tentatively, with or without an earlier

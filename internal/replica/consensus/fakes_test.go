@@ -102,12 +102,12 @@ func (a *listApplication) addInput(name string, now receipt.Timestamp) {
 	}
 }
 
-func (a *listApplication) BuildPayload(receipt.Timestamp) []byte {
+func (a *listApplication) BuildPayload(receipt.Timestamp) ([]byte, any) {
 	var names []string
 	for _, input := range a.pending {
 		names = append(names, input.name)
 	}
-	return []byte(strings.Join(names, " "))
+	return []byte(strings.Join(names, " ")), nil
 }
 
 func (a *listApplication) CheckBlock(block *Block) error {

@@ -36,6 +36,9 @@ func (c *Core) runRound() bool {
 	return c.maybeCertify()
 }
 
+// HasProposal reports whether the current view has a proposed, uncommitted block.
+func (c *Core) HasProposal() bool { return c.round.block != nil }
+
 // CanPropose reports whether Propose would propose a block.
 func (c *Core) CanPropose() bool {
 	_, isJustified := c.findJustification()
@@ -67,7 +70,7 @@ func (c *Core) maybePropose(hasInput bool) {
 		}
 		c.RevertExecution()
 		block = &Block{Height: c.getNextHeight(), Parent: c.committedHash, Time: max(c.timers.now, c.getParentTime()), Nonces: nonces}
-		block.Payload = c.application.BuildPayload(block.Time)
+		block.Payload, block.Decoded = c.application.BuildPayload(block.Time)
 	}
 	c.counters.BlocksProposed++
 	c.syncParent()

@@ -15,22 +15,22 @@ type idleSampler struct {
 	readTimes  func() cpuTimes
 	sampleTime time.Time
 	sample     cpuTimes
-	idleShare  float64
+	idleRatio  float64
 }
 
-// getIdleShare returns a moving average of the idle share of CPU time, or 0 if that is unknown.
-func (s *idleSampler) getIdleShare(now time.Time) float64 {
+// getIdleRatio returns a moving average of the idle ratio of CPU time, or 0 if that is unknown.
+func (s *idleSampler) getIdleRatio(now time.Time) float64 {
 	if now.Sub(s.sampleTime) < idleSampleInterval {
-		return s.idleShare
+		return s.idleRatio
 	}
-	previous, isFirst, share := s.sample, s.sampleTime.IsZero(), 0.0
+	previous, isFirst, ratio := s.sample, s.sampleTime.IsZero(), 0.0
 	s.sampleTime, s.sample = now, s.readTimes()
 	if busy, idle := s.sample.busySeconds-previous.busySeconds, s.sample.idleSeconds-previous.idleSeconds; busy >= 0 && idle > 0 {
-		share = idle / (busy + idle)
+		ratio = idle / (busy + idle)
 	}
 	if isFirst {
-		s.idleShare = share
+		s.idleRatio = ratio
 	}
-	s.idleShare = (s.idleShare + share) / 2
-	return s.idleShare
+	s.idleRatio = (s.idleRatio + ratio) / 2
+	return s.idleRatio
 }

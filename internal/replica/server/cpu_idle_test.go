@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestIdleShareFollowsRecentSamples(t *testing.T) {
+func TestIdleRatioFollowsRecentSamples(t *testing.T) {
 	var times cpuTimes
 	sampler, now := idleSampler{readTimes: func() cpuTimes { return times }}, time.Unix(1, 0)
 	for _, step := range []struct {
@@ -22,8 +22,8 @@ func TestIdleShareFollowsRecentSamples(t *testing.T) {
 		{"constant times count as saturated", idleSampleInterval, cpuTimes{}, 0.125},
 	} {
 		times, now = step.times, now.Add(step.elapsed)
-		if share := sampler.getIdleShare(now); share != step.expected {
-			t.Fatalf("%s: idle share is %v, expected %v", step.name, share, step.expected)
+		if ratio := sampler.getIdleRatio(now); ratio != step.expected {
+			t.Fatalf("%s: idle ratio is %v, expected %v", step.name, ratio, step.expected)
 		}
 	}
 }

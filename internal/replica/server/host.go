@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -16,7 +16,7 @@ import (
 func (s *server) Send(to proof.ReplicaID, frame []byte) { s.transport.Send(to, frame) }
 
 // Respond implements replica.Host.
-func (s *server) Respond(client replica.ClientID, batch *api.ResponseBatch) {
+func (s *server) Respond(client session.ClientID, batch *api.ResponseBatch) {
 	if queue := s.streams.findQueue(client); queue != nil {
 		queue.push(batch)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -48,8 +49,8 @@ func init() { runtime.MemProfileRate = allocationSampleBytes }
 type Machine interface {
 	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
 	HandlePeerDisconnect(peer proof.ReplicaID)
-	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
-	HandleClientClose(client replica.ClientID)
+	HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch)
+	HandleClientClose(client session.ClientID)
 	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
 	Status() replica.Status
 	Statistics() replica.Statistics
@@ -162,7 +163,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	defer clock.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clock.confirmedTime
 	idle := idleSampler{readTimes: readCPUTimes}
-	replicaConfig.GetIdleCPUShare = func() float64 { return idle.getIdleShare(time.Now()) }
+	replicaConfig.GetIdleCPURatio = func() float64 { return idle.getIdleRatio(time.Now()) }
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock())

@@ -15,7 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -30,10 +30,10 @@ const (
 	keepaliveTimeout  = 20 * time.Second
 )
 
-var replicaRoles = map[identity.Role]replica.Role{
-	identity.RoleParticipant: replica.RoleParticipant,
-	identity.RoleOperator:    replica.RoleOperator,
-	identity.RoleAuditor:     replica.RoleAuditor,
+var replicaRoles = map[identity.Role]session.Role{
+	identity.RoleParticipant: session.RoleParticipant,
+	identity.RoleOperator:    session.RoleOperator,
+	identity.RoleAuditor:     session.RoleAuditor,
 }
 
 type replicaService struct {
@@ -82,8 +82,8 @@ func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
 	return queue.sendAll(stream.Send)
 }
 
-func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id replica.ClientID, queue *responseQueue) error {
-	client := replica.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger, Key: queue.client.PublicKey}
+func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id session.ClientID, queue *responseQueue) error {
+	client := session.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger, Key: queue.client.PublicKey}
 	var quota sourceQuota
 	for {
 		if err := queue.waitForCapacity(); err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -29,11 +29,11 @@ const (
 // streamTable holds the open client streams. It is safe for concurrent use.
 type streamTable struct {
 	mutex  sync.Mutex
-	queues map[replica.ClientID]*responseQueue
-	lastID replica.ClientID
+	queues map[session.ClientID]*responseQueue
+	lastID session.ClientID
 }
 
-func (t *streamTable) addStream(client *identity.Client) (replica.ClientID, *responseQueue, error) {
+func (t *streamTable) addStream(client *identity.Client) (session.ClientID, *responseQueue, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	ownCount, certificateBytes := 0, new(atomic.Int64)
@@ -47,7 +47,7 @@ func (t *streamTable) addStream(client *identity.Client) (replica.ClientID, *res
 			len(t.queues), maxStreams, ownCount, maxStreamsPerCertificate)
 	}
 	if t.queues == nil {
-		t.queues = make(map[replica.ClientID]*responseQueue)
+		t.queues = make(map[session.ClientID]*responseQueue)
 	}
 	queue := &responseQueue{client: client, certificateBytes: certificateBytes}
 	queue.filled.L, queue.drained.L = &queue.mutex, &queue.mutex
@@ -56,13 +56,13 @@ func (t *streamTable) addStream(client *identity.Client) (replica.ClientID, *res
 	return t.lastID, queue, nil
 }
 
-func (t *streamTable) removeStream(id replica.ClientID) {
+func (t *streamTable) removeStream(id session.ClientID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.queues, id)
 }
 
-func (t *streamTable) findQueue(id replica.ClientID) *responseQueue {
+func (t *streamTable) findQueue(id session.ClientID) *responseQueue {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.queues[id]

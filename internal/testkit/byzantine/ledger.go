@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -26,7 +27,7 @@ const (
 // ledger behaves honestly until it commits a Lie.
 func MakeDishonest(config *replica.Config, host replica.Host, signers [proof.ReplicaCount]signature.Signer) replica.Host {
 	liar := &dishonestLedger{Host: host, id: config.ID.Ledger, network: config.Genesis.Network, signers: signers}
-	config.NewExecutor = func(honest *ledger.Ledger, store *table.Store) replica.Executor {
+	config.NewExecutor = func(honest *ledger.Ledger, store *table.Store) execution.Executor {
 		liar.honest, liar.settings, liar.withheld = honest, store.NewBlobTable("lie_settings", 1), store.NewBlobTable("withheld_messages", 8)
 		return liar
 	}
@@ -69,7 +70,7 @@ func (d *dishonestLedger) storeSettings(settings *lieSettings) {
 	d.settings.Put([]byte{0}, binary.BigEndian.AppendUint64(value, uint64(settings.forkTime)))
 }
 
-// ExecuteBlock implements replica.Executor.
+// ExecuteBlock implements execution.Executor.
 func (d *dishonestLedger) ExecuteBlock(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output ledger.Output) {
 	d.Output = output
 	for index := range requests {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,7 +13,7 @@ import (
 const maxStaleEntries = 1 << 16
 
 type readKey struct {
-	client replica.ClientID
+	client session.ClientID
 	tag    uint64
 }
 
@@ -31,7 +31,7 @@ func putBounded[K comparable, V any](table *map[K]V, key K, value V) {
 }
 
 // HandleClientRequests answers some entries falsely and passes on the rest.
-func (r *Replica) HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch) {
+func (r *Replica) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
 	if r.behavior.has(Silent) {
 		return
 	}
@@ -63,7 +63,7 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client replica.Cli
 
 // findStaleViews returns earlier answers for all receipts of read. Otherwise it
 // returns nil, and the true answer is recorded.
-func (r *Replica) findStaleViews(client replica.ClientID, read *api.Read) [][]byte {
+func (r *Replica) findStaleViews(client session.ClientID, read *api.Read) [][]byte {
 	const idSize = len(receipt.ID{})
 	if !r.behavior.has(StaleReads) || len(read.ReceiptIds)%idSize != 0 {
 		return nil
@@ -83,7 +83,7 @@ func (r *Replica) findStaleViews(client replica.ClientID, read *api.Read) [][]by
 	return views
 }
 
-func (h lyingHost) Respond(client replica.ClientID, batch *api.ResponseBatch) {
+func (h lyingHost) Respond(client session.ClientID, batch *api.ResponseBatch) {
 	r := h.liar
 	for _, result := range batch.Reads {
 		key := readKey{client, result.Tag}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -109,10 +110,10 @@ func (r *Replica) substituteVariant(to proof.ReplicaID, proposal *consensus.Prop
 // mixPayload returns a valid payload that no honest leader builds: inputs of
 // own and of an earlier proposal, repeated, omitted and in any order.
 func (r *Replica) mixPayload(own []byte) []byte {
-	var all replica.Payload
+	var all blockdata.Payload
 	slot := &r.variant.oldPayloads[r.random.IntN(oldPayloadCount)]
 	for _, encoded := range [...][]byte{own, *slot} {
-		if payload, err := replica.ParsePayload(encoded); err == nil {
+		if payload, err := blockdata.ParsePayload(encoded); err == nil {
 			all.Requests, all.Deliveries = append(all.Requests, payload.Requests...), append(all.Deliveries, payload.Deliveries...)
 			all.RulesVersion = max(all.RulesVersion, payload.RulesVersion)
 		}
@@ -124,6 +125,6 @@ func (r *Replica) mixPayload(own []byte) []byte {
 		}
 		return sample
 	}
-	mixed := replica.Payload{Requests: drawSample(all.Requests), Deliveries: drawSample(all.Deliveries), RulesVersion: all.RulesVersion}
+	mixed := blockdata.Payload{Requests: drawSample(all.Requests), Deliveries: drawSample(all.Deliveries), RulesVersion: all.RulesVersion}
 	return mixed.Encode()
 }

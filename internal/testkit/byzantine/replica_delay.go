@@ -6,7 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -56,7 +56,7 @@ func (r *Replica) submitPadding() {
 		header := receipt.OrderHeader{Destination: r.config.ID.Ledger, Deadline: r.now.Add(time.Second), Reference: fmt.Sprint(r.random.Uint64())}
 		batch.Submits = append(batch.Submits, &api.Submit{Request: EncodePadding(r.config.Signer, r.config.Keyring.Network(), header)})
 	}
-	r.Replica.HandleClientRequests(r.now, replica.Client{ID: paddingClientID}, batch)
+	r.Replica.HandleClientRequests(r.now, session.Client{ID: paddingClientID}, batch)
 	r.HandleClientClose(paddingClientID)
 }
 

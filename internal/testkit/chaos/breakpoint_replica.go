@@ -3,8 +3,10 @@ package chaos
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -14,7 +16,9 @@ import (
 
 // newTrackedReplica returns a production replica whose inputs, outputs, executions and log pass through slot.
 func newTrackedReplica(slot *trackerSlot, config replica.Config, host replica.Host, store replica.Store, now receipt.Timestamp) (server.Machine, error) {
-	config.NewExecutor = func(executor *ledger.Ledger, _ *table.Store) replica.Executor { return trackedExecutor{executor, slot} }
+	config.NewExecutor = func(executor *ledger.Ledger, _ *table.Store) execution.Executor {
+		return trackedExecutor{executor, slot}
+	}
 	machine, err := replica.New(config, trackedHost{host, slot}, trackedStore{store, slot}, now)
 	return trackedMachine{machine, slot}, err
 }
@@ -30,7 +34,7 @@ func (m trackedMachine) HandlePeerMessage(now receipt.Timestamp, from proof.Repl
 	}
 }
 
-func (m trackedMachine) HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch) {
+func (m trackedMachine) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
 	if m.slot.applyFilter(func(t *blockTracker) bool { return t.filterRequests(batch) }) {
 		m.Machine.HandleClientRequests(now, client, batch)
 	}
@@ -47,7 +51,7 @@ func (h trackedHost) Send(to proof.ReplicaID, frame []byte) {
 	}
 }
 
-func (h trackedHost) Respond(client replica.ClientID, batch *api.ResponseBatch) {
+func (h trackedHost) Respond(client session.ClientID, batch *api.ResponseBatch) {
 	if h.slot.applyFilter((*blockTracker).mayDiscloseResults) {
 		h.Host.Respond(client, batch)
 	}
@@ -77,7 +81,7 @@ func (s trackedStore) AppendCommit(height uint64, time int64, certified, events 
 }
 
 type trackedExecutor struct {
-	replica.Executor
+	execution.Executor
 	slot *trackerSlot
 }
 

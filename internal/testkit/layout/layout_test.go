@@ -38,11 +38,16 @@ var (
 	}
 	pureLayers = []string{
 		"internal/replica",
-		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/replica/statesync internal/common/auditquery",
+		"internal/replica/pacing",
+		"internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
+		"internal/replica/execution internal/replica/session",
+		"internal/replica/archive",
+		"internal/replica/blockdata internal/replica/eventloop",
+		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/common/auditquery",
 		"internal/replica/ledger",
 		"internal/common/challenge",
 		"proof",
-		"message api",
+		"message api internal/replica/clock",
 		"receipt",
 		"label internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
 		"internal/common/codec internal/common/hashing internal/common/identifier",

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -167,7 +168,7 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 	previousRules := DefaultOptions(1)
 	previousRules.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
 		if node.ID.Ledger == source {
-			config.NewExecutor = func(created *ledger.Ledger, _ *table.Store) replica.Executor { return version1Executor{created} }
+			config.NewExecutor = func(created *ledger.Ledger, _ *table.Store) execution.Executor { return version1Executor{created} }
 		}
 		return host
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -50,7 +51,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 	}
 	configureReplica := options.ConfigureReplica
 	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
-		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor { return honest }
+		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) execution.Executor { return honest }
 		if configureReplica != nil {
 			host = configureReplica(node, config, host)
 		}
@@ -62,7 +63,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 			host = byzantine.MakeDishonest(config, host, signers)
 		}
 		newExecutor := config.NewExecutor
-		config.NewExecutor = func(created *ledger.Ledger, store *table.Store) replica.Executor {
+		config.NewExecutor = func(created *ledger.Ledger, store *table.Store) execution.Executor {
 			d.ledgers[node] = created
 			return newExecutor(created, store)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -24,7 +24,7 @@ func (h host) Send(to proof.ReplicaID, frame []byte) {
 	}
 }
 
-func (h host) Respond(_ replica.ClientID, batch *api.ResponseBatch) {
+func (h host) Respond(_ session.ClientID, batch *api.ResponseBatch) {
 	if h.beginEffect() {
 		h.simulation.transmit(&Packet{From: h.Node}, func() { h.simulation.Client.handleResponses(h.Node, batch) })
 	}

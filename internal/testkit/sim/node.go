@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -27,7 +28,7 @@ const maxSpinCount = 1000
 type Machine interface {
 	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
 	HandlePeerDisconnect(peer proof.ReplicaID)
-	HandleClientRequests(now receipt.Timestamp, client replica.Client, batch *api.RequestBatch)
+	HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch)
 	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
 	Status() replica.Status
 	Close()

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -172,7 +172,7 @@ func runFloodedFollowers(s scenario) {
 	batch, id := &api.RequestBatch{Submits: []*api.Submit{{Request: request.AppendTo(nil)}}}, request.ComputeID(s.Manifest.Network)
 	ApplyToNodes(s.Nodes[1:], func(node *Node) {
 		node.enqueue(func(now receipt.Timestamp) {
-			node.machine.HandleClientRequests(now, replica.Client{ID: 2, Key: Owner(0)}, batch)
+			node.machine.HandleClientRequests(now, session.Client{ID: 2, Key: Owner(0)}, batch)
 		})
 	})
 	s.expectDrain(time.Second, 0, func() bool { return s.hasEvent(issuer, id) })

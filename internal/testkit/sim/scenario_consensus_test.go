@@ -158,7 +158,7 @@ func runStateDivergence(s scenario) {
 	state := s.expectSaved(s.Client.Submit(s.NewOrder(source, time.Minute, receipt.NewTransfer(&issued, owner)), []receipt.State{issued}))[0]
 	node := drawElement(s.Random, s.Replicas(source)...)
 	node.ExpectedError = consensus.ErrDiverged
-	replaceBytes(reflect.ValueOf(node.machine).Elem().FieldByName("tables"), owner[:], thief[:], map[uintptr]bool{})
+	replaceBytes(reflect.ValueOf(node.machine).Elem().FieldByName("engine").Elem().FieldByName("tables"), owner[:], thief[:], map[uintptr]bool{})
 	s.expect(s.ReadReceipt(source, state.ID).State.Owner == owner, "the read shows another owner")
 	s.moveReceipt(state, destination)
 	s.RunFor(3 * time.Second)

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
@@ -29,7 +31,7 @@ func (r rulesOverride) ExecuteBlock(block ledger.BlockContext, requests []ledger
 
 func newScenarioWithRules(t *testing.T, options Options, selectVersion func(ledger.BlockContext) uint8) scenario {
 	options.ConfigureReplica = func(_ *Node, config *replica.Config, host replica.Host) replica.Host {
-		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) replica.Executor {
+		config.NewExecutor = func(honest *ledger.Ledger, _ *table.Store) execution.Executor {
 			return rulesOverride{honest, selectVersion}
 		}
 		return host
@@ -72,7 +74,7 @@ func TestUnknownRulesVersionInBlockNeedsUpgrade(t *testing.T) {
 	header.Parent = header.Hash()
 	header.Height++
 	block := &consensus.Block{
-		Height: header.Height, Parent: header.Parent, Time: header.Time, Payload: (&replica.Payload{RulesVersion: ledger.LatestRulesVersion + 1}).Encode(),
+		Height: header.Height, Parent: header.Parent, Time: header.Time, Payload: (&blockdata.Payload{RulesVersion: ledger.LatestRulesVersion + 1}).Encode(),
 	}
 	node.store.AppendBlock(block.Height, block.Encoded(), nil)
 	node.store.AppendCommit(block.Height, int64(block.Time), certified.AppendTo(nil), nil, nil)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/statesync"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -53,7 +54,7 @@ func DefaultOptions(seed uint64) Options {
 
 // WithFrequentSnapshots returns o with sizes at which a short run takes and transfers snapshots.
 func (o Options) WithFrequentSnapshots() Options {
-	o.Replica.Snapshot = replica.SnapshotOptions{
+	o.Replica.Snapshot = statesync.SnapshotOptions{
 		Period: 500 * time.Millisecond, MinLogBytes: 16 << 10, MaxLogBytes: 32 << 10, ChunkBytes: 4 << 10, MaxLagBlocks: 8,
 	}
 	o.Storage.SegmentBytes = 16 << 10

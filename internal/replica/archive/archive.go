@@ -1,0 +1,108 @@
+// Package archive reads and searches a replica's committed blocks. Its functions
+// wait for the disk and are safe on any thread.
+package archive
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Store holds the committed blocks and their index. It is safe for concurrent use.
+type Store interface {
+	// FirstHeight returns the lowest height from which all blocks are stored, and that block's time.
+	FirstHeight() (height uint64, time int64)
+	ReadBlock(height uint64) (block, lock []byte, err error)
+	ReadCommit(height uint64) (certified, events []byte, err error)
+	// FindHeights returns the blocks that may have been committed with indexKey.
+	FindHeights(indexKey uint64) ([]uint64, error)
+	// FindHeightsSince is FindHeights without the blocks before minTime.
+	FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error)
+}
+
+// CoversSince reports whether store has every block from the time since on, and its first height.
+func CoversSince(store Store, since receipt.Timestamp) (isCovered bool, firstHeight uint64) {
+	height, time := store.FirstHeight()
+	return height == 1 || (time > 0 && time < int64(since)), height
+}
+
+func readBlock(store Store, height uint64) (*consensus.Block, error) {
+	encoded, _, err := store.ReadBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return consensus.ParseBlock(encoded)
+}
+
+// ReadCertifiedBlock returns the block at height and its header.
+func ReadCertifiedBlock(store Store, height uint64) (*consensus.Block, proof.CertifiedHeader, error) {
+	events, err := ReadCommit(store, height)
+	if err != nil {
+		return nil, proof.CertifiedHeader{}, err
+	}
+	block, err := readBlock(store, height)
+	return block, events.Certified, err
+}
+
+// ReadCommit returns the header and the encoded events at height.
+func ReadCommit(store Store, height uint64) (*blockdata.Events, error) {
+	encodedHeader, encoded, err := store.ReadCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	certified, err := proof.ParseCertifiedHeader(encodedHeader)
+	return &blockdata.Events{Certified: certified, EncodedHeader: encodedHeader, Encoded: encoded}, err
+}
+
+// ReadEvents returns the events at height, ready for proofs.
+func ReadEvents(store Store, height uint64) (*blockdata.Events, error) {
+	events, err := ReadCommit(store, height)
+	if err != nil {
+		return nil, err
+	}
+	return events, events.BuildTree()
+}
+
+// ReadDeliveries returns the deliveries that the block at height received.
+func ReadDeliveries(store Store, height uint64) ([]*proof.Delivery, error) {
+	payload, err := ReadPayload(store, height)
+	if err != nil {
+		return nil, err
+	}
+	return payload.ParseDeliveries()
+}
+
+// ReadPayload returns the payload of the block at height.
+func ReadPayload(store Store, height uint64) (blockdata.Payload, error) {
+	block, err := readBlock(store, height)
+	if err != nil {
+		return blockdata.Payload{}, err
+	}
+	return blockdata.ParsePayload(block.Payload)
+}
+
+// ReadStatements returns the deliveries and relayed statements of a block.
+func ReadStatements(store Store, height uint64) (deliveries []*proof.Delivery, relayed []proof.StatementProof, err error) {
+	payload, err := ReadPayload(store, height)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, encoded := range payload.Requests {
+		if len(encoded) == 0 || message.RequestKind(encoded[0]) != message.RequestRelay {
+			continue
+		}
+		request, err := message.ParseRequest(encoded)
+		if err != nil {
+			return nil, nil, err
+		}
+		relay, err := proof.ParseRelay(request.Payload)
+		if err != nil {
+			return nil, nil, err
+		}
+		relayed = append(relayed, relay.Statements...)
+	}
+	deliveries, err = payload.ParseDeliveries()
+	return deliveries, relayed, err
+}

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"bytes"
+
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// decisionHorizon is how long before its deadline a ledger can settle or export an order.
+const decisionHorizon = 2 * message.MaxLifetime
+
+func getEarliestDecisionTime(id receipt.OrderID) receipt.Timestamp {
+	return max(id.Deadline(), 0).Add(-decisionHorizon)
+}
+
+func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {
+	return store.FindHeightsSince(message.IndexKeyOfOrder(id), int64(getEarliestDecisionTime(id)))
+}
+
+// SearchResult is what the archive has about one request.
+type SearchResult struct {
+	// Events is the block with the most final decision, or nil.
+	Events *blockdata.Events
+	// IsCovered is set if the archive had every block that could hold a decision.
+	IsCovered bool
+	// FirstHeight is where the searched part of the archive starts.
+	FirstHeight uint64
+}
+
+// SearchDecision finds the decision on id.
+func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
+	// Pruning shrinks the archive during the search, and recovery extends it.
+	wasCovered, firstHeightBefore := CoversSince(store, getEarliestDecisionTime(id))
+	heights, err := findOrderHeights(store, id)
+	if err != nil {
+		return SearchResult{}, err
+	}
+	var result SearchResult
+	highestRank := 0
+	for _, height := range heights {
+		events, err := ReadEvents(store, height)
+		if err != nil {
+			return SearchResult{}, err
+		}
+		for _, event := range events.List {
+			rank := rankDecision(event, id)
+			if rank > highestRank {
+				highestRank, result.Events = rank, events
+			}
+		}
+	}
+	isCovered, firstHeight := CoversSince(store, getEarliestDecisionTime(id))
+	result.IsCovered, result.FirstHeight = wasCovered && isCovered, firstHeightBefore
+	if wasCovered {
+		result.FirstHeight = max(firstHeightBefore, firstHeight)
+	}
+	return result, nil
+}
+
+// rankDecision returns 0 if event does not decide id, 1 for a source's decision and 2 for a final one.
+func rankDecision(event []byte, id receipt.OrderID) int {
+	kind, eventID, isOutcome := message.PeekOutcome(event)
+	isExport := message.EventKind(event[0]) == message.EventExported
+	if isExport {
+		eventID, _ = message.PeekExported(event)
+	}
+	switch {
+	case eventID != id || (!isOutcome && !isExport):
+		return 0
+	case isExport || kind == message.EventRejected:
+		return 1
+	default:
+		return 2
+	}
+}
+
+// FindSettlementHeights returns the height that settled each of orders, or 0.
+func FindSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
+	results := make([]uint64, len(orders))
+	for index, order := range orders {
+		heights, err := findOrderHeights(store, order)
+		if err != nil {
+			return nil, err
+		}
+		for _, height := range heights {
+			_, encoded, err := store.ReadCommit(height)
+			if err != nil {
+				return nil, err
+			}
+			events, err := blockdata.SplitEvents(encoded)
+			if err != nil {
+				return nil, err
+			}
+			for _, event := range events {
+				if kind, id, _ := message.PeekOutcome(event); kind == message.EventSettled && id == order {
+					results[index] = height
+				}
+			}
+		}
+	}
+	return results, nil
+}
+
+// FindRequest returns the encoded request id, or nil if the archive lacks it.
+func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
+	heights, err := findOrderHeights(store, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range heights {
+		encoded, err := findRequestInBlock(store, height, network, id)
+		if encoded != nil || err != nil {
+			return encoded, err
+		}
+	}
+	return nil, nil
+}
+
+// findRequestInBlock returns the encoded request id if the block at height has it, from
+// a client or in a source's message, and otherwise nil.
+func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
+	payload, err := ReadPayload(store, height)
+	if err != nil {
+		return nil, err
+	}
+	var request message.Request
+	for _, encoded := range payload.Requests {
+		if request.Parse(encoded) == nil && request.ComputeID(network) == id {
+			return bytes.Clone(encoded), nil
+		}
+	}
+	deliveries, err := payload.ParseDeliveries()
+	for _, delivery := range deliveries {
+		for _, batch := range delivery.Batches {
+			for _, encoded := range batch.Messages {
+				received, err := message.ParseMessage(encoded)
+				if order := &received.Order.Order; err == nil && len(order.Items) > 0 && order.ComputeID(network) == id {
+					request = message.Request{Kind: message.RequestOrder, Order: *order}
+					return request.AppendTo(nil), nil
+				}
+			}
+		}
+	}
+	return nil, err
+}

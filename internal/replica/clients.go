@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// HandleClientRequests records the entries of batch, and keeps batch.
+func (r *Replica) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
+	r.loop.SetTime(now)
+	if r.loop.Err() != nil {
+		return
+	}
+	from := r.sessions.OpenSession(client)
+	if r.repair != nil {
+		refuseOutcomeRequests(from, batch, r.repair.CheckReady())
+	}
+	for _, entry := range batch.Submits {
+		r.pool.HandleSubmit(session.Reply{Session: from, Tag: entry.Tag}, entry.Request)
+	}
+	r.watches.HandleWatches(from, batch.Watches)
+	for _, entry := range batch.Reads {
+		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry.ReceiptIds)
+	}
+	for _, entry := range batch.Queries {
+		r.queries.HandleQuery(session.Reply{Session: from, Tag: entry.Tag}, entry.Kind, entry.Body)
+	}
+}
+
+// HandleClientClose forgets a client stream. Its submitted requests stay pending.
+func (r *Replica) HandleClientClose(client session.ClientID) { r.sessions.CloseSession(client) }
+
+// refuseOutcomeRequests responds to the submits and watches of batch and removes them.
+// A replay resolves no watch, which would then report a decided order as unknown.
+func refuseOutcomeRequests(from *session.Session, batch *api.RequestBatch, cause error) {
+	for _, entry := range batch.Submits {
+		session.Reply{Session: from, Tag: entry.Tag}.SendError(api.ErrorCode_UNAVAILABLE, cause)
+	}
+	for _, entry := range batch.Watches {
+		session.Reply{Session: from, Tag: entry.Tag}.SendError(api.ErrorCode_UNAVAILABLE, cause)
+	}
+	batch.Submits, batch.Watches = nil, nil
+}
+
+func (r *Replica) flushResponses() {
+	r.sessions.AnnounceFaults(r.detector.FaultyLedgers())
+	r.sessions.FlushResponses()
+}
+
+func (r *Replica) sendResponse(client session.ClientID, batch *api.ResponseBatch) {
+	if r.loop.Err() == nil {
+		batch.View = r.core.View()
+		r.host.Respond(client, batch)
+	}
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/detection"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Config identifies a replica.
+type Config struct {
+	ID      proof.ReplicaID
+	Keyring *proof.Keyring
+	// Genesis is the manifest that the ledger was created with.
+	Genesis  *proof.Manifest
+	Signer   signature.Signer
+	Verifier signature.Verifier
+	// Marks holds the high-water mark of the Store.
+	Marks consensus.MarkStore
+	// VerifyAuditor checks the certificate in a challenge. It must be safe on any thread.
+	VerifyAuditor challenge.AuditorVerifier
+	// Seed must be unpredictable and fresh at each start.
+	Seed   [32]byte
+	Tables table.Options
+	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
+	NewExecutor func(*ledger.Ledger, *table.Store) execution.Executor
+	// GetIdleCPURatio returns the fraction of the machine's CPU time that was recently idle. Nil means 0.
+	GetIdleCPURatio func() float64
+	// IsDiskCongested reports whether recent syncs were unusually slow. Nil means false.
+	IsDiskCongested func() bool
+	// BinaryVersion is only reported in Status.
+	BinaryVersion string
+	// ConfirmedTime, unless nil, holds the latest receipt.Timestamp at which the clock was
+	// trusted. The host keeps it across restarts, and sets it when the operator confirms the clock.
+	ConfirmedTime *atomic.Int64
+	// Logger may be nil.
+	Logger  *slog.Logger
+	Options Options
+}
+
+// Options holds a replica's timers and limits. Start from DefaultOptions.
+type Options struct {
+	Consensus consensus.Options
+	Channel   channel.Options
+	Snapshot  statesync.SnapshotOptions
+	Detection detection.Options
+
+	// BlockInterval is the least average time between blocks under sustained load.
+	BlockInterval time.Duration
+	// MaxBlockInterval caps the interval, which grows when commits are slow and CPU time is short.
+	MaxBlockInterval time.Duration
+	// MaxPendingBytes bounds the memory charged to unanswered client entries and
+	// forwarded requests. Past it, they get a retryable error.
+	MaxPendingBytes int
+	// TombstoneMemoryBytes and ParkedStepMemoryBytes are those of ledger.Config.
+	TombstoneMemoryBytes  int
+	ParkedStepMemoryBytes int
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		Consensus:        consensus.DefaultOptions(),
+		Channel:          channel.DefaultOptions(),
+		Snapshot:         statesync.DefaultSnapshotOptions(),
+		Detection:        detection.DefaultOptions(),
+		BlockInterval:    50 * time.Millisecond,
+		MaxBlockInterval: 250 * time.Millisecond,
+		MaxPendingBytes:  64 << 20,
+	}
+}

@@ -1,0 +1,274 @@
+// Package detection finds evidence against other ledgers and gets it committed. It runs
+// a replica's gossip node, resolver and challenges, and limits the input from faulty ledgers.
+package detection
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/gossip"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/resolver"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// resubmitInterval is the period at which uncommitted evidence and manifests are submitted.
+	resubmitInterval = time.Second
+	// recentBlockCount is how many of its last blocks a starting replica takes other ledgers' headers from.
+	recentBlockCount = 64
+)
+
+// The byte after Config.FrameKind selects the component.
+const (
+	componentGossip byte = iota
+	componentResolver
+	// ComponentRulesVersion is reserved for package upgrade. HandleFrame ignores it.
+	ComponentRulesVersion
+	componentChallenges
+)
+
+// Options configures the detection of dishonest ledgers.
+type Options struct {
+	Gossip   gossip.Options
+	Resolver resolver.Options
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{Gossip: gossip.DefaultOptions(), Resolver: resolver.DefaultOptions()}
+}
+
+// Engine tells the Detector which blocks the state reflects.
+type Engine interface {
+	CommittedHeight() uint64
+	CommittedTime() receipt.Timestamp
+	NextBlockTime() receipt.Timestamp
+	HasUncommittedBlock() bool
+}
+
+// Ledger is the state that the Detector inspects.
+type Ledger interface {
+	resolver.Registry
+	Manifest() *proof.Manifest
+	FaultyLedgers() label.Set
+	DisputedLedgers() label.Set
+	ListChallenges() []*ledger.OpenChallenge
+	ScanForwardedFaults(visit func(sender label.LedgerID, fault ledger.Fault) bool)
+}
+
+// Channels describes the deliveries from other ledgers.
+type Channels interface {
+	// ListHeadBlocks returns the heights of the blocks with each sender's latest delivery.
+	ListHeadBlocks() []uint64
+	OldestPending() (since clock.Instant, found bool)
+}
+
+// Config is what New needs.
+type Config struct {
+	Engine        Engine
+	Ledger        Ledger
+	Channels      Channels
+	Store         archive.Store
+	Keyring       *proof.Keyring
+	Signer        signature.Signer
+	VerifyAuditor challenge.AuditorVerifier
+	// ConfirmedTime holds the latest receipt.Timestamp at which the clock was trusted.
+	ConfirmedTime *atomic.Int64
+	// SubmitPayload submits a request to this ledger, and may drop it.
+	SubmitPayload func(kind message.RequestKind, payload []byte)
+	// HandleOwnCertificate takes a header of this ledger that another ledger has sent.
+	HandleOwnCertificate func(certified proof.CertifiedHeader)
+	// FrameKind is the first byte of each frame.
+	FrameKind byte
+	Options   Options
+}
+
+// Detector runs the detection of one replica. Unless a method says otherwise, only the event loop calls it.
+type Detector struct {
+	loop   *eventloop.Loop
+	config Config
+
+	gossip     *gossip.Node
+	resolver   *resolver.Resolver
+	challenges *resolver.Challenges
+	archive    resolver.Archive
+	quotas     map[label.LedgerID]deliveryQuota
+
+	// disputed is the last logged set of ledgers with an overdue challenge.
+	disputed label.Set
+	// faulty is the committed set. accusations holds verified evidence against other ledgers.
+	faulty      label.Set
+	accusations map[label.LedgerID]proof.Accusation
+	// refusedForwards holds, by accused ledger, the senders whose forwarded accusation is invalid.
+	refusedForwards map[label.LedgerID]label.Set
+	submittedAt     clock.Instant
+}
+
+// New returns a Detector that knows the other ledgers' headers in the latest blocks.
+func New(loop *eventloop.Loop, config Config) *Detector {
+	d := &Detector{
+		loop: loop, config: config, faulty: config.Ledger.FaultyLedgers(), quotas: map[label.LedgerID]deliveryQuota{},
+		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
+		archive: newResolverArchive(config.Keyring, config.Store),
+	}
+	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Now())
+	d.gossip.CheckStartTime(loop.WallTime(), max(config.Engine.CommittedTime(), receipt.Timestamp(config.ConfirmedTime.Load())))
+	d.resolver = resolver.New(loop.ID(), d.archive, host{d}, config.Options.Resolver)
+	d.challenges = &resolver.Challenges{ID: loop.ID(), Signer: config.Signer, VerifyAuditor: config.VerifyAuditor, Archive: d.archive, Host: host{d}}
+
+	heights, lastHeight := config.Channels.ListHeadBlocks(), config.Engine.CommittedHeight()
+	for age := range min(lastHeight, recentBlockCount) {
+		heights = append(heights, lastHeight-age)
+	}
+	slices.Sort(heights)
+	for _, height := range slices.Compact(heights) {
+		// Without a pruned block, the sender's next delivery starts its chain.
+		deliveries, _ := archive.ReadDeliveries(config.Store, height)
+		for _, delivery := range deliveries {
+			d.gossip.ObserveDelivery(delivery)
+		}
+	}
+	return d
+}
+
+// FaultyLedgers returns the committed set of faulty ledgers.
+func (d *Detector) FaultyLedgers() label.Set { return d.faulty }
+
+// CheckReady returns why the replica must not propose or prepare a new block now.
+func (d *Detector) CheckReady() error { return d.gossip.CheckReady(d.loop.Now()) }
+
+// ListUnansweredLedgers returns the ledgers that have not yet reported their latest header of this one.
+func (d *Detector) ListUnansweredLedgers() label.Set { return d.gossip.ListUnansweredLedgers() }
+
+// FindDecisions is resolver.Archive.FindDecisions. It is safe on any thread.
+func (d *Detector) FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof {
+	return d.archive.FindDecisions(subject, maxBlocks)
+}
+
+// FindMoves is resolver.Archive.FindMoves. It is safe on any thread.
+func (d *Detector) FindMoves(id receipt.ID, maxBlocks int) ([]proof.StatementProof, error) {
+	return d.archive.FindMoves(id, maxBlocks)
+}
+
+// FindAnswer returns the encoded answer to a challenge of gap, or nil. It is safe on any thread.
+func (d *Detector) FindAnswer(gap challenge.Gap) []byte {
+	answer := d.challenges.FindAnswer(gap)
+	if answer == nil {
+		return nil
+	}
+	return answer.AppendTo(nil)
+}
+
+// HandleFrame handles a frame without its first byte.
+func (d *Detector) HandleFrame(from proof.ReplicaID, body []byte) {
+	var err error
+	switch {
+	case len(body) == 0:
+	case body[0] == componentGossip:
+		err = d.gossip.HandleMessage(d.loop.Now(), from, body[1:])
+	case body[0] == componentChallenges:
+		err = d.challenges.HandleMessage(d.loop.Now(), from, body[1:])
+	case body[0] == componentResolver:
+		err = d.resolver.HandleMessage(from, body[1:])
+	}
+	if err != nil {
+		d.loop.Logger().Debug("dropped a detection message", "from", from, "error", err)
+	}
+}
+
+// HandleCommit inspects the deliveries of a new block and the state after it.
+func (d *Detector) HandleCommit(deliveries []*proof.Delivery) {
+	for _, delivery := range deliveries {
+		d.gossip.ObserveDelivery(delivery)
+	}
+	d.resolver.HandleCommit()
+	d.inspectCommittedState()
+}
+
+// inspectCommittedState needs tables without an executed block. It returns when to call it again.
+func (d *Detector) inspectCommittedState() clock.Instant {
+	for accused := range d.config.Ledger.FaultyLedgers().Subtract(d.faulty).All() {
+		d.faulty.Add(accused)
+		delete(d.accusations, accused)
+		d.loop.Logger().Warn("a ledger is faulty; receipts whose labels name it are tainted", "faulty_ledger", accused)
+	}
+	disputed := d.config.Ledger.DisputedLedgers()
+	if disputed != d.disputed {
+		d.disputed = disputed
+		d.loop.Logger().Warn("the ledgers with an overdue challenge changed; receipts whose labels name one are disputed", "disputed_ledgers", disputed)
+	}
+	d.config.Ledger.ScanForwardedFaults(d.handleForwardedFault)
+	ledgerTime := d.config.Engine.NextBlockTime()
+	next := d.challenges.Advance(d.loop.Now(), d.config.Ledger.ListChallenges)
+	nextScan := d.resolver.Advance(ledgerTime, d.config.Ledger)
+	if nextScan != receipt.Never {
+		next = min(next, d.loop.Now().Add(nextScan.Sub(ledgerTime)))
+	}
+	return next
+}
+
+func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {
+	refused := d.refusedForwards[fault.Accused]
+	if d.isAccused(fault.Accused) || refused.Contains(sender) {
+		return true
+	}
+	accusation, err := proof.ParseAccusation(fault.Kind, slices.Clone(fault.Payload))
+	if err == nil {
+		_, err = accusation.Explain(d.config.Keyring)
+	}
+	if err == nil && accusation.Accused() == fault.Accused {
+		d.submitAccusation(accusation)
+		return true
+	}
+	refused.Add(sender)
+	d.refusedForwards[fault.Accused] = refused
+	d.loop.Logger().Warn("refused a forwarded accusation", "sender", sender, "accused", fault.Accused, "error", err)
+	return true
+}
+
+func (d *Detector) isAccused(id label.LedgerID) bool {
+	return d.faulty.Contains(id) || d.accusations[id] != nil
+}
+
+func (d *Detector) submitAccusation(accusation proof.Accusation) {
+	accused := accusation.Accused()
+	if !d.isAccused(accused) {
+		d.loop.Logger().Warn("submitting evidence", "accused", accused, "kind", accusation.KindName())
+		d.accusations[accused] = accusation
+		d.config.SubmitPayload(accusation.RequestKind(), proof.EncodeAccusation(accusation))
+	}
+}
+
+// Advance sends and submits what is due, and returns when to call it again.
+func (d *Detector) Advance() clock.Instant {
+	next := d.gossip.Advance(d.loop.Now())
+	if !d.config.Engine.HasUncommittedBlock() {
+		next = min(next, d.inspectCommittedState())
+	}
+	// The gossip timer causes this call often enough.
+	if d.loop.Now().Sub(d.submittedAt).Abs() < resubmitInterval {
+		return next
+	}
+	d.submittedAt = d.loop.Now()
+	confirmedTime := d.config.ConfirmedTime.Load()
+	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.WallTime(), receipt.Timestamp(confirmedTime))))
+	for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
+		d.config.SubmitPayload(d.accusations[accused].RequestKind(), proof.EncodeAccusation(d.accusations[accused]))
+	}
+	manifest := d.config.Keyring.Manifest()
+	if manifest.Version > d.config.Ledger.Manifest().Version {
+		d.config.SubmitPayload(message.RequestUpdateManifest, manifest.Encode())
+	}
+	return next
+}

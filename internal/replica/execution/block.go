@@ -1,0 +1,128 @@
+package execution
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/gossip"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Result collects the output of an executed block.
+type Result struct {
+	Inputs *Inputs
+	Events *blockdata.Events
+	// DisputeCount is the number of Dispute messages sent.
+	DisputeCount uint64
+
+	time      receipt.Timestamp
+	channels  *channel.State
+	indexKeys []uint64
+}
+
+// SendMessage implements ledger.Output.
+func (r *Result) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
+	if message.PeekKind(encoded) == message.KindDispute {
+		r.DisputeCount++
+	}
+	r.channels.Send(to, encoded, urgent)
+}
+
+// EmitEvent implements ledger.Output.
+func (r *Result) EmitEvent(encoded []byte) {
+	r.Events.Encoded = codec.AppendBytes(r.Events.Encoded, encoded)
+}
+
+// AddIndexKey implements ledger.Output.
+func (r *Result) AddIndexKey(key uint64) { r.indexKeys = append(r.indexKeys, key) }
+
+// ListIndexKeys returns the keys under which the archive indexes the block.
+func (r *Result) ListIndexKeys() []uint64 {
+	return gossip.AppendIndexKeys(r.indexKeys, r.Inputs.Deliveries)
+}
+
+// ExecuteBlock applies block, whose payload decodes to inputs, in a new transaction and returns its header.
+func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Header {
+	if errors.Is(inputs.parseErr, ledger.ErrUnknownRulesVersion) {
+		// VerifyPayload refuses such a proposal, so a quorum of other replicas has accepted this one.
+		e.loop.Halt(fmt.Errorf("block at height %d: %w", block.Height, inputs.parseErr))
+	}
+	header := proof.Header{
+		Network: e.config.Ledger.Genesis.Network, Ledger: e.config.Ledger.ID, Epoch: e.ledger.KeyEpoch(),
+		Height: block.Height, Parent: block.Parent, Time: block.Time, InputsDigest: block.Hash(),
+	}
+	events := &blockdata.Events{Encoded: make([]byte, 0, len(block.Payload)/2)}
+	e.executed = &Result{
+		Inputs: inputs, Events: events, time: block.Time, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
+	}
+
+	e.tables.Begin()
+	e.channels.BeginBlock(&e.committed.Header, block.Time)
+	e.prepareBatches(inputs, func() {
+		batches := e.applyDeliveries(inputs)
+		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: inputs.RulesVersion}
+		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
+	})
+	var err error
+	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)...)
+	e.loop.Halt(err)
+	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
+	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))
+	header.WritesDigest, err = e.tables.WriteDigest()
+	e.loop.Halt(err)
+	return header
+}
+
+// applyDeliveries advances the channels and returns the batches that no earlier delivery had.
+func (e *Engine) applyDeliveries(inputs *Inputs) []ledger.PreparedBatch {
+	batches, end := make([]ledger.PreparedBatch, 0, len(inputs.Batches)), 0
+	for _, delivery := range inputs.Deliveries {
+		end += len(delivery.Batches)
+		// The new batches are always a suffix of the delivery.
+		newCount := len(e.channels.ApplyDelivery(delivery))
+		batches = append(batches, inputs.Batches[end-newCount:end]...)
+	}
+	return batches
+}
+
+// RevertBlock undoes the last ExecuteBlock.
+func (e *Engine) RevertBlock() {
+	e.tables.Rollback()
+	e.executed = nil
+}
+
+// CommitBlock makes the executed block final. Its Events must have their certified header.
+// A failure halts the loop.
+func (e *Engine) CommitBlock() {
+	events := e.executed.Events
+	e.executed = nil
+	e.loop.Halt(e.tables.Commit())
+	if e.loop.Err() != nil {
+		return
+	}
+	e.committed = events.Certified
+	if e.ledger.KeyEpoch() != e.committed.Header.Epoch {
+		e.loop.Halt(e.learnOwnKeys(events))
+	}
+	e.config.AfterCommit()
+}
+
+func (e *Engine) learnOwnKeys(events *blockdata.Events) error {
+	for index, event := range events.List {
+		if kind, _, _ := message.PeekOutcome(event); kind == message.EventKeysChanged {
+			change := events.ProveEvent(index)
+			if err := e.config.Ledger.Keyring.AddEpochChange(&change); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

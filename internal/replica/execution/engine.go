@@ -1,0 +1,141 @@
+// Package execution owns a replica's replicated state. It decodes blocks, executes
+// each in a transaction, commits or reverts it, and replays the log.
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// blockOverheadBytes charges each block for its certificate, its lock and the
+// fixed cost of its replay.
+const blockOverheadBytes = 1024
+
+// logBytesKey is the key of the only record of Engine.logBytes.
+var logBytesKey = []byte{0}
+
+// Executor executes the inputs of a block, as ledger.Ledger does.
+type Executor interface {
+	ExecuteBlock(ledger.BlockContext, []ledger.PreparedRequest, []ledger.PreparedBatch, ledger.Output)
+}
+
+// Config is what New needs.
+type Config struct {
+	Ledger   ledger.Config
+	Verifier signature.Verifier
+	Tables   table.Options
+	Channel  channel.Options
+	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
+	NewExecutor func(*ledger.Ledger, *table.Store) Executor
+	// AfterCommit is called after each commit, including those of a replay.
+	AfterCommit func()
+}
+
+// Engine holds the committed state and at most one executed, uncommitted block.
+// Unless a method says otherwise, only the event loop calls it.
+type Engine struct {
+	loop   *eventloop.Loop
+	config Config
+
+	tables   *table.Store
+	ledger   *ledger.Ledger
+	executor Executor
+	channels *channel.State
+	logBytes *table.Table
+
+	committed proof.CertifiedHeader
+	executed  *Result
+}
+
+// New returns an Engine with the state at genesis.
+func New(loop *eventloop.Loop, config Config) *Engine {
+	e := &Engine{loop: loop, config: config, tables: table.NewStore(config.Tables)}
+	e.ledger = ledger.New(config.Ledger, e.tables, config.Verifier)
+	e.executor = e.ledger
+	if config.NewExecutor != nil {
+		e.executor = config.NewExecutor(e.ledger, e.tables)
+	}
+	e.channels = channel.NewState(e.tables, config.Ledger.ID, func() int { return len(e.ledger.Manifest().Ledgers) }, config.Channel)
+	e.logBytes = e.tables.NewTable("replica.log_bytes", len(logBytesKey), 8)
+	return e
+}
+
+// Close releases the memory of the tables.
+func (e *Engine) Close() { e.tables.Close() }
+
+// Tables returns the tables, for reads and snapshots.
+func (e *Engine) Tables() *table.Store { return e.tables }
+
+// Ledger returns the ledger's view of the tables, for reads.
+func (e *Engine) Ledger() *ledger.Ledger { return e.ledger }
+
+// Channels returns the channels' view of the tables, for reads.
+func (e *Engine) Channels() *channel.State { return e.channels }
+
+// Committed returns the header of the last committed block, or the zero value at genesis.
+func (e *Engine) Committed() proof.CertifiedHeader { return e.committed }
+
+// CommittedHeight returns the height of the last committed block.
+func (e *Engine) CommittedHeight() uint64 { return e.committed.Header.Height }
+
+// CommittedTime returns the time of the last committed block.
+func (e *Engine) CommittedTime() receipt.Timestamp { return e.committed.Header.Time }
+
+// NextBlockTime returns the time that a block proposed now would have.
+func (e *Engine) NextBlockTime() receipt.Timestamp { return max(e.loop.WallTime(), e.CommittedTime()) }
+
+// Uncommitted returns the executed block whose writes the tables hold, or nil.
+func (e *Engine) Uncommitted() *Result { return e.executed }
+
+// HasUncommittedBlock reports whether the tables hold writes that may be reverted.
+func (e *Engine) HasUncommittedBlock() bool { return e.executed != nil }
+
+// ExecutedTime returns the time of the last block that the tables reflect, committed or not.
+func (e *Engine) ExecutedTime() receipt.Timestamp {
+	if e.executed != nil {
+		return e.executed.time
+	}
+	return e.CommittedTime()
+}
+
+// LogBytes returns the total size of all blocks and their events, which is replicated state.
+func (e *Engine) LogBytes() int64 {
+	value, found := e.logBytes.Get(logBytesKey)
+	if !found {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(value))
+}
+
+// addLogBytes runs inside a block's transaction.
+func (e *Engine) addLogBytes(size int) {
+	var value [8]byte
+	binary.BigEndian.PutUint64(value[:], uint64(e.LogBytes()+int64(size)))
+	e.logBytes.Put(logBytesKey, value[:])
+}
+
+// InstallSnapshot replaces the state with that of restorer, which follows the block of certifiedHeader.
+func (e *Engine) InstallSnapshot(restorer *table.Restorer, certifiedHeader []byte) error {
+	certified, err := proof.ParseCertifiedHeader(certifiedHeader)
+	if err != nil {
+		return err
+	}
+	err = e.tables.Install(restorer)
+	if err != nil {
+		return err
+	}
+	err = e.ledger.CheckStoredRulesVersion()
+	if err != nil {
+		return fmt.Errorf("snapshot at height %d: %w", certified.Header.Height, err)
+	}
+	e.committed = certified
+	return nil
+}

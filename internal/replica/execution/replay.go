@@ -1,0 +1,69 @@
+package execution
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// loggedBlock is a block of the log after the stateless work on it.
+type loggedBlock struct {
+	block     *consensus.Block
+	certified proof.CertifiedHeader
+	inputs    *Inputs
+	readErr   error
+}
+
+// ReplayLog executes the blocks of store that follow the committed one, up to
+// lastHeight, and returns the error of the first that is unreadable.
+func (e *Engine) ReplayLog(store archive.Store, lastHeight uint64) error {
+	firstHeight := e.CommittedHeight() + 1
+	var readErr error
+	eventloop.RunPipeline(e.loop, int(lastHeight+1-firstHeight),
+		func(index int) *loggedBlock { return e.readLoggedBlock(store, firstHeight+uint64(index)) },
+		func(logged *loggedBlock) bool {
+			readErr = logged.readErr
+			if readErr == nil {
+				e.ReplayBlock(logged.block, logged.inputs, &logged.certified)
+			}
+			return cmp.Or(readErr, e.loop.Err()) == nil
+		})
+	return cmp.Or(e.loop.Err(), readErr)
+}
+
+// readLoggedBlock is safe on any thread.
+func (e *Engine) readLoggedBlock(store archive.Store, height uint64) *loggedBlock {
+	block, certified, err := archive.ReadCertifiedBlock(store, height)
+	if err != nil {
+		return &loggedBlock{readErr: err}
+	}
+	block.Hash() // The block caches it.
+	return &loggedBlock{block: block, certified: certified, inputs: e.PreparePayload(block.Payload)}
+}
+
+// PreparePayload is DecodePayload plus the stateless work on channel messages, which
+// ExecuteBlock would otherwise do. It is safe on any thread.
+func (e *Engine) PreparePayload(encoded []byte) *Inputs {
+	inputs := e.DecodePayload(encoded)
+	e.prepareBatches(inputs, func() {})
+	return inputs
+}
+
+// ReplayBlock executes and commits a certified block, and releases inputs. If the
+// result differs from certified, it halts the loop and returns nil.
+func (e *Engine) ReplayBlock(block *consensus.Block, inputs *Inputs, certified *proof.CertifiedHeader) *Result {
+	header := e.ExecuteBlock(block, inputs)
+	if header != certified.Header {
+		e.loop.Halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, block.Height))
+		return nil
+	}
+	result := e.executed
+	result.Events.SetCertifiedHeader(certified)
+	e.CommitBlock()
+	inputs.Release()
+	return result
+}

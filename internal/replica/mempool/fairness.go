@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// BacklogShareCount shares of pending input are a backlog. A share is the part of a block
+// that the leader owes to one follower's requests.
+const BacklogShareCount = 2
+
+const (
+	// lightClientBytes is the most that a certificate may have pending for its
+	// requests to overtake a backlog.
+	lightClientBytes = 256 << 10
+	// followerShareCost is the part of every block that the leader gives to the
+	// oldest requests that one follower has forwarded.
+	followerShareCost = forwardWindowBytes / BacklogShareCount
+	// sharesPerBlock leaves one share besides those of the followers.
+	sharesPerBlock = proof.ReplicaCount
+)
+
+// computeShareCost returns the size of the request, or more if a block's limit on
+// the count or the weight would otherwise hold fewer than sharesPerBlock shares.
+func (request *pooledRequest) computeShareCost() int {
+	const blockCost = sharesPerBlock * followerShareCost
+	return max(len(request.Encoded), blockCost/blockdata.MaxRequests, blockdata.WeighRequest(&request.PreparedRequest)*blockCost/blockdata.MaxRequestWeight)
+}
+
+// selectShare returns the first requests that fit in one follower's share.
+func selectShare(requests []*pooledRequest) []*pooledRequest {
+	return selectPrefix(requests, followerShareCost, (*pooledRequest).computeShareCost)
+}
+
+// selection marks the requests of one block.
+type selection struct{ count, weight, bytes, maxBytes int }
+
+// addRequest reports false if request does not fit.
+func (s *selection) addRequest(request *pooledRequest) bool {
+	if request.isSelected {
+		return true
+	}
+	weight, bytes := s.weight+blockdata.WeighRequest(&request.PreparedRequest), s.bytes+request.getSize()
+	if s.count > 0 && (s.count >= blockdata.MaxRequests || weight > blockdata.MaxRequestWeight || bytes > s.maxBytes) {
+		return false
+	}
+	request.isSelected, s.count, s.weight, s.bytes = true, s.count+1, weight, bytes
+	return true
+}
+
+// SelectRequests returns the requests for the next block, in order of arrival.
+// They stay in the pool until a block with them commits. With a backlog, the
+// followers' shares come first, so that no honest leader looks like a censor, and
+// then light clients, so that a client over the sustainable rate delays only itself.
+func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, byteCount int) {
+	if len(p.queue) == 0 {
+		return nil, 0
+	}
+	selected := selection{maxBytes: maxBytes}
+	selected.addRequest(p.queue[0])
+	// One request can exceed a share, so the followers take turns to be first.
+	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
+	for offset := range p.forwarded {
+		for _, request := range selectShare(p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount]) {
+			selected.addRequest(request)
+		}
+	}
+	if len(p.queue) > blockdata.MaxRequests {
+		p.selectLightRequests(&selected)
+	}
+	for _, request := range p.queue {
+		if !selected.addRequest(request) {
+			break
+		}
+	}
+	requests = make([]ledger.PreparedRequest, 0, selected.count)
+	for index := 0; len(requests) < selected.count; index++ {
+		if request := p.queue[index]; request.isSelected {
+			requests, request.isSelected = append(requests, request.PreparedRequest), false
+		}
+	}
+	return requests, selected.bytes
+}
+
+// selectLightRequests gives light clients up to half of the block.
+func (p *Pool) selectLightRequests(selected *selection) {
+	maxCount, maxWeight := selected.count+blockdata.MaxRequests/2, selected.weight+blockdata.MaxRequestWeight/2
+	for _, request := range p.queue {
+		if selected.count >= maxCount || selected.weight >= maxWeight {
+			return
+		}
+		if request.isOfLightClient() {
+			selected.addRequest(request)
+		}
+	}
+}
+
+func (request *pooledRequest) isOfLightClient() bool {
+	return !request.session.IsReplica() && request.session.PendingBytes() <= lightClientBytes
+}
+
+// HasBacklog reports whether a follower holds more requests than it may forward.
+func (p *Pool) HasBacklog() bool {
+	return !p.config.Consensus.IsLeader() && len(p.getForwardWindow()) < len(p.queue)
+}
+
+// CountCommittedShares returns how many shares of this replica's forwarded requests MarkCommitted has marked.
+func (p *Pool) CountCommittedShares() float64 {
+	cost := 0
+	for _, request := range p.getForwardWindow() {
+		if request.isCommitted {
+			cost += request.computeShareCost()
+		}
+	}
+	return float64(cost) / followerShareCost
+}

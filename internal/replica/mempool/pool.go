@@ -1,0 +1,191 @@
+// Package mempool holds the requests that a replica has received and not seen committed.
+// It admits them, forwards them to the leader, and selects those of the next block.
+package mempool
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Consensus tells the Pool who leads.
+type Consensus interface {
+	IsLeader() bool
+	Leader() uint8
+	// CongestionWindow returns how many bytes the link to the leader takes per block.
+	CongestionWindow() int
+}
+
+// Engine does the stateless work on requests.
+type Engine interface {
+	PrepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest
+	CommittedHeight() uint64
+	NextBlockTime() receipt.Timestamp
+}
+
+// Ledger checks requests against the state, which may include an uncommitted block.
+type Ledger interface {
+	PrefetchDecision(id *receipt.OrderID)
+	CheckRequest(request *ledger.PreparedRequest, now receipt.Timestamp) error
+	FindRequestHeight(id receipt.OrderID) uint64
+}
+
+// Config is what New needs.
+type Config struct {
+	Consensus Consensus
+	Engine    Engine
+	Ledger    Ledger
+	// Sessions bounds the memory of the pool.
+	Sessions *session.Registry
+	// FindCongestedPeers returns the destinations that have a backlog of this ledger's messages.
+	FindCongestedPeers func() label.Set
+	// CheckAdmission returns why a client may not submit a request of kind now.
+	CheckAdmission func(client session.Client, kind message.RequestKind) (api.ErrorCode, error)
+	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.
+	AddWatch func(to session.Reply, id receipt.OrderID)
+	// FrameKind is the first byte of a frame of forwarded requests.
+	FrameKind byte
+	// MaxAdmissionDelay is how long the leader may leave an arrival unverified.
+	MaxAdmissionDelay time.Duration
+}
+
+// arrival is a request whose signatures are not yet checked.
+type arrival struct {
+	session.Reply
+	encoded   []byte
+	arrivedAt clock.Instant
+	// isForwarded is set if the follower at index forwarder sent the request and is timing it.
+	isForwarded bool
+	forwarder   uint8
+}
+
+// pooledRequest is a verified request that waits for a block.
+type pooledRequest struct {
+	ledger.PreparedRequest
+	// pendingSince is when the request arrived or, on a follower, entered
+	// the share that the leader must put into a block, which sets isTimed.
+	pendingSince clock.Instant
+	// forwardedAt is when the request last went to the current leader, or 0.
+	forwardedAt clock.Instant
+	// session is charged for the request.
+	session *session.Session
+	// forwarders are the replicas in whose Pool.forwarded list it is.
+	forwarders                       proof.SignerSet
+	isTimed, isSelected, isCommitted bool
+}
+
+// Pool holds the pending requests of one replica. It is not safe for concurrent use.
+type Pool struct {
+	loop   *eventloop.Loop
+	config Config
+
+	arrivals []arrival
+	// queue is in order of arrival.
+	queue []*pooledRequest
+	byID  map[receipt.OrderID]*pooledRequest
+	// forwarded has the requests of queue that each replica has forwarded, in that order.
+	forwarded       [proof.ReplicaCount][]*pooledRequest
+	replicaSessions [proof.ReplicaCount]*session.Session
+	firstFollower   int
+	// congestedPeers have a backlog as of the last commit.
+	congestedPeers label.Set
+	invalidCount   uint64
+}
+
+// New returns an empty Pool.
+func New(loop *eventloop.Loop, config Config) *Pool {
+	p := &Pool{loop: loop, config: config, byID: map[receipt.OrderID]*pooledRequest{}, congestedPeers: config.FindCongestedPeers()}
+	for index := range p.replicaSessions {
+		p.replicaSessions[index] = config.Sessions.NewReplicaSession()
+	}
+	return p
+}
+
+// ArrivalCount returns the number of requests that await verification.
+func (p *Pool) ArrivalCount() int { return len(p.arrivals) }
+
+// QueuedCount returns the number of verified requests that await a block.
+func (p *Pool) QueuedCount() int { return len(p.queue) }
+
+// Len returns the number of all pending requests.
+func (p *Pool) Len() int { return len(p.arrivals) + len(p.queue) }
+
+// InvalidCount returns how many requests were refused as invalid.
+func (p *Pool) InvalidCount() uint64 { return p.invalidCount }
+
+// OldestPendingTime returns since when the leader has had a request to propose, or clock.Never.
+func (p *Pool) OldestPendingTime() clock.Instant {
+	window := p.getForwardWindow()
+	switch {
+	case len(window) > 0:
+		return window[0].pendingSince
+	case len(p.queue) > 0:
+		return p.queue[0].pendingSince
+	default:
+		return clock.Never
+	}
+}
+
+func measureRequest(encoded []byte) int { return len(encoded) + session.EntryOverheadBytes }
+
+// MarkCommitted marks the pool's requests among those of a block, for RemoveCommitted.
+func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
+	if len(p.queue) == 0 {
+		return
+	}
+	for index := range committed {
+		if request := p.byID[committed[index].ID]; request != nil {
+			request.isCommitted = true
+		}
+	}
+}
+
+// RemoveCommitted drops the marked requests after their block's commit.
+func (p *Pool) RemoveCommitted() {
+	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
+}
+
+// RemoveDecided drops the requests of blocks that a snapshot has skipped.
+// No leader proposes them again, so they would cause a timeout.
+func (p *Pool) RemoveDecided() {
+	p.adoptState(func(request *pooledRequest) bool {
+		return errors.Is(p.checkRequest(&request.PreparedRequest), ledger.ErrAlreadyDecided)
+	})
+}
+
+func (p *Pool) adoptState(isObsolete func(*pooledRequest) bool) {
+	p.congestedPeers = p.config.FindCongestedPeers()
+	p.removeRequests(isObsolete)
+	p.forwardRequests()
+}
+
+func (p *Pool) removeRequests(isObsolete func(*pooledRequest) bool) {
+	for from, requests := range p.forwarded {
+		p.forwarded[from] = slices.DeleteFunc(requests, isObsolete)
+	}
+	p.queue = slices.DeleteFunc(p.queue, func(request *pooledRequest) bool {
+		if !isObsolete(request) {
+			return false
+		}
+		delete(p.byID, request.ID)
+		request.session.ChargeMemory(-measureRequest(request.Encoded))
+		return true
+	})
+}
+
+// Sweep drops expired requests, whose watches report the outcome, and repeats forwards that may have been lost.
+func (p *Pool) Sweep() {
+	blockTime := p.config.Engine.NextBlockTime()
+	p.removeRequests(func(request *pooledRequest) bool { return request.ID.Deadline() < blockTime })
+	p.maybeRepeatForwards()
+}

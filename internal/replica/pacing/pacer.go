@@ -1,0 +1,80 @@
+// Package pacing decides how often a leader proposes, and measures for a follower
+// whether the leader's blocks keep up with the pending input.
+package pacing
+
+import (
+	"math"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+)
+
+const (
+	// burstBlocks is how many blocks a ledger that was idle commits without waiting.
+	burstBlocks = 8
+	// intervalPerOverhead stretches the block interval when commits are slow,
+	// so that a machine short of CPU spends it on requests and not on blocks.
+	intervalPerOverhead = 16
+	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
+	overheadPayloadBytes = 64 << 10
+	// Commits are also slow on a slow disk, link or hypervisor, where waiting only adds
+	// latency. So the interval's limit rises from BlockInterval to MaxBlockInterval
+	// only as the idle ratio of CPU time falls from highIdleRatio to lowIdleRatio.
+	highIdleRatio = 0.30
+	lowIdleRatio  = 0.15
+)
+
+// Config is what NewPacer needs.
+type Config struct {
+	// BlockInterval and MaxBlockInterval bound the average time between blocks under sustained load.
+	BlockInterval, MaxBlockInterval time.Duration
+	// GetIdleCPURatio returns the fraction of the machine's CPU time that was recently idle. Nil means 0.
+	GetIdleCPURatio func() float64
+}
+
+// Pacer is the leader's token bucket for proposals. A block has a fixed cost
+// of milliseconds across the network, so a busy ledger makes few, large ones.
+type Pacer struct {
+	config         Config
+	nextProposalAt clock.Instant
+	// proposedAt is the time of this replica's uncommitted proposal, or 0.
+	proposedAt clock.Instant
+	// overhead is a moving average of the time from proposal to commit, less the payload's part.
+	overhead time.Duration
+}
+
+// NewPacer returns a Pacer with a full bucket.
+func NewPacer(config Config) *Pacer { return &Pacer{config: config} }
+
+// NextProposalTime returns when the bucket next has a token.
+func (p *Pacer) NextProposalTime() clock.Instant { return p.nextProposalAt }
+
+func (p *Pacer) computeInterval() time.Duration {
+	interval := min(max(p.config.BlockInterval, intervalPerOverhead*p.overhead), p.config.MaxBlockInterval)
+	if interval <= p.config.BlockInterval || p.config.GetIdleCPURatio == nil {
+		return interval
+	}
+	// The limit is exponential in the shortage, because CPU usage follows the interval's reciprocal.
+	shortage := max(highIdleRatio-p.config.GetIdleCPURatio(), 0) / (highIdleRatio - lowIdleRatio)
+	factor := math.Pow(float64(p.config.MaxBlockInterval)/float64(p.config.BlockInterval), shortage)
+	return min(interval, time.Duration(factor*float64(p.config.BlockInterval)))
+}
+
+// RecordProposal takes a token. A full block takes none: waiting cannot make it larger.
+func (p *Pacer) RecordProposal(now clock.Instant, isFull bool) {
+	p.proposedAt = now
+	if isFull {
+		return
+	}
+	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(p.computeInterval())
+}
+
+// RecordCommit measures the overhead of a block, if this replica has proposed it.
+func (p *Pacer) RecordCommit(now clock.Instant, payloadBytes int) {
+	if p.proposedAt != 0 {
+		duration := min(max(now.Sub(p.proposedAt), 0), time.Second)
+		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
+		p.overhead += (overhead - p.overhead) / 8
+		p.proposedAt = 0
+	}
+}

@@ -1,0 +1,56 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+)
+
+// countBlocks returns how many blocks a leader that always has input commits in duration.
+func countBlocks(duration, commitDuration time.Duration, payloadBytes int, isFull bool) (blockCount int) {
+	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
+	p := NewPacer(config)
+	start := clock.Instant(0).Add(time.Hour)
+	for now := start; now.Sub(start) < duration; now = max(now, p.nextProposalAt) {
+		p.RecordProposal(now, isFull)
+		now = now.Add(commitDuration)
+		p.RecordCommit(now, payloadBytes)
+		blockCount++
+	}
+	return blockCount
+}
+
+func TestPacing(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		duration, commitDuration time.Duration
+		payloadBytes             int
+		isFull                   bool
+		minCount, maxCount       int
+	}{
+		{"an idle ledger commits a burst at once", 10 * time.Millisecond, time.Millisecond, 100, false, 8, 10},
+		{"sustained load follows BlockInterval", 10 * time.Second, time.Millisecond, 100, false, 200, 210},
+		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 40 * time.Millisecond, 100, false, 40, 50},
+		{"a slow payload does not stretch the interval", 10 * time.Second, 40 * time.Millisecond, 3 << 20, false, 200, 210},
+		{"full blocks do not wait", time.Second, 10 * time.Millisecond, 100, true, 100, 100},
+	} {
+		if count := countBlocks(test.duration, test.commitDuration, test.payloadBytes, test.isFull); count < test.minCount || count > test.maxCount {
+			t.Errorf("%s: block count is %d, expected %d to %d", test.name, count, test.minCount, test.maxCount)
+		}
+	}
+}
+
+func TestSlowCommitsStretchTheIntervalOnlyWithoutIdleCPU(t *testing.T) {
+	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 200 * time.Millisecond}
+	for idleRatio, expected := range map[float64]time.Duration{
+		1: config.BlockInterval, highIdleRatio: config.BlockInterval, (highIdleRatio + lowIdleRatio) / 2: 100 * time.Millisecond,
+		lowIdleRatio: config.MaxBlockInterval, 0: config.MaxBlockInterval,
+	} {
+		config.GetIdleCPURatio = func() float64 { return idleRatio }
+		p := Pacer{config: config, overhead: 40 * time.Millisecond}
+		if interval := p.computeInterval().Round(time.Millisecond); interval != expected {
+			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
+)
+
+// getOldestPendingTime returns since when a block has been necessary, or clock.Never.
+func (r *Replica) getOldestPendingTime() clock.Instant {
+	since := r.monitor.OldestPendingTime()
+	switch {
+	case r.ledgerTimer <= r.engine.CommittedTime():
+		since = min(since, r.committedAt)
+	case r.ledgerTimer <= r.loop.WallTime():
+		since = min(since, max(r.ledgerTimer, r.committedAt))
+	}
+	return since
+}
+
+// maybePropose proposes a block if one is due, and returns when to check again.
+func (r *Replica) maybePropose() clock.Instant {
+	next := clock.Never
+	if r.ledgerTimer > r.loop.WallTime() {
+		next = r.ledgerTimer
+	}
+	if !r.core.CanPropose() || (r.pool.ArrivalCount() == 0 && r.getOldestPendingTime() == clock.Never) {
+		return next
+	}
+	proposalTime := r.pacer.NextProposalTime()
+	// A longer wait means that the clock was set back.
+	if wait := proposalTime.Sub(r.loop.Now()); wait > 0 && wait <= r.config.Options.MaxBlockInterval {
+		return proposalTime
+	}
+	// A late block leaves the newest requests for the time when the followers check it.
+	isLate := r.committedAt >= proposalTime
+	if !isLate || r.pool.QueuedCount() < execution.ParallelChunkSize {
+		r.pool.AdmitArrivals()
+	}
+	if r.getOldestPendingTime() != clock.Never {
+		r.core.Propose(r.loop.Now())
+	}
+	return next
+}
+
+func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
+	maxBytes := r.core.CongestionWindow()
+	requests, requestBytes := r.pool.SelectRequests(maxBytes)
+	deliveries := r.endpoint.SelectDeliveries(min(maxBytes-requestBytes, blockdata.MaxDeliveryBytes))
+	inputs := &execution.Inputs{
+		Requests: requests, Deliveries: r.backpressure.LimitDeliveries(r.endpoint, deliveries), RulesVersion: r.upgrader.SelectRulesVersion(),
+	}
+	payload := inputs.EncodePayload()
+	isFull := len(requests) < r.pool.QueuedCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
+	r.pacer.RecordProposal(r.loop.Now(), isFull)
+	return payload, inputs
+}
+
+func (r *Replica) maybeAdmitArrivals() {
+	now := r.loop.Now()
+	// A leader that waits for its followers verifies the next block's inputs meanwhile.
+	if r.core.IsLeader() && r.core.HasProposal() && now >= r.pacer.NextProposalTime() && r.pool.ArrivalCount() >= execution.ParallelChunkSize {
+		r.pool.AdmitArrivals()
+		r.endpoint.SelectDeliveries(blockdata.MaxDeliveryBytes)
+	} else if now >= r.pool.NextAdmissionTime() {
+		r.pool.AdmitArrivals()
+	}
+}

@@ -1,0 +1,36 @@
+package query
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+func (s *Service) checkRole(q request, required role) error {
+	ledgerID := s.loop.ID().Ledger
+	switch {
+	case required == roleAny || q.client.CanSeeLedger(ledgerID):
+		return nil
+	case required == roleOwner:
+		return s.checkOwnerSignature(q)
+	default:
+		return newError(api.ErrorCode_PERMISSION_DENIED, "this query needs the certificate of an auditor or of the operator of ledger %d", ledgerID)
+	}
+}
+
+// checkOwnerSignature verifies the api.OwnerAccess that the parameters of q embed.
+func (s *Service) checkOwnerSignature(q request) error {
+	var access api.OwnerAccess
+	err := q.parseBody(&access)
+	if err != nil {
+		return err
+	}
+	ledgerID, now := s.loop.ID().Ledger, s.loop.WallTime()
+	item := signature.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
+	if now <= access.Expiry && access.Expiry <= now.Add(message.MaxLifetime) && signature.Verify(s.config.Verifier, item) {
+		return nil
+	}
+	return newError(api.ErrorCode_PERMISSION_DENIED,
+		"listing or following owner %v needs a current signature of that key, or the certificate of an auditor or of the operator of ledger %d",
+		access.Owner, ledgerID)
+}

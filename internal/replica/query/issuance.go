@@ -1,0 +1,39 @@
+package query
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+func (s *Service) handleIssuance(q request) (response, error) {
+	number := string(q.body)
+	indexKeys := s.config.Ledger.ListWarrantIndexKeys(number)
+	return response{build: func() ([]byte, error) { return findIssuanceDigests(s.config.Store, number, indexKeys) }}, nil
+}
+
+func (s *Service) handleWarrantMigration(request) (response, error) {
+	progress := s.config.Ledger.GetWarrantMigration()
+	return newJSONResponse(api.WarrantMigration{
+		HasStarted: progress.HasStarted, IsRunning: s.config.IsUpgradeRunning(),
+		UnmigratedCount: progress.UnmigratedCount, AreGapsAccepted: progress.AreGapsAccepted,
+	}), nil
+}
+
+func findIssuanceDigests(store archive.Store, number string, indexKeys []uint64) (digests []byte, _ error) {
+	normalized := message.NormalizeWarrantNumber(number)
+	for _, key := range indexKeys {
+		warrants, err := archive.FindIssuingBlock(store, key, func(issued string) bool { return message.NormalizeWarrantNumber(issued) == normalized })
+		if err != nil {
+			return nil, err
+		}
+		for index := range warrants {
+			digest := warrants[index].Digest()
+			digests = append(digests, digest[:]...)
+		}
+		if len(digests) > 0 {
+			break
+		}
+	}
+	return digests, nil
+}

@@ -1,0 +1,49 @@
+package query
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// scanStepSize is the number of table slots between two checks of a page's size.
+const scanStepSize = auditquery.ScanRangeSize / 128
+
+func (s *Service) handleReceiptScan(_ request, scan auditquery.ReceiptScan) (response, error) {
+	page := auditquery.Page{Height: s.config.Engine.CommittedHeight(), Cursor: scan.Cursor}
+	var buffer []byte
+	addView := func(view *message.ReceiptView) {
+		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
+			buffer = view.AppendTo(buffer)
+			page.Items = append(page.Items, buffer[start:])
+		}
+	}
+	for isFull := false; !isFull && !page.IsLast; {
+		start := page.Cursor
+		page.Cursor += scanStepSize - start%scanStepSize
+		page.IsLast = s.config.Ledger.ScanReceiptRange(start, page.Cursor, addView)
+		isFull = page.Cursor%auditquery.ScanRangeSize == 0 || len(buffer) >= auditquery.PageBytes
+	}
+	return response{build: func() ([]byte, error) { return page.Encode(), nil }}, nil
+}
+
+func (s *Service) handleHoldings(_ request, parameters api.HoldingsQuery) (response, error) {
+	err := s.checkHeight(parameters.MinHeight)
+	if err != nil {
+		return response{}, err
+	}
+	var result api.HoldingsResult
+	start := uint64(parameters.RangeIndex) * api.HoldingsRangeSize
+	result.ReceiptIDs, result.IsLastRange = s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, start, start+api.HoldingsRangeSize)
+	return newJSONResponse(result), nil
+}
+
+// handleRegistration needs no role: only a client that knows a whole state can compute its digest.
+func (s *Service) handleRegistration(q request) (response, error) {
+	const digestBytes = len(receipt.Digest{})
+	if len(q.body) != digestBytes {
+		return response{}, newError(api.ErrorCode_INVALID, "digest has %d bytes, expected %d", len(q.body), digestBytes)
+	}
+	return newJSONResponse(s.config.Ledger.IsRegistered(receipt.Digest(q.body))), nil
+}

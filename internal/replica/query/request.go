@@ -1,0 +1,22 @@
+package query
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func (s *Service) handleRequest(q request) (response, error) {
+	const idBytes = len(receipt.OrderID{})
+	if len(q.body) != idBytes {
+		return response{}, newError(api.ErrorCode_INVALID, "order ID has %d bytes, expected %d", len(q.body), idBytes)
+	}
+	id, network := receipt.OrderID(q.body), s.config.Keyring.Network()
+	return response{build: func() ([]byte, error) {
+		encoded, err := archive.FindRequest(s.config.Store, network, id)
+		if encoded == nil && err == nil {
+			return nil, newError(api.ErrorCode_NOT_FOUND, "request %v is not in the archive", id)
+		}
+		return encoded, attachCode(api.ErrorCode_UNAVAILABLE, err)
+	}}, nil
+}

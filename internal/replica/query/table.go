@@ -1,0 +1,67 @@
+package query
+
+import (
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+)
+
+// role is what a client must prove to run a query.
+type role uint8
+
+const (
+	// roleOperator needs the certificate of this ledger's operator or of an auditor.
+	roleOperator role = iota
+	// roleOwner also accepts a signed api.OwnerAccess in the body.
+	roleOwner
+	// roleAny accepts every certificate of the network.
+	roleAny
+)
+
+// cost is the set of resources that a query uses, which decides when and where it runs.
+type cost uint8
+
+const (
+	// costState delays the handler until the tables hold exactly the committed state.
+	// Without it, the handler runs on arrival and must not read the tables.
+	costState cost = 1 << iota
+	// costArchive builds the response on a background thread, within the limits on archive queries.
+	costArchive
+
+	costNone cost = 0
+)
+
+// handler runs on the event loop. It validates a query and captures what the response needs.
+type handler func(*Service, request) (response, error)
+
+type definition struct {
+	role   role
+	cost   cost
+	handle handler
+}
+
+// definitions has every api.Query kind.
+var definitions = map[string]definition{
+	api.QueryStatus:           {roleAny, costNone, (*Service).handleStatus},
+	api.QueryKeys:             {roleAny, costNone, decodeJSON((*Service).handleKeys)},
+	api.QueryHeight:           {roleAny, costState, (*Service).handleHeight},
+	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
+	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
+	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
+	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
+	api.QueryHoldings:         {roleOwner, costState, decodeJSON((*Service).handleHoldings)},
+	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
+	api.QueryBacklog:          {roleOperator, costState, (*Service).handleBacklog},
+	api.QueryWarrantMigration: {roleOperator, costState, (*Service).handleWarrantMigration},
+	api.QueryIssuance:         {roleOperator, costState | costArchive, (*Service).handleIssuance},
+
+	auditquery.QueryFaults:      {roleAny, costNone, (*Service).handleFaults},
+	auditquery.QueryFault:       {roleAny, costState, decodeJSON((*Service).handleFault)},
+	auditquery.QueryTotals:      {roleOperator, costState, (*Service).handleTotals},
+	auditquery.QueryReceipts:    {roleOperator, costState, decodeJSON((*Service).handleReceiptScan)},
+	auditquery.QueryDecisions:   {roleOperator, costArchive, decodeJSON((*Service).handleDecisions)},
+	auditquery.QuerySettlements: {roleOperator, costArchive, decodeJSON((*Service).handleSettlements)},
+	auditquery.QueryMoves:       {roleOperator, costArchive, decodeJSON((*Service).handleMoves)},
+	auditquery.QueryAnswer:      {roleOperator, costArchive, decodeJSON((*Service).handleAnswer)},
+	auditquery.QueryClaims:      {roleOperator, costArchive, decodeJSON((*Service).handleClaims)},
+	auditquery.QueryEvents:      {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
+}

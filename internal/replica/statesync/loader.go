@@ -1,0 +1,216 @@
+package statesync
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// maxLagBlocksFromGenesis replaces MaxLagBlocks for a replica without a snapshot:
+// a few blocks of an import can hold more than the state.
+const maxLagBlocksFromGenesis = 8
+
+// SnapshotTarget is the state that a Loader replaces.
+type SnapshotTarget interface {
+	Tables() *table.Store
+	CommittedHeight() uint64
+	InstallSnapshot(restorer *table.Restorer, certifiedHeader []byte) error
+}
+
+// LoaderStore is the disk that a Loader reads from.
+type LoaderStore interface {
+	Store
+	// DiscardSnapshot removes the latest snapshot.
+	DiscardSnapshot() error
+	// SkipToEntry durably commits entry and leaves a gap below it.
+	SkipToEntry(entry storagetypes.Entry) error
+	// Err returns the failure of an earlier write or task.
+	Err() error
+}
+
+// Consensus tells a Loader how far the replica lags.
+type Consensus interface {
+	// NeedsSnapshot reports whether the peers have pruned the replica's next block.
+	NeedsSnapshot() bool
+	CertifiedHeight() uint64
+}
+
+// LoaderConfig is what NewLoader needs.
+type LoaderConfig struct {
+	Target SnapshotTarget
+	Store  LoaderStore
+	// Snapshotter continues its schedule from each installed snapshot.
+	Snapshotter *Snapshotter
+	Keyring     *proof.Keyring
+	Verifier    signature.Verifier
+	// BeforeInstall and AfterInstall surround the installation of a snapshot from peers.
+	// BeforeInstall must revert any uncommitted block.
+	BeforeInstall, AfterInstall func()
+	// FrameKind is the first byte of each frame.
+	FrameKind byte
+	// MaxLagBlocks is that of SnapshotOptions.
+	MaxLagBlocks uint64
+}
+
+// Loader installs snapshots: the stored one at start, and one from peers when the
+// replica lags. It runs the replica's Syncer. It is not safe for concurrent use.
+type Loader struct {
+	loop        *eventloop.Loop
+	config      LoaderConfig
+	syncer      *Syncer
+	isRestoring bool
+}
+
+// NewLoader returns a Loader that has installed nothing.
+func NewLoader(loop *eventloop.Loop, config LoaderConfig) *Loader {
+	l := &Loader{loop: loop, config: config}
+	l.syncer = New(loop.ID().Index, config.Store, syncerHost{l})
+	return l
+}
+
+// Close releases the snapshots that peers lease.
+func (l *Loader) Close() { l.syncer.Close() }
+
+// HandleFrame handles a frame, without its first byte, from the replica at index from.
+func (l *Loader) HandleFrame(from uint8, body []byte) {
+	l.syncer.HandleMessage(l.loop.Now(), from, body)
+}
+
+// Progress is Syncer.Progress.
+func (l *Loader) Progress() (height uint64, storedChunks, totalChunks int) {
+	return l.syncer.Progress()
+}
+
+// Advance fetches and installs a snapshot if one is worth it, and returns when to call it again.
+func (l *Loader) Advance(core Consensus) clock.Instant {
+	l.loop.Halt(l.config.Store.Err())
+	l.maybeRestoreFetched()
+	next, err := l.syncer.Advance(l.loop.Now(), l.computeMinSnapshotHeight(core))
+	l.loop.Halt(err)
+	return next
+}
+
+// computeMinSnapshotHeight returns the lowest height of a snapshot that is worth
+// fetching, or 0 if none is.
+func (l *Loader) computeMinSnapshotHeight(core Consensus) uint64 {
+	maxLag := l.config.MaxLagBlocks
+	if l.config.Store.SnapshotHeight() == 0 {
+		maxLag = min(maxLag, maxLagBlocksFromGenesis)
+	}
+	height := l.config.Target.CommittedHeight()
+	switch {
+	case l.isRestoring:
+		return 0
+	case core.NeedsSnapshot():
+		return height + 1
+	case core.CertifiedHeight() > height+maxLag:
+		return height + maxLag
+	default:
+		return 0
+	}
+}
+
+// LoadSnapshot installs the latest snapshot at start. It discards a corrupt one;
+// the log or the peers then supply the state.
+func (l *Loader) LoadSnapshot() error {
+	height := l.config.Store.SnapshotHeight()
+	if height == 0 {
+		return nil
+	}
+	restorer := l.config.Target.Tables().NewRestorer()
+	defer restorer.Abort()
+	snapshot, err := l.restoreSnapshot(height, restorer)
+	if errors.Is(err, storagetypes.ErrCorrupt) {
+		l.loop.Logger().Error("discarding a corrupt snapshot", "height", height, "error", err)
+		return l.config.Store.DiscardSnapshot()
+	}
+	if err != nil {
+		return fmt.Errorf("load the snapshot at height %d: %w", height, err)
+	}
+	l.loop.Logger().Info("loaded a snapshot", "height", height, "bytes", snapshot.SizeBytes)
+	return l.installSnapshot(snapshot, restorer)
+}
+
+// restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
+func (l *Loader) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *storagetypes.Snapshot, err error) {
+	reader, err := l.config.Store.OpenSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	type readResult struct {
+		chunk []byte
+		err   error
+	}
+	eventloop.RunPipeline(l.loop, len(reader.Snapshot().ChunkHashes), func(index int) (result readResult) {
+		result.chunk, result.err = reader.ReadChunk(index)
+		return result
+	}, func(result readResult) bool {
+		err = result.err
+		if err == nil {
+			err = restorer.AddChunk(result.chunk)
+		}
+		return err == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	restorer.RunParallel = l.loop.RunParallel
+	return reader.Snapshot(), restorer.Finish()
+}
+
+func (l *Loader) installSnapshot(snapshot *storagetypes.Snapshot, restorer *table.Restorer) error {
+	err := l.config.Keyring.AddEpochChain(snapshot.EpochChain)
+	if err == nil && l.config.Store.CommittedHeight() < snapshot.Entry.Height {
+		err = l.config.Store.SkipToEntry(snapshot.Entry)
+	}
+	if err != nil {
+		return err
+	}
+	err = l.config.Target.InstallSnapshot(restorer, snapshot.Entry.CertifiedHeader)
+	if err != nil {
+		return err
+	}
+	l.config.Snapshotter.resetSchedule()
+	return nil
+}
+
+// maybeRestoreFetched installs a snapshot that the Syncer has fetched. Blocks
+// keep committing while its tables are built.
+func (l *Loader) maybeRestoreFetched() {
+	height := l.config.Store.SnapshotHeight()
+	if l.isRestoring || height <= l.config.Target.CommittedHeight() {
+		return
+	}
+	l.isRestoring = true
+	restorer := l.config.Target.Tables().NewRestorer()
+	var snapshot *storagetypes.Snapshot
+	var err error
+	l.loop.RunInBackground(func() { snapshot, err = l.restoreSnapshot(height, restorer) }, func() {
+		defer restorer.Abort()
+		l.isRestoring = false
+		switch {
+		case l.loop.Err() != nil || height <= l.config.Target.CommittedHeight() || height < l.config.Store.SnapshotHeight():
+		case err != nil:
+			l.loop.Halt(fmt.Errorf("load the fetched snapshot at height %d: %w", height, err))
+		default:
+			l.continueFromSnapshot(snapshot, restorer)
+		}
+	})
+}
+
+func (l *Loader) continueFromSnapshot(snapshot *storagetypes.Snapshot, restorer *table.Restorer) {
+	l.config.BeforeInstall()
+	l.loop.Halt(l.installSnapshot(snapshot, restorer))
+	if l.loop.Err() != nil {
+		return
+	}
+	l.config.AfterInstall()
+	l.loop.Logger().Info("installed a snapshot from peers", "height", snapshot.Entry.Height, "bytes", snapshot.SizeBytes)
+}

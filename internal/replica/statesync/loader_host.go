@@ -1,0 +1,54 @@
+package statesync
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// syncerHost implements Host.
+type syncerHost struct{ *Loader }
+
+func (h syncerHost) Send(to uint8, message *Message) {
+	h.loop.SendToPeer(to, message.AppendTo([]byte{h.config.FrameKind}))
+}
+
+func (h syncerHost) RunInBackground(work func(), done func(receipt.Timestamp)) {
+	h.loop.RunInBackground(work, func() { done(h.loop.Now()) })
+}
+
+func (h syncerHost) AddEpochChain(chain []byte) ([]byte, error) {
+	err := h.config.Keyring.AddEpochChain(chain)
+	return h.config.Keyring.EncodeEpochChain(h.loop.ID().Ledger), err
+}
+
+func (h syncerHost) VerifyCertificates(entries []storagetypes.Entry) error {
+	var items []signature.Item
+	for _, entry := range entries {
+		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+		if err != nil {
+			return err
+		}
+		block, err := consensus.ParseBlock(entry.Block)
+		if err != nil {
+			return err
+		}
+		if certified.Header.Ledger != h.loop.ID().Ledger || certified.Header.Height != entry.Height || certified.Header.InputsDigest != block.Hash() {
+			return fmt.Errorf("%w: it is not for the block at height %d", proof.ErrInvalidCertificate, entry.Height)
+		}
+		if items, err = h.config.Keyring.AppendCertificateItems(items, &certified); err != nil {
+			return err
+		}
+	}
+	valid := make([]bool, len(items))
+	h.config.Verifier.VerifyBatch(items, valid)
+	if index := slices.Index(valid, false); index >= 0 {
+		return fmt.Errorf("%w: bad signature at height %d", proof.ErrInvalidCertificate, entries[index/proof.QuorumSize].Height)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package watch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+const (
+	// Recent blocks answer the watches that arrive just after their decision.
+	maxRecentBlocks     = 32
+	maxRecentEventBytes = 4 << 20
+	// maxLookupBatch bounds the heights, and the searches, of one background task.
+	maxLookupBatch = 16
+)
+
+// outcomeLookups finds the events of decisions that precede their watches.
+type outcomeLookups struct {
+	recent           []*blockdata.Events
+	recentEventBytes int
+	// byHeight holds the watches whose decision's height is known, in ascending order.
+	byHeight []heightLookup
+	// searches holds the watches whose decision, if any, only the archive has.
+	searches  []*watch
+	isRunning bool
+}
+
+type heightLookup struct {
+	height  uint64
+	watches []*watch
+	events  *blockdata.Events
+	err     error
+}
+
+func (l *outcomeLookups) cacheBlock(events *blockdata.Events) {
+	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+cap(events.Encoded)
+	for len(l.recent) > maxRecentBlocks || l.recentEventBytes > maxRecentEventBytes {
+		l.recentEventBytes -= cap(l.recent[0].Encoded)
+		l.recent = slices.Delete(l.recent, 0, 1)
+	}
+}
+
+func (l *outcomeLookups) addHeight(height uint64, w *watch) {
+	index, found := slices.BinarySearchFunc(l.byHeight, height,
+		func(lookup heightLookup, height uint64) int { return cmp.Compare(lookup.height, height) })
+	if !found {
+		l.byHeight = slices.Insert(l.byHeight, index, heightLookup{height: height})
+	}
+	l.byHeight[index].watches = append(l.byHeight[index].watches, w)
+}
+
+func (l *outcomeLookups) addSearch(w *watch) {
+	w.isSearching = true
+	l.searches = append(l.searches, w)
+}
+
+// StartLookups answers from recent blocks, and keeps one background task reading the archive.
+func (s *Set) StartLookups() {
+	l := &s.lookups
+	l.byHeight = slices.DeleteFunc(l.byHeight, func(lookup heightLookup) bool {
+		index := slices.IndexFunc(l.recent, func(events *blockdata.Events) bool { return events.Certified.Header.Height == lookup.height })
+		if index >= 0 {
+			s.resolveWatches(l.recent[index])
+		}
+		return index >= 0
+	})
+	if l.isRunning || len(l.byHeight)+len(l.searches) == 0 {
+		return
+	}
+	l.isRunning = true
+	byHeight, searches := takeFront(&l.byHeight, maxLookupBatch), takeFront(&l.searches, maxLookupBatch)
+	results, errs := make([]archive.SearchResult, len(searches)), make([]error, len(searches))
+	s.loop.RunInBackground(func() {
+		for index := range byHeight {
+			byHeight[index].events, byHeight[index].err = archive.ReadEvents(s.store, byHeight[index].height)
+		}
+		for index, w := range searches {
+			results[index], errs[index] = archive.SearchDecision(s.store, w.id)
+		}
+	}, func() {
+		l.isRunning = false
+		for _, lookup := range byHeight {
+			s.finishHeightLookup(lookup)
+		}
+		for index, w := range searches {
+			s.finishSearch(w, results[index], errs[index])
+		}
+	})
+}
+
+// takeFront removes and returns up to limit elements from the front of queue.
+func takeFront[T any](queue *[]T, limit int) []T {
+	front := slices.Clone((*queue)[:min(len(*queue), limit)])
+	clear((*queue)[:len(front)])
+	*queue = (*queue)[len(front):]
+	return front
+}
+
+func (s *Set) finishHeightLookup(lookup heightLookup) {
+	if lookup.err == nil {
+		s.resolveWatches(lookup.events)
+		return
+	}
+	for _, w := range lookup.watches {
+		if errors.Is(lookup.err, storagetypes.ErrPruned) {
+			s.respondWithNotFound(w, archive.SearchResult{})
+		} else {
+			s.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))
+		}
+	}
+}
+
+func (s *Set) finishSearch(w *watch, result archive.SearchResult, err error) {
+	switch {
+	case err != nil:
+		s.failWatch(w, fmt.Errorf("search the archive: %w", err))
+	case result.Events == nil:
+		s.respondWithNotFound(w, result)
+	default:
+		s.resolveWatches(result.Events)
+		// An export to this ledger itself does not end w, and can no longer settle.
+		s.respondWithNotFound(w, result)
+	}
+}

@@ -1,0 +1,215 @@
+// Package watch answers the clients that wait for the outcome of a request: from the
+// block that decides it, from a recent block, or from the archive.
+package watch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Engine tells the Set which blocks the state reflects.
+type Engine interface {
+	CommittedHeight() uint64
+	CommittedTime() receipt.Timestamp
+	ExecutedTime() receipt.Timestamp
+}
+
+// Ledger holds the decisions on unexpired requests, including those of an uncommitted block.
+type Ledger interface {
+	PrefetchDecision(id *receipt.OrderID)
+	FindDecision(id receipt.OrderID) (height uint64, state ledger.DecisionState)
+}
+
+// Set holds the watches of one replica. It is not safe for concurrent use.
+type Set struct {
+	loop   *eventloop.Loop
+	engine Engine
+	ledger Ledger
+	store  archive.Store
+
+	byID map[receipt.OrderID]*watch
+	// queue orders the sweep deterministically. It keeps ended watches until then.
+	queue   []*watch
+	lookups outcomeLookups
+}
+
+// NewSet returns an empty Set.
+func NewSet(loop *eventloop.Loop, engine Engine, decisions Ledger, store archive.Store) *Set {
+	return &Set{loop: loop, engine: engine, ledger: decisions, store: store, byID: map[receipt.OrderID]*watch{}}
+}
+
+// Len returns the number of watches that Sweep has yet to remove.
+func (s *Set) Len() int { return len(s.queue) }
+
+// watch holds the clients that wait for the decision on one request.
+type watch struct {
+	id receipt.OrderID
+	// waiters is empty once the watch has ended. It starts in storage.
+	waiters []session.Reply
+	storage [1]session.Reply
+	// isComplete is set if the request was undecided and unexpired when the
+	// watch started, so that no decision can have escaped the watch.
+	isComplete bool
+	// isSearching is set while the archive is searched for the decision.
+	isSearching bool
+}
+
+// HandleWatches answers each of a client's entries with the decision on its request.
+func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
+	const idBytes = len(receipt.OrderID{})
+	for _, entry := range entries {
+		if len(entry.OrderId) == idBytes {
+			s.ledger.PrefetchDecision((*receipt.OrderID)(entry.OrderId))
+		}
+	}
+	for _, entry := range entries {
+		to := session.Reply{Session: from, Tag: entry.Tag}
+		if len(entry.OrderId) != idBytes {
+			to.SendError(api.ErrorCode_INVALID, fmt.Errorf("order_id has %d bytes, expected %d", len(entry.OrderId), idBytes))
+			continue
+		}
+		isReserved := to.ReserveMemory(session.EntryOverheadBytes)
+		if isReserved {
+			s.AddWatch(to, receipt.OrderID(entry.OrderId))
+		}
+	}
+}
+
+// AddWatch answers to with the decision on id, now or later. The caller has
+// charged session.EntryOverheadBytes.
+func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
+	if existing := s.byID[id]; existing != nil {
+		existing.waiters = append(existing.waiters, to)
+		return
+	}
+	w := &watch{id: id}
+	w.waiters = append(w.storage[:0], to)
+	s.byID[id], s.queue = w, append(s.queue, w)
+
+	height, state := s.ledger.FindDecision(id)
+	switch {
+	case state == ledger.DecisionNone:
+		// An uncommitted block past the deadline may have pruned the decision.
+		w.isComplete = s.engine.ExecutedTime() <= id.Deadline()
+		s.maybeExpireWatch(w)
+	case height <= s.engine.CommittedHeight():
+		s.lookups.addHeight(height, w)
+	}
+}
+
+// HandleCommit answers the watches that a new block decides, and keeps events.
+func (s *Set) HandleCommit(events *blockdata.Events) {
+	s.lookups.cacheBlock(events)
+	s.resolveWatches(events)
+}
+
+// endWatch calls respond for each waiter of w and removes w.
+func (s *Set) endWatch(w *watch, respond func(to session.Reply)) {
+	if len(w.waiters) == 0 {
+		return
+	}
+	for _, to := range w.waiters {
+		to.Session.ChargeMemory(-session.EntryOverheadBytes)
+		respond(to)
+	}
+	w.waiters = nil
+	delete(s.byID, w.id)
+}
+
+// resolveWatches answers the watches that a committed block decides.
+func (s *Set) resolveWatches(events *blockdata.Events) {
+	if len(s.byID) == 0 {
+		return
+	}
+	// A ledger that is both source and destination can reject and refuse an
+	// order in one block. Only the refusal is final, so it goes first.
+	var rejections []int
+	for index, event := range events.List {
+		switch kind := message.EventKind(event[0]); {
+		case kind == message.EventRejected:
+			rejections = append(rejections, index)
+		case kind == message.EventExported:
+			s.respondWithAcceptance(event)
+		case kind.IsOutcome():
+			s.respondWithOutcome(events, index)
+		}
+	}
+	for _, index := range rejections {
+		s.respondWithOutcome(events, index)
+	}
+}
+
+func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
+	_, id, _ := message.PeekOutcome(events.List[index])
+	if w := s.byID[id]; w != nil {
+		s.endWatch(w, func(to session.Reply) {
+			events.AppendOutcome(to.Session.GetResponse(len(events.List[index])+session.EntryOverheadBytes), to.Tag, index)
+		})
+	}
+}
+
+func (s *Set) respondWithAcceptance(event []byte) {
+	id, destination := message.PeekExported(event)
+	if w := s.byID[id]; w != nil && destination != s.loop.ID().Ledger {
+		s.endWatch(w, func(to session.Reply) {
+			batch := to.Session.GetResponse(binary.MaxVarintLen64)
+			batch.AcceptedTags = append(batch.AcceptedTags, to.Tag)
+		})
+	}
+}
+
+func (s *Set) respondWithNotFound(w *watch, result archive.SearchResult) {
+	s.endWatch(w, func(to session.Reply) {
+		batch := to.Session.GetResponse(binary.MaxVarintLen64)
+		batch.NotFound = append(batch.NotFound, &api.NotFound{Tag: to.Tag, Covered: result.IsCovered, FirstHeight: result.FirstHeight})
+	})
+}
+
+func (s *Set) failWatch(w *watch, cause error) {
+	s.endWatch(w, func(to session.Reply) { to.SendError(api.ErrorCode_UNAVAILABLE, cause) })
+}
+
+// FailAll makes every waiting client ask again. A replica that skips blocks
+// must call it, because the decisions in them escape the watches.
+func (s *Set) FailAll(cause error) {
+	for _, w := range s.queue {
+		s.failWatch(w, cause)
+	}
+}
+
+// maybeExpireWatch ends w if a committed block is past its deadline.
+func (s *Set) maybeExpireWatch(w *watch) {
+	switch {
+	case w.isSearching || s.engine.CommittedTime() <= w.id.Deadline():
+	case w.isComplete:
+		s.respondWithNotFound(w, archive.SearchResult{IsCovered: true})
+	default:
+		s.lookups.addSearch(w)
+	}
+}
+
+// Sweep removes the watches that have ended, expired or lost their clients. It reports
+// whether a deadline has passed that only a new block can confirm.
+func (s *Set) Sweep() (needsBlock bool) {
+	blockTime, now := s.engine.CommittedTime(), s.loop.WallTime()
+	s.queue = slices.DeleteFunc(s.queue, func(w *watch) bool {
+		if !slices.ContainsFunc(w.waiters, func(to session.Reply) bool { return to.Session.IsOpen() }) {
+			s.endWatch(w, func(session.Reply) {})
+			return true
+		}
+		s.maybeExpireWatch(w)
+		needsBlock = needsBlock || (blockTime <= w.id.Deadline() && w.id.Deadline() < now)
+		return len(w.waiters) == 0
+	})
+	return needsBlock
+}
