@@ -22,6 +22,8 @@ const quorumHeightTimeout = time.Second
 func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
+	ctx, cancelCall := c.newLedgerContext(ctx, ledger)
+	defer cancelCall()
 	height, err := c.getQuorumHeight(ctx, ledger)
 	if err != nil && !isPermanent(err) {
 		if outcome, _ := c.Submit(ctx, c.newReadRequest(ledger, make([]receipt.ID, 1))); outcome.Status == Saved {

@@ -83,7 +83,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 	if err := c.checkLedger(ledger); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := c.newLedgerContext(ctx, ledger)
 	defer cancel()
 	s := c.getSession(ledger)
 	candidates, responses := s.rankReplicas(), make(chan queryResponse, proof.ReplicaCount)

@@ -131,6 +131,9 @@ func (c *Client) readViews(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	if len(ids) == 0 {
 		return nil, nil
 	}
+	ctx, cancel := c.newLedgerContext(call.ctx, ledger)
+	defer cancel()
+	call.ctx = ctx
 	return waitForResult(func(done func([]message.ReceiptView, error)) {
 		call.done = done
 		c.startRead(ledger, ids, call)

@@ -65,6 +65,18 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 	return newTaintError(unverified)
 }
 
+// ListFaultyLedgers returns the ledgers against which any ledger that answers has valid evidence.
+func (c *Client) ListFaultyLedgers(ctx context.Context) label.Set {
+	ctx, cancel := context.WithTimeout(ctx, taintTimeout)
+	defer cancel()
+	suspects := label.NewRangeSet(c.keyring.LedgerCount())
+	responses := callAllLedgers(c, func(ledger label.LedgerID) (label.Set, error) { return c.listProvenFaults(ctx, ledger, suspects) })
+	for range cap(responses) {
+		<-responses
+	}
+	return c.faults.getProvenFaults()
+}
+
 // listProvenFaults returns the suspects against which ledger or the client has valid evidence.
 // One replica's claim suffices, because the evidence is verified.
 func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, suspects label.Set) (proven label.Set, err error) {

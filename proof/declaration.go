@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -57,7 +58,7 @@ func (d *Declaration) Explain(keyring *Keyring) (string, error) {
 	if err := d.Verify(keyring); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("The network authority declared %s faulty. Reason: %q", keyring.Manifest().DescribeLedger(d.Ledger), d.Reason), nil
+	return fmt.Sprintf("The network authority declared %s faulty. Reason: %s", keyring.Manifest().DescribeLedger(d.Ledger), quote.FormatText(d.Reason)), nil
 }
 
 // Accused returns d.Ledger.

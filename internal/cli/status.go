@@ -41,7 +41,7 @@ func newStatusCommand(env *environment) *cobra.Command {
 			return err
 		}
 		ledgers := health.Collect(ctx, s.client, selected, *minAge)
-		report := health.NewReport(s.client, ledgers)
+		report := health.NewReport(ctx, s.client, ledgers)
 		err = env.printResult(report, func(output io.Writer) {
 			writeHealthTable(output, s.client.Manifest(), ledgers)
 			writeClientStatus(output, &report)
@@ -110,6 +110,9 @@ func writeClientStatus(output io.Writer, report *health.Report) {
 
 func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Ledger, minAge time.Duration) {
 	var problems []string
+	if ledger.Faulty {
+		problems = append(problems, "the ledger is faulty, and taints every receipt whose label names it; see 'tessera evidence list'")
+	}
 	for _, replica := range ledger.Replicas {
 		if !replica.Ready {
 			problems = append(problems, fmt.Sprintf("replica %d is not ready: %s", replica.Index, replica.Cause))

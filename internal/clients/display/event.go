@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -84,7 +85,8 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	switch kind := details.Kind; {
 	case kind == message.EventIssued && len(details.Warrants) > 0:
 		event.Warrant = &details.Warrants[0]
-		event.Description = fmt.Sprintf("%s of %s for warrant %q", receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind, event.Warrant.Number)
+		event.Description = fmt.Sprintf("%s of %s for warrant %s",
+			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind, quote.FormatText(event.Warrant.Number))
 	case kind == message.EventSettled && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Adopted = details.Ledgers
 		event.Description = describeSettlement(manifest, &event)

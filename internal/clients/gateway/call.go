@@ -64,5 +64,5 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
-	return target.handle(request.WithContext(ctx))
+	return g.runHandler(target.handle, request.WithContext(ctx))
 }

@@ -50,7 +50,12 @@ func writeError(response http.ResponseWriter, err error) {
 	if status == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(response, status, map[string]any{"error": map[string]string{"code": code, "message": err.Error()}})
+	details := map[string]any{"code": code, "message": err.Error()}
+	var outage outageError
+	if errors.As(err, &outage) {
+		details["unavailable_ledgers"] = outage.ledgers
+	}
+	writeJSON(response, status, map[string]any{"error": details})
 }
 
 func selectStatus(result any) int {

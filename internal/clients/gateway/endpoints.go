@@ -21,7 +21,7 @@ type endpoint struct {
 	handle handler
 	// required is what the token must permit.
 	required permissions
-	// parameters lists the query parameters besides timeout, separated by spaces.
+	// parameters lists the query parameters besides timeout and, for GET, fail_fast, separated by spaces.
 	parameters string
 }
 
@@ -69,10 +69,11 @@ func (g *gateway) registerEndpoints(mux *http.ServeMux) {
 		if paths[path] == nil {
 			paths[path] = map[string]endpoint{}
 		}
-		paths[path][method] = target
 		if method == http.MethodGet {
+			target.parameters += " fail_fast"
 			paths[path][http.MethodHead] = target
 		}
+		paths[path][method] = target
 	}
 	for path, methods := range paths {
 		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) { g.serveCall(methods, response, request) })

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 )
@@ -39,7 +38,7 @@ type gateway struct {
 	bufferedBytes atomic.Int64
 	slots         chan struct{}
 	requests      requestStore
-	histories     snapshotCache[display.History]
+	histories     snapshotCache[summarizedHistory]
 	holdings      snapshotCache[holdingsList]
 	exposures     snapshotCache[incident.Exposure]
 }
@@ -51,7 +50,7 @@ func NewHandler(w *wallet.Wallet, token string) http.Handler {
 		wallet: w, client: w.Client, tokenDigest: sha256.Sum256([]byte(token)), slots: make(chan struct{}, maxConcurrentRequests),
 		limitedTokens: NewTokenStore(w.Profile),
 		requests:      requestStore{directory: filepath.Join(w.Profile.Directory, "gateway", "requests"), network: w.Client.Network()},
-		histories:     snapshotCache[display.History]{limit: maxHistorySnapshots},
+		histories:     snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
 		holdings:      snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
 		exposures:     snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
 	}

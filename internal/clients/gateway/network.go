@@ -50,7 +50,7 @@ func (g *gateway) getStatus(request *http.Request) (any, error) {
 			ledgers[index].StuckOrders = ledgers[index].StuckOrders[:0]
 		}
 	}
-	return health.NewReport(g.client, ledgers), nil
+	return health.NewReport(request.Context(), g.client, ledgers), nil
 }
 
 func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
@@ -110,11 +110,13 @@ func (g *gateway) getExposure(request *http.Request) (any, error) {
 		exposure := incident.MeasureExposure(request.Context(), g.client, ledger)
 		return exposure, len(exposure.Receipts), exposure.CheckAccess()
 	})
+	receiptCount := len(exposure.Receipts)
 	exposure.Receipts = exposure.Receipts[selected.start:selected.end]
 	return struct {
 		incident.Exposure
 		page
-	}{exposure, selected}, err
+		ReceiptCount int `json:"receipt_count"`
+	}{exposure, selected, receiptCount}, err
 }
 
 func (g *gateway) getReconciliation(request *http.Request) (any, error) {

@@ -157,6 +157,7 @@ paths:
         - {$ref: "#/components/parameters/ReceiptID"}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
           description: The receipt. An ID without a record has the status UNKNOWN.
@@ -172,6 +173,7 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}
         - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
           description: One page of events.
@@ -185,6 +187,7 @@ paths:
         - {$ref: "#/components/parameters/ReceiptID"}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
           description: The proof file.
@@ -204,7 +207,7 @@ paths:
     get:
       operationId: findWarrant
       summary: Find the issuance of a warrant number. Needs the certificate of the issuer's operator or of an auditor.
-      parameters: [{name: number, in: query, required: true, schema: {type: string}}]
+      parameters: [{name: number, in: query, required: true, schema: {type: string}}, {$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: One event per issuance of the number, in any spelling, at any ledger.
@@ -220,6 +223,7 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}
         - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
           description: One page of receipts.
@@ -246,6 +250,7 @@ paths:
     get:
       operationId: getNetwork
       summary: List the ledgers and their operators.
+      parameters: [{$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: The contents of the manifest.
@@ -255,7 +260,7 @@ paths:
     get:
       operationId: getStatus
       summary: Get what the replicas claim about their health, channel backlogs and stuck orders.
-      parameters: [{name: min_age, in: query, description: How long an order waits before it counts as stuck. The default is 2s., schema: {$ref: "#/components/schemas/Duration"}}]
+      parameters: [{name: min_age, in: query, description: How long an order waits before it counts as stuck. The default is 2s., schema: {$ref: "#/components/schemas/Duration"}}, {$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: The status of each ledger.
@@ -265,6 +270,7 @@ paths:
     get:
       operationId: listIncidents
       summary: List the faulty ledgers with their verified evidence.
+      parameters: [{$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: The incidents.
@@ -274,7 +280,7 @@ paths:
     get:
       operationId: exportEvidence
       summary: Get the evidence file against a faulty ledger.
-      parameters: [{$ref: "#/components/parameters/LedgerInPath"}]
+      parameters: [{$ref: "#/components/parameters/LedgerInPath"}, {$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: The evidence file.
@@ -289,6 +295,7 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}
         - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
           description: The totals and one page of receipts.
@@ -319,7 +326,7 @@ paths:
     get:
       operationId: reconcile
       summary: Compare what each issuer has outstanding with what the controllers hold. Needs an auditor's certificate.
-      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      parameters: [{$ref: "#/components/parameters/Timeout"}, {$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
           description: One balance per issuer and kind.
@@ -336,6 +343,7 @@ components:
       in: header
       description: Unique text per operation. Every retry with the same key and body refers to the same order.
       schema: {type: string, minLength: 1}
+    FailFast: {name: fail_fast, in: query, description: Do not wait for a ledger that is down., schema: {type: boolean, default: false}}
     Timeout: {name: timeout, in: query, description: How long to wait. The default is 45s and the limit 5m., schema: {$ref: "#/components/schemas/Duration"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
@@ -452,7 +460,13 @@ components:
       type: object
       required: [error]
       properties:
-        error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string}
+            message: {type: string}
+            unavailable_ledgers: {$ref: "#/components/schemas/Ledgers", description: The ledgers that a fail_fast request found down.}
     Failure:
       type: object
       required: [ledger, code, error]
@@ -564,14 +578,28 @@ components:
       properties:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
+        successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         truncated: {type: boolean}
         controller_unverified: {type: boolean, description: As in the Receipt at which the history starts.}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    KindTotal:
+      type: object
+      description: The suspect part is tainted or disputed.
+      required: [kind, receipt_count, quantity, suspect_count, suspect_quantity]
+      properties:
+        kind: {type: string}
+        receipt_count: {type: integer}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+        suspect_count: {type: integer}
+        suspect_quantity: {$ref: "#/components/schemas/Milligrams"}
     HoldingsPage:
       type: object
-      required: [receipts, unavailable_ledgers, taint_unverified, next_cursor]
+      required: [receipts, receipt_count, totals_by_kind, unavailable_ledgers, taint_unverified, next_cursor]
       properties:
+        receipt_count: {type: integer, description: The count of all pages.}
+        totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
         taint_unverified: {type: boolean, description: "Only one ledger answered, so each tainted_by is its own claim."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
@@ -700,6 +728,7 @@ components:
         ledger: {$ref: "#/components/schemas/Ledger"}
         operator: {type: string}
         ready: {type: boolean}
+        faulty: {type: boolean, description: The gateway has verified evidence or a declaration against the ledger.}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
         policies: {$ref: "#/components/schemas/Policies"}
         backlog_error: {type: string, description: Why the remaining fields are unknown.}
@@ -757,6 +786,7 @@ components:
       required: [ledger, totals_by_kind, totals_by_owner, receipts, failures, next_cursor]
       properties:
         ledger: {$ref: "#/components/schemas/Ledger"}
+        receipt_count: {type: integer, description: The count of all pages.}
         totals_by_kind: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
         totals_by_owner: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
         receipts: {type: array, items: {$ref: "#/components/schemas/ExposedReceipt"}}

@@ -12,6 +12,7 @@ import (
 
 type holdingsList struct {
 	views             []*message.ReceiptView
+	totals            []display.KindTotal
 	unavailable       label.Set
 	isTaintUnverified bool
 }
@@ -23,7 +24,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	holdings, selected, err := g.holdings.getPage(request, func() (holdingsList, int, error) {
 		views, unavailable, err := g.client.ListHoldings(request.Context(), owner, ledgers)
-		list := holdingsList{views, unavailable, errors.Is(err, client.ErrTaintUnverified)}
+		list := holdingsList{views, display.SumByKind(views), unavailable, errors.Is(err, client.ErrTaintUnverified)}
 		if list.isTaintUnverified {
 			err = nil
 		}
@@ -34,6 +35,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	return map[string]any{
 		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
+		"receipt_count": len(holdings.views), "totals_by_kind": holdings.totals,
 		"ledgers": ledgers, "unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
 	}, nil
 }

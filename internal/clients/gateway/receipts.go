@@ -27,18 +27,6 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 	return result, nil
 }
 
-func (g *gateway) getHistory(request *http.Request) (any, error) {
-	history, selected, err := g.histories.getPage(request, func() (display.History, int, error) {
-		history, found, err := g.wallet.GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
-		return display.NewHistory(g.client.Manifest(), &history, &found), len(history.Events), err
-	})
-	history.Events = history.Events[selected.start:selected.end]
-	return struct {
-		display.History
-		page
-	}{history, selected}, err
-}
-
 func (g *gateway) exportProof(request *http.Request) (any, error) {
 	file, err := g.wallet.ExportProof(request.Context(), getLedgerParameter(request), request.PathValue("id"))
 	return json.RawMessage(file), err

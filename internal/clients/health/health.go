@@ -37,6 +37,8 @@ type Ledger struct {
 	// Ready reports that a quorum of Replicas is ready.
 	Ready    bool                        `json:"ready"`
 	Replicas [proof.ReplicaCount]Replica `json:"replicas"`
+	// Faulty reports verified evidence or a declaration against the ledger. NewReport sets it.
+	Faulty bool `json:"faulty"`
 	// Policy is nil unless a quorum has reported it.
 	Policy *message.Policy `json:"policies"`
 

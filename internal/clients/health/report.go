@@ -1,6 +1,7 @@
 package health
 
 import (
+	"context"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -15,8 +16,13 @@ type Report struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 }
 
-// NewReport returns the Report of ledgers, which Collect got through connection.
-func NewReport(connection *client.Client, ledgers []Ledger) Report {
+// NewReport returns the Report of ledgers, which Collect got through connection, and marks the faulty ones.
+func NewReport(ctx context.Context, connection *client.Client, ledgers []Ledger) Report {
+	ctx, _ = client.WithFailFast(ctx)
+	faulty := connection.ListFaultyLedgers(ctx)
+	for index := range ledgers {
+		ledgers[index].Faulty = faulty.Contains(ledgers[index].Ledger)
+	}
 	return Report{
 		Ledgers: ledgers, BinaryVersion: buildinfo.GetVersion(),
 		ManifestVersion: connection.Manifest().Version, CertificateExpiry: connection.CertificateExpiry(),

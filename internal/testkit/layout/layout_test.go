@@ -50,7 +50,7 @@ var (
 		"message api internal/replica/clock",
 		"receipt",
 		"label internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
-		"internal/common/codec internal/common/hashing internal/common/identifier",
+		"internal/common/codec internal/common/hashing internal/common/identifier internal/common/quote",
 	}
 	// baseLayers may make system calls, but only to allocate memory.
 	baseLayers = []string{"internal/replica/offheap"}

@@ -1,12 +1,19 @@
 const TOKEN_STORAGE_KEY = "tessera.token";
+/** Outlasts the gateway's default timeout. */
+const DEFAULT_TIMEOUT_MS = 50_000;
 
-/** An error response of the gateway. */
+/** An error response of the gateway, or the lack of a response. */
 export class ApiError extends Error {
-  /** @param {{code: string, message: string}} error */
+  /** @param {{code: string, message: string, unavailable_ledgers?: number[]}} error */
   constructor(error) {
     super(error.message);
     this.code = error.code;
+    this.unavailableLedgers = error.unavailable_ledgers ?? [];
   }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
 }
 
 /** @param {string} token */
@@ -14,18 +21,27 @@ export function saveToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 }
 
+export function deleteToken() {
+  sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+}
+
 /**
- * Fetches the resource at the path segments below /v1/.
+ * Fetches the resource at the path segments below /v1/, without waiting for ledgers that are down.
+ * If the gateway rejects the current token, window gets the event "tokenrejected".
  * @template Result
  * @param {string[]} segments
  * @param {Record<string, string>} [parameters]
  * @returns {Promise<Result>}
  */
-export async function fetchResource(segments, parameters = {}) {
+export async function fetchResource(segments, parameters = {}, timeoutMs = DEFAULT_TIMEOUT_MS) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  if (token === null) throw new ApiError({ code: "unauthorized", message: "" });
-  const url = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
-  const body = await (await fetch(url, { headers: { Authorization: `Bearer ${token}` } })).json();
-  if (body.error) throw new ApiError(body.error);
-  return body;
+  const url = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams({ ...parameters, fail_fast: "true" })}`;
+  const body = await fetch(url, { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(timeoutMs) })
+    .then((response) => response.json())
+    .catch((error) => ({ error: { code: "gateway_unavailable", message: error.message } }));
+  if (!body.error) return body;
+  if (body.error.code === "unauthorized" && token !== null && token === sessionStorage.getItem(TOKEN_STORAGE_KEY)) {
+    dispatchEvent(new Event("tokenrejected"));
+  }
+  throw new ApiError(body.error);
 }

@@ -1,62 +1,66 @@
-import { ApiError, saveToken } from "./api.js";
-import { createElement, createErrorNotice, createNotice, createSection } from "./elements.js";
-import { renderExposure, renderIncidents } from "./incidents.js";
-import { loadNames } from "./names.js";
-import { renderNetwork } from "./network.js";
-import { renderReceipt } from "./receipt.js";
-import { renderHoldings, renderOrder, renderWarrant, selectSearchPage } from "./search.js";
+import { deleteToken, hasToken, saveToken } from "./api.js";
+import { loadExposure } from "./exposure.js";
+import { loadHoldings } from "./holdings.js";
+import { loadIncidentList } from "./incidents.js";
+import { loadNetwork } from "./network.js";
+import { loadOrder } from "./order.js";
+import { loadReceipt } from "./receipt.js";
+import { showLiveView } from "./refresh.js";
+import { loadSearch, selectSearchLocation } from "./search.js";
+import { createSignInSection } from "./sign_in.js";
 
-/** The location #/PAGE/ARGUMENT selects a page. */
+/** The location #/PAGE/ARGUMENT selects a page. @type {Map<string, (argument: string) => Promise<View>>} */
 const PAGES = new Map(
   Object.entries({
-    receipt: renderReceipt,
-    order: renderOrder,
-    warrant: renderWarrant,
-    holdings: renderHoldings,
-    incidents: renderIncidents,
-    exposure: renderExposure,
+    receipt: loadReceipt,
+    order: loadOrder,
+    warrant: loadSearch,
+    holdings: loadHoldings,
+    incidents: loadIncidentList,
+    exposure: loadExposure,
   }),
 );
 
-/** @param {boolean} wasRejected */
-function createSignInSection(wasRejected) {
-  const input = createElement("input", { type: "password", required: true, ariaLabel: "Token", pattern: "[ -~]+" });
-  const form = createElement("form", {}, input, createElement("button", {}, "Sign in"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    saveToken(input.value.trim());
-    showPage();
-  };
-  const help = createElement(
-    "p",
-    {},
-    "Paste the contents of the token file whose path ",
-    createElement("code", {}, "tessera gateway"),
-    " printed.",
-  );
-  return createSection("Sign in", wasRejected ? createNotice("The gateway rejected that token.", "bad") : "", help, form);
-}
-
-async function showPage() {
-  // A slow page writes to its own container, which a later page has detached.
-  const container = createElement("div", {}, "Loading…");
-  document.querySelector("main")?.replaceChildren(container);
-  try {
-    const [, page, argument = ""] = location.hash.split("/");
-    await loadNames();
-    container.replaceChildren(...(await (PAGES.get(page) ?? renderNetwork)(decodeURIComponent(argument))));
-  } catch (error) {
-    const needsToken = error instanceof ApiError && error.code === "unauthorized";
-    container.replaceChildren(needsToken ? createSignInSection(error.message !== "") : createErrorNotice(error));
-  }
-}
-
+const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const searchForm = /** @type {HTMLFormElement} */ (document.getElementById("search"));
+let pageController = new AbortController();
+
+function showPage(wasTokenRejected = false) {
+  pageController.abort();
+  pageController = new AbortController();
+  document.body.classList.toggle("signed-out", !hasToken());
+  if (!hasToken()) {
+    main.replaceChildren(createSignInSection(wasTokenRejected, signIn));
+    return;
+  }
+  const [, page, argument = ""] = location.hash.split("/");
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === `#/${page || "network"}` ? "page" : null;
+  }
+  const loadPage = PAGES.get(page) ?? loadNetwork;
+  showLiveView(main, async () => loadPage(decodeURIComponent(argument)), pageController.signal);
+}
+
+/** @param {string} token */
+function signIn(token) {
+  saveToken(token);
+  showPage();
+}
+
+document.getElementById("sign-out")?.addEventListener("click", () => {
+  deleteToken();
+  location.replace("/"); // A new document keeps none of the names and IDs that this one loaded.
+});
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
   const text = String(new FormData(searchForm).get("text")).trim();
-  history.pushState(null, "", `#/${selectSearchPage(text)}/${encodeURIComponent(text)}`);
+  if (text === "") return;
+  history.pushState(null, "", selectSearchLocation(text));
   showPage();
 });
-window.onhashchange = showPage;
+addEventListener("tokenrejected", () => {
+  deleteToken();
+  showPage(true);
+});
+addEventListener("hashchange", () => showPage());
 showPage();

@@ -31,6 +31,16 @@ export function formatOwner(address) {
   return address === null ? "" : (keyNames.get(address) ?? address);
 }
 
+/** @param {number | bigint} value */
+export function formatNumber(value) {
+  return value.toLocaleString("en-GB");
+}
+
+/** @param {number} count */
+export function formatReceiptCount(count) {
+  return `${formatNumber(count)} ${count === 1 ? "receipt" : "receipts"}`;
+}
+
 /**
  * Formats a decimal string exactly, in the largest metric unit that it reaches.
  * @param {string} milligrams
@@ -39,5 +49,5 @@ export function formatQuantity(milligrams) {
   const unitIndex = Math.min(Math.floor((milligrams.length - 1) / 3), 3);
   const pointIndex = milligrams.length - 3 * unitIndex;
   const fraction = milligrams.slice(pointIndex).replace(/0+$/, "");
-  return `${milligrams.slice(0, pointIndex)}${fraction && `.${fraction}`} ${["mg", "g", "kg", "t"][unitIndex]}`;
+  return `${formatNumber(BigInt(milligrams.slice(0, pointIndex)))}${fraction && `.${fraction}`} ${["mg", "g", "kg", "t"][unitIndex]}`;
 }

@@ -1,27 +1,23 @@
 import { fetchResource } from "./api.js";
-import {
-  createBadge,
-  createElement,
-  createErrorNotice,
-  createFailureNotice,
-  createIdLink,
-  createLink,
-  createSection,
-  createTable,
-} from "./elements.js";
-import { formatLedger, formatLedgers } from "./names.js";
+import { createBadge, createElement, createHint, createIdLink, createLink, createNotice, createSection, groupBadges } from "./elements.js";
+import { createFailureNotice, describeOutage, OUTAGE_ADVICE } from "./errors.js";
+import { formatLedger, formatLedgers, formatNumber } from "./names.js";
+import { createTable, describeEmptyList } from "./tables.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+const LEDGER_COLUMNS = ["Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", "Policy", "Receipts"];
+
+/** A ledger to which none of these applies is ready. @type {{name: string, isActive: (status: LedgerStatus) => boolean}[]} */
+const LEDGER_PROBLEMS = [
+  { name: "faulty", isActive: (status) => status.faulty },
+  { name: "no quorum", isActive: (status) => !status.ready },
+];
 
 /** @typedef {{ledgers: LedgerStatus[], timeMs: number}} Sample */
 
-/** @returns {Promise<Sample>} */
-async function fetchSample() {
-  const timeMs = performance.now();
-  /** @type {{ledgers: LedgerStatus[]}} */
-  const { ledgers } = await fetchResource(["status"]);
-  return { ledgers, timeMs };
-}
+/** A rate since an older sample would not be current. */
+const MAX_SAMPLE_AGE_MS = 30_000;
+/** @type {Sample | undefined} */
+let latestSample;
 
 /**
  * Returns the median rate of the replicas that were ready in both samples.
@@ -29,7 +25,7 @@ async function fetchSample() {
  */
 function formatRate(status, timeMs, previous) {
   const before = previous?.ledgers[status.ledger]?.replicas;
-  if (!before) return "…";
+  if (!before || timeMs - previous.timeMs > MAX_SAMPLE_AGE_MS) return "…";
   const counts = status.replicas
     .filter(({ ready, replica }) => ready && before[replica].ready)
     .map(({ requests_committed, replica }) => Math.max(0, requests_committed - before[replica].requests_committed))
@@ -37,9 +33,15 @@ function formatRate(status, timeMs, previous) {
   return ((1000 * (counts[Math.floor(counts.length / 2)] ?? 0)) / (timeMs - previous.timeMs)).toFixed(1);
 }
 
+/** @param {LedgerStatus} status */
+function createHealthBadges(status) {
+  const badges = LEDGER_PROBLEMS.filter((problem) => problem.isActive(status)).map((problem) => createBadge(problem.name, "bad"));
+  return badges.length > 0 ? groupBadges(...badges) : createBadge("ready", "good");
+}
+
 /** @param {LedgerStatus["replicas"][number]} status */
 function createReplicaBadge({ replica, ready, leader, cause }) {
-  const badge = ready ? createBadge(`${replica}${leader ? " leader" : ""}`, "good") : createBadge(`${replica} not ready`, "bad");
+  const badge = ready ? createBadge(`${replica}${leader ? " leader" : ""}`) : createBadge(`${replica} not ready`, "bad");
   badge.title = cause ?? "";
   return badge;
 }
@@ -52,78 +54,75 @@ function formatPolicies(policies) {
   return policies.manual_endorsement ? `${confirmation}; manual endorsement` : confirmation;
 }
 
-/** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
-function renderSample({ ledgers, timeMs }, previous) {
-  const ledgerRows = ledgers.map((status) => [
-    String(status.ledger),
-    formatLedger(status.ledger),
-    status.ready ? createBadge("ready", "good") : createBadge("no quorum", "bad"),
-    createElement("span", {}, ...status.replicas.map(createReplicaBadge)),
-    status.replicas.some((replica) => replica.reachable)
-      ? String(Math.max(...status.replicas.map((replica) => replica.height)))
-      : "unknown",
-    formatRate(status, timeMs, previous),
-    status.backlog_error ? "unknown" : String(status.open_order_count),
-    formatPolicies(status.policies),
-    createLink("exposure", String(status.ledger), "Exposure"),
-  ]);
+/** @param {LedgerStatus} status */
+function formatOpenOrders({ backlog_error_code: code, open_order_count: count }) {
+  if (code === "permission_denied") return "not permitted";
+  return code ? "unknown" : formatNumber(count);
+}
+
+/** @param {LedgerStatus[]} ledgers @returns {Content[]} */
+function renderBacklogs(ledgers) {
+  const failures = ledgers.flatMap(({ ledger, backlog_error_code: code }) => (code ? [{ ledger, code }] : []));
+  const isDenied = (/** @type {Failure} */ failure) => failure.code === "permission_denied";
+  const notices = [
+    createFailureNotice(failures.filter((failure) => !isDenied(failure))),
+    failures.some(isDenied) ? createHint("Only a ledger's operator and auditors can see its backlogs and stuck orders.") : "",
+  ];
+  if (failures.length === ledgers.length) return notices;
   const channelRows = ledgers.flatMap((status) =>
     status.channels.map((channel) => [
-      formatLedger(status.ledger),
-      formatLedger(channel.peer),
-      String(channel.batch_count),
-      String(channel.bytes),
+      `${status.operator} → ${formatLedger(channel.peer)}`,
       `${channel.stalled_seconds.toFixed(1)} s`,
+      formatNumber(channel.batch_count),
+      formatNumber(channel.bytes),
     ]),
   );
   const orderRows = ledgers.flatMap((status) =>
     status.stuck_orders.map((order) => [
       createIdLink("order", order.order_id),
-      formatLedger(status.ledger),
+      status.operator,
       order.waits_for === "other_order"
         ? "another order for the same receipt"
         : `the ${order.waits_for} of ${formatLedgers(order.ledgers)}`,
     ]),
   );
+  const emptyText = describeEmptyList(failures);
+  const sections = [
+    createSection("Channel backlogs", createTable(["Channel", "No progress for", "Batches", "Bytes"], channelRows, emptyText)),
+    createSection("Stuck orders", createTable(["Order", "Ledger", "Waits for"], orderRows, emptyText)),
+  ];
+  return [...notices, createElement("div", { className: "columns" }, ...sections)];
+}
+
+/** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
+function renderSample({ ledgers, timeMs }, previous) {
+  const rows = ledgers.map((status) => [
+    createElement("span", {}, status.operator, createElement("span", { className: "muted" }, ` (${status.ledger})`)),
+    createHealthBadges(status),
+    groupBadges(...status.replicas.map(createReplicaBadge)),
+    status.replicas.some((replica) => replica.reachable)
+      ? formatNumber(Math.max(...status.replicas.map((replica) => replica.height)))
+      : "unknown",
+    formatRate(status, timeMs, previous),
+    formatOpenOrders(status),
+    formatPolicies(status.policies),
+    createLink("exposure", String(status.ledger), "Exposure"),
+  ]);
+  const unready = ledgers.filter((status) => !status.ready).map((status) => status.ledger);
   return [
-    createSection(
-      "Ledgers",
-      createTable(["Ledger", "Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", "Policy", ""], ledgerRows),
-    ),
-    createFailureNotice(
-      ledgers.flatMap(({ ledger, backlog_error: error, backlog_error_code: code }) => (error ? [{ ledger, code, error }] : [])),
-    ),
-    createElement(
-      "div",
-      { className: "columns" },
-      createSection("Channel backlogs", createTable(["From", "To", "Batches", "Bytes", "No progress for"], channelRows)),
-      createSection("Stuck orders", createTable(["Order", "Ledger", "Waits for"], orderRows)),
-    ),
+    createElement("h1", {}, "Network"),
+    unready.length > 0 ? createNotice(describeOutage(unready), "warning", OUTAGE_ADVICE) : "",
+    createSection("Ledgers", createTable(LEDGER_COLUMNS, rows)),
+    ...renderBacklogs(ledgers),
   ];
 }
 
-/**
- * Refreshes container until the user leaves the page.
- * @param {HTMLElement} container @param {Sample} previous
- */
-function scheduleRefresh(container, previous) {
-  setTimeout(async () => {
-    if (!container.isConnected) return;
-    let latest = previous;
-    try {
-      latest = await fetchSample();
-      container.replaceChildren(...renderSample(latest, previous));
-    } catch (error) {
-      container.replaceChildren(createErrorNotice(error));
-    }
-    scheduleRefresh(container, latest);
-  }, REFRESH_INTERVAL_MS);
-}
-
-/** @returns {Promise<Content[]>} */
-export async function renderNetwork() {
-  const sample = await fetchSample();
-  const container = createElement("div", {}, ...renderSample(sample));
-  scheduleRefresh(container, sample);
-  return [createElement("h1", {}, "Network"), container];
+/** @returns {Promise<View>} */
+export async function loadNetwork() {
+  const [previous, timeMs] = [latestSample, performance.now()];
+  /** @type {{ledgers: LedgerStatus[]}} */
+  const { ledgers } = await fetchResource(["status"]);
+  const sample = { ledgers, timeMs };
+  latestSample = sample;
+  return { state: [ledgers, ledgers.map((status) => formatRate(status, timeMs, previous))], render: () => renderSample(sample, previous) };
 }

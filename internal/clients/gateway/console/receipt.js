@@ -1,125 +1,93 @@
 import { fetchResource } from "./api.js";
-import {
-  createBadge,
-  createDownloadButton,
-  createElement,
-  createIdLink,
-  createNotice,
-  createPagedTable,
-  createSection,
-} from "./elements.js";
-import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
-import { createTrustSection } from "./trust.js";
+import { createDownloadButton } from "./buttons.js";
+import { createElement, createFieldList, createIdLink, createNotice, createSection } from "./elements.js";
+import { describeOutage, listFailures } from "./errors.js";
+import { createHistorySection, fetchHistory } from "./history.js";
+import { formatLedger, formatOwner, formatQuantity } from "./names.js";
+import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
+import { createTable } from "./tables.js";
+import { createTrustElements } from "./trust.js";
 
-export const RECEIPT_COLUMNS = ["Receipt", "Kind", "Quantity", "Owner", "Controller", "Label", "Status"];
+const SUCCESSOR_COLUMNS = ["Receipt", "Quantity", "Kind", "Owner", "Controller"];
 
-/** @type {Record<string, string>} */
-const EVENT_SEVERITIES = { endorsed: "good", restored: "warning", disputed: "bad" };
+/** Explains each status in which a receipt cannot be traded. @type {Record<string, string>} */
+const STATUS_EXPLANATIONS = {
+  OUTGOING: "This receipt is locked until its destination decides the open order.",
+  MOVED: "This receipt has moved to another ledger.",
+  CONSUMED: "This receipt was split or merged. Its metal is in its successors.",
+  REDEEMED: "This receipt was redeemed at its issuer, and can no longer be traded.",
+};
 
-/** @param {Receipt} receipt */
-function createStatusBadges(receipt) {
-  return createElement(
-    "span",
-    {},
-    createBadge(receipt.status),
-    receipt.controller_unverified ? createBadge("unverified", "warning") : "",
-    receipt.controller === null ? "" : receipt.confirmed ? createBadge("confirmed", "good") : createBadge("not confirmed", "warning"),
-    receipt.tainted_by.length > 0 ? createBadge("tainted", "bad") : "",
-    receipt.disputed_by.length > 0 ? createBadge("disputed", "bad") : "",
-  );
-}
-
-/** @param {Receipt} receipt @returns {Content[]} */
-export function createReceiptRow(receipt) {
-  const controller = receipt.controller === null ? "" : formatLedger(receipt.controller);
-  return [
-    createIdLink("receipt", receipt.id),
-    receipt.kind,
-    formatQuantity(receipt.quantity),
-    formatOwner(receipt.owner_address),
-    controller,
-    formatLedgers(receipt.label.ledgers),
-    createStatusBadges(receipt),
-  ];
-}
-
-/** @param {Receipt} receipt */
-function createDetailsSection(receipt) {
+/** @param {Receipt} receipt @param {Receipt} state its last live state, if that is known */
+function createDetailsSection(receipt, state) {
   /** @type {[string, Content][]} */
   const fields = [
     ["ID", createElement("code", {}, receipt.id)],
     ["Version", String(receipt.version)],
   ];
-  if (receipt.controller !== null) {
-    const backing = receipt.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
+  if (state.controller !== null) {
+    const backing = state.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
     fields.push(
-      ["Owner", formatOwner(receipt.owner_address)],
-      ["Controller", formatLedger(receipt.controller)],
+      [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
+      [state === receipt ? "Controller" : "Last controller", formatLedger(state.controller)],
       ["Backing", backing.join(", ")],
     );
   }
-  if (receipt.unavailable_ledgers) {
-    fields.push(["Unverified", `No answer from ${formatLedgers(receipt.unavailable_ledgers)}. The real receipt may be there.`]);
-  }
   if (receipt.moved_to !== undefined) fields.push(["Destination", formatLedger(receipt.moved_to)]);
   if (receipt.open_order_id) fields.push(["Open order", createIdLink("order", receipt.open_order_id)]);
-  const section = createSection("Receipt", createFieldList(fields));
-  if (receipt.warrant) {
-    const attributes = receipt.warrant.attributes ?? [];
-    section.append(
-      createElement("h2", {}, `Warrant ${receipt.warrant.number}`),
-      createFieldList(attributes.map(({ name, value }) => [name, value])),
-    );
-  }
-  section.append(createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`));
-  return section;
+  if (receipt.warrant) fields.push(["Warrant", receipt.warrant.number]);
+  for (const { name, value } of receipt.warrant?.attributes ?? []) fields.push([name, value]);
+  const download = createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`);
+  return createSection("Receipt", createFieldList(fields), download);
 }
 
-/** @param {[string, Content][]} fields */
-function createFieldList(fields) {
-  return createElement("dl", {}, ...fields.flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
-}
-
-/** @param {LedgerEvent} event @returns {Content[]} */
-function createEventRow(event) {
-  const subject = event.receipts?.length === 1 ? event.receipts[0] : event.inputs?.[0];
+/** @param {Receipt} receipt @param {Receipt} state @returns {Content[]} */
+function renderSummary(receipt, state) {
+  const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
+  const { status, unavailable_ledgers: unavailable } = receipt;
   return [
-    createElement("time", { dateTime: event.time }, event.time.slice(0, 19).replace("T", " ")),
-    formatLedger(event.ledger),
-    createBadge(event.type, EVENT_SEVERITIES[event.type]),
-    event.description,
-    formatOwner(event.receipts?.[0].owner_address ?? null),
-    subject ? createIdLink("receipt", subject.id) : "",
-    event.order_id ? createIdLink("order", event.order_id) : "",
+    createElement("h1", {}, title, createStatusBadges(receipt)),
+    status in STATUS_EXPLANATIONS ? createNotice(STATUS_EXPLANATIONS[status], "") : "",
+    unavailable
+      ? createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.")
+      : "",
   ];
 }
 
-/** @param {string} id */
-function createHistorySection(id) {
-  const notices = createElement("div", {});
-  const table = createPagedTable(["Time (UTC)", "Ledger", "Event", "Details", "Owner", "Receipt", "Order"], async (cursor) => {
-    /** @type {HistoryPage} */
-    const page = await fetchResource(["receipts", id, "history"], { cursor, limit: "500" });
-    notices.replaceChildren(
-      page.pruned_ledgers.length > 0
-        ? createNotice(`Earlier events may be missing: the archive is pruned at ${formatLedgers(page.pruned_ledgers)}.`, "warning")
-        : "",
-      page.truncated ? createNotice("The history exceeds the event limit, so its oldest part is missing.", "warning") : "",
-    );
-    return { ...page, rows: page.events.map(createEventRow) };
-  });
-  return createSection("History", notices, table);
+/** @param {Receipt} receipt @returns {Content[]} */
+function renderLiveReceipt(receipt) {
+  const { verdict, labelSection, listSection } = createTrustElements(receipt);
+  const firstColumn = createElement("div", {}, createDetailsSection(receipt, receipt), listSection);
+  return [
+    ...renderSummary(receipt, receipt),
+    verdict,
+    createElement("div", { className: "columns" }, firstColumn, labelSection),
+    createHistorySection(receipt.id),
+  ];
 }
 
-/** @param {string} id @returns {Promise<Content[]>} */
-export async function renderReceipt(id) {
+/** @param {Receipt} receipt @param {HistoryPage} history @returns {Content[]} */
+function renderEndedReceipt(receipt, history) {
+  const { last_state: state = receipt, successors = [] } = history;
+  const rows = successors.map((successor) => createReceiptRow(SUCCESSOR_COLUMNS, successor));
+  return [
+    ...renderSummary(receipt, state),
+    rows.length > 0 ? createSection("Successors, as created", createTable(SUCCESSOR_COLUMNS, rows)) : "",
+    createDetailsSection(receipt, state),
+    createHistorySection(receipt.id, history),
+  ];
+}
+
+/** @param {string} id @returns {Promise<View>} */
+export async function loadReceipt(id) {
   /** @type {Receipt} */
   const receipt = await fetchResource(["receipts", id]);
-  if (receipt.status === "UNKNOWN") return [createNotice(`No ledger knows the receipt ${id}.`, "warning")];
-  const isLive = receipt.controller !== null;
-  return [
-    createElement("h1", {}, isLive ? `${formatQuantity(receipt.quantity)} of ${receipt.kind} ` : "Receipt ", createStatusBadges(receipt)),
-    createElement("div", { className: "columns" }, createDetailsSection(receipt), isLive ? createTrustSection(receipt) : ""),
-    createHistorySection(id),
-  ];
+  if (receipt.status === "UNKNOWN") {
+    return { render: () => [createNotice(`No ledger knows the receipt ${id}.`, "warning", "Check the ID for a typing error.")] };
+  }
+  if (receipt.controller !== null) return { state: receipt, render: () => renderLiveReceipt(receipt) };
+  const history = await fetchHistory(id);
+  const failures = listFailures(history);
+  const isSnapshot = receipt.status !== "MOVED" && failures.length === 0;
+  return { state: [receipt, failures], isSnapshot, render: () => renderEndedReceipt(receipt, history) };
 }

@@ -1,65 +1,60 @@
 import { fetchResource } from "./api.js";
-import {
-  createBadge,
-  createElement,
-  createFailureNotice,
-  createIdLink,
-  createLink,
-  createNotice,
-  createPagedTable,
-  createSection,
-  createTable,
-} from "./elements.js";
-import { formatLedger, formatOwner, keyNames } from "./names.js";
-import { createReceiptRow, RECEIPT_COLUMNS } from "./receipt.js";
+import { createElement, createIdLink, createLink, createNotice, createSection, createTime, formatLocation } from "./elements.js";
+import { createErrorNotice, createFailureNotice } from "./errors.js";
+import { formatLedger, keyNames, operatorNames } from "./names.js";
+import { expandShortId } from "./short_ids.js";
+import { createTable, describeEmptyList } from "./tables.js";
 
-/** Returns the page that shows the result for text. @param {string} text */
-export function selectSearchPage(text) {
+/** @param {string} text */
+function selectPage(text) {
   if (/^tessera1[0-9a-z]{58}$/i.test(text)) return "holdings";
   if (/^[0-9a-f]{32}$/i.test(text)) return "receipt";
   return /^[0-9a-f]{64}$/i.test(text) ? "order" : "warrant";
 }
 
-/** @param {string} id @returns {Promise<Content[]>} */
-export async function renderOrder(id) {
-  /** @type {Outcome} */
-  const { outcome, reason, receipts } = await fetchResource(["orders", id]);
-  const severity = { SAVED: "good", REFUSED: "bad", PENDING: "warning" }[outcome];
-  return [
-    createElement("h1", {}, "Order ", createBadge(outcome, severity), createElement("code", {}, id)),
-    outcome === "SAVED"
-      ? createSection("Outputs when saved", createTable(RECEIPT_COLUMNS, receipts.map(createReceiptRow)))
-      : createNotice(reason || "The outcome is not known yet. The order can still be saved.", severity),
-  ];
+/** Returns the location of the result for text. Digits without an ellipsis may also be a warrant number. @param {string} text */
+export function selectSearchLocation(text) {
+  const ids = /^[….]/.test(text) ? expandShortId(text) : null;
+  const argument = ids?.length === 1 ? ids[0] : text;
+  return formatLocation(selectPage(argument), argument);
 }
 
-/** @param {string} number @returns {Promise<Content[]>} */
-export async function renderWarrant(number) {
-  /** @type {{events: Required<LedgerEvent>[], failures: Failure[]}} */
-  const { events, failures } = await fetchResource(["warrants"], { number });
+/** Returns what else text names besides a warrant: IDs, keys and operators. @param {string} text @returns {Content} */
+function renderOtherMatches(text) {
+  const ids = expandShortId(text);
+  const isMatch = (/** @type {string} */ name) => name.toLowerCase() === text.toLowerCase();
+  const links = [
+    ...(ids ?? []).map((id) => createLink(selectPage(id), id, `The ${selectPage(id)} ${id}`)),
+    ...[...keyNames].filter(([, name]) => isMatch(name)).map(([address, name]) => createLink("holdings", address, `Holdings of ${name}`)),
+    ...operatorNames.filter(isMatch).map((name) => createLink("exposure", name, `Exposure to ${name}`)),
+  ];
+  if (links.length > 0) return createSection("Matches", ...links.map((link) => createElement("p", {}, link)));
+  const advice = "A receipt ID has 32 digits and an order ID has 64. Follow the link in the table that shows it, or ask for the whole ID.";
+  return ids ? createNotice("This looks like part of an ID.", "", advice) : "";
+}
+
+/** @param {{events: Required<LedgerEvent>[], failures: Failure[]}} result @returns {Content[]} */
+function renderWarrants({ events, failures }) {
   const rows = events.map((event) => [
     createIdLink("receipt", event.receipts[0].id),
     formatLedger(event.ledger),
     event.description,
-    event.time,
+    createTime(event.time),
   ]);
-  return [
-    createElement("h1", {}, `Warrant ${number}`),
-    createFailureNotice(failures),
-    createSection("Issued receipts", createTable(["Receipt", "Issuer", "Details", "Time"], rows)),
-  ];
+  return [createFailureNotice(failures), createTable(["Receipt", "Issuer", "Details", "Time (UTC)"], rows, describeEmptyList(failures))];
 }
 
-/** @param {string} owner @returns {Promise<Content[]>} */
-export async function renderHoldings(owner) {
-  if (owner === "") {
-    const rows = [...keyNames].map(([address, name]) => [createLink("holdings", address, name), createElement("code", {}, address)]);
-    return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", createTable(["Name", "Address"], rows))];
-  }
-  const table = createPagedTable(RECEIPT_COLUMNS, async (cursor) => {
-    /** @type {Page & {receipts: Receipt[]}} */
-    const page = await fetchResource(["owners", owner, "holdings"], { cursor });
-    return { ...page, rows: page.receipts.map(createReceiptRow) };
-  });
-  return [createElement("h1", {}, `Holdings of ${formatOwner(owner)}`), createSection("Live receipts", table)];
+/** @param {string} text @returns {Promise<View>} */
+export async function loadSearch(text) {
+  // A role that cannot search warrants still gets the other matches.
+  const [warrants] = await Promise.allSettled([fetchResource(["warrants"], { number: text })]);
+  const render = () => [
+    createElement("h1", {}, `Search for ${text}`),
+    renderOtherMatches(text),
+    createSection(
+      "Warrants with this number",
+      ...(warrants.status === "fulfilled" ? renderWarrants(warrants.value) : [createErrorNotice(warrants.reason)]),
+    ),
+  ];
+  return { state: warrants, isSnapshot: warrants.status === "fulfilled", render };
 }

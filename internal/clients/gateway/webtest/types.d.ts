@@ -1,5 +1,10 @@
 // The response types of openapi.yaml that the console uses.
 
+interface Edge {
+  from: number;
+  to: number;
+}
+
 interface Receipt {
   id: string;
   version: number;
@@ -11,7 +16,7 @@ interface Receipt {
   owner: string | null;
   owner_address: string | null;
   controller: number | null;
-  label: { ledgers: number[]; edges: { from: number; to: number }[]; removed: number[] };
+  label: { ledgers: number[]; edges: Edge[]; removed: number[] };
   tainted_by: number[];
   disputed_by: number[];
   controller_unverified?: boolean;
@@ -25,6 +30,7 @@ interface Outcome {
   outcome: "SAVED" | "REFUSED" | "PENDING";
   order_id: string;
   reason: string;
+  recorded?: boolean;
   receipts: Receipt[];
 }
 
@@ -40,7 +46,7 @@ interface LedgerEvent {
 
 interface Page {
   next_cursor: string | null;
-  taint_unverified?: boolean;
+  failures?: Failure[];
   unavailable_ledgers?: number[];
 }
 
@@ -48,16 +54,33 @@ interface HistoryPage extends Page {
   events: LedgerEvent[];
   pruned_ledgers: number[];
   truncated: boolean;
+  last_state?: Receipt;
+  successors?: Receipt[];
+}
+
+interface Total {
+  kind: string;
+  receipt_count: number;
+  quantity: string;
+}
+
+interface HoldingsPage extends Page {
+  ledgers: number[];
+  receipts: Receipt[];
+  receipt_count: number;
+  totals_by_kind: (Total & { suspect_count: number; suspect_quantity: string })[];
+  taint_unverified: boolean;
 }
 
 interface Failure {
   ledger: number;
-  code?: string;
-  error: string;
+  code: string;
 }
 
 interface LedgerStatus {
   ledger: number;
+  operator: string;
+  faulty: boolean;
   ready: boolean;
   policies: { manual_endorsement: boolean; require_confirmed: boolean; accepted_sources: number[] } | null;
   backlog_error?: string;
@@ -84,10 +107,35 @@ interface Incident {
   committed_by?: number[];
 }
 
-interface ExposurePage extends Page {
-  totals_by_kind: { class: string; kind: string; receipt_count: number; quantity: string }[];
-  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number }[];
+interface IncidentReport {
+  incidents: Incident[];
   failures: Failure[];
 }
 
+interface ExposurePage extends Page {
+  ledger: number;
+  receipt_count: number;
+  totals_by_kind: (Total & { class: string })[];
+  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number }[];
+}
+
+// The console's own types.
+
 type Content = Node | string;
+
+/** A loaded page. */
+interface View {
+  render(): Content[];
+  /** The page is rendered again when the JSON form of state, or the known faults, change. */
+  state?: unknown;
+  /** A snapshot is final or expensive, so only a change of the known faults loads it again. */
+  isSnapshot?: boolean;
+}
+
+interface GraphNode {
+  id: number;
+  name: string;
+  role: string;
+  severity: string;
+  symbol: string;
+}

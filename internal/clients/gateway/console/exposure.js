@@ -1,0 +1,76 @@
+import { fetchResource } from "./api.js";
+import { createBadge, createElement, createHint, createIdLink, createSection } from "./elements.js";
+import { createFailureNotice, listFailures } from "./errors.js";
+import { formatLedger, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
+import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
+import { createTotals } from "./totals.js";
+
+/** Whether an endorsement can clean each class of receipts. @type {Record<string, string>} */
+const CLASS_DESCRIPTIONS = {
+  endorsable: "Yes",
+  unconfirmed: "Only if its issuers confirm it",
+  controlled: "Not while it is at that ledger",
+  issued: "No: that ledger issued it",
+};
+
+/** @param {string} ledger @returns {Promise<ExposurePage>} */
+function fetchExposure(ledger, cursor = "") {
+  return fetchResource(["ledgers", ledger, "exposure"], { cursor });
+}
+
+/** @param {Total[]} classTotals @returns {Total[]} */
+function sumByKind(classTotals) {
+  return [...new Set(classTotals.map((total) => total.kind))].sort().map((kind) => {
+    const parts = classTotals.filter((total) => total.kind === kind);
+    return {
+      kind,
+      receipt_count: parts.reduce((sum, part) => sum + part.receipt_count, 0),
+      quantity: String(parts.reduce((sum, part) => sum + BigInt(part.quantity), 0n)),
+    };
+  });
+}
+
+/** @param {ExposurePage} page @returns {Content[][]} */
+function createRows(page) {
+  return page.receipts.map((receipt) => [
+    createIdLink("receipt", receipt.id),
+    formatQuantity(receipt.quantity),
+    receipt.kind,
+    formatOwner(receipt.owner_address),
+    formatLedger(receipt.controller),
+    CLASS_DESCRIPTIONS[receipt.class] ?? receipt.class,
+  ]);
+}
+
+/** @param {string} ledger a number or an operator name @param {ExposurePage} firstPage @returns {Content[]} */
+function renderExposure(ledger, firstPage) {
+  const name = formatLedger(firstPage.ledger);
+  const failures = listFailures(firstPage);
+  const classRows = firstPage.totals_by_kind.map((total) => [
+    total.kind,
+    formatQuantity(total.quantity),
+    formatReceiptCount(total.receipt_count),
+    CLASS_DESCRIPTIONS[total.class] ?? total.class,
+  ]);
+  const table = createPagedTable({
+    columns: ["Receipt", "Quantity", "Kind", "Owner", "Controller", "Endorsable"],
+    firstPage,
+    emptyText: describeEmptyList(failures),
+    fetchPage: (cursor) => fetchExposure(ledger, cursor),
+    createRows,
+  });
+  return [
+    createElement("h1", {}, `Exposure to ${name}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createHint(`The live receipts whose holders must trust ${name}. An endorsement by a receipt's controller can end that need.`),
+    createFailureNotice(failures),
+    createTotals(sumByKind(firstPage.totals_by_kind), () => ""),
+    classRows.length > 0 ? createSection("What can be endorsed", createTable(["Kind", "Quantity", "Count", "Endorsable"], classRows)) : "",
+    createSection("Receipts", table),
+  ];
+}
+
+/** @param {string} ledger @returns {Promise<View>} */
+export async function loadExposure(ledger) {
+  const firstPage = await fetchExposure(ledger);
+  return { state: firstPage.totals_by_kind, isSnapshot: true, render: () => renderExposure(ledger, firstPage) };
+}

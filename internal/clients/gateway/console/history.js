@@ -1,0 +1,56 @@
+import { fetchResource } from "./api.js";
+import { createBadge, createHint, createIdLink, createNotice, createSection, createTime, groupBadges } from "./elements.js";
+import { createErrorNotice, createFailureNotice, listFailures } from "./errors.js";
+import { formatLedger, formatLedgers, formatOwner } from "./names.js";
+import { createPagedTable, describeEmptyList } from "./tables.js";
+
+/** Other event types are neutral. @type {Record<string, string>} */
+const EVENT_SEVERITIES = { endorsed: "good", restored: "warning", disputed: "bad" };
+
+/** @param {string} id @returns {Promise<HistoryPage>} */
+export function fetchHistory(id, cursor = "") {
+  return fetchResource(["receipts", id, "history"], { cursor, limit: "500" });
+}
+
+/** @param {LedgerEvent} event @param {string} id of the receipt whose page shows the row @returns {Content[]} */
+function createEventRow({ inputs = [], receipts = [], ...event }, id) {
+  const otherIds = new Set([...inputs, ...receipts].map((receipt) => receipt.id));
+  otherIds.delete(id);
+  return [
+    createBadge(event.type, EVENT_SEVERITIES[event.type]),
+    createTime(event.time),
+    formatLedger(event.ledger),
+    event.description,
+    formatOwner(receipts[0]?.owner_address ?? null),
+    otherIds.size > 0 ? groupBadges(...[...otherIds].map((otherId) => createIdLink("receipt", otherId))) : "",
+    event.order_id ? createIdLink("order", event.order_id) : "",
+  ];
+}
+
+/** @param {string} id @param {HistoryPage} firstPage @returns {Content[]} */
+function renderHistory(id, firstPage) {
+  const { pruned_ledgers: pruned, truncated } = firstPage;
+  const failures = listFailures(firstPage);
+  return [
+    pruned.length > 0 ? createNotice(`Earlier events may be missing: the archive is pruned at ${formatLedgers(pruned)}.`, "warning") : "",
+    truncated ? createNotice("The history exceeds the event limit, so its oldest part is missing.", "warning") : "",
+    createFailureNotice(failures),
+    createPagedTable({
+      columns: ["Event", "Time (UTC)", "Ledger", "Details", "Owner", "Other receipts", "Order"],
+      firstPage,
+      emptyText: describeEmptyList(failures),
+      fetchPage: (cursor) => fetchHistory(id, cursor),
+      createRows: (page) => page.events.map((event) => createEventRow(event, id)),
+    }),
+  ];
+}
+
+/** A long history loads after the rest of the page. @param {string} id @param {HistoryPage | Promise<HistoryPage>} firstPage */
+export function createHistorySection(id, firstPage = fetchHistory(id)) {
+  const placeholder = createHint("Loading…");
+  Promise.resolve(firstPage).then(
+    (page) => placeholder.replaceWith(...renderHistory(id, page)),
+    (error) => placeholder.replaceWith(createErrorNotice(error)),
+  );
+  return createSection("History", placeholder);
+}

@@ -1,0 +1,55 @@
+import { fetchResource } from "./api.js";
+import { createBadge, createElement, createHint, createLink, createNotice, createSection } from "./elements.js";
+import { createFailureNotice, listFailures } from "./errors.js";
+import { formatOwner, formatQuantity, formatReceiptCount, keyNames, operatorNames } from "./names.js";
+import { createReceiptRow } from "./receipt_row.js";
+import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
+import { createTotals } from "./totals.js";
+
+const COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Controller", "Must trust"];
+
+/** @returns {Content[]} */
+function renderKeys() {
+  const rows = [...keyNames].map(([address, name]) => [createLink("holdings", address, name), createElement("code", {}, address)]);
+  const hint = createHint("Choose an owner, or search for an address.");
+  return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", hint, createTable(["Name", "Address"], rows))];
+}
+
+/** @param {string} owner @returns {Promise<HoldingsPage>} */
+function fetchHoldings(owner, cursor = "") {
+  return fetchResource(["owners", owner, "holdings"], { cursor });
+}
+
+/** @param {string} owner @param {HoldingsPage} firstPage @returns {Content[]} */
+function renderHoldings(owner, firstPage) {
+  // An operator without the owner's key lists only its own ledger.
+  const unlisted = [...operatorNames.keys()].filter((ledger) => !firstPage.ledgers.includes(ledger));
+  const failures = [...listFailures(firstPage), ...unlisted.map((ledger) => ({ ledger, code: "permission_denied" }))];
+  const suspectCount = firstPage.totals_by_kind.reduce((sum, total) => sum + total.suspect_count, 0);
+  const table = createPagedTable({
+    columns: COLUMNS,
+    firstPage,
+    emptyText: describeEmptyList(failures),
+    fetchPage: (cursor) => fetchHoldings(owner, cursor),
+    createRows: (page) => page.receipts.map((receipt) => createReceiptRow(COLUMNS, receipt)),
+  });
+  return [
+    createElement("h1", {}, `Holdings of ${formatOwner(owner)}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createFailureNotice(failures),
+    firstPage.taint_unverified ? createNotice("The taint is unverified: only the controller answered.", "warning") : "",
+    suspectCount > 0
+      ? createNotice(`Tainted or disputed: ${formatReceiptCount(suspectCount)}.`, "bad", "Open a marked receipt to see what you can do.")
+      : "",
+    createTotals(firstPage.totals_by_kind, (total) =>
+      total.suspect_count > 0 ? createBadge(`${formatQuantity(total.suspect_quantity)} tainted or disputed`, "bad") : "",
+    ),
+    createSection("Live receipts", table),
+  ];
+}
+
+/** @param {string} owner @returns {Promise<View>} */
+export async function loadHoldings(owner) {
+  if (owner === "") return { isSnapshot: true, render: renderKeys };
+  const firstPage = await fetchHoldings(owner);
+  return { state: firstPage.totals_by_kind, isSnapshot: true, render: () => renderHoldings(owner, firstPage) };
+}

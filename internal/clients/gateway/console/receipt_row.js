@@ -1,0 +1,41 @@
+import { createBadge, createIdLink, groupBadges } from "./elements.js";
+import { listTaintingLedgers } from "./faults.js";
+import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
+
+/** A table shows only the size of a larger label. */
+const MAX_LISTED_LEDGERS = 4;
+
+/** A tainted or disputed receipt gets no green badge, whatever its issuers confirmed. @param {Receipt} receipt */
+export function createStatusBadges(receipt) {
+  const problems = [];
+  if (listTaintingLedgers(receipt).length > 0) problems.push(createBadge("tainted", "bad"));
+  if (receipt.disputed_by.length > 0) problems.push(createBadge("disputed", "bad"));
+  if (receipt.controller_unverified) problems.push(createBadge("unverified", "warning"));
+  const confirmation = receipt.confirmed
+    ? createBadge("confirmed", problems.length === 0 ? "good" : "")
+    : createBadge("not confirmed", "warning");
+  return groupBadges(createBadge(receipt.status), ...problems, receipt.controller === null ? "" : confirmation);
+}
+
+/** The columns that only a live state fills. @type {Record<string, (state: Receipt) => string>} */
+const STATE_FORMATTERS = {
+  Kind: (state) => state.kind,
+  Quantity: (state) => formatQuantity(state.quantity),
+  Owner: (state) => formatOwner(state.owner_address),
+  Controller: (state) => formatLedger(Number(state.controller)),
+  "Must trust": ({ label: { ledgers } }) => (ledgers.length > MAX_LISTED_LEDGERS ? `${ledgers.length} operators` : formatLedgers(ledgers)),
+};
+
+/**
+ * @param {string[]} columns "Receipt", "Status" and keys of STATE_FORMATTERS
+ * @param {Receipt} receipt
+ * @param {Receipt} state the last live state, if receipt has ended
+ * @returns {Content[]}
+ */
+export function createReceiptRow(columns, receipt, state = receipt) {
+  return columns.map((column) => {
+    if (column === "Receipt") return createIdLink("receipt", receipt.id);
+    if (column === "Status") return createStatusBadges(receipt);
+    return state.controller === null ? "" : STATE_FORMATTERS[column](state);
+  });
+}

@@ -1,0 +1,68 @@
+import { createElement, createHint, createLink, createNotice } from "./elements.js";
+import { createErrorNotice, summarizeError } from "./errors.js";
+import { computeFaultKey, listFaultyLedgers, loadIncidents } from "./faults.js";
+import { formatLedgers, loadNames } from "./names.js";
+
+const REFRESH_INTERVAL_MS = 2000;
+
+function createFaultBanner() {
+  const faulty = listFaultyLedgers();
+  if (faulty.length === 0) return "";
+  return createNotice(`Faulty in this network: ${formatLedgers(faulty)}.`, "bad banner", createLink("incidents", "", "Details"));
+}
+
+/** @param {unknown} error @returns {View} */
+function createErrorView(error) {
+  return { state: summarizeError(error), render: () => [createErrorNotice(error)] };
+}
+
+/** @param {View} view */
+function describeFreshness(view) {
+  const time = `${new Date().toISOString().slice(11, 19)} UTC`;
+  return view.isSnapshot
+    ? `As of ${time}. A new incident updates this page; reload it to see other changes.`
+    : `Checked at ${time}. This page updates itself.`;
+}
+
+/**
+ * Shows the result of loadView in container, and keeps it current until signal aborts.
+ * If a check fails, its error replaces the page, so that no outdated verdict stays in view.
+ * @param {HTMLElement} container @param {() => Promise<View>} loadView @param {AbortSignal} signal
+ */
+export async function showLiveView(container, loadView, signal) {
+  const content = createElement("div", {}, createHint("Loading…"));
+  const footer = createElement("footer", {});
+  container.replaceChildren(content, footer);
+  let [shownKey, hasNames] = ["", false];
+  /** The fault key at which the snapshot in view was loaded. @type {string | undefined} */
+  let snapshotKey;
+
+  /**
+   * An unchanged page keeps its elements, and so the user's focus and selection.
+   * @param {View} view @param {string} [faultKey] from before view was loaded
+   */
+  function showView(view, faultKey) {
+    snapshotKey = view.isSnapshot ? faultKey : undefined;
+    const key = JSON.stringify([computeFaultKey(), view.state]);
+    if (key !== shownKey) content.replaceChildren(createFaultBanner(), ...view.render());
+    shownKey = key;
+    footer.textContent = describeFreshness(view);
+  }
+
+  async function refreshView() {
+    const incidents = loadIncidents();
+    if (snapshotKey !== undefined) {
+      await incidents;
+      if (snapshotKey === computeFaultKey()) return;
+    }
+    const faultKey = computeFaultKey();
+    const [view] = await Promise.all([loadView().catch(createErrorView), incidents, hasNames || loadNames()]);
+    hasNames = true;
+    if (!signal.aborted) showView(view, faultKey);
+  }
+
+  while (!signal.aborted) {
+    await refreshView().catch((error) => showView(createErrorView(error)));
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
+}

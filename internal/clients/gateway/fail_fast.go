@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// outageError is the failure of a read that found ledgers down.
+type outageError struct {
+	error
+	ledgers label.Set
+}
+
+func (e outageError) Unwrap() error { return e.error }
+
+// runHandler calls handle, under client.WithFailFast if the parameter fail_fast is true.
+func (g *gateway) runHandler(handle handler, request *http.Request) (any, error) {
+	value := request.URL.Query().Get("fail_fast")
+	if value == "" || value == "false" {
+		return handle(request)
+	}
+	if value != "true" {
+		return nil, wallet.NewInputError("fail_fast is %.64q, expected true or false", value)
+	}
+	ctx, listSkipped := client.WithFailFast(request.Context())
+	result, err := handle(request.WithContext(ctx))
+	skipped := listSkipped()
+	if errors.Is(err, client.ErrUnavailable) && !skipped.IsEmpty() {
+		return nil, outageError{fmt.Errorf("no answer from %s: %w", display.DescribeLedgers(g.client.Manifest(), skipped), err), skipped}
+	}
+	return result, err
+}
