@@ -18,6 +18,23 @@ type KindTotal struct {
 	SuspectQuantity string `json:"suspect_quantity"`
 }
 
+func isSuspect(view *message.ReceiptView) bool {
+	return !view.TaintedBy.IsEmpty() || !view.Label.DisputedBy.IsEmpty()
+}
+
+// ListSuspectFirst returns the tainted or disputed ones of views, and then the others.
+func ListSuspectFirst(views []*message.ReceiptView) []*message.ReceiptView {
+	var suspect, others []*message.ReceiptView
+	for _, view := range views {
+		if isSuspect(view) {
+			suspect = append(suspect, view)
+		} else {
+			others = append(others, view)
+		}
+	}
+	return append(suspect, others...)
+}
+
 // SumByKind returns the totals of views, ordered by kind. The result is never nil.
 func SumByKind(views []*message.ReceiptView) []KindTotal {
 	viewsByKind := map[string][]*message.ReceiptView{}
@@ -30,7 +47,7 @@ func SumByKind(views []*message.ReceiptView) []KindTotal {
 		var sum, suspectSum, quantity big.Int
 		for _, view := range viewsByKind[kind] {
 			sum.Add(&sum, quantity.SetUint64(view.State.Backing.Total()))
-			if !view.TaintedBy.IsEmpty() || !view.Label.DisputedBy.IsEmpty() {
+			if isSuspect(view) {
 				total.SuspectCount++
 				suspectSum.Add(&suspectSum, &quantity)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
-	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -21,12 +20,12 @@ func (e outageError) Unwrap() error { return e.error }
 
 // runHandler calls handle, under client.WithFailFast if the parameter fail_fast is true.
 func (g *gateway) runHandler(handle handler, request *http.Request) (any, error) {
-	value := request.URL.Query().Get("fail_fast")
-	if value == "" || value == "false" {
-		return handle(request)
+	isFailFast, err := parseBoolean(request, "fail_fast")
+	if err != nil {
+		return nil, err
 	}
-	if value != "true" {
-		return nil, wallet.NewInputError("fail_fast is %.64q, expected true or false", value)
+	if !isFailFast {
+		return handle(request)
 	}
 	ctx, listSkipped := client.WithFailFast(request.Context())
 	result, err := handle(request.WithContext(ctx))

@@ -219,6 +219,7 @@ paths:
       summary: List an owner's live receipts. All pages come from one listing, which has each receipt once even if it moves.
       parameters:
         - {$ref: "#/components/parameters/Owner"}
+        - {name: suspect_first, in: query, description: List tainted and disputed receipts first., schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}

@@ -22,8 +22,15 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	isSuspectFirst, err := parseBoolean(request, "suspect_first")
+	if err != nil {
+		return nil, err
+	}
 	holdings, selected, err := g.holdings.getPage(request, func() (holdingsList, int, error) {
 		views, unavailable, err := g.client.ListHoldings(request.Context(), owner, ledgers)
+		if isSuspectFirst {
+			views = display.ListSuspectFirst(views)
+		}
 		list := holdingsList{views, display.SumByKind(views), unavailable, errors.Is(err, client.ErrTaintUnverified)}
 		if list.isTaintUnverified {
 			err = nil

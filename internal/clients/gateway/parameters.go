@@ -39,6 +39,15 @@ func parseDuration(request *http.Request, name string, defaultValue time.Duratio
 	return duration, nil
 }
 
+// parseBoolean returns false for a missing parameter.
+func parseBoolean(request *http.Request, name string) (bool, error) {
+	text := request.URL.Query().Get(name)
+	if text != "" && text != "false" && text != "true" {
+		return false, wallet.NewInputError("%s is %.64q, expected true or false", name, text)
+	}
+	return text == "true", nil
+}
+
 func getLedgerParameter(request *http.Request) wallet.LedgerName {
 	return wallet.LedgerName(request.URL.Query().Get("ledger"))
 }

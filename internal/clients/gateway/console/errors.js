@@ -1,6 +1,6 @@
 import { ApiError } from "./api.js";
 import { createElement, createNotice } from "./elements.js";
-import { formatLedgers } from "./names.js";
+import { formatLedgers, summarizeLedgers } from "./names.js";
 
 export const OUTAGE_ADVICE = "Its receipts and orders cannot be checked until it answers. If this lasts, contact its operator.";
 
@@ -19,7 +19,7 @@ const ERROR_TEXTS = {
 /** Describes the ledgers that failed with each code. @type {Record<string, (ledgers: number[]) => string>} */
 const FAILURE_FORMATTERS = {
   unavailable: describeOutage,
-  permission_denied: (ledgers) => `Your role cannot do this at ${formatLedgers(ledgers)}.`,
+  permission_denied: (ledgers) => `Your role cannot do this at ${summarizeLedgers(ledgers)}.`,
   certificate_refused: (ledgers) => `The gateway's certificate is refused by ${formatLedgers(ledgers)}.`,
 };
 

@@ -1,11 +1,17 @@
 import { createElement } from "./elements.js";
 import { selectLayout } from "./graph_layout.js";
 
-const NODE_HEIGHT = 40;
-const NODE_PADDING = 10;
+const LINE_HEIGHT = 15;
+const NODE_PADDING = 7;
+/** The part of the width at which a name wraps, so that the two columns of a merge fit. */
+const MAX_NAME_FRACTION = 0.37;
 // These match the rules for .name and .role in style.css.
 const NAME_FONT = "600 14px system-ui, sans-serif";
 const ROLE_FONT = "12px system-ui, sans-serif";
+
+/** @typedef {GraphNode & {lines: string[]}} WrappedNode */
+
+const measuringContext = /** @type {CanvasRenderingContext2D} */ (createElement("canvas", {}).getContext("2d"));
 
 /** @param {string} tag @param {Record<string, string | number>} attributes @param {Content[]} children */
 function createShape(tag, attributes, ...children) {
@@ -15,30 +21,43 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-/** Returns a size that holds the text of any of nodes. @param {GraphNode[]} nodes */
+/** @param {string} text @param {string} font */
+function measureText(text, font) {
+  measuringContext.font = font;
+  return measuringContext.measureText(text).width;
+}
+
+/** Returns the lines of a node's name, broken between words. @param {GraphNode} node @param {number} maxWidth */
+function wrapName({ symbol, name }, maxWidth) {
+  const [firstWord, ...otherWords] = name.split(" ");
+  const lines = [`${symbol} ${firstWord}`];
+  for (const word of otherWords) {
+    const joined = `${lines.at(-1)} ${word}`;
+    if (measureText(joined, NAME_FONT) <= maxWidth) lines[lines.length - 1] = joined;
+    else lines.push(word);
+  }
+  return lines;
+}
+
+/** Returns a size that holds the text of any of nodes. @param {WrappedNode[]} nodes */
 function measureNodes(nodes) {
-  const context = /** @type {CanvasRenderingContext2D} */ (createElement("canvas", {}).getContext("2d"));
-  const measureText = (/** @type {string} */ text, /** @type {string} */ font) => {
-    context.font = font;
-    return context.measureText(text).width;
-  };
-  const widths = nodes.flatMap((node) => [measureText(`${node.symbol} ${node.name}`, NAME_FONT), measureText(node.role, ROLE_FONT)]);
-  return { width: Math.ceil(Math.max(...widths)) + 2 * NODE_PADDING, height: NODE_HEIGHT };
+  const widths = nodes.flatMap(({ lines, role }) => [...lines.map((line) => measureText(line, NAME_FONT)), measureText(role, ROLE_FONT)]);
+  const lineCount = 1 + Math.max(...nodes.map((node) => node.lines.length));
+  return { width: Math.ceil(Math.max(...widths)) + 2 * NODE_PADDING, height: lineCount * LINE_HEIGHT + 2 * NODE_PADDING };
 }
 
-/** @param {GraphNode} node @param {import("./graph_layout.js").Point} center @param {import("./graph_layout.js").Size} size */
-function drawNode({ name, role, severity, symbol }, center, { width, height }) {
-  return createShape(
-    "g",
-    { class: severity, transform: `translate(${center.x} ${center.y})` },
-    createShape("rect", { x: -width / 2, y: -height / 2, width, height, rx: 8 }),
-    createShape("text", { class: "name", y: -2 }, `${symbol} ${name}`),
-    createShape("text", { class: "role", y: 13 }, role),
+/** @param {WrappedNode} node @param {import("./graph_layout.js").Point} center @param {import("./graph_layout.js").Size} size */
+function drawNode({ lines, role, severity }, center, { width, height }) {
+  const texts = [...lines, role].map((line, index) =>
+    createShape("text", { class: index < lines.length ? "name" : "role", y: (index - lines.length / 2) * LINE_HEIGHT }, line),
   );
+  const box = createShape("rect", { x: -width / 2, y: -height / 2, width, height, rx: 8 });
+  return createShape("g", { class: severity, transform: `translate(${center.x} ${center.y})` }, box, ...texts);
 }
 
-/** @param {GraphNode[]} nodes @param {Edge[]} edges @param {number} maxWidth */
-function drawGraph(nodes, edges, maxWidth) {
+/** @param {GraphNode[]} graphNodes @param {Edge[]} edges @param {number} maxWidth */
+function drawGraph(graphNodes, edges, maxWidth) {
+  const nodes = graphNodes.map((node) => ({ ...node, lines: wrapName(node, MAX_NAME_FRACTION * maxWidth) }));
   const nodeSize = measureNodes(nodes);
   const ids = nodes.map((node) => node.id);
   const { width, height, centers, paths } = selectLayout(ids, edges, nodeSize, maxWidth);

@@ -17,7 +17,7 @@ function renderKeys() {
 
 /** @param {string} owner @returns {Promise<HoldingsPage>} */
 function fetchHoldings(owner, cursor = "") {
-  return fetchResource(["owners", owner, "holdings"], { cursor });
+  return fetchResource(["owners", owner, "holdings"], { cursor, suspect_first: "true" });
 }
 
 /** @param {string} owner @param {HoldingsPage} firstPage @returns {Content[]} */
@@ -38,7 +38,11 @@ function renderHoldings(owner, firstPage) {
     createFailureNotice(failures),
     firstPage.taint_unverified ? createNotice("The taint is unverified: only the controller answered.", "warning") : "",
     suspectCount > 0
-      ? createNotice(`Tainted or disputed: ${formatReceiptCount(suspectCount)}.`, "bad", "Open a marked receipt to see what you can do.")
+      ? createNotice(
+          `Tainted or disputed: ${formatReceiptCount(suspectCount)}.`,
+          "bad",
+          "Such receipts are listed first. Open one to see what you can do.",
+        )
       : "",
     createTotals(firstPage.totals_by_kind, (total) =>
       total.suspect_count > 0 ? createBadge(`${formatQuantity(total.suspect_quantity)} tainted or disputed`, "bad") : "",

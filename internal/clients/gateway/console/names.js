@@ -1,5 +1,7 @@
 import { fetchResource } from "./api.js";
 
+const MAX_NAMED_LEDGERS = 5;
+
 export let networkId = "";
 /** @type {string[]} */
 export let operatorNames = [];
@@ -24,6 +26,11 @@ export function formatLedger(ledger) {
 /** @param {number[]} ledgers */
 export function formatLedgers(ledgers) {
   return new Intl.ListFormat("en-GB").format(ledgers.map(formatLedger));
+}
+
+/** Names a few ledgers, and counts many. @param {number[]} ledgers */
+export function summarizeLedgers(ledgers) {
+  return ledgers.length > MAX_NAMED_LEDGERS ? `${ledgers.length} operators` : formatLedgers(ledgers);
 }
 
 /** @param {string | null} address */

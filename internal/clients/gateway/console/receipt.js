@@ -30,15 +30,19 @@ function createDetailsSection(receipt, state) {
     fields.push(
       [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
       [state === receipt ? "Controller" : "Last controller", formatLedger(state.controller)],
-      ["Backing", backing.join(", ")],
+      ["Backing", backing.join("\n")],
     );
   }
   if (receipt.moved_to !== undefined) fields.push(["Destination", formatLedger(receipt.moved_to)]);
   if (receipt.open_order_id) fields.push(["Open order", createIdLink("order", receipt.open_order_id)]);
-  if (receipt.warrant) fields.push(["Warrant", receipt.warrant.number]);
-  for (const { name, value } of receipt.warrant?.attributes ?? []) fields.push([name, value]);
   const download = createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`);
   return createSection("Receipt", createFieldList(fields), download);
+}
+
+/** The issuer chooses the attributes' names, so they stay apart from the verified fields. @param {Receipt} receipt @returns {Content} */
+function createWarrantSection({ warrant }) {
+  if (!warrant) return "";
+  return createSection(`Warrant ${warrant.number}`, createFieldList((warrant.attributes ?? []).map(({ name, value }) => [name, value])));
 }
 
 /** @param {Receipt} receipt @param {Receipt} state @returns {Content[]} */
@@ -57,11 +61,14 @@ function renderSummary(receipt, state) {
 /** @param {Receipt} receipt @returns {Content[]} */
 function renderLiveReceipt(receipt) {
   const { verdict, labelSection, listSection } = createTrustElements(receipt);
-  const firstColumn = createElement("div", {}, createDetailsSection(receipt, receipt), listSection);
+  const columns = [
+    labelSection,
+    createElement("div", {}, createDetailsSection(receipt, receipt), createWarrantSection(receipt), listSection),
+  ];
   return [
     ...renderSummary(receipt, receipt),
     verdict,
-    createElement("div", { className: "columns" }, firstColumn, labelSection),
+    createElement("div", { className: "columns" }, ...columns),
     createHistorySection(receipt.id),
   ];
 }
@@ -74,6 +81,7 @@ function renderEndedReceipt(receipt, history) {
     ...renderSummary(receipt, state),
     rows.length > 0 ? createSection("Successors, as created", createTable(SUCCESSOR_COLUMNS, rows)) : "",
     createDetailsSection(receipt, state),
+    createWarrantSection(receipt),
     createHistorySection(receipt.id, history),
   ];
 }

@@ -1,9 +1,6 @@
 import { createBadge, createIdLink, groupBadges } from "./elements.js";
 import { listTaintingLedgers } from "./faults.js";
-import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
-
-/** A table shows only the size of a larger label. */
-const MAX_LISTED_LEDGERS = 4;
+import { formatLedger, formatOwner, formatQuantity, summarizeLedgers } from "./names.js";
 
 /** A tainted or disputed receipt gets no green badge, whatever its issuers confirmed. @param {Receipt} receipt */
 export function createStatusBadges(receipt) {
@@ -23,7 +20,7 @@ const STATE_FORMATTERS = {
   Quantity: (state) => formatQuantity(state.quantity),
   Owner: (state) => formatOwner(state.owner_address),
   Controller: (state) => formatLedger(Number(state.controller)),
-  "Must trust": ({ label: { ledgers } }) => (ledgers.length > MAX_LISTED_LEDGERS ? `${ledgers.length} operators` : formatLedgers(ledgers)),
+  "Must trust": (state) => summarizeLedgers(state.label.ledgers),
 };
 
 /**

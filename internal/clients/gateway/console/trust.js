@@ -1,7 +1,7 @@
 import { createElement, createHint, createNotice, createSection } from "./elements.js";
 import { listTaintingLedgers } from "./faults.js";
 import { createLabelFigure } from "./label.js";
-import { formatLedger, formatLedgers, operatorNames } from "./names.js";
+import { formatLedger, formatLedgers, operatorNames, summarizeLedgers } from "./names.js";
 import { loadTrustedLedgers, saveTrust } from "./trust_store.js";
 
 /** Says what the owner of a tainted receipt can do. @param {Receipt} receipt @param {number[]} faulty */
@@ -36,9 +36,9 @@ function createVerdict(receipt, trusted) {
   const untrusted = receipt.label.ledgers.filter((ledger) => !trusted.has(ledger));
   if (untrusted.length > 0) {
     const advice = "No operator in its label is known to be faulty. Accept this receipt only if you trust every one of them.";
-    return createNotice(`Not on your list: ${formatLedgers(untrusted)}.`, "warning", advice);
+    return createNotice(`Not on your list: ${summarizeLedgers(untrusted)}.`, "warning", advice);
   }
-  const details = `You must trust ${formatLedgers(receipt.label.ledgers)}. No operator in the label is known to be faulty.`;
+  const details = `You must trust ${summarizeLedgers(receipt.label.ledgers)}. No operator in the label is known to be faulty.`;
   return createNotice("Your list covers the whole label.", receipt.controller_unverified ? "" : "good", details);
 }
 

@@ -228,6 +228,7 @@ test("open pages show the taint once a ledger is declared faulty", async () => {
   for (const [sibling, { path, tainted }] of siblings) {
     await sibling.waitForText(tainted);
     assert.equal(await sibling.page.locator(".notice.good").count(), 0);
+    if (path !== "incidents") assert.equal(await sibling.page.getByText("tainted", { exact: true }).count(), 1);
     await sibling.checkLayout(`tainted-${path.split("/")[0]}`);
     await sibling.page.close();
   }
@@ -248,9 +249,10 @@ test("an incident leads to its evidence, its exposure and a tainted receipt", ()
   }));
 
 test("pages name a ledger that is down, and Network shows it and the faulty one", async () => {
-  const [stranded, outgoing] = [issueCopper("2", "W-1003"), issueCopper("4", "W-1004").receipts[0]];
+  const [stranded, outgoing] = [issueCopper("2", "W-1003"), issueCopper("2", "W-1004").receipts[0]];
+  network.runCommand("transfer", outgoing.id, "--to-ledger", "0");
   network.killLedger(2);
-  const flags = ["--from-ledger", "4", "--to-ledger", "2", "--allow-unavailable", "--timeout", "2s"];
+  const flags = ["--from-ledger", "0", "--to-ledger", "4", "--confirmed", "--deadline", "10m", "--timeout", "2s"];
   assert.throws(() => network.runCommand("transfer", outgoing.id, ...flags), { status: 4 });
   await runInEachTab(async (tab) => {
     for (const path of [`receipt/${stranded.receipts[0].id}`, `order/${stranded.order_id}`, "holdings/bob"]) {
@@ -265,7 +267,7 @@ test("pages name a ledger that is down, and Network shows it and the faulty one"
     const health = await tab.page.locator('[data-column="Health"]').allTextContents();
     assert.deepEqual(health, ["ready", "ready", "no quorum", "faulty", "ready"]);
     if (tab.role !== "participant") {
-      await tab.waitForText("the decision of Chicago");
+      await tab.waitForText("the confirmation of Chicago");
       await tab.getSection("Channel backlogs").getByText("Edinburgh → Chicago").waitFor();
     }
     await tab.checkLayout("network");

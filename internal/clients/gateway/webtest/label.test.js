@@ -16,7 +16,9 @@ const createMerge = (ledgerCount) => createRange(ledgerCount - 1).map((from) => 
 /** @param {number} ledgerCount */
 const createTour = (ledgerCount) => createRange(ledgerCount - 1).map((from) => ({ from, to: from + 1 }));
 
-const OPERATORS = createRange(40).map((ledger) => `${["Antwerp", "Busan", "Chicago", "Dubai", "Hamburg"][ledger % 5]} ${ledger}`);
+const OPERATORS = createRange(40).map(
+  (ledger) => `${["Antwerp", "Busan Metal Depot", "Chicago", "Dubai", "Hamburg"][ledger % 5]} ${ledger}`,
+);
 const LABELS = {
   "merge-10": createMerge(10),
   "tour-12": createTour(12),
