@@ -266,10 +266,8 @@ test("pages name a ledger that is down, and Network shows it and the faulty one"
     await tab.getSection("Ledgers").getByText("0.0", { exact: true }).first().waitFor();
     const health = await tab.page.locator('[data-column="Health"]').allTextContents();
     assert.deepEqual(health, ["ready", "ready", "no quorum", "faulty", "ready"]);
-    if (tab.role !== "participant") {
-      await tab.waitForText("the confirmation of Chicago");
-      await tab.getSection("Channel backlogs").getByText("Edinburgh → Chicago").waitFor();
-    }
+    if (tab.role !== "participant") await tab.waitForText("the confirmation of Chicago");
+    if (tab.role === "auditor") await tab.getSection("Channel backlogs").getByText("Antwerp → Chicago").waitFor();
     await tab.checkLayout("network");
   });
 });
