@@ -17,7 +17,8 @@ in view for good, so it now records the state from before the load.
 
 A shorter timeout would fail large lists on healthy ledgers. Cancelling a request once any ledger is down would fail receipts that are
 elsewhere. Changing the SDK's default would stop programs from waiting out a restart. So `client.WithFailFast` ends only the calls to a
-ledger that is down, and only for callers that ask for it.
+ledger that is down, and only for callers that ask for it. With one of 12 ledgers killed, on a loaded 8-core machine (one run), a
+receipt there named the operator after 1.4 s, an order after 2.3 s, and holdings after 1.5 s. With all ledgers up a receipt took 0.2 s.
 
 ## Labels
 
