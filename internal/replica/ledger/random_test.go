@@ -213,8 +213,17 @@ func (s *schedule) sendLie(liar label.LedgerID) {
 		if state.Controller != liar {
 			state.Controller, state.Version = liar, state.Version+drawElement(s.random, 0, 1, 2, 3, receipt.MaxInputVersion-state.Version)
 		}
+		// The schedules of earlier rules have pinned digests, so they draw no variants.
+		isVariant := s.nodes[liar].rulesVersion >= 2 && s.drawOneIn(2)
+		if isVariant {
+			state.Backing = receipt.Backing{{Issuer: drawElement(s.random, liar, liar, s.drawLedger()), Quantity: drawElement[uint64](s.random, 2, 4)}}
+		}
 		kind, states = message.KindExport, []receipt.State{state}
 		order = s.drawOrder(states, !s.drawOneIn(5))
+		if destination := order.request.Order.Header.Destination; isVariant && destination != liar {
+			confirm := byzantine.ForgeNotice(message.KindConfirm, order.id, &state, label.Set{})
+			s.enqueueMessage(liar, sentMessage{to: destination, encoded: confirm.Encoded, sendTime: s.now})
+		}
 	} else if source := drawElement(s.random, states...).Controller; kind != message.KindSettle {
 		states = slices.DeleteFunc(slices.Clone(states), func(state receipt.State) bool { return state.Controller != source })
 	}
@@ -237,6 +246,7 @@ func (s *schedule) checkHonestStatements() {
 	type export struct {
 		author label.LedgerID
 		message.ReceiptVersion
+		variant receipt.Variant
 	}
 	exports, isReturned := map[export]receipt.OrderID{}, map[receipt.OrderID]bool{}
 	for _, statement := range slices.DeleteFunc(s.statements, func(sent *message.Statement) bool { return s.honest[sent.Author] == nil }) {
@@ -249,7 +259,8 @@ func (s *schedule) checkHonestStatements() {
 		for _, step := range statement.Steps {
 			s.requireNoError(step.Err)
 			if statement.Kind == message.KindExport {
-				key := export{statement.Author, message.ReceiptVersion{ID: step.States[0].ID, Version: step.States[0].Version}}
+				state := &step.States[0]
+				key := export{statement.Author, message.ReceiptVersion{ID: state.ID, Version: state.Version}, state.ComputeVariant(statement.Author)}
 				if previous, found := exports[key]; found && previous != statement.OrderID {
 					s.t.Fatalf("an honest ledger exported twice: %+v", key)
 				}
