@@ -96,8 +96,10 @@ func (record *Receipt) contradicts(other Receipt) bool {
 	case record.Ledger == other.Ledger:
 		return false
 	case isFinal(*record):
-		return isActive(other) || other.State.Version > record.State.Version ||
-			other.Status != message.StatusMoved && (other.State.Version != record.State.Version || other.MovedTo != record.MovedTo || record.Status == message.StatusRedeemed)
+		isEarlierStep := other.Status == message.StatusMoved && other.State.Version <= record.State.Version
+		isSameStep := record.Status == message.StatusConsumed && !isActive(other) &&
+			other.State.Version == record.State.Version && other.MovedTo == record.MovedTo
+		return !isEarlierStep && !isSameStep
 	}
 	return record.Status.IsLive() && other.Status.IsLive() && !record.State.HasSameAsset(&other.State)
 }

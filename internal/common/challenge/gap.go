@@ -125,11 +125,11 @@ func FindGaps(id receipt.ID, statements []proof.StatementProof) (gaps []ProvenGa
 }
 
 // followsDeparture reports whether m and first are the Exports of a Gap. A state with
-// another kind or backing is a forgery under the same ID, which an honest ledger can hold too.
+// another variant is a forgery under the same ID, which an honest ledger can hold too.
 func (m move) followsDeparture(first move) bool {
 	return m.Kind == message.KindExport && first.Kind == message.KindExport &&
 		first.Author == m.Author && first.Order.Header.Destination != m.Author && first.state.Version < m.state.Version &&
-		first.state.Kind == m.state.Kind && slices.Equal(first.state.Backing, m.state.Backing)
+		first.state.ComputeVariant(m.Author) == m.state.ComputeVariant(m.Author)
 }
 
 func proveGap(first, second move, moves []move) ProvenGap {
