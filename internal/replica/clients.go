@@ -2,12 +2,12 @@ package replica
 
 import (
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // HandleClientRequests records the entries of batch, and keeps batch.
-func (r *Replica) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
+func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch) {
 	r.loop.SetTime(now)
 	if r.loop.Err() != nil {
 		return

@@ -8,28 +8,28 @@ import (
 
 // getOldestPendingTime returns since when a block has been necessary, or clock.Never.
 func (r *Replica) getOldestPendingTime() clock.Instant {
-	since := r.monitor.OldestPendingTime()
-	switch {
-	case r.ledgerTimer <= r.engine.CommittedTime():
-		since = min(since, r.committedAt)
-	case r.ledgerTimer <= r.loop.WallTime():
-		since = min(since, max(r.ledgerTimer, r.committedAt))
+	return min(r.monitor.OldestPendingTime(), r.ledgerTimerDueAt)
+}
+
+func (r *Replica) updateLedgerTimer() {
+	if r.ledgerTimer <= r.engine.NextBlockTime() {
+		r.ledgerTimerDueAt = min(r.ledgerTimerDueAt, r.loop.Now())
+	} else {
+		r.ledgerTimerDueAt = clock.Never
 	}
-	return since
 }
 
 // maybePropose proposes a block if one is due, and returns when to check again.
 func (r *Replica) maybePropose() clock.Instant {
 	next := clock.Never
 	if r.ledgerTimer > r.loop.WallTime() {
-		next = r.ledgerTimer
+		next = r.loop.Reading().ToInstant(r.ledgerTimer)
 	}
 	if !r.core.CanPropose() || (r.pool.ArrivalCount() == 0 && r.getOldestPendingTime() == clock.Never) {
 		return next
 	}
 	proposalTime := r.pacer.NextProposalTime()
-	// A longer wait means that the clock was set back.
-	if wait := proposalTime.Sub(r.loop.Now()); wait > 0 && wait <= r.config.Options.MaxBlockInterval {
+	if r.loop.Now() < proposalTime {
 		return proposalTime
 	}
 	// A late block leaves the newest requests for the time when the followers check it.
@@ -38,7 +38,7 @@ func (r *Replica) maybePropose() clock.Instant {
 		r.pool.AdmitArrivals()
 	}
 	if r.getOldestPendingTime() != clock.Never {
-		r.core.Propose(r.loop.Now())
+		r.core.Propose(r.loop.Reading())
 	}
 	return next
 }

@@ -50,6 +50,6 @@ func (r *Replica) advanceRepair() clock.Instant {
 func (r *Replica) adoptSnapshot() {
 	r.adoptState()
 	r.watches.FailAll(errBlocksSkipped)
-	r.core.InstallSnapshot(r.loop.Now(), r.engine.Committed())
+	r.core.InstallSnapshot(r.loop.Reading(), r.engine.Committed())
 	r.pool.RemoveDecided()
 }

@@ -65,7 +65,9 @@ type Replica struct {
 	loggedRecovery      recoveryStatus
 
 	// ledgerTimer is the block time at which the committed state next needs a block.
-	ledgerTimer                      receipt.Timestamp
+	ledgerTimer receipt.Timestamp
+	// ledgerTimerDueAt is since when a new block would have reached ledgerTimer, or clock.Never.
+	ledgerTimerDueAt                 clock.Instant
 	committedAt, sweepAt, idleSyncAt clock.Instant
 	view                             uint64
 	// counters holds those that no component counts.
@@ -73,7 +75,7 @@ type Replica struct {
 }
 
 // HandlePeerMessage records a frame from an authenticated replica, and keeps it.
-func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte) {
+func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte) {
 	r.loop.SetTime(now)
 	if r.loop.Err() != nil || len(frame) == 0 || from == r.config.ID || from.Index >= proof.ReplicaCount {
 		return
@@ -120,7 +122,7 @@ func (r *Replica) HandlePeerDisconnect(peer proof.ReplicaID) {
 
 // Advance takes every step that the recorded input and the time allow, and
 // returns when to call it again if no input arrives. An error is final.
-func (r *Replica) Advance(now receipt.Timestamp) (next clock.Instant, err error) {
+func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 	r.loop.SetTime(now)
 	if r.loop.Err() != nil {
 		return clock.Never, r.loop.Err()
@@ -129,6 +131,7 @@ func (r *Replica) Advance(now receipt.Timestamp) (next clock.Instant, err error)
 		next = r.advanceRepair()
 		return next, r.loop.Err()
 	}
+	r.updateLedgerTimer()
 	r.advanceRecovery()
 	r.core.SuspendPrepares(r.detector.CheckReady())
 	r.loop.Halt(r.core.Tick(now))
@@ -167,8 +170,7 @@ func (r *Replica) maybeSweep() clock.Instant {
 	if r.pool.Len()+r.watches.Len()+r.queries.DeferredCount() == 0 {
 		return clock.Never
 	}
-	// The second condition holds after the clock was set back.
-	if r.loop.Now() >= r.sweepAt || r.sweepAt.Sub(r.loop.Now()) > sweepInterval {
+	if r.loop.Now() >= r.sweepAt {
 		r.sweepAt = r.loop.Now().Add(sweepInterval)
 		r.pool.Sweep()
 		needsBlock := r.watches.Sweep()
@@ -194,7 +196,8 @@ func (r *Replica) advanceStorage() clock.Instant {
 
 // adoptState updates what is derived from replicated state, after a commit or a snapshot's installation.
 func (r *Replica) adoptState() {
-	r.committedAt, r.ledgerTimer = r.loop.Now(), r.engine.Ledger().NextTimer()
+	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.Ledger().NextTimer(), clock.Never
+	r.updateLedgerTimer()
 	manifest := r.engine.Ledger().Manifest()
 	if manifest.Version > r.config.Keyring.Manifest().Version {
 		err := r.config.Keyring.UpdateManifest(manifest)

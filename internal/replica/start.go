@@ -23,12 +23,11 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/watch"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // New loads the latest snapshot from store, replays the committed blocks after
 // it and returns the replica.
-func New(config Config, host Host, store Store, now receipt.Timestamp) (*Replica, error) {
+func New(config Config, host Host, store Store, now clock.Reading) (*Replica, error) {
 	config.ConfirmedTime = cmp.Or(config.ConfirmedTime, new(atomic.Int64))
 	options := &config.Options
 	r := &Replica{config: config, host: host, store: store, loop: eventloop.New(config.ID, host, config.Logger, now), idleSyncAt: clock.Never}
@@ -101,7 +100,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		ID: config.ID, Keyring: config.Keyring, Signer: config.Signer, Seed: config.Seed,
 		FramePrefix: FrameConsensus, Committed: r.engine.Committed(), Log: log, Marks: config.Marks,
 		Network: application{r}, Application: application{r}, Options: config.Options.Consensus,
-	}, r.loop.Now())
+	}, r.loop.Reading())
 	if err != nil {
 		return err
 	}
@@ -124,7 +123,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Keyring: config.Keyring, Signer: config.Signer,
 		VerifyAuditor: config.VerifyAuditor, ConfirmedTime: config.ConfirmedTime, SubmitPayload: r.pool.SubmitPayload,
-		HandleOwnCertificate: func(certified proof.CertifiedHeader) { core.HandleCertificate(r.loop.Now(), certified) },
+		HandleOwnCertificate: func(certified proof.CertifiedHeader) { core.HandleCertificate(r.loop.Reading(), certified) },
 		FrameKind:            FrameDetection, Options: config.Options.Detection,
 	})
 	r.queries = query.New(r.loop, query.Config{

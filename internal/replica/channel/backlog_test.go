@@ -35,7 +35,7 @@ func TestAcknowledgementBehindBacklogIsNotTimed(t *testing.T) {
 	receiver.network.now = receiver.network.now.Add(time.Second)
 	receiver.commitDeliveries(receiver.getLeader().SelectDeliveries(1), false)
 	if since, _ := follower.OldestPending(); since != receiver.network.now {
-		t.Errorf("the channel is pending since %s, expected the time of its last commit, %s", since, receiver.network.now)
+		t.Errorf("the channel is pending since %d, expected the time of its last commit, %d", since, receiver.network.now)
 	}
 }
 

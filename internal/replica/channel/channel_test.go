@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func dropAll(packet) bool { return true }
@@ -107,15 +108,6 @@ func TestSenderFollowsReceiverLeader(t *testing.T) {
 	network.ledgers[1].commitBlock(false)
 	network.runFor(3 * stepDuration)
 	network.expectDelivered()
-}
-
-func TestRetransmissionAfterClockCorrection(t *testing.T) {
-	network := newTestNetwork(t, 2, DefaultOptions())
-	network.ledgers[0].commitBlock(true, 1)
-	network.takePackets()
-	network.now = network.now.Add(-24 * time.Hour)
-	network.runFor(3 * time.Second)
-	network.expectIdle()
 }
 
 func TestLongBacklogHasBoundedDeliveries(t *testing.T) {
@@ -219,7 +211,7 @@ func TestRandomFaults(t *testing.T) {
 			case choice < 75:
 				// The endpoints send while a block that never commits is open.
 				ledger.store.Begin()
-				ledger.state.BeginBlock(&ledger.certified.Header, network.now)
+				ledger.state.BeginBlock(&ledger.certified.Header, receipt.Timestamp(network.now))
 				for _, p := range network.packets {
 					ledger.state.ApplyDelivery(mustParse(t, p))
 				}

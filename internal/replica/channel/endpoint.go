@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Config connects an Endpoint to its replica.
@@ -48,18 +48,18 @@ type Endpoint struct {
 	tree       merkle.Tree
 	treeHeight uint64
 
-	senders              []sender // By peer, like queues.
-	nextDue, lastAdvance receipt.Timestamp
+	senders []sender // By peer, like queues.
+	nextDue clock.Instant
 	// extraHoldTime is set once a second, at rateTime, from the growth of DeliveriesSent beyond rateCount.
 	extraHoldTime time.Duration
-	rateTime      receipt.Timestamp
+	rateTime      clock.Instant
 	rateCount     uint64
 	// outgoing and batchBytes are reused to encode each delivery.
 	outgoing   proof.Delivery
 	batchBytes []byte
 
 	queues       []queue
-	pendingSince receipt.Timestamp
+	pendingSince clock.Instant
 	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
 	isForwardDue bool
 	// maxForwardBytes is the size of that window.
@@ -70,7 +70,7 @@ type Endpoint struct {
 // NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
 // HandleCommit brings it to the last committed block.
 func NewEndpoint(config Config) *Endpoint {
-	return &Endpoint{config: config, options: config.State.options, nextDue: receipt.Never, pendingSince: receipt.Never, maxForwardBytes: forwardWindowBytes}
+	return &Endpoint{config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, maxForwardBytes: forwardWindowBytes}
 }
 
 func (e *Endpoint) getPeer(id label.LedgerID) *peerState {
@@ -82,7 +82,7 @@ func (e *Endpoint) getPeer(id label.LedgerID) *peerState {
 
 // HandleCommit tells e that State is that of certified, with no open
 // transaction. Heights may be skipped. It sends nothing: Advance does.
-func (e *Endpoint) HandleCommit(now receipt.Timestamp, certified *proof.CertifiedHeader) {
+func (e *Endpoint) HandleCommit(now clock.Instant, certified *proof.CertifiedHeader) {
 	state := e.config.State
 	state.refreshCache()
 	isNewView := certified.Certificate.View != e.certified.Certificate.View

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // One replica can queue, on one channel, maxQueuedDeliveries with twice
@@ -33,8 +33,8 @@ type entry struct {
 	isVerified, isInvalid bool
 	// isSentToLeader is set once a follower has forwarded the delivery in this view.
 	isSentToLeader bool
-	// readySince is when the delivery could first be applied, or receipt.Never.
-	readySince receipt.Timestamp
+	// readySince is when the delivery could first be applied, or clock.Never.
+	readySince clock.Instant
 }
 
 // queue holds the entries of one channel, in order of FirstSequence.
@@ -97,7 +97,7 @@ func (e *Endpoint) isLeader() bool { return proof.LeaderIndex(e.view) == e.confi
 // HandleDelivery queues an encoded delivery, which it keeps, from a replica of
 // the sender or of this ledger. A follower verifies it and forwards it to the
 // leader. An error only explains why the delivery was dropped.
-func (e *Endpoint) HandleDelivery(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+func (e *Endpoint) HandleDelivery(now clock.Instant, from proof.ReplicaID, encoded []byte) error {
 	delivery, err := proof.ParseDelivery(encoded)
 	if err == nil {
 		err = e.queueDelivery(now, from, delivery)
@@ -108,7 +108,7 @@ func (e *Endpoint) HandleDelivery(now receipt.Timestamp, from proof.ReplicaID, e
 	return err
 }
 
-func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, delivery *proof.Delivery) error {
+func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delivery *proof.Delivery) error {
 	id, isForwarded := delivery.Sender(), from.Ledger == e.config.ID.Ledger
 	if !e.config.State.isAddressedHere(delivery) || (from.Ledger != id && !isForwarded) {
 		return fmt.Errorf("%w: replica %s sent a delivery from ledger %d to ledger %d", ErrMisaddressed, from, id, delivery.Receiver)
@@ -127,7 +127,7 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 	for len(e.queues) <= int(id) {
 		e.queues = append(e.queues, queue{})
 	}
-	added := &entry{Delivery: delivery, source: int(from.Index), readySince: receipt.Never}
+	added := &entry{Delivery: delivery, source: int(from.Index), readySince: clock.Never}
 	if isForwarded {
 		added.source += proof.ReplicaCount
 	}
@@ -154,7 +154,7 @@ func (e *Endpoint) queueDelivery(now receipt.Timestamp, from proof.ReplicaID, de
 
 // forwardToLeader makes a follower send the deliveries that have entered the window.
 func (e *Endpoint) forwardToLeader() {
-	if e.isLeader() || e.pendingSince == receipt.Never {
+	if e.isLeader() || e.pendingSince == clock.Never {
 		return
 	}
 	leader := proof.ReplicaID{Ledger: e.config.ID.Ledger, Index: proof.LeaderIndex(e.view)}
@@ -171,7 +171,7 @@ func (e *Endpoint) LimitForwards(maxBytes int) { e.maxForwardBytes = min(maxByte
 
 // SetView tells e the replica's consensus view. In a new view, a follower
 // forwards its window again.
-func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
+func (e *Endpoint) SetView(now clock.Instant, view uint64) {
 	if view == e.view {
 		return
 	}
@@ -193,8 +193,8 @@ func (e *Endpoint) SetView(now receipt.Timestamp, view uint64) {
 
 // pruneQueues drops invalid and obsolete entries. Entries that have become
 // applicable are ready since now.
-func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
-	e.pendingSince = receipt.Never
+func (e *Endpoint) pruneQueues(now clock.Instant) {
+	e.pendingSince = clock.Never
 	for index := range e.queues {
 		queue, peer := &e.queues[index], e.getPeer(label.LedgerID(index))
 		queue.entries = slices.DeleteFunc(queue.entries, func(queued *entry) bool {
@@ -209,7 +209,7 @@ func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
 			if isReady(peer, queued.Delivery, hasNewBatches) {
 				queued.readySince = min(queued.readySince, now)
 			} else {
-				queued.readySince = receipt.Never
+				queued.readySince = clock.Never
 			}
 			e.pendingSince = min(e.pendingSince, queued.readySince)
 		}
@@ -217,6 +217,6 @@ func (e *Endpoint) pruneQueues(now receipt.Timestamp) {
 }
 
 // OldestPending returns since when a queued delivery has been ready for a block.
-func (e *Endpoint) OldestPending() (since receipt.Timestamp, found bool) {
-	return e.pendingSince, e.pendingSince != receipt.Never
+func (e *Endpoint) OldestPending() (since clock.Instant, found bool) {
+	return e.pendingSince, e.pendingSince != clock.Never
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -23,7 +24,7 @@ type packet struct {
 // testNetwork runs ledgers whose four endpoints share one State and commit at once.
 type testNetwork struct {
 	t       testing.TB
-	now     receipt.Timestamp
+	now     clock.Instant
 	keyring *proof.Keyring
 	ledgers []*testLedger
 	packets []packet
@@ -97,7 +98,7 @@ func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool,
 		network.t.Fatalf("a follower rejects the selection: %v", err)
 	}
 	l.store.Begin()
-	l.state.BeginBlock(&parent, network.now)
+	l.state.BeginBlock(&parent, receipt.Timestamp(network.now))
 	for _, delivery := range deliveries {
 		for _, batch := range l.state.ApplyDelivery(delivery) {
 			for _, message := range batch.Messages {
@@ -110,7 +111,7 @@ func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool,
 		l.sent[to] = append(l.sent[to], message)
 		l.state.Send(to, []byte(message), urgent)
 	}
-	header := proof.Header{Network: prooftest.Network, Ledger: l.id, Height: parent.Height + 1, Time: network.now, ChannelsRoot: l.state.FinishBlock()}
+	header := proof.Header{Network: prooftest.Network, Ledger: l.id, Height: parent.Height + 1, Time: receipt.Timestamp(network.now), ChannelsRoot: l.state.FinishBlock()}
 	if parent.Height > 0 {
 		header.Parent = parent.Hash()
 	}
@@ -124,8 +125,8 @@ func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool,
 	l.advanceEndpoints()
 }
 
-func (l *testLedger) advanceEndpoints() (next receipt.Timestamp) {
-	next = receipt.Never
+func (l *testLedger) advanceEndpoints() (next clock.Instant) {
+	next = clock.Never
 	for _, endpoint := range l.endpoints {
 		next = min(next, endpoint.Advance(l.network.now))
 	}
@@ -179,7 +180,7 @@ func (n *testNetwork) expectIdle() {
 	n.t.Helper()
 	n.expectDelivered()
 	for _, ledger := range n.ledgers {
-		if next := ledger.advanceEndpoints(); next != receipt.Never || ledger.state.outbox.Len() > 0 {
+		if next := ledger.advanceEndpoints(); next != clock.Never || ledger.state.outbox.Len() > 0 {
 			n.t.Fatalf("ledger %d has %d outbox batches and a timer at %d, expected neither", ledger.id, ledger.state.outbox.Len(), next)
 		}
 		for _, endpoint := range ledger.endpoints {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // MaxBlockDeliveries bounds the result of SelectDeliveries.
@@ -24,7 +24,7 @@ func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 				e.verifyEntries(queued)
 			}
 		}
-		e.pruneQueues(receipt.Never)
+		e.pruneQueues(clock.Never)
 		entries = e.selectEntries(maxBytes)
 	}
 	deliveries := make([]*proof.Delivery, len(entries))

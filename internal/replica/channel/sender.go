@@ -3,9 +3,9 @@ package channel
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -31,31 +31,31 @@ type sender struct {
 	// reportedCount and reportedBytes measure what its last acknowledgement covered.
 	reportedCount, reportedBytes uint64
 	// sendTime is when to send the new batches, or else an acknowledgement alone.
-	sendTime receipt.Timestamp
+	sendTime clock.Instant
 
 	// At retransmitTime, the peer should have acknowledged expectedCount batches.
-	retransmitTime receipt.Timestamp
+	retransmitTime clock.Instant
 	expectedCount  uint64
 	attemptCount   int
 	// The timer started at timerStart, and was last set when timerCount batches were acknowledged.
-	timerStart     receipt.Timestamp
+	timerStart     clock.Instant
 	timerCount     uint64
 	extensionCount int
 	// latency is a decaying maximum of the time until expectedCount was acknowledged.
 	latency time.Duration
 	// Until fallbackEnd, this replica sends as the leader does, to the receivers of its last retransmission.
-	fallbackEnd       receipt.Timestamp
+	fallbackEnd       clock.Instant
 	fallbackReceivers proof.SignerSet
 	peerView          uint64
 
 	// waitingSenders need an acknowledgement, no earlier than repeatTime.
 	waitingSenders proof.SignerSet
-	repeatTime     receipt.Timestamp
+	repeatTime     clock.Instant
 	// receivedCount is that of the previous commit.
 	receivedCount uint64
 }
 
-func (s *sender) getDueTime() receipt.Timestamp {
+func (s *sender) getDueTime() clock.Instant {
 	if s.waitingSenders != 0 {
 		return min(s.sendTime, s.retransmitTime, s.repeatTime)
 	}
@@ -72,20 +72,20 @@ func (e *Endpoint) getRank() int {
 	return int(e.config.ID.Index+proof.ReplicaCount-proof.LeaderIndex(e.certified.Certificate.View)) % proof.ReplicaCount
 }
 
-func (e *Endpoint) updateHoldTime(now receipt.Timestamp) {
-	if elapsed := now.Sub(e.rateTime).Abs(); elapsed >= time.Second {
+func (e *Endpoint) updateHoldTime(now clock.Instant) {
+	if elapsed := now.Sub(e.rateTime); elapsed >= time.Second {
 		rate := min(time.Duration(e.Counters.DeliveriesSent-e.rateCount)*time.Second/elapsed, busyDeliveryRate)
 		e.extraHoldTime = max(e.options.BusyHoldTime-e.options.HoldTime, 0) * rate / busyDeliveryRate
 		e.rateTime, e.rateCount = now, e.Counters.DeliveriesSent
 	}
 }
 
-func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
+func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 	for len(e.senders) < len(e.peers) {
-		e.senders = append(e.senders, sender{sendTime: receipt.Never, retransmitTime: receipt.Never})
+		e.senders = append(e.senders, sender{sendTime: clock.Never, retransmitTime: clock.Never})
 	}
 	e.updateHoldTime(now)
-	e.nextDue = receipt.Never
+	e.nextDue = clock.Never
 	for id := range e.peers {
 		peer, sender := &e.peers[id], &e.senders[id]
 		if peer.sentCount == 0 && peer.receivedCount == 0 {
@@ -93,7 +93,7 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 		}
 		if isNewView || sender.peerView != peer.view {
 			// A replaced leader, on either side, may have lost what was in flight.
-			sender.peerView, sender.fallbackEnd, sender.attemptCount, sender.retransmitTime = peer.view, 0, 0, receipt.Never
+			sender.peerView, sender.fallbackEnd, sender.attemptCount, sender.retransmitTime = peer.view, 0, 0, clock.Never
 			sender.rewindTo(peer)
 		}
 		if id < len(e.queues) && peer.receivedCount > sender.receivedCount {
@@ -103,7 +103,7 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 		sender.receivedCount = peer.receivedCount
 		e.updateRetransmitTimer(now, peer, sender)
 		if e.getRank() != 0 && now >= sender.fallbackEnd {
-			sender.sendTime = receipt.Never
+			sender.sendTime = clock.Never
 		} else {
 			e.updateSendTimer(now, peer, sender)
 			if isNewView {
@@ -114,7 +114,7 @@ func (e *Endpoint) updateSenders(now receipt.Timestamp, isNewView bool) {
 	}
 }
 
-func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
+func (e *Endpoint) updateRetransmitTimer(now clock.Instant, peer *peerState, sender *sender) {
 	if sender.nextCount < peer.acknowledgedCount {
 		sender.rewindTo(peer)
 	}
@@ -127,12 +127,12 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 			sender.rewindTo(peer)
 		}
 		// After several attempts, the time measures an outage and not a backlog.
-		if sender.retransmitTime != receipt.Never && sender.attemptCount <= 1 {
+		if sender.retransmitTime != clock.Never && sender.attemptCount <= 1 {
 			sender.latency = max(sender.latency*3/4, now.Sub(sender.timerStart)>>sender.attemptCount)
 		}
-		sender.attemptCount, sender.retransmitTime = 0, receipt.Never
+		sender.attemptCount, sender.retransmitTime = 0, clock.Never
 	}
-	if sender.retransmitTime == receipt.Never && peer.acknowledgedCount < peer.sentCount {
+	if sender.retransmitTime == clock.Never && peer.acknowledgedCount < peer.sentCount {
 		// Any progress satisfies the leader. A follower expects all current
 		// batches, so that a leader cannot delay them by sending slowly.
 		sender.expectedCount = peer.sentCount
@@ -145,7 +145,7 @@ func (e *Endpoint) updateRetransmitTimer(now receipt.Timestamp, peer *peerState,
 }
 
 // startRetransmitTimer staggers the replicas by rank, so that usually one retransmits.
-func (e *Endpoint) startRetransmitTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
+func (e *Endpoint) startRetransmitTimer(now clock.Instant, peer *peerState, sender *sender) {
 	base := e.options.RetransmitTimeout
 	timeout := base
 	if sender.attemptCount == 0 {
@@ -160,8 +160,8 @@ func (e *Endpoint) canSendBatches(peer *peerState, sender *sender) bool {
 	return sender.nextCount < peer.sentCount && sender.nextBytes-peer.acknowledgedBytes < uint64(e.options.WindowBytes)
 }
 
-func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sender *sender) {
-	due := receipt.Never
+func (e *Endpoint) updateSendTimer(now clock.Instant, peer *peerState, sender *sender) {
+	due := clock.Never
 	if e.canSendBatches(peer, sender) {
 		due = now.Add(e.options.HoldTime + e.extraHoldTime)
 		if peer.urgentCount > sender.nextCount || peer.sentBytes-sender.nextBytes >= uint64(e.options.DeliveryBytes) {
@@ -176,20 +176,16 @@ func (e *Endpoint) updateSendTimer(now receipt.Timestamp, peer *peerState, sende
 	sender.sendTime = min(sender.sendTime, due)
 }
 
-// Advance sends the deliveries that are due, and returns when the next is, or receipt.Never.
-func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
+// Advance sends the deliveries that are due, and returns when the next is, or clock.Never.
+func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 	if e.isForwardDue {
 		e.isForwardDue = false
 		e.forwardToLeader()
 	}
-	if now < e.lastAdvance {
-		e.shiftTimers(now - e.lastAdvance)
-	}
-	e.lastAdvance = now
 	if now < e.nextDue {
 		return e.nextDue
 	}
-	e.nextDue = receipt.Never
+	e.nextDue = clock.Never
 	for index := range e.senders {
 		id, sender := label.LedgerID(index), &e.senders[index]
 		if now >= sender.sendTime {
@@ -207,20 +203,7 @@ func (e *Endpoint) Advance(now receipt.Timestamp) receipt.Timestamp {
 	return e.nextDue
 }
 
-// shiftTimers keeps the remaining duration of each timer after the clock was set back.
-func (e *Endpoint) shiftTimers(offset receipt.Timestamp) {
-	for index := range e.senders {
-		s := &e.senders[index]
-		for _, timer := range []*receipt.Timestamp{&s.sendTime, &s.retransmitTime, &s.fallbackEnd, &s.repeatTime} {
-			if *timer != receipt.Never {
-				*timer += offset
-			}
-		}
-		e.nextDue = min(e.nextDue, s.getDueTime())
-	}
-}
-
-func (e *Endpoint) sendNewBatches(now receipt.Timestamp, id label.LedgerID) {
+func (e *Endpoint) sendNewBatches(now clock.Instant, id label.LedgerID) {
 	peer, sender := &e.peers[id], &e.senders[id]
 	receivers := proof.SignerSet(1 << proof.LeaderIndex(peer.view))
 	if now < sender.fallbackEnd {
@@ -236,12 +219,12 @@ func (e *Endpoint) sendNewBatches(now receipt.Timestamp, id label.LedgerID) {
 		e.sendFrame(id, receivers, e.encodeAcknowledgement(id))
 	}
 	sender.reportedCount, sender.reportedBytes = peer.receivedCount, peer.receivedBytes
-	sender.sendTime = receipt.Never
+	sender.sendTime = clock.Never
 }
 
 // retransmitOldest sends one delivery to two rotating receivers, which is enough
 // for them to replace a leader that is down.
-func (e *Endpoint) retransmitOldest(now receipt.Timestamp, id label.LedgerID) {
+func (e *Endpoint) retransmitOldest(now clock.Instant, id label.LedgerID) {
 	peer, sender := &e.peers[id], &e.senders[id]
 	if peer.acknowledgedCount > sender.timerCount && sender.extensionCount < maxExtensions {
 		// The peer is slow and not cut off, so a retransmission would only add load.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -45,7 +45,7 @@ func (c *Core) NeedsSnapshot() bool {
 // InstallSnapshot continues from certified, which the caller has verified and
 // which must be above the committed height. The caller calls RevertExecution,
 // replaces the Application's state, makes it durable and then calls this.
-func (c *Core) InstallSnapshot(now receipt.Timestamp, certified proof.CertifiedHeader) {
+func (c *Core) InstallSnapshot(now clock.Reading, certified proof.CertifiedHeader) {
 	c.timers.advance(now)
 	c.counters.SnapshotsInstalled++
 	if c.hasForgottenVote(&certified) {

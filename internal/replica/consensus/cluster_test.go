@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -37,7 +38,7 @@ type node struct {
 // cluster runs the Cores of one ledger and checks agreement and signatures.
 type cluster struct {
 	t             testing.TB
-	now           receipt.Timestamp
+	now           clock.Reading
 	nodes         []*node
 	keyring       *proof.Keyring
 	queue         []envelope
@@ -56,7 +57,7 @@ type signaturePosition struct {
 func newReplicaSigner(index uint8) symbolic.Signer { return symbolic.NewSigner(fmt.Sprint(index)) }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: testStartTime, headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{}}
+	c := &cluster{t: t, now: clock.Reading{Wall: testStartTime, Monotonic: clock.Start}, headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{}}
 	manifest := &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
 	for index := range uint8(proof.ReplicaCount) {
 		manifest.Ledgers[0].Replicas[index].Key = newReplicaSigner(index).PublicKey()
@@ -85,7 +86,9 @@ func (c *cluster) checkAgreement(certified *proof.CertifiedHeader) {
 	c.headers[height] = certified.Header
 }
 
-func (n *node) readClock() receipt.Timestamp { return n.cluster.now.Add(n.clockOffset) }
+func (n *node) readClock() clock.Reading {
+	return clock.Reading{Wall: n.cluster.now.Wall.Add(n.clockOffset), Monotonic: n.cluster.now.Monotonic}
+}
 
 // start replays the log, which it syncs first, as storage.Open does.
 func (n *node) start() {
@@ -182,7 +185,7 @@ func (e envelope) deliver() {
 func (c *cluster) advanceTime(step time.Duration) {
 	c.now = c.now.Add(step)
 	for _, n := range c.nodes {
-		if n.core != nil && n.core.NextTimer() <= n.readClock() {
+		if n.core != nil && n.core.NextTimer() <= n.readClock().Monotonic {
 			n.tick()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -67,7 +68,7 @@ type Application interface {
 	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
 	// OldestPendingTime returns when the oldest uncommitted input arrived or
 	// the ledger's timer became due. It is called on every Tick.
-	OldestPendingTime() (since receipt.Timestamp, found bool)
+	OldestPendingTime() (since clock.Instant, found bool)
 }
 
 // Options are the timing parameters. A zero field selects its default.

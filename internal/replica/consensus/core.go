@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -66,7 +67,7 @@ type Core struct {
 // displaces only its own messages.
 type peer struct {
 	proposal     *Proposal
-	proposalTime receipt.Timestamp // local clock at its arrival
+	proposalTime receipt.Timestamp // wall clock at its arrival
 	lock         *Lock
 	report       *Report
 	// isReportVerified is set once the report's signature and lock are checked.
@@ -84,7 +85,7 @@ type peer struct {
 }
 
 // New returns the Core of a replica that has replayed its committed blocks.
-func New(config Config, now receipt.Timestamp) (*Core, error) {
+func New(config Config, now clock.Reading) (*Core, error) {
 	disk, err := ReadDisk(config.Log, config.Committed.Header.Height)
 	if err != nil {
 		return nil, err
@@ -125,7 +126,7 @@ func New(config Config, now receipt.Timestamp) (*Core, error) {
 
 // HandleMessage records a message from the replica at index from, and keeps
 // encoded. It never calls the Application.
-func (c *Core) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) {
+func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	if c.err != nil || from >= proof.ReplicaCount || from == c.index {
 		return
 	}
@@ -163,7 +164,7 @@ func (c *Core) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) 
 
 // HandleCertificate verifies and records a certificate of this ledger that
 // came from another ledger. It never calls the Application.
-func (c *Core) HandleCertificate(now receipt.Timestamp, certified proof.CertifiedHeader) {
+func (c *Core) HandleCertificate(now clock.Reading, certified proof.CertifiedHeader) {
 	c.timers.advance(now)
 	c.observeCertificate(&certified)
 }
@@ -176,7 +177,7 @@ func (c *Core) HandleDisconnect(index uint8) {
 
 // Tick takes every step that the recorded messages and the time allow. An
 // error is final: the Core sends and commits nothing afterwards.
-func (c *Core) Tick(now receipt.Timestamp) error {
+func (c *Core) Tick(now clock.Reading) error {
 	c.timers.advance(now)
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -76,7 +77,7 @@ func (l *memoryLog) ReadCommit(height uint64) (certified, events []byte, err err
 
 type pendingInput struct {
 	name  string
-	since receipt.Timestamp
+	since clock.Instant
 }
 
 // backlogInputCount pending inputs are a backlog, and each is one share.
@@ -96,9 +97,9 @@ func (a *listApplication) hasCommitted(name string) bool {
 	return slices.ContainsFunc(a.payloads, func(payload string) bool { return slices.Contains(strings.Fields(payload), name) })
 }
 
-func (a *listApplication) addInput(name string, now receipt.Timestamp) {
+func (a *listApplication) addInput(name string, now clock.Reading) {
 	if !a.hasCommitted(name) {
-		a.pending = append(a.pending, pendingInput{name, now})
+		a.pending = append(a.pending, pendingInput{name, now.Monotonic})
 	}
 }
 
@@ -153,7 +154,7 @@ func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHe
 	return Progress{ShareCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
 }
 
-func (a *listApplication) OldestPendingTime() (receipt.Timestamp, bool) {
+func (a *listApplication) OldestPendingTime() (clock.Instant, bool) {
 	if len(a.pending) == 0 {
 		return 0, false
 	}

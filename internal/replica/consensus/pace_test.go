@@ -14,15 +14,15 @@ func TestPaddedBlocksDoNotPostponeCensorshipTimeout(t *testing.T) {
 	for _, n := range c.nodes[1:] {
 		n.application.addInput("censored", c.now)
 	}
-	start := c.now
-	for c.nodes[1].core.View() == 0 && c.now.Sub(start) < 10*time.Second {
-		c.nodes[0].application.pending = []pendingInput{{name: fmt.Sprint(c.now, strings.Repeat("x", 512<<10)), since: c.now}}
+	start := c.now.Monotonic
+	for c.nodes[1].core.View() == 0 && c.now.Monotonic.Sub(start) < 10*time.Second {
+		c.nodes[0].application.pending = []pendingInput{{name: fmt.Sprint(c.now.Wall, strings.Repeat("x", 512<<10)), since: c.now.Monotonic}}
 		c.nodes[0].tick()
 		c.runFor(blockInterval, deliverAll)
 	}
 	options := DefaultOptions()
 	expected := options.CensorshipTimeout + options.ViewTimeout
-	if elapsed := c.now.Sub(start); (elapsed - expected).Abs() > blockInterval {
+	if elapsed := c.now.Monotonic.Sub(start); (elapsed - expected).Abs() > blockInterval {
 		t.Errorf("the view lasted %s, expected %s", elapsed, expected)
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -47,7 +48,7 @@ func (c *Core) CanPropose() bool {
 
 // Propose proposes a block if CanPropose is true. The caller paces blocks; the
 // Core proposes by itself only for a lock or a recovering replica's nonce.
-func (c *Core) Propose(now receipt.Timestamp) {
+func (c *Core) Propose(now clock.Reading) {
 	c.timers.advance(now)
 	c.maybePropose(true)
 	c.updateWaiting()
@@ -69,7 +70,7 @@ func (c *Core) maybePropose(hasInput bool) {
 			return
 		}
 		c.RevertExecution()
-		block = &Block{Height: c.getNextHeight(), Parent: c.committedHash, Time: max(c.timers.now, c.getParentTime()), Nonces: nonces}
+		block = &Block{Height: c.getNextHeight(), Parent: c.committedHash, Time: max(c.timers.now.Wall, c.getParentTime()), Nonces: nonces}
 		block.Payload, block.Decoded = c.application.BuildPayload(block.Time)
 	}
 	c.counters.BlocksProposed++
@@ -102,7 +103,7 @@ func (c *Core) handleProposal(from uint8, proposal *Proposal) {
 	default:
 		c.buffer.addBlock(height-c.getNextHeight(), from, proposal.Block)
 		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
-			sender.proposal, sender.proposalTime = proposal, c.timers.now
+			sender.proposal, sender.proposalTime = proposal, c.timers.now.Wall
 		}
 	}
 }
@@ -138,7 +139,7 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 		return fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
 	}
 	earliest := max(c.getParentTime(), arrivalTime.Add(-c.options.ClockTolerance))
-	latest := max(c.getParentTime(), c.timers.now.Add(c.options.ClockTolerance))
+	latest := max(c.getParentTime(), c.timers.now.Wall.Add(c.options.ClockTolerance))
 	if block.Time < earliest || block.Time > latest {
 		c.counters.ProposalsWithInvalidTime++
 		return fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)

@@ -219,7 +219,7 @@ func (s *script) forgeProposal(liar *node, a arguments) {
 			continue
 		}
 		core, view := receiver.core, a.getNumber("view")
-		block := &Block{Height: core.getNextHeight(), Parent: core.committedHash, Time: liar.readClock(), Payload: []byte(a.getText("input"))}
+		block := &Block{Height: core.getNextHeight(), Parent: core.committedHash, Time: liar.readClock().Wall, Payload: []byte(a.getText("input"))}
 		signed := newReplicaSigner(liar.index).Sign(core.domain.ReportDigest(view, core.CommittedHeight(), nil))
 		proposal := &Proposal{View: view, Parent: core.committed, Block: block, Reports: []SignedReport{{Signer: liar.index, Signature: signed}}}
 		for _, signer := range a.getValues("reports") {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 )
 
 const (
@@ -16,9 +16,9 @@ const (
 	resendsPerTimeout = 3
 )
 
-// timers runs on a monotonic clock, elapsed, that it derives from the caller's.
+// timers counts in elapsed, which is monotonic time without the pauses of this process.
 type timers struct {
-	now     receipt.Timestamp
+	now     clock.Reading
 	elapsed time.Duration
 	// next is when the Core has asked for a Tick.
 	next time.Duration
@@ -30,8 +30,8 @@ type timers struct {
 	isWaiting, isStalled  bool
 	waitStart, stallStart time.Duration
 	// inputTime is the last result of OldestPendingTime, and inputStart the
-	// same instant on the monotonic clock. oldestStart includes nonces.
-	inputTime               receipt.Timestamp
+	// same instant in elapsed time. oldestStart includes nonces.
+	inputTime               clock.Instant
 	inputStart, oldestStart time.Duration
 
 	// workTime is how long the replica has spent on the next block. While
@@ -43,22 +43,16 @@ type timers struct {
 	peakLatency, lastCommit time.Duration
 }
 
-// advance ignores a backward step of the clock, and time far past the requested
-// Tick: then the clock was set or this process did not run, which says nothing
-// about the leader.
-func (t *timers) advance(now receipt.Timestamp) {
+// advance ignores time far past the requested Tick: then this process did not
+// run, which says nothing about the leader.
+func (t *timers) advance(now clock.Reading) {
 	const maxLateness = 100 * time.Millisecond
 	limit := max(t.next-t.elapsed, 0) + maxLateness
-	step := clampInterval(t.now, now, limit)
-	if t.isWorking && now != t.now {
+	step := min(now.Monotonic.Sub(t.now.Monotonic), limit)
+	if t.isWorking && step > 0 {
 		t.isWorking, t.workTime = false, t.workTime+step
 	}
 	t.elapsed, t.now = t.elapsed+step, now
-}
-
-// clampInterval returns end - start, limited to the range from 0 to limit.
-func clampInterval(start, end receipt.Timestamp, limit time.Duration) time.Duration {
-	return time.Duration(min(max(int64(end-start), 0), limit.Microseconds())) * time.Microsecond
 }
 
 func (t *timers) recordCommit() {
@@ -105,7 +99,7 @@ func (c *Core) updateWaiting() {
 	t.oldestStart = t.elapsed
 	if isWaiting {
 		if inputTime != t.inputTime {
-			t.inputTime, t.inputStart = inputTime, t.elapsed-clampInterval(inputTime, t.now, t.elapsed)
+			t.inputTime, t.inputStart = inputTime, t.elapsed-min(max(t.now.Monotonic.Sub(inputTime), 0), t.elapsed)
 		}
 		t.oldestStart = t.inputStart
 	}
@@ -174,9 +168,9 @@ func (c *Core) scheduleTimer() {
 }
 
 // NextTimer returns when the Core needs the next Tick if no message arrives.
-func (c *Core) NextTimer() receipt.Timestamp {
+func (c *Core) NextTimer() clock.Instant {
 	if c.timers.isWorking {
-		return c.timers.now
+		return c.timers.now.Monotonic
 	}
-	return c.timers.now.Add(max(c.timers.next-c.timers.elapsed, 0) + time.Microsecond - 1)
+	return c.timers.now.Monotonic.Add(max(c.timers.next-c.timers.elapsed, 0) + time.Microsecond - 1)
 }

@@ -122,7 +122,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 		archive: newResolverArchive(config.Keyring, config.Store),
 	}
-	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Now())
+	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Reading())
 	d.gossip.CheckStartTime(loop.WallTime(), max(config.Engine.CommittedTime(), receipt.Timestamp(config.ConfirmedTime.Load())))
 	d.resolver = resolver.New(loop.ID(), d.archive, host{d}, config.Options.Resolver)
 	d.challenges = &resolver.Challenges{ID: loop.ID(), Signer: config.Signer, VerifyAuditor: config.VerifyAuditor, Archive: d.archive, Host: host{d}}
@@ -146,7 +146,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 func (d *Detector) FaultyLedgers() label.Set { return d.faulty }
 
 // CheckReady returns why the replica must not propose or prepare a new block now.
-func (d *Detector) CheckReady() error { return d.gossip.CheckReady(d.loop.Now()) }
+func (d *Detector) CheckReady() error { return d.gossip.CheckReady(d.loop.Reading()) }
 
 // ListUnansweredLedgers returns the ledgers that have not yet reported their latest header of this one.
 func (d *Detector) ListUnansweredLedgers() label.Set { return d.gossip.ListUnansweredLedgers() }
@@ -176,7 +176,7 @@ func (d *Detector) HandleFrame(from proof.ReplicaID, body []byte) {
 	switch {
 	case len(body) == 0:
 	case body[0] == componentGossip:
-		err = d.gossip.HandleMessage(d.loop.Now(), from, body[1:])
+		err = d.gossip.HandleMessage(d.loop.Reading(), from, body[1:])
 	case body[0] == componentChallenges:
 		err = d.challenges.HandleMessage(d.loop.Now(), from, body[1:])
 	case body[0] == componentResolver:
@@ -209,13 +209,8 @@ func (d *Detector) inspectCommittedState() clock.Instant {
 		d.loop.Logger().Warn("the ledgers with an overdue challenge changed; receipts whose labels name one are disputed", "disputed_ledgers", disputed)
 	}
 	d.config.Ledger.ScanForwardedFaults(d.handleForwardedFault)
-	ledgerTime := d.config.Engine.NextBlockTime()
-	next := d.challenges.Advance(d.loop.Now(), d.config.Ledger.ListChallenges)
-	nextScan := d.resolver.Advance(ledgerTime, d.config.Ledger)
-	if nextScan != receipt.Never {
-		next = min(next, d.loop.Now().Add(nextScan.Sub(ledgerTime)))
-	}
-	return next
+	now := d.loop.Now()
+	return min(d.challenges.Advance(now, d.config.Ledger.ListChallenges), d.resolver.Advance(now, d.config.Engine.NextBlockTime(), d.config.Ledger))
 }
 
 func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {
@@ -252,17 +247,17 @@ func (d *Detector) submitAccusation(accusation proof.Accusation) {
 
 // Advance sends and submits what is due, and returns when to call it again.
 func (d *Detector) Advance() clock.Instant {
-	next := d.gossip.Advance(d.loop.Now())
+	next := d.gossip.Advance(d.loop.Reading())
 	if !d.config.Engine.HasUncommittedBlock() {
 		next = min(next, d.inspectCommittedState())
 	}
 	// The gossip timer causes this call often enough.
-	if d.loop.Now().Sub(d.submittedAt).Abs() < resubmitInterval {
+	if d.loop.Now().Sub(d.submittedAt) < resubmitInterval {
 		return next
 	}
 	d.submittedAt = d.loop.Now()
 	confirmedTime := d.config.ConfirmedTime.Load()
-	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.WallTime(), receipt.Timestamp(confirmedTime))))
+	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))
 	for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
 		d.config.SubmitPayload(d.accusations[accused].RequestKind(), proof.EncodeAccusation(d.accusations[accused]))
 	}

@@ -22,7 +22,7 @@ type Host interface {
 	RunParallel(count int, work func(index int))
 	// RunInBackground calls work on any thread, and afterwards calls done on
 	// the event loop, followed by the replica's Advance.
-	RunInBackground(work func(), done func(now receipt.Timestamp))
+	RunInBackground(work func(), done func(now clock.Reading))
 }
 
 // Loop is the event loop of one replica. Only ID, Logger and the methods that
@@ -31,12 +31,12 @@ type Loop struct {
 	id     proof.ReplicaID
 	logger *slog.Logger
 	host   Host
-	now    receipt.Timestamp
+	now    clock.Reading
 	err    error
 }
 
 // New returns the Loop of replica id. logger may be nil.
-func New(id proof.ReplicaID, host Host, logger *slog.Logger, now receipt.Timestamp) *Loop {
+func New(id proof.ReplicaID, host Host, logger *slog.Logger, now clock.Reading) *Loop {
 	return &Loop{id: id, host: host, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now}
 }
 
@@ -47,13 +47,16 @@ func (l *Loop) ID() proof.ReplicaID { return l.id }
 func (l *Loop) Logger() *slog.Logger { return l.logger }
 
 // SetTime starts an event at now.
-func (l *Loop) SetTime(now receipt.Timestamp) { l.now = now }
+func (l *Loop) SetTime(now clock.Reading) { l.now = now }
 
-// Now returns the time of the current event, for timers.
-func (l *Loop) Now() clock.Instant { return l.now }
+// Reading returns the values of both clocks at the current event.
+func (l *Loop) Reading() clock.Reading { return l.now }
+
+// Now returns the monotonic time of the current event, for timers.
+func (l *Loop) Now() clock.Instant { return l.now.Monotonic }
 
 // WallTime returns the time of the current event, for comparisons with block times and deadlines.
-func (l *Loop) WallTime() receipt.Timestamp { return l.now }
+func (l *Loop) WallTime() receipt.Timestamp { return l.now.Wall }
 
 // Halt stops the replica permanently, unless cause is nil.
 func (l *Loop) Halt(cause error) {
@@ -79,7 +82,7 @@ func (l *Loop) SendToPeer(index uint8, frame []byte) {
 
 // RunInBackground calls work on any thread, and then done as a new event, even after a halt.
 func (l *Loop) RunInBackground(work, done func()) {
-	l.host.RunInBackground(work, func(now receipt.Timestamp) {
+	l.host.RunInBackground(work, func(now clock.Reading) {
 		l.SetTime(now)
 		done()
 	})

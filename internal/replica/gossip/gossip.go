@@ -12,6 +12,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -71,7 +72,8 @@ type Node struct {
 	host    Host
 	options Options
 
-	now, nextRound receipt.Timestamp
+	now, nextRound clock.Instant
+	wallTime       receipt.Timestamp
 	chains         []chain // By ledger.
 	// peers holds this ledger's replicas by index, then the other ledgers by ID.
 	peers []*peer
@@ -86,8 +88,8 @@ type Node struct {
 }
 
 // NewNode returns the Node of a starting replica. The first Advance probes all peers.
-func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now receipt.Timestamp) *Node {
-	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now), startVersion: uint64(now)}
+func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now clock.Reading) *Node {
+	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now.Wall), startVersion: uint64(now.Wall)}
 	for index := range uint8(proof.ReplicaCount) {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
@@ -121,16 +123,17 @@ func (n *Node) findPeer(id proof.ReplicaID) *peer {
 }
 
 // Advance runs a round if one is due, and returns the time of the next.
-func (n *Node) Advance(now receipt.Timestamp) receipt.Timestamp {
+func (n *Node) Advance(now clock.Reading) clock.Instant {
 	n.setTime(now)
-	if now < n.nextRound {
+	if n.now < n.nextRound {
 		return n.nextRound
 	}
+	// The wall clock numbers the rounds, so that replicas agree on whose turn it is.
 	// Each ledger has its own phase, so that the network's rounds are spread over the interval.
 	interval := n.options.Interval.Microseconds()
 	phase := interval * int64(n.id.Ledger) / int64(len(n.chains))
-	round := (int64(now) - phase) / interval
-	n.nextRound = receipt.Timestamp((round+1)*interval + phase)
+	round := (int64(now.Wall) - phase) / interval
+	n.nextRound = now.ToInstant(receipt.Timestamp((round+1)*interval + phase))
 	n.syncWithKeyring()
 	for index, peer := range n.peers {
 		if peer.id == n.id {
@@ -174,7 +177,7 @@ func (n *Node) encodeMissingEpochs(peer *peer) (chain []byte) {
 func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
 	manifest := n.keyring.Manifest()
 	outgoing := summary{
-		isProbe: isProbe || !peer.hasAnswered, time: n.now, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
+		isProbe: isProbe || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
 		isClockTrusted: n.isClockTrusted(),
 	}
@@ -202,7 +205,7 @@ func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
 
 // HandleMessage applies a message from another replica's Node. An error only
 // explains which part of it was ignored.
-func (n *Node) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []byte) error {
 	n.setTime(now)
 	received, err := parseSummary(encoded)
 	if err != nil {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Ledgers 0 to 2 run nodes. The third party only sends them deliveries.
@@ -19,7 +19,7 @@ const thirdParty label.LedgerID = 3
 
 type testNetwork struct {
 	t            *testing.T
-	now          receipt.Timestamp
+	now          clock.Reading
 	replicas     []*testReplica
 	events       []func()
 	messageCount int
@@ -35,7 +35,9 @@ type testReplica struct {
 	ownHeight   uint64
 }
 
-func (r *testReplica) getTime() receipt.Timestamp { return r.network.now.Add(r.clockOffset) }
+func (r *testReplica) getTime() clock.Reading {
+	return clock.Reading{Wall: r.network.now.Wall.Add(r.clockOffset), Monotonic: r.network.now.Monotonic}
+}
 
 func (r *testReplica) SendGossip(to proof.ReplicaID, encoded []byte) {
 	n := r.network
@@ -73,7 +75,7 @@ func (r *testReplica) FindSegment(_ label.LedgerID, height uint64, done func(*Se
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
-	n := &testNetwork{t: t, now: 1e15}
+	n := &testNetwork{t: t, now: clock.Reading{Wall: 1e15, Monotonic: clock.Start}}
 	for index := range uint8(thirdParty) * proof.ReplicaCount {
 		replica := &testReplica{network: n}
 		replica.Node = NewNode(proof.ReplicaID{Ledger: label.LedgerID(index / 4), Index: index % 4}, prooftest.NewKeyring(4), replica, DefaultOptions(), n.now)
@@ -88,7 +90,7 @@ func (n *testNetwork) getLedger(ledger label.LedgerID) []*testReplica {
 }
 
 func (n *testNetwork) runFor(duration time.Duration) {
-	for end := n.now.Add(duration); n.now < end; {
+	for end := n.now.Add(duration); n.now.Monotonic < end.Monotonic; {
 		n.now = n.now.Add(10 * time.Millisecond)
 		for _, replica := range n.replicas {
 			replica.Advance(replica.getTime())
@@ -156,7 +158,7 @@ func TestFalseHeadsAreNotEvidence(t *testing.T) {
 	victim := network.replicas[0]
 	forged := victim.archive[0]
 	forged.Certified.Header.Time++
-	lie := summary{time: network.now, heads: []head{{thirdParty, 1, forged.Certified.Header.Hash()}, {ledger: 200, height: 1}}, segment: &forged}
+	lie := summary{time: network.now.Wall, heads: []head{{thirdParty, 1, forged.Certified.Header.Hash()}, {ledger: 200, height: 1}}, segment: &forged}
 	if err := victim.HandleMessage(network.now, proof.ReplicaID{Ledger: 1}, lie.appendTo(nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -249,9 +251,9 @@ func FuzzParseSummary(f *testing.F) {
 			t.Fatalf("summary %x encodes as %x", encoded, parsed.appendTo(nil))
 		}
 		replica := &testReplica{network: &testNetwork{t: t}}
-		replica.Node = NewNode(proof.ReplicaID{Ledger: 1}, prooftest.NewKeyring(4), replica, DefaultOptions(), 1e15)
+		replica.Node = NewNode(proof.ReplicaID{Ledger: 1}, prooftest.NewKeyring(4), replica, DefaultOptions(), clock.Reading{Wall: 1e15})
 		replica.ObserveDelivery(delivery)
-		_ = replica.HandleMessage(1e15, proof.ReplicaID{Ledger: 2}, encoded)
+		_ = replica.HandleMessage(clock.Reading{Wall: 1e15, Monotonic: clock.Start}, proof.ReplicaID{Ledger: 2}, encoded)
 	})
 }
 

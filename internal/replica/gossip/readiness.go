@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -30,35 +31,35 @@ var (
 type readiness struct {
 	// Until probeEnd, the replica waits for silentLedgers, which have not replied
 	// since its start, and for one ledger whose clock is not far behind its own.
-	probeEnd      receipt.Timestamp
+	probeEnd      clock.Instant
 	silentLedgers label.Set
 	// agreedUntil and aheadUntil end the validity of the last time from another
 	// ledger that was within maxClockLead, and of the last that was behind by clockLead.
-	agreedUntil, aheadUntil receipt.Timestamp
+	agreedUntil, aheadUntil clock.Instant
 	clockLead               time.Duration
 	// isClockSuspect is set from a forward step or a measured lead until another
 	// ledger or f+1 replicas of this one agree, or the clock is set back. It has no
 	// timeout, because a partition must not let a wrong time into a block.
 	isClockSuspect bool
 	// replicaAgreedUntil is like agreedUntil, for each replica of this ledger that trusts its clock.
-	replicaAgreedUntil [proof.ReplicaCount]receipt.Timestamp
+	replicaAgreedUntil [proof.ReplicaCount]clock.Instant
 }
 
-// setTime detects clock steps, which make earlier comparisons meaningless.
-func (n *Node) setTime(now receipt.Timestamp) {
-	switch elapsed := now.Sub(n.now); {
+// setTime detects steps of the wall clock, which make earlier comparisons of it meaningless.
+func (n *Node) setTime(now clock.Reading) {
+	elapsed := now.Wall.Sub(n.wallTime)
+	switch {
 	case n.now == 0:
 		// The time given to NewNode precedes the replay of the log, which can outlast ProbeTimeout.
-		n.probeEnd = now.Add(n.options.ProbeTimeout)
+		n.probeEnd = now.Monotonic.Add(n.options.ProbeTimeout)
 	case elapsed > maxClockLead:
 		n.readiness = readiness{isClockSuspect: true}
+		n.nextRound = now.Monotonic
 	case elapsed < -n.options.Interval:
-		n.readiness = readiness{
-			probeEnd: n.probeEnd.Add(elapsed), silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead,
-		}
-		n.nextRound = now
+		n.readiness = readiness{probeEnd: n.probeEnd, silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead}
+		n.nextRound = now.Monotonic
 	}
-	n.now = now
+	n.now, n.wallTime = now.Monotonic, now.Wall
 }
 
 // CheckStartTime requires a confirmation of the clock if now is far past confirmedTime,
@@ -69,13 +70,13 @@ func (n *Node) CheckStartTime(now, confirmedTime receipt.Timestamp) {
 
 // RenewConfirmedTime returns now if the clock is trusted, and otherwise confirmedTime.
 // A confirmedTime close to now comes from the operator, and confirms the clock.
-func (n *Node) RenewConfirmedTime(now, confirmedTime receipt.Timestamp) receipt.Timestamp {
+func (n *Node) RenewConfirmedTime(now clock.Reading, confirmedTime receipt.Timestamp) receipt.Timestamp {
 	n.setTime(now)
-	if now.Sub(confirmedTime).Abs() <= maxClockLead && !n.isClockAhead() && confirmedTime != n.lastTrustedTime {
+	if now.Wall.Sub(confirmedTime).Abs() <= maxClockLead && !n.isClockAhead() && confirmedTime != n.lastTrustedTime {
 		n.isClockSuspect = false
 	}
 	if n.isClockTrusted() {
-		confirmedTime = now
+		confirmedTime = now.Wall
 	}
 	n.lastTrustedTime = confirmedTime
 	return confirmedTime
@@ -84,14 +85,14 @@ func (n *Node) RenewConfirmedTime(now, confirmedTime receipt.Timestamp) receipt.
 func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) {
 	n.silentLedgers.Remove(ledger)
 	validUntil := n.now.Add(clockSampleRounds * n.options.Interval)
-	if ledgerTime >= n.now.Add(-maxClockLead) {
+	if ledgerTime >= n.wallTime.Add(-maxClockLead) {
 		n.agreedUntil, n.isClockSuspect = validUntil, false
 		return
 	}
 	if n.now >= max(n.agreedUntil, n.aheadUntil) {
 		n.nextRound = n.now // Ask the others at once: this ledger's clock may be the wrong one.
 	}
-	n.aheadUntil, n.clockLead = validUntil, n.now.Sub(ledgerTime)
+	n.aheadUntil, n.clockLead = validUntil, n.wallTime.Sub(ledgerTime)
 	n.isClockSuspect = n.now >= n.agreedUntil
 }
 
@@ -104,7 +105,7 @@ func (n *Node) isClockTrusted() bool {
 // recordReplicaTime lets f+1 replicas of this ledger confirm the clock, because
 // this replica's only peer in each other ledger may be the faulty one.
 func (n *Node) recordReplicaTime(index uint8, received *summary) {
-	if !received.isClockTrusted || received.time < n.now.Add(-maxClockLead) {
+	if !received.isClockTrusted || received.time < n.wallTime.Add(-maxClockLead) {
 		return
 	}
 	n.replicaAgreedUntil[index] = n.now.Add(clockSampleRounds * n.options.Interval)
@@ -133,15 +134,15 @@ func (n *Node) needsProbe(peer *peer) bool {
 // time never decreases, so a block from a clock that is far ahead would expire
 // all orders until that time. And a ledger restored from an old backup must
 // hear of its later certificates before it signs a different block.
-func (n *Node) CheckReady(now receipt.Timestamp) error {
+func (n *Node) CheckReady(now clock.Reading) error {
 	n.setTime(now)
 	switch {
 	case len(n.chains) == 1:
 	case n.isClockAhead():
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
-	case now < n.probeEnd && !n.silentLedgers.IsEmpty():
+	case n.now < n.probeEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
-	case n.isClockSuspect || now < n.probeEnd && now >= n.agreedUntil:
+	case n.isClockSuspect || n.now < n.probeEnd && n.now >= n.agreedUntil:
 		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead; if it is right, run 'tessera replica confirm-clock'",
 			ErrWaitingForLedgers, maxClockLead)
 	}

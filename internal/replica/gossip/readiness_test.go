@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // All clocks step forward, and the first isolatedCount replicas of ledger 0 reach no other ledger.
@@ -28,7 +28,7 @@ func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
 			for index := range test.isolatedCount {
 				network.silent = append(network.silent, proof.ReplicaID{Ledger: 1, Index: index}, proof.ReplicaID{Ledger: 2, Index: index})
 			}
-			network.now = network.now.Add(3 * time.Hour)
+			network.now.Wall = network.now.Wall.Add(3 * time.Hour)
 			replica := network.replicas[0]
 			replica.clockOffset = test.clockLead
 			network.runFor(10 * time.Second)
@@ -40,7 +40,7 @@ func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
 }
 
 func TestSlowStartStillWaitsForOtherLedgers(t *testing.T) {
-	const createdAt = receipt.Timestamp(1e15)
+	createdAt := clock.Reading{Wall: 1e15, Monotonic: clock.Start}
 	node := NewNode(proof.ReplicaID{}, prooftest.NewKeyring(3), nil, DefaultOptions(), createdAt)
 	if err := node.CheckReady(createdAt.Add(10 * time.Second)); !errors.Is(err, ErrWaitingForLedgers) {
 		t.Fatalf("error is %v, expected %v", err, ErrWaitingForLedgers)

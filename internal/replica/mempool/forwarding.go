@@ -114,7 +114,7 @@ func (p *Pool) maybeRepeatForwards() {
 	}
 	maxBytes := min(repeatBytes, p.config.Consensus.CongestionWindow()/repeatsPerWindow)
 	// A request above maxBytes is repeated less often.
-	if interval := repeatInterval * time.Duration(max(window[0].getSize()/maxBytes, 1)); p.loop.Now().Sub(window[0].forwardedAt).Abs() >= interval {
+	if interval := repeatInterval * time.Duration(max(window[0].getSize()/maxBytes, 1)); p.loop.Now().Sub(window[0].forwardedAt) >= interval {
 		p.sendToLeader(selectPrefix(window, maxBytes, (*pooledRequest).getSize))
 	}
 }

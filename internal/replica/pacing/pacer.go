@@ -72,7 +72,7 @@ func (p *Pacer) RecordProposal(now clock.Instant, isFull bool) {
 // RecordCommit measures the overhead of a block, if this replica has proposed it.
 func (p *Pacer) RecordCommit(now clock.Instant, payloadBytes int) {
 	if p.proposedAt != 0 {
-		duration := min(max(now.Sub(p.proposedAt), 0), time.Second)
+		duration := min(now.Sub(p.proposedAt), time.Second)
 		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
 		p.overhead += (overhead - p.overhead) / 8
 		p.proposedAt = 0

@@ -31,7 +31,7 @@ type claimCache struct {
 // follows the ledger. batches holds every batch of deliveries, in order.
 func (s *Service) CacheClaims(height uint64, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) {
 	cache := &s.claims
-	isUnused := s.loop.Now().Sub(cache.queriedAt).Abs() > claimCacheLifetime
+	isUnused := s.loop.Now().Sub(cache.queriedAt) > claimCacheLifetime
 	if isUnused || height != cache.lastHeight+1 {
 		cache.blocks = nil
 	}

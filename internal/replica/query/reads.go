@@ -75,7 +75,7 @@ func (s *Service) ServeDeferred() {
 // Sweep fails the reads and queries that have waited for readTimeout.
 func (s *Service) Sweep() {
 	s.deferred = slices.DeleteFunc(s.deferred, func(read deferredRead) bool {
-		if s.loop.Now().Sub(read.arrivedAt).Abs() < readTimeout {
+		if s.loop.Now().Sub(read.arrivedAt) < readTimeout {
 			return false
 		}
 		read.Session.ChargeMemory(-read.size)

@@ -8,10 +8,10 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -47,7 +47,7 @@ type Challenges struct {
 	Archive       Archive
 	Host          ChallengeHost
 
-	sentAt     receipt.Timestamp
+	sentAt     clock.Instant
 	roundCount int
 	// awaited holds the challenges that have had no answer in this round.
 	awaited []*ledger.OpenChallenge
@@ -57,7 +57,7 @@ type Challenges struct {
 
 type arrivalSearch struct {
 	gap       challenge.Gap
-	startedAt receipt.Timestamp
+	startedAt clock.Instant
 	// requesters wait for the result. The first one started the search. It is empty afterwards.
 	requesters []proof.ReplicaID
 	// response is nil if the gap has no answer.
@@ -65,13 +65,13 @@ type arrivalSearch struct {
 }
 
 // Advance sends the committed challenges to their exporters, if that is due. It returns when to call it again.
-func (c *Challenges) Advance(now receipt.Timestamp, listChallenges func() []*ledger.OpenChallenge) receipt.Timestamp {
-	if now.Sub(c.sentAt).Abs() < challengeInterval {
+func (c *Challenges) Advance(now clock.Instant, listChallenges func() []*ledger.OpenChallenge) clock.Instant {
+	if now.Sub(c.sentAt) < challengeInterval {
 		return c.sentAt.Add(challengeInterval)
 	}
 	c.awaited = listChallenges()
 	if len(c.awaited) == 0 {
-		return receipt.Never
+		return clock.Never
 	}
 	c.sentAt = now
 	c.roundCount++
@@ -88,7 +88,7 @@ func (c *Challenges) Advance(now receipt.Timestamp, listChallenges func() []*led
 }
 
 // HandleMessage applies a message from another replica's Challenges. An error only explains why it was dropped.
-func (c *Challenges) HandleMessage(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+func (c *Challenges) HandleMessage(now clock.Instant, from proof.ReplicaID, encoded []byte) error {
 	switch {
 	case len(encoded) == 0 || encoded[0] > messageAnswer:
 		return fmt.Errorf("message of %d bytes is neither a challenge nor an answer", len(encoded))
@@ -115,14 +115,14 @@ func (c *Challenges) handleAnswer(from proof.ReplicaID, encoded []byte) error {
 	return nil
 }
 
-func (c *Challenges) handleChallenge(now receipt.Timestamp, from proof.ReplicaID, encoded []byte) error {
+func (c *Challenges) handleChallenge(now clock.Instant, from proof.ReplicaID, encoded []byte) error {
 	received, err := codec.Parse[challenge.Challenge](encoded)
 	if err != nil || received.Gap.Exporter != c.ID.Ledger {
 		return err
 	}
 	isFull := len(c.searches) >= maxCachedSearches
 	c.searches = slices.DeleteFunc(c.searches, func(search *arrivalSearch) bool {
-		return len(search.requesters) == 0 && (isFull || now.Sub(search.startedAt).Abs() > searchLifetime)
+		return len(search.requesters) == 0 && (isFull || now.Sub(search.startedAt) > searchLifetime)
 	})
 	startedCount := 0
 	for _, search := range c.searches {

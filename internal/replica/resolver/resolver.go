@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -56,7 +57,7 @@ type Registry interface {
 	ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (next uint64, done bool)
 	ScanSpilledSteps(afterKey []byte, visit func(ledger.ParkedStep) bool) (done bool)
 	ListSecondSpends() []ledger.ParkedStep
-	ChannelProgress(sender label.LedgerID) (clock, appliedAt receipt.Timestamp)
+	ChannelProgress(sender label.LedgerID) (sendTime, appliedAt receipt.Timestamp)
 	FindParkedStep(key ledger.StepKey) (ledger.ParkedStep, bool)
 	ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool)
 }
@@ -86,7 +87,7 @@ type examination struct {
 
 type attempts struct {
 	count    int
-	nextTime receipt.Timestamp
+	nextTime clock.Instant
 }
 
 // Resolver is one replica's resolver. It is not safe for concurrent use.
@@ -96,17 +97,17 @@ type Resolver struct {
 	host    Host
 	options Options
 
-	lastScan, nextScan receipt.Timestamp
+	lastScan, nextScan clock.Instant
 	cursor             uint64
 	spilledCursor      []byte
 	isMidScan          bool
 	attempts           map[ledger.StepKey]attempts
 	// budgetTime is when the steps examined so far would have been due at one per StepInterval.
-	budgetTime receipt.Timestamp
+	budgetTime clock.Instant
 	// lastExamined orders the authors, so that one with many parked steps starves no other.
-	lastExamined map[label.LedgerID]receipt.Timestamp
+	lastExamined map[label.LedgerID]clock.Instant
 	// nextInvalidSearch limits the searches for an author's invalid statement.
-	nextInvalidSearch map[label.LedgerID]receipt.Timestamp
+	nextInvalidSearch map[label.LedgerID]clock.Instant
 	searchCount       int
 	exchange
 	throttle
@@ -114,31 +115,23 @@ type Resolver struct {
 
 // New returns the Resolver of replica id.
 func New(id proof.ReplicaID, archive Archive, host Host, options Options) *Resolver {
-	r := &Resolver{id: id, archive: archive, host: host, options: options}
-	r.resetTimers()
-	return r
-}
-
-func (r *Resolver) resetTimers() {
-	r.throttle = newThrottle()
-	r.attempts, r.budgetTime, r.nextScan = map[ledger.StepKey]attempts{}, 0, 0
-	r.lastExamined, r.nextInvalidSearch = map[label.LedgerID]receipt.Timestamp{}, map[label.LedgerID]receipt.Timestamp{}
+	return &Resolver{
+		id: id, archive: archive, host: host, options: options, throttle: newThrottle(), attempts: map[ledger.StepKey]attempts{},
+		lastExamined: map[label.LedgerID]clock.Instant{}, nextInvalidSearch: map[label.LedgerID]clock.Instant{},
+	}
 }
 
 // HandleCommit tells r that the registry may have changed.
 func (r *Resolver) HandleCommit() { r.nextScan = min(r.nextScan, r.lastScan.Add(scanInterval)) }
 
-// Advance scans registry if that is due, and returns when it is due again. now
-// is the time that a new block would have.
-func (r *Resolver) Advance(now receipt.Timestamp, registry Registry) receipt.Timestamp {
-	if now < r.lastScan {
-		r.resetTimers()
-	}
-	r.now = now
+// Advance scans registry if that is due, and returns when it is due again.
+// blockTime is the time that a new block would have.
+func (r *Resolver) Advance(now clock.Instant, blockTime receipt.Timestamp, registry Registry) clock.Instant {
+	r.now, r.blockTime = now, blockTime
 	if now < r.nextScan {
 		return r.nextScan
 	}
-	r.lastScan, r.nextScan, r.isBacklogged = now, receipt.Never, r.host.IsBacklogged()
+	r.lastScan, r.nextScan, r.isBacklogged = now, clock.Never, r.host.IsBacklogged()
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		r.scheduleScan(idleScanInterval)
 		if !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
@@ -183,12 +176,12 @@ func (r *Resolver) scheduleScan(delay time.Duration) {
 }
 
 // selectSteps continues the scan, and returns each author's least examined due step.
-func (r *Resolver) selectSteps(now receipt.Timestamp, registry Registry) (selected []ledger.ParkedStep) {
+func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected []ledger.ParkedStep) {
 	remaining := scanStepCount
 	visit := func(step ledger.ParkedStep) bool {
 		remaining--
 		r.scheduleScan(idleScanInterval)
-		if now.Sub(step.ParkedAt) < r.options.ParkedDelay {
+		if r.blockTime.Sub(step.ParkedAt) < r.options.ParkedDelay {
 			r.scheduleScan(scanInterval)
 		} else if previous := r.attempts[step.Key]; now < previous.nextTime {
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))

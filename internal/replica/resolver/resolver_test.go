@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -35,7 +36,7 @@ type testReplica struct {
 
 type testNetwork struct {
 	t        testing.TB
-	now      receipt.Timestamp
+	now      clock.Instant
 	chains   [ledgerCount]prooftest.Chain
 	replicas [ledgerCount]*testReplica
 	// firstHonestIndex is the lowest replica index that answers requests.
@@ -112,9 +113,9 @@ func (r *testReplica) ListSecondSpends() []ledger.ParkedStep { return r.secondSp
 
 func (r *testReplica) IsBacklogged() bool { return r.hasBacklog }
 
-func (r *testReplica) ChannelProgress(label.LedgerID) (clock, appliedAt receipt.Timestamp) {
+func (r *testReplica) ChannelProgress(label.LedgerID) (sendTime, appliedAt receipt.Timestamp) {
 	if r.hasLaggingChannels {
-		appliedAt = r.network.now
+		appliedAt = receipt.Timestamp(r.network.now)
 	}
 	return 0, appliedAt
 }
@@ -145,14 +146,14 @@ func (n *testNetwork) parkStatement(from label.LedgerID, encoded []byte) {
 	step, state := &statement.Steps[0], &statement.States[0]
 	n.replicas[issuer].parked = append(n.replicas[issuer].parked, ledger.ParkedStep{
 		Key: ledger.StepKey(append(encoded[:1:1], step.Produced[0][:]...)), Kind: statement.Kind, Author: from, OrderID: statement.OrderID,
-		Missing: step.Consumed[0], Input: message.ReceiptVersion{ID: state.ID, Version: state.Version}, ParkedAt: n.now,
+		Missing: step.Consumed[0], Input: message.ReceiptVersion{ID: state.ID, Version: state.Version}, ParkedAt: receipt.Timestamp(n.now),
 	})
 }
 
 func (n *testNetwork) runFor(duration time.Duration) {
 	end := n.now.Add(duration)
 	for n.now < end {
-		n.now = min(end, n.replicas[issuer].Advance(n.now, n.replicas[issuer]))
+		n.now = min(end, n.replicas[issuer].Advance(n.now, receipt.Timestamp(n.now), n.replicas[issuer]))
 	}
 }
 

@@ -3,6 +3,7 @@ package resolver
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -29,12 +30,12 @@ const (
 
 // readBudget is the time at which the rate limit allows the bytes read so far. A search is
 // charged afterwards and never truncated, so an old conflict is still found.
-type readBudget receipt.Timestamp
+type readBudget clock.Instant
 
-func (b readBudget) isAvailable(now receipt.Timestamp) bool { return receipt.Timestamp(b) <= now }
+func (b readBudget) isAvailable(now clock.Instant) bool { return clock.Instant(b) <= now }
 
-func (b readBudget) addBytes(now receipt.Timestamp, count, bytesPerSecond int) readBudget {
-	return readBudget(max(receipt.Timestamp(b), now.Add(-burstDuration)).Add(computeReadDuration(count, bytesPerSecond)))
+func (b readBudget) addBytes(now clock.Instant, count, bytesPerSecond int) readBudget {
+	return readBudget(max(clock.Instant(b), now.Add(-burstDuration)).Add(computeReadDuration(count, bytesPerSecond)))
 }
 
 func computeReadDuration(count, bytesPerSecond int) time.Duration {
@@ -47,26 +48,27 @@ type servedBudgetKey struct {
 }
 
 type throttle struct {
-	// now is the time of the last Advance.
-	now                       receipt.Timestamp
+	// now and blockTime are the arguments of the last Advance.
+	blockTime                 receipt.Timestamp
+	now                       clock.Instant
 	isBacklogged              bool
 	retryBudget, urgentBudget readBudget
 	servedBudgets             map[servedBudgetKey]readBudget
 	// lagExplainsUntil is, by author, until when a lagging channel explains its parked Exports.
-	lagExplainsUntil map[label.LedgerID]receipt.Timestamp
+	lagExplainsUntil map[label.LedgerID]clock.Instant
 }
 
 func newThrottle() throttle {
 	return throttle{
 		servedBudgets:    map[servedBudgetKey]readBudget{},
-		lagExplainsUntil: map[label.LedgerID]receipt.Timestamp{},
+		lagExplainsUntil: map[label.LedgerID]clock.Instant{},
 	}
 }
 
 // isExplainedByLag reports whether the statement that step lacks is probably in transit.
 func (r *Resolver) isExplainedByLag(step *ledger.ParkedStep, registry Registry) bool {
 	switch {
-	case r.now.Sub(step.ParkedAt) >= maxLagDelay:
+	case r.blockTime.Sub(step.ParkedAt) >= maxLagDelay:
 		return false
 	case r.isBacklogged:
 		return true
@@ -74,7 +76,7 @@ func (r *Resolver) isExplainedByLag(step *ledger.ParkedStep, registry Registry) 
 		// These follow a Settle or Return that is itself parked.
 		return r.now < r.lagExplainsUntil[step.Author]
 	}
-	if clock, appliedAt := registry.ChannelProgress(step.Source); clock >= step.ParkedAt || r.now.Sub(appliedAt) >= stallTimeout {
+	if sendTime, appliedAt := registry.ChannelProgress(step.Source); sendTime >= step.ParkedAt || r.blockTime.Sub(appliedAt) >= stallTimeout {
 		return false
 	}
 	r.lagExplainsUntil[step.Author] = r.now.Add(stallTimeout)

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Send implements replica.Host. Like Respond, it is safe for concurrent use.
@@ -46,11 +46,11 @@ func (s *server) RunParallel(count int, work func(index int)) {
 }
 
 // RunInBackground implements replica.Host. The replica bounds the number of tasks.
-func (s *server) RunInBackground(work func(), done func(now receipt.Timestamp)) {
+func (s *server) RunInBackground(work func(), done func(now clock.Reading)) {
 	s.threads.addTasks(time.Now(), 1)
 	s.backgroundTasks.Go(func() {
 		work()
-		s.loop.submit(func(now receipt.Timestamp) {
+		s.loop.submit(func(now clock.Reading) {
 			s.threads.addTasks(time.Now(), -1)
 			done(now)
 		})
@@ -58,13 +58,13 @@ func (s *server) RunInBackground(work func(), done func(now receipt.Timestamp)) 
 }
 
 func (s *server) receiveFrame(from proof.ReplicaID, frame []byte) {
-	s.loop.submitFrom(&s.peerQuotas[from.Ledger][from.Index], len(frame), func(now receipt.Timestamp) {
+	s.loop.submitFrom(&s.peerQuotas[from.Ledger][from.Index], len(frame), func(now clock.Reading) {
 		s.machine.HandlePeerMessage(now, from, frame)
 	})
 }
 
 func (s *server) handleDisconnect(peer proof.ReplicaID) {
 	if peer.Ledger == s.identity.ID.Ledger {
-		s.loop.submitFrom(&s.peerQuotas[peer.Ledger][peer.Index], 0, func(receipt.Timestamp) { s.machine.HandlePeerDisconnect(peer) })
+		s.loop.submitFrom(&s.peerQuotas[peer.Ledger][peer.Index], 0, func(clock.Reading) { s.machine.HandlePeerDisconnect(peer) })
 	}
 }

@@ -89,7 +89,7 @@ func (l *clientListener) authenticateClient(secured *tls.Conn) (identity.Client,
 	if len(certificates) == 0 {
 		return identity.Client{}, fmt.Errorf("%w: the connection has no client certificate", identity.ErrUnauthenticated)
 	}
-	return identity.VerifyClient(l.server.identity.Keyring.Manifest(), certificates[0], l.server.loop.clock())
+	return identity.VerifyClient(l.server.identity.Keyring.Manifest(), certificates[0], l.server.loop.readWallClock())
 }
 
 func (l *clientListener) addConnectionCount(key receipt.PublicKey, difference int) int {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -16,12 +17,10 @@ const (
 	maxSourceBytes = 4 << 20
 	// inputOverheadBytes makes maxSourceBytes bound the number of inputs too.
 	inputOverheadBytes = 4 << 10
-	// maxTimerDelay bounds the effect of a step of the wall clock on timers.
-	maxTimerDelay = 2 * time.Second
 )
 
 // input is one call into the replica.
-type input func(now receipt.Timestamp)
+type input func(now clock.Reading)
 
 // sourceQuota counts the bytes that one source has queued for the next round.
 type sourceQuota struct {
@@ -32,7 +31,8 @@ type sourceQuota struct {
 // eventLoop serializes all calls into the replica. It works in rounds: all
 // queued inputs, then one advance.
 type eventLoop struct {
-	clock func() time.Time
+	readWallClock func() time.Time
+	startTime     time.Time
 	// wakeup has an element whenever a round is due.
 	wakeup chan struct{}
 	// roundSeconds shows whether any input, such as a query, delays the others.
@@ -48,8 +48,8 @@ type eventLoop struct {
 	isStopped      bool
 }
 
-func newEventLoop(clock func() time.Time) *eventLoop {
-	l := &eventLoop{clock: clock, wakeup: make(chan struct{}, 1)}
+func newEventLoop(readWallClock func() time.Time) *eventLoop {
+	l := &eventLoop{readWallClock: readWallClock, startTime: time.Now(), wakeup: make(chan struct{}, 1)}
 	l.roundSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "tessera_loop_round_seconds", Help: "Duration of the rounds of the event loop, disk syncs included.",
 	})
@@ -58,9 +58,9 @@ func newEventLoop(clock func() time.Time) *eventLoop {
 }
 
 // run works until stop or an error of advance.
-func (l *eventLoop) run(advance func(now receipt.Timestamp) (next receipt.Timestamp, err error)) error {
+func (l *eventLoop) run(advance func(now clock.Reading) (next clock.Instant, err error)) error {
 	defer l.stop()
-	timer := time.NewTimer(maxTimerDelay)
+	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var inputs []input
 	for {
@@ -78,7 +78,7 @@ func (l *eventLoop) run(advance func(now receipt.Timestamp) (next receipt.Timest
 			return err
 		}
 		l.finishRound()
-		timer.Reset(min(next.Sub(l.readClock()), maxTimerDelay))
+		timer.Reset(next.Sub(l.readClock().Monotonic))
 		select {
 		case <-l.wakeup:
 		case <-timer.C:
@@ -150,7 +150,9 @@ func (l *eventLoop) requestRound() {
 	}
 }
 
-func (l *eventLoop) readClock() receipt.Timestamp { return receipt.NewTimestamp(l.clock()) }
+func (l *eventLoop) readClock() clock.Reading {
+	return clock.Reading{Wall: receipt.NewTimestamp(l.readWallClock()), Monotonic: clock.Start.Add(time.Since(l.startTime))}
+}
 
 // loopStatistics describe an eventLoop without waiting for it.
 type loopStatistics struct {

@@ -2,19 +2,18 @@ package server
 
 import (
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 )
 
 func startIdleLoop(t *testing.T) *eventLoop {
 	loop := newEventLoop(time.Now)
-	go func() { _ = loop.run(func(receipt.Timestamp) (receipt.Timestamp, error) { return math.MaxInt64, nil }) }()
+	go func() { _ = loop.run(func(clock.Reading) (clock.Instant, error) { return clock.Never, nil }) }()
 	t.Cleanup(loop.stop)
 	return loop
 }
@@ -30,7 +29,7 @@ func TestLoopRunsInputsSeriallyAndInSourceOrder(t *testing.T) {
 			var quota sourceQuota
 			expectedIndex := 0
 			for index := range inputCount {
-				loop.submitFrom(&quota, 1<<16, func(receipt.Timestamp) {
+				loop.submitFrom(&quota, 1<<16, func(clock.Reading) {
 					defer unfinished.Done()
 					defer activeCount.Add(-1)
 					if count := activeCount.Add(1); count != 1 || index != expectedIndex {
@@ -47,18 +46,18 @@ func TestLoopRunsInputsSeriallyAndInSourceOrder(t *testing.T) {
 func TestFloodingSourceBlocksOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, release := startIdleLoop(t), make(chan struct{})
-		loop.submit(func(receipt.Timestamp) { <-release })
+		loop.submit(func(clock.Reading) { <-release })
 		synctest.Wait()
 		var submittedCount atomic.Int32
 		go func() {
 			var quota sourceQuota
 			for range 100 {
-				loop.submitFrom(&quota, maxSourceBytes/4, func(receipt.Timestamp) {})
+				loop.submitFrom(&quota, maxSourceBytes/4, func(clock.Reading) {})
 				submittedCount.Add(1)
 			}
 		}()
 		synctest.Wait()
-		loop.submitFrom(&sourceQuota{}, 1, func(receipt.Timestamp) {})
+		loop.submitFrom(&sourceQuota{}, 1, func(clock.Reading) {})
 		blockedCount := submittedCount.Load()
 		close(release)
 		synctest.Wait()
@@ -71,16 +70,16 @@ func TestFloodingSourceBlocksOnlyItself(t *testing.T) {
 func TestLoopAdvancesOnTimeAndStopsOnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, expectedErr := newEventLoop(time.Now), errors.New("sync failed")
-		dueTime := loop.readClock().Add(4321 * time.Millisecond)
-		err := loop.run(func(now receipt.Timestamp) (receipt.Timestamp, error) {
-			if now >= dueTime {
+		dueTime := loop.readClock().Monotonic.Add(4321 * time.Millisecond)
+		err := loop.run(func(now clock.Reading) (clock.Instant, error) {
+			if now.Monotonic >= dueTime {
 				return 0, expectedErr
 			}
 			return dueTime, nil
 		})
-		if !errors.Is(err, expectedErr) || loop.readClock() != dueTime {
-			t.Errorf("failure is %v at %v, expected %v at %v", err, loop.readClock(), expectedErr, dueTime)
+		if !errors.Is(err, expectedErr) || loop.readClock().Monotonic != dueTime {
+			t.Errorf("failure is %v at %v, expected %v at %v", err, loop.readClock().Monotonic, expectedErr, dueTime)
 		}
-		loop.submit(func(receipt.Timestamp) { t.Error("an input ran after the failure") })
+		loop.submit(func(clock.Reading) { t.Error("an input ran after the failure") })
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/internal/replica"
-	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 )
 
 const (
@@ -79,7 +79,7 @@ func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
 	}
 	if loop.roundAge < blockedLoopTimeout {
 		result := make(chan replicaSample, 1)
-		s.loop.submit(func(receipt.Timestamp) {
+		s.loop.submit(func(clock.Reading) {
 			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes()}
 		})
 		select {

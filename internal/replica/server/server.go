@@ -21,6 +21,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -29,7 +30,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/transport"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // heapBallastBytes sets the least allocation between two garbage collections.
@@ -47,11 +47,11 @@ func init() { runtime.MemProfileRate = allocationSampleBytes }
 
 // Machine is what the server calls on a *replica.Replica, one call at a time.
 type Machine interface {
-	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte)
 	HandlePeerDisconnect(peer proof.ReplicaID)
-	HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch)
+	HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch)
 	HandleClientClose(client session.ClientID)
-	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
+	Advance(now clock.Reading) (next clock.Instant, err error)
 	Status() replica.Status
 	Statistics() replica.Statistics
 	Close()
@@ -67,7 +67,7 @@ type Dependencies struct {
 	Logger *slog.Logger
 	// NewReplica replaces replica.New. The Host's Send and Respond are safe for
 	// concurrent use.
-	NewReplica func(replica.Config, replica.Host, *storage.Store, receipt.Timestamp) (Machine, error)
+	NewReplica func(replica.Config, replica.Host, *storage.Store, clock.Reading) (Machine, error)
 }
 
 func (d Dependencies) applyDefaults(config Config) Dependencies {
@@ -81,7 +81,7 @@ func (d Dependencies) applyDefaults(config Config) Dependencies {
 		d.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
 	}
 	if d.NewReplica == nil {
-		d.NewReplica = func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (Machine, error) {
+		d.NewReplica = func(config replica.Config, host replica.Host, store *storage.Store, now clock.Reading) (Machine, error) {
 			return replica.New(config, host, store, now)
 		}
 	}
@@ -159,9 +159,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 		VerifyAuditor: self.VerifyAuditor,
 	}
-	clock := openClockFile(config.DataDirectory, s.logger)
-	defer clock.startSynchronizing()()
-	replicaConfig.ConfirmedTime = &clock.confirmedTime
+	clockFile := openClockFile(config.DataDirectory, s.logger)
+	defer clockFile.startSynchronizing()()
+	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	idle := idleSampler{readTimes: readCPUTimes}
 	replicaConfig.GetIdleCPURatio = func() float64 { return idle.getIdleRatio(time.Now()) }
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
@@ -187,7 +187,7 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
+func (s *server) advance(now clock.Reading) (clock.Instant, error) {
 	next, err := s.machine.Advance(now)
 	if s.adaptsThreads {
 		s.threads.adjustThreads()
@@ -195,7 +195,7 @@ func (s *server) advance(now receipt.Timestamp) (receipt.Timestamp, error) {
 	if s.keyringFile.checkForChange() {
 		keyring := s.identity.Keyring
 		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
-		s.streams.endRevokedStreams(keyring.Manifest(), now.Time())
+		s.streams.endRevokedStreams(keyring.Manifest(), now.Wall.Time())
 		err = cmp.Or(err, s.keyringFile.save())
 	}
 	return next, err

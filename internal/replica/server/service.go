@@ -15,8 +15,8 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -77,7 +77,7 @@ func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
 		<-stream.Context().Done()
 		queue.end(stream.Context().Err())
 		s.streams.removeStream(id)
-		s.loop.submit(func(receipt.Timestamp) { s.machine.HandleClientClose(id) })
+		s.loop.submit(func(clock.Reading) { s.machine.HandleClientClose(id) })
 	}()
 	return queue.sendAll(stream.Send)
 }
@@ -93,10 +93,10 @@ func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id sessi
 		if err != nil {
 			return err
 		}
-		if err := queue.client.CheckValidity(s.identity.Keyring.Manifest(), s.loop.clock()); err != nil {
+		if err := queue.client.CheckValidity(s.identity.Keyring.Manifest(), s.loop.readWallClock()); err != nil {
 			return newAuthenticationError(err)
 		}
-		s.loop.submitFrom(&quota, batch.SizeVT(), func(now receipt.Timestamp) { s.machine.HandleClientRequests(now, client, batch) })
+		s.loop.submitFrom(&quota, batch.SizeVT(), func(now clock.Reading) { s.machine.HandleClientRequests(now, client, batch) })
 	}
 }
 

@@ -2,10 +2,11 @@ package statesync
 
 import (
 	"slices"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Verified entries become a segment once they reach either limit.
@@ -25,7 +26,7 @@ func IsSegmentFull(entryCount, sizeBytes int) bool {
 type backfill struct {
 	*Syncer
 	source  uint8
-	timeout receipt.Timestamp
+	timeout time.Duration
 	// failureCount is the number of consecutive rounds without a result.
 	failureCount int
 	isBusy       bool
@@ -38,7 +39,7 @@ type backfill struct {
 type backfillRound struct {
 	height    uint64
 	count     int
-	startTime receipt.Timestamp
+	startTime clock.Instant
 	entries   []storagetypes.Entry
 	digests   [proof.ReplicaCount][][32]byte
 }
@@ -70,17 +71,17 @@ func (r *backfillRound) selectAttestedEntries(source uint8) []storagetypes.Entry
 	return r.entries
 }
 
-func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
+func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	if b.isBusy {
-		return receipt.Never
+		return clock.Never
 	}
 	if round := b.round; round != nil {
 		if entries := round.selectAttestedEntries(b.source); len(entries) > 0 {
-			b.verifyEntries(entries, now-round.startTime)
-			return receipt.Never
+			b.verifyEntries(entries, now.Sub(round.startTime))
+			return clock.Never
 		}
-		if now >= round.startTime && now < round.startTime+b.timeout {
-			return round.startTime + b.timeout
+		if now < round.startTime.Add(b.timeout) {
+			return round.startTime.Add(b.timeout)
 		}
 		b.finishRound()
 		if b.failureCount++; b.hasTriedAllPeers() {
@@ -92,12 +93,12 @@ func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
 		b.verified, b.verifiedBytes = nil, 0
 	}
 	if !found {
-		return receipt.Never
+		return clock.Never
 	}
 	height := lastHeight - uint64(len(b.verified))
 	if height < firstHeight || IsSegmentFull(len(b.verified), b.verifiedBytes) || (len(b.verified) > 0 && b.hasTriedAllPeers()) {
 		b.storeEntries()
-		return receipt.Never
+		return clock.Never
 	}
 	b.round = &backfillRound{height: height, count: int(min(height-firstHeight+1, maxEntriesPerFetch)), startTime: now}
 	for peer := range b.iteratePeers {
@@ -107,7 +108,7 @@ func (b *backfill) advanceBackfill(now receipt.Timestamp) receipt.Timestamp {
 		}
 		b.host.Send(peer, request)
 	}
-	return now + b.timeout
+	return now.Add(b.timeout)
 }
 
 func (b *backfill) hasTriedAllPeers() bool { return b.failureCount >= proof.ReplicaCount-1 }
@@ -122,10 +123,10 @@ func (b *backfill) finishRound() {
 	b.round = nil
 }
 
-func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration receipt.Timestamp) {
+func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration time.Duration) {
 	var err error
 	b.isBusy = true
-	b.host.RunInBackground(func() { err = b.host.VerifyCertificates(entries) }, func(receipt.Timestamp) {
+	b.host.RunInBackground(func() { err = b.host.VerifyCertificates(entries) }, func(clock.Instant) {
 		if b.isBusy = false; err != nil {
 			b.round.entries = nil
 		} else {
@@ -141,7 +142,7 @@ func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration rec
 func (b *backfill) storeEntries() {
 	entries := b.verified
 	slices.Reverse(entries)
-	b.writeInBackground(&b.isBusy, func() error { return b.store.FillGap(entries) }, func(receipt.Timestamp) {
+	b.writeInBackground(&b.isBusy, func() error { return b.store.FillGap(entries) }, func(clock.Instant) {
 		b.verified, b.verifiedBytes = nil, 0
 	})
 }

@@ -8,18 +8,19 @@ import (
 	"slices"
 	"sort"
 	"testing"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const testChunkCount = 100
 
 type event struct {
-	time   receipt.Timestamp
+	time   clock.Instant
 	action func()
 }
 
@@ -27,13 +28,13 @@ type event struct {
 type cluster struct {
 	t      *testing.T
 	random *rand.Rand
-	now    receipt.Timestamp
+	now    clock.Instant
 	events []event
 	nodes  [proof.ReplicaCount]*node
 	// filter may alter a message, and drops it by returning false.
 	filter func(from uint8, message *Message) bool
 	// chunkInterval is the time that each chunk occupies its sender's link.
-	chunkInterval  receipt.Timestamp
+	chunkInterval  time.Duration
 	sentChunkCount int
 }
 
@@ -43,8 +44,8 @@ type node struct {
 	directory    *memfs.FS
 	store        *storage.Store
 	syncer       *Syncer
-	timer        receipt.Timestamp
-	linkFreeTime receipt.Timestamp
+	timer        clock.Instant
+	linkFreeTime clock.Instant
 	err          error
 }
 
@@ -96,14 +97,14 @@ func (n *node) writeSnapshot(height uint64, content string) {
 	n.requireNoError(errors.Join(writer.Commit(), writer.Close()))
 }
 
-func (c *cluster) scheduleEvent(delay receipt.Timestamp, action func()) {
-	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].time > c.now+delay })
-	c.events = slices.Insert(c.events, index, event{c.now + delay, action})
+func (c *cluster) scheduleEvent(delay time.Duration, action func()) {
+	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].time > c.now.Add(delay) })
+	c.events = slices.Insert(c.events, index, event{c.now.Add(delay), action})
 }
 
 // runUntil reports whether condition became true within the simulated timeout.
-func (c *cluster) runUntil(timeout receipt.Timestamp, condition func() bool) bool {
-	for deadline := c.now + timeout; !condition(); {
+func (c *cluster) runUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := c.now.Add(timeout); !condition(); {
 		if len(c.events) == 0 || c.events[0].time > deadline {
 			return false
 		}
@@ -129,9 +130,9 @@ func (n *node) advanceSyncer() {
 		minHeight = 1
 	}
 	next, err := n.syncer.Advance(n.now, minHeight)
-	if n.err = err; next != receipt.Never && next != n.timer {
+	if n.err = err; next != clock.Never && next != n.timer {
 		n.timer = next
-		n.scheduleEvent(next-n.now, n.advanceSyncer)
+		n.scheduleEvent(next.Sub(n.now), n.advanceSyncer)
 	}
 }
 
@@ -141,11 +142,11 @@ func (n *node) Send(to uint8, message *Message) {
 	if !n.filter(n.index, message) {
 		return
 	}
-	delay := receipt.Timestamp(n.random.IntN(5000))
+	delay := time.Duration(n.random.IntN(5000)) * time.Microsecond
 	if message.Kind == KindChunk {
 		n.sentChunkCount++
-		n.linkFreeTime = max(n.linkFreeTime, n.now) + n.chunkInterval
-		delay += n.linkFreeTime - n.now
+		n.linkFreeTime = max(n.linkFreeTime, n.now).Add(n.chunkInterval)
+		delay += n.linkFreeTime.Sub(n.now)
 	}
 	n.scheduleEvent(delay, func() {
 		n.nodes[to].syncer.HandleMessage(n.now, n.index, message.AppendTo(nil))
@@ -153,8 +154,8 @@ func (n *node) Send(to uint8, message *Message) {
 	})
 }
 
-func (n *node) RunInBackground(work func(), done func(receipt.Timestamp)) {
-	n.scheduleEvent(receipt.Timestamp(n.random.IntN(2000)), func() {
+func (n *node) RunInBackground(work func(), done func(clock.Instant)) {
+	n.scheduleEvent(time.Duration(n.random.IntN(2000))*time.Microsecond, func() {
 		if n.nodes[n.index] == n {
 			work()
 			done(n.now)
@@ -182,14 +183,14 @@ func verifySymbolicSignature(data []byte) error {
 }
 
 // requireRebuilt waits until replica 0 has an honest snapshot and the whole archive.
-func (c *cluster) requireRebuilt(timeout receipt.Timestamp, height uint64) {
+func (c *cluster) requireRebuilt(timeout time.Duration, height uint64) {
 	c.t.Helper()
 	rebuilt := c.nodes[0]
 	if !c.runUntil(timeout, func() bool {
 		firstHeight, _ := rebuilt.store.FirstHeight()
 		return rebuilt.store.CommittedHeight() == height && firstHeight == 1
 	}) {
-		c.t.Fatalf("not rebuilt to height %d at %d s: committed height %d, error %v", height, c.now/second, rebuilt.store.CommittedHeight(), rebuilt.err)
+		c.t.Fatalf("not rebuilt to height %d at %d s: committed height %d, error %v", height, c.now.Sub(0)/time.Second, rebuilt.store.CommittedHeight(), rebuilt.err)
 	}
 	reader, err := rebuilt.store.OpenSnapshot(height)
 	c.requireNoError(err)
@@ -210,7 +211,7 @@ func (c *cluster) requireRebuilt(timeout receipt.Timestamp, height uint64) {
 
 func (c *cluster) runUntilChunksStored(count int) {
 	c.t.Helper()
-	if !c.runUntil(1000*second, func() bool {
+	if !c.runUntil(1000*time.Second, func() bool {
 		_, storedCount, _ := c.nodes[0].syncer.Progress()
 		return storedCount >= count
 	}) {

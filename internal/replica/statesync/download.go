@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -27,16 +28,16 @@ type download struct {
 	storedCount  int
 	chunks       map[int][]byte // verified, not yet stored
 	sources      [proof.ReplicaCount]chunkSource
-	progressTime receipt.Timestamp
+	progressTime clock.Instant
 }
 
 // chunkSource tracks the requests to one peer. A timeout only repeats them, and
 // a late response still counts, so a slow peer never aborts the download.
 type chunkSource struct {
 	inFlight     []int
-	activityTime receipt.Timestamp
-	responseTime receipt.Timestamp
-	timeout      receipt.Timestamp
+	activityTime clock.Instant
+	responseTime clock.Instant
+	timeout      time.Duration
 	// hasTimedOut limits inFlight to one, because the earlier responses may be queued.
 	hasTimedOut bool
 }
@@ -63,7 +64,7 @@ func (d *download) selectChunk(source *chunkSource) (selected int, found bool) {
 	return selected, found
 }
 
-func (f *fetcher) requestChunks(now receipt.Timestamp) {
+func (f *fetcher) requestChunks(now clock.Instant) {
 	d := f.download
 	for peer := range f.iteratePeers {
 		source := &d.sources[peer]
@@ -72,10 +73,10 @@ func (f *fetcher) requestChunks(now receipt.Timestamp) {
 			continue
 		}
 		source.timeout = max(source.timeout, minRequestTimeout)
-		if len(source.inFlight) > 0 && now >= source.activityTime+source.timeout {
+		if len(source.inFlight) > 0 && now >= source.activityTime.Add(source.timeout) {
 			source.inFlight, source.hasTimedOut, source.timeout = nil, true, min(2*source.timeout, maxRequestTimeout)
 		}
-		if len(source.inFlight) == 0 || now < source.activityTime {
+		if len(source.inFlight) == 0 {
 			source.activityTime = now
 		}
 		for len(source.inFlight) == 0 || (!source.hasTimedOut && len(source.inFlight) < maxChunksInFlight) {
@@ -89,14 +90,14 @@ func (f *fetcher) requestChunks(now receipt.Timestamp) {
 	}
 }
 
-func (f *fetcher) handleChunk(now receipt.Timestamp, from uint8, response *Message) {
+func (f *fetcher) handleChunk(now clock.Instant, from uint8, response *Message) {
 	d, index := f.download, int(response.Index)
 	if d == nil || d.writer == nil || index >= d.computeWindowEnd() || sha256.Sum256(response.Data) != d.snapshot.ChunkHashes[index] {
 		return
 	}
 	source := &d.sources[from]
 	source.inFlight = slices.DeleteFunc(source.inFlight, func(requested int) bool { return requested == index })
-	source.timeout = min(max(source.timeout/2, 2*(now-cmp.Or(source.responseTime, now))), maxRequestTimeout)
+	source.timeout = min(max(source.timeout/2, 2*now.Sub(cmp.Or(source.responseTime, now))), maxRequestTimeout)
 	source.activityTime, source.responseTime, source.hasTimedOut = now, now, false
 	if index >= d.storedCount && d.chunks[index] == nil {
 		d.chunks[index], d.progressTime = response.Data, now
@@ -127,7 +128,7 @@ func (f *fetcher) storeChunks() {
 			err = writer.Commit()
 		}
 		return err
-	}, func(now receipt.Timestamp) {
+	}, func(now clock.Instant) {
 		for d.writer, d.progressTime = writer, now; d.storedCount < writer.ChunkCount(); d.storedCount++ {
 			delete(d.chunks, d.storedCount)
 		}

@@ -2,25 +2,26 @@ package statesync
 
 import (
 	"slices"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
 	// offerInterval is the period of offer requests, which also renew the leases.
-	offerInterval = second / 2
+	offerInterval = time.Second / 2
 	// stallTimeout ends a download that has had no chunk for this long and that
 	// only possible liars still offer.
-	stallTimeout = 30 * second
+	stallTimeout = 30 * time.Second
 )
 
 // fetcher selects a snapshot from the peers' offers and downloads it.
 type fetcher struct {
 	*Syncer
 	offers        [proof.ReplicaCount][]Offer
-	nextOfferTime receipt.Timestamp
+	nextOfferTime clock.Instant
 	download      *download
 }
 
@@ -47,13 +48,13 @@ func (f *fetcher) selectTarget() (target Offer) {
 	return target
 }
 
-func (f *fetcher) isUnavailable(now receipt.Timestamp, d *download) bool {
+func (f *fetcher) isUnavailable(now clock.Instant, d *download) bool {
 	count := f.countAttestations(d.target)
-	return d.chunks[d.storedCount] == nil && (count == 0 || (count < attestationQuorum && now >= d.progressTime+stallTimeout))
+	return d.chunks[d.storedCount] == nil && (count == 0 || (count < attestationQuorum && now >= d.progressTime.Add(stallTimeout)))
 }
 
 // advanceFetch ignores snapshots up to replayableHeight, which the replica reaches from its own log.
-func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight, replayableHeight uint64) receipt.Timestamp {
+func (f *fetcher) advanceFetch(now clock.Instant, minHeight, replayableHeight uint64) clock.Instant {
 	obsoleteHeight := max(replayableHeight, f.store.SnapshotHeight())
 	if d := f.download; d != nil && !d.isWriting && (d.target.Height <= obsoleteHeight || f.isUnavailable(now, d)) {
 		f.closeDownload()
@@ -61,14 +62,14 @@ func (f *fetcher) advanceFetch(now receipt.Timestamp, minHeight, replayableHeigh
 	if f.download == nil {
 		if minHeight == 0 {
 			clear(f.offers[:])
-			return receipt.Never
+			return clock.Never
 		}
 		if target := f.selectTarget(); target.Height >= minHeight && target.Height > obsoleteHeight {
 			f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now
 		}
 	}
-	if now >= f.nextOfferTime || f.nextOfferTime > now+offerInterval {
-		f.nextOfferTime = now + offerInterval
+	if now >= f.nextOfferTime {
+		f.nextOfferTime = now.Add(offerInterval)
 		f.pollPeers()
 	}
 	if f.download != nil && f.download.snapshot != nil {
@@ -96,7 +97,7 @@ func (f *fetcher) pollPeers() {
 	}
 }
 
-func (f *fetcher) handleDescription(now receipt.Timestamp, response *Message) {
+func (f *fetcher) handleDescription(now clock.Instant, response *Message) {
 	d := f.download
 	if d == nil || d.snapshot != nil || response.Snapshot.Digest() != d.target.Digest {
 		return

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // syncerHost implements Host.
@@ -18,7 +18,7 @@ func (h syncerHost) Send(to uint8, message *Message) {
 	h.loop.SendToPeer(to, message.AppendTo([]byte{h.config.FrameKind}))
 }
 
-func (h syncerHost) RunInBackground(work func(), done func(receipt.Timestamp)) {
+func (h syncerHost) RunInBackground(work func(), done func(clock.Instant)) {
 	h.loop.RunInBackground(work, func() { done(h.loop.Now()) })
 }
 

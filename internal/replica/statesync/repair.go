@@ -1,16 +1,19 @@
 package statesync
 
 import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // entryRepair fetches the entry at which a replay has stopped. It asks all peers at
 // once and takes the first one with a valid certificate, so a liar cannot delay it.
 type entryRepair struct {
-	height               uint64
-	requestTime, timeout receipt.Timestamp
+	height      uint64
+	requestTime clock.Instant
+	timeout     time.Duration
 	// responders have answered the last request; each gets one verification per request.
 	responders proof.SignerSet
 	entry      *storagetypes.Entry
@@ -20,24 +23,24 @@ type entryRepair struct {
 // It fetches that entry for TakeRepairEntry, and leaves the archive's gaps to the
 // caller. It also fetches a snapshot that skips maxLagBlocks or, if no peer sends
 // the entry, any that skips height.
-func (s *Syncer) AdvanceRepair(now receipt.Timestamp, height, maxLagBlocks uint64) (receipt.Timestamp, error) {
+func (s *Syncer) AdvanceRepair(now clock.Instant, height, maxLagBlocks uint64) (clock.Instant, error) {
 	if s.err != nil {
-		return receipt.Never, s.err
+		return clock.Never, s.err
 	}
 	switch repair := &s.repair; {
 	case repair.height != height:
 		s.requestRepairEntry(now, height, minRequestTimeout)
-	case now < repair.requestTime || now >= repair.requestTime+repair.timeout:
+	case now >= repair.requestTime.Add(repair.timeout):
 		s.requestRepairEntry(now, height, min(2*repair.timeout, maxRepairTimeout))
 	}
 	minSnapshotHeight := height + maxLagBlocks
 	if s.repair.timeout > minRequestTimeout {
 		minSnapshotHeight = height
 	}
-	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, height-1), s.repair.requestTime+s.repair.timeout), nil
+	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, height-1), s.repair.requestTime.Add(s.repair.timeout)), nil
 }
 
-func (s *Syncer) requestRepairEntry(now receipt.Timestamp, height uint64, timeout receipt.Timestamp) {
+func (s *Syncer) requestRepairEntry(now clock.Instant, height uint64, timeout time.Duration) {
 	s.repair = entryRepair{height: height, requestTime: now, timeout: timeout}
 	for peer := range s.iteratePeers {
 		s.host.Send(peer, &Message{Kind: KindEntriesRequest, Height: height, Count: 1})

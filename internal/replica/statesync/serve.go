@@ -3,14 +3,15 @@ package statesync
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
 	// leaseDuration is how long a snapshot stays open after a peer last asked for it.
-	leaseDuration = 60 * second
+	leaseDuration = 60 * time.Second
 	// maxReadsPerPeer bounds one peer's requests in progress. The excess is dropped.
 	maxReadsPerPeer = maxChunksInFlight + 2
 )
@@ -24,7 +25,7 @@ type lease struct {
 // session is what this replica holds for one requesting peer.
 type session struct {
 	leases     []lease // at most maxOffers, ascending
-	expiryTime receipt.Timestamp
+	expiryTime clock.Instant
 	readCount  int
 }
 
@@ -48,8 +49,8 @@ func (s *session) retainLeases(heights ...uint64) {
 	})
 }
 
-func (s *Syncer) expireLeases(now receipt.Timestamp) receipt.Timestamp {
-	next, leasedHeight := receipt.Never, uint64(math.MaxUint64)
+func (s *Syncer) expireLeases(now clock.Instant) clock.Instant {
+	next, leasedHeight := clock.Never, uint64(math.MaxUint64)
 	for index := range s.sessions {
 		if peer := &s.sessions[index]; now >= peer.expiryTime {
 			peer.retainLeases()
@@ -62,10 +63,10 @@ func (s *Syncer) expireLeases(now receipt.Timestamp) receipt.Timestamp {
 }
 
 // handleRequest leaves unanswered what it cannot read: the peer asks the others.
-func (s *Syncer) handleRequest(now receipt.Timestamp, from uint8, request *Message) {
+func (s *Syncer) handleRequest(now clock.Instant, from uint8, request *Message) {
 	peer := &s.sessions[from]
 	if request.Kind == KindOfferRequest {
-		peer.expiryTime = now + leaseDuration
+		peer.expiryTime = now.Add(leaseDuration)
 		s.host.Send(from, &Message{Kind: KindOffers, Offers: s.renewLeases(peer, request.Height)})
 		return
 	}
@@ -75,7 +76,7 @@ func (s *Syncer) handleRequest(now receipt.Timestamp, from uint8, request *Messa
 	peer.readCount++
 	reader := peer.findReader(request.Height)
 	var response *Message
-	s.host.RunInBackground(func() { response = s.readResponse(request, reader) }, func(receipt.Timestamp) {
+	s.host.RunInBackground(func() { response = s.readResponse(request, reader) }, func(clock.Instant) {
 		if peer.readCount--; response != nil {
 			s.host.Send(from, response)
 		}

@@ -89,9 +89,9 @@ func (s *Snapshotter) Advance() clock.Instant {
 	if isPaused {
 		return w.pausedUntil
 	}
-	// Pacing ends if the next snapshot is waiting, or if the clock was set back.
+	// Pacing ends if the next snapshot is waiting.
 	chunkCount := maxChunksPerTask
-	if s.captured == nil && s.loop.Now() >= w.startedAt {
+	if s.captured == nil {
 		if s.loop.Now() < w.nextStepAt {
 			return w.nextStepAt
 		}
@@ -120,8 +120,7 @@ func (s *Snapshotter) Advance() clock.Instant {
 // maybePause leaves a congested disk to the log, and reports whether the write is paused.
 // Pauses delay pruning and lengthen a replay, so their sum is limited to one period.
 func (w *snapshotWrite) maybePause(now clock.Instant, config *SnapshotterConfig) bool {
-	// A longer wait means that the clock was set back.
-	if wait := w.pausedUntil.Sub(now); wait > 0 && wait <= w.stepInterval {
+	if now < w.pausedUntil {
 		return true
 	}
 	if now < w.nextStepAt || w.pausedDuration >= config.Options.Period || !config.isDiskBottleneck() {

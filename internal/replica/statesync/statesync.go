@@ -7,19 +7,17 @@ package statesync
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
-	second = receipt.Timestamp(time.Second / time.Microsecond)
-
 	// A request is repeated after a timeout that doubles between these bounds.
-	minRequestTimeout = second
-	maxRequestTimeout = 16 * second
+	minRequestTimeout = time.Second
+	maxRequestTimeout = 16 * time.Second
 	// maxRepairTimeout is lower, because a whole ledger may wait for a repair.
-	maxRepairTimeout = 2 * second
+	maxRepairTimeout = 2 * time.Second
 
 	// attestationQuorum is the number of peers that must agree on a digest.
 	attestationQuorum = proof.MaxFaultyReplicas + 1
@@ -46,7 +44,7 @@ type Host interface {
 	Send(to uint8, message *Message)
 	// RunInBackground calls work on any thread, and then done and Advance on the
 	// Syncer's thread.
-	RunInBackground(work func(), done func(now receipt.Timestamp))
+	RunInBackground(work func(), done func(now clock.Instant))
 	// AddEpochChain learns the ledger's key changes, and returns all verified ones.
 	AddEpochChain(chain []byte) (verified []byte, err error)
 	// VerifyCertificates checks that each entry's CertifiedHeader is valid and
@@ -78,7 +76,7 @@ func New(ownIndex uint8, store Store, host Host) *Syncer {
 
 // HandleMessage handles a message from the replica at index from, and keeps
 // encoded. It ignores a malformed one. Call Advance afterwards.
-func (s *Syncer) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte) {
+func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 	message, err := ParseMessage(encoded)
 	if err != nil || from == s.ownIndex || from >= proof.ReplicaCount {
 		return
@@ -101,9 +99,9 @@ func (s *Syncer) HandleMessage(now receipt.Timestamp, from uint8, encoded []byte
 // Advance sends what is due, and returns when it must be called again. It fetches
 // a snapshot at minSnapshotHeight or above, unless that is 0; the caller sees the
 // result in Store.SnapshotHeight. An error is a failed write, and is final.
-func (s *Syncer) Advance(now receipt.Timestamp, minSnapshotHeight uint64) (receipt.Timestamp, error) {
+func (s *Syncer) Advance(now clock.Instant, minSnapshotHeight uint64) (clock.Instant, error) {
 	if s.err != nil {
-		return receipt.Never, s.err
+		return clock.Never, s.err
 	}
 	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, s.store.CommittedHeight()), s.backfill.advanceBackfill(now)), nil
 }
@@ -118,7 +116,7 @@ func (s *Syncer) Progress() (height uint64, storedChunks, totalChunks int) {
 
 // Close releases the snapshots that peers lease. It leaves a partial download
 // for the next start.
-func (s *Syncer) Close() { s.expireLeases(receipt.Never) }
+func (s *Syncer) Close() { s.expireLeases(clock.Never) }
 
 func (s *Syncer) selectNextPeer(index uint8) uint8 {
 	if index = (index + 1) % proof.ReplicaCount; index == s.ownIndex {
@@ -138,10 +136,10 @@ func (s *Syncer) iteratePeers(yield func(uint8) bool) {
 
 // writeInBackground sets *isBusy while write runs. It calls done after a success,
 // and stops the Syncer after a failure.
-func (s *Syncer) writeInBackground(isBusy *bool, write func() error, done func(now receipt.Timestamp)) {
+func (s *Syncer) writeInBackground(isBusy *bool, write func() error, done func(now clock.Instant)) {
 	var err error
 	*isBusy = true
-	s.host.RunInBackground(func() { err = write() }, func(now receipt.Timestamp) {
+	s.host.RunInBackground(func() { err = write() }, func(now clock.Instant) {
 		if *isBusy = false; err != nil {
 			s.err = err
 		} else {

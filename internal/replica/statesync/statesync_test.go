@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -13,7 +14,7 @@ func TestRebuildOnLossyNetworkEndsIdle(t *testing.T) {
 	for seed := range uint64(30) {
 		c := newCluster(t, seed)
 		c.filter = func(from uint8, _ *Message) bool { return uint64(from) != seed%4+1 && c.random.IntN(5) > 0 }
-		c.requireRebuilt(600*second, 40)
+		c.requireRebuilt(600*time.Second, 40)
 		if !c.runUntil(2*leaseDuration, func() bool { return len(c.events) == 0 }) || len(c.nodes[1].syncer.sessions[0].leases) > 0 {
 			t.Fatalf("seed %d: timers or leases remain after the rebuild", seed)
 		}
@@ -52,7 +53,7 @@ func TestRebuildWithLyingPeer(t *testing.T) {
 					}
 					return true
 				}
-				c.requireRebuilt(5*second, 40)
+				c.requireRebuilt(5*time.Second, 40)
 			}
 		})
 	}
@@ -62,44 +63,44 @@ func TestSnapshotOfOnePeerIsNotTrusted(t *testing.T) {
 	c := newCluster(t, 1)
 	c.nodes[1].writeSnapshot(90, "forged")
 	c.filter = func(from uint8, _ *Message) bool { return from != 2 }
-	if c.runUntil(100*second, func() bool { return c.sentChunkCount > 0 }) {
+	if c.runUntil(100*time.Second, func() bool { return c.sentChunkCount > 0 }) {
 		t.Fatal("fetched a snapshot that only one peer offers")
 	}
 	c.filter = func(uint8, *Message) bool { return true }
-	c.requireRebuilt(5*second, 40)
+	c.requireRebuilt(5*time.Second, 40)
 }
 
 func TestFaultScenarios(t *testing.T) {
 	t.Run("slow_state_transfer", func(t *testing.T) {
 		c := newCluster(t, 1)
-		c.chunkInterval = 10 * second
+		c.chunkInterval = 10 * time.Second
 		for interval := 1; interval <= 4; interval++ {
 			c.runUntilChunksStored(interval * 15)
 			c.commitAndSnapshot(uint64(40 + interval*10))
 			c.startNode(1, c.nodes[1].directory)
 		}
-		c.requireRebuilt(1000*second, 40)
+		c.requireRebuilt(1000*time.Second, 40)
 	})
 	t.Run("disk_full", func(t *testing.T) {
 		c := newCluster(t, 1)
 		directory := c.nodes[0].directory
 		directory.SetSpaceLimit(directory.UsedBytes() + 9000)
-		if !c.runUntil(5*second, func() bool { return errors.Is(c.nodes[0].err, syscall.ENOSPC) }) {
+		if !c.runUntil(5*time.Second, func() bool { return errors.Is(c.nodes[0].err, syscall.ENOSPC) }) {
 			t.Fatalf("error is %v, expected ENOSPC", c.nodes[0].err)
 		}
 		directory.SetSpaceLimit(-1)
 		c.startNode(0, directory)
-		c.requireRebuilt(5*second, 40)
+		c.requireRebuilt(5*time.Second, 40)
 	})
 }
 
 func TestDownloadResumesAfterRestart(t *testing.T) {
 	c := newCluster(t, 1)
-	c.chunkInterval = second / 100
+	c.chunkInterval = time.Second / 100
 	c.runUntilChunksStored(80)
 	c.startNode(0, c.nodes[0].directory)
 	c.sentChunkCount = 0
-	c.requireRebuilt(5*second, 40)
+	c.requireRebuilt(5*time.Second, 40)
 	if c.sentChunkCount > testChunkCount/2 {
 		t.Fatalf("%d chunks were sent for the last 20", c.sentChunkCount)
 	}
@@ -107,7 +108,7 @@ func TestDownloadResumesAfterRestart(t *testing.T) {
 
 func TestDownloadSwitchesWhenSnapshotIsLost(t *testing.T) {
 	c := newCluster(t, 1)
-	c.chunkInterval = second / 100
+	c.chunkInterval = time.Second / 100
 	c.runUntilChunksStored(20)
 	c.commitAndSnapshot(50)
 	c.filter = func(from uint8, message *Message) bool { return from != 1 || message.Kind == KindOffers }
@@ -140,6 +141,6 @@ func FuzzHandleMessage(f *testing.F) {
 		c.runUntilChunksStored(1)
 		c.nodes[0].syncer.HandleMessage(c.now, 1, encoded)
 		c.nodes[2].syncer.HandleMessage(c.now, 1, encoded)
-		c.requireRebuilt(5*second, 40)
+		c.requireRebuilt(5*time.Second, 40)
 	})
 }

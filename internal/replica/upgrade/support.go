@@ -45,7 +45,7 @@ func (s *rulesSupport) recordAnnouncement(now clock.Instant, index, version uint
 // updateSupport drops expired announcements, and starts or ends the periods of support.
 func (s *rulesSupport) updateSupport(now clock.Instant) {
 	for index, announcedAt := range s.announcedAt {
-		if now.Sub(announcedAt).Abs() > announcementLifetime {
+		if now.Sub(announcedAt) > announcementLifetime {
 			s.announcedAt[index] = 0
 		}
 	}

@@ -68,7 +68,7 @@ func (u *Upgrader) hasOutdatedRules() bool {
 
 // isImminent reports whether the ledger may be about to adopt the latest rules.
 func (u *Upgrader) isImminent() bool {
-	return u.hasOutdatedRules() && u.loop.Now().Sub(max(u.support.startedAt, u.support.firstUnanimousAt)).Abs() < upgradeSettlingTime
+	return u.hasOutdatedRules() && u.loop.Now().Sub(max(u.support.startedAt, u.support.firstUnanimousAt)) < upgradeSettlingTime
 }
 
 // IsRunning reports whether an upgrade or a migration is expected to progress without an operator.
@@ -86,7 +86,7 @@ func (u *Upgrader) SelectRulesVersion() uint8 {
 // announcementInterval. The replica's gossip timer causes this call often enough.
 func (u *Upgrader) Advance() {
 	now := u.loop.Now()
-	if now.Sub(u.advancedAt).Abs() < announcementInterval {
+	if now.Sub(u.advancedAt) < announcementInterval {
 		return
 	}
 	u.advancedAt = now

@@ -34,7 +34,7 @@ type warrantMigrator struct {
 }
 
 func (m *warrantMigrator) isDue(now clock.Instant) bool {
-	return !m.isSearching && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt).Abs() >= migrationRetryInterval)
+	return !m.isSearching && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt) >= migrationRetryInterval)
 }
 
 func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastRange bool) {

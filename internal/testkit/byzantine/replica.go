@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -29,21 +29,21 @@ type Replica struct {
 	host     replica.Host
 	behavior Behavior
 	random   *rand.Rand
-	now      receipt.Timestamp
+	now      clock.Reading
 
 	// withheldKinds is a bit set of message kinds for each replica index.
 	withheldKinds  [proof.ReplicaCount]uint32
-	withheldUntil  receipt.Timestamp
+	withheldUntil  clock.Instant
 	replayedFrame  []byte
-	nextEmptyBlock receipt.Timestamp
-	lastEmptyBlock receipt.Timestamp
+	nextEmptyBlock clock.Instant
+	lastEmptyBlock clock.Instant
 	variant        variant
 	reads          staleReads
 	crawler        crawler
 }
 
 // NewReplica is replica.New for a replica with the given behavior.
-func NewReplica(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp, behavior Behavior) (*Replica, error) {
+func NewReplica(config replica.Config, host replica.Host, store *storage.Store, now clock.Reading, behavior Behavior) (*Replica, error) {
 	r := &Replica{config: config, host: host, behavior: behavior, random: rand.New(rand.NewChaCha8(config.Seed)), now: now}
 	var err error
 	r.Replica, err = replica.New(config, lyingHost{host, r}, store, now)
@@ -51,13 +51,13 @@ func NewReplica(config replica.Config, host replica.Host, store *storage.Store, 
 }
 
 // HandlePeerMessage passes on the frames that the replica does not censor.
-func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte) {
+func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte) {
 	r.now = now
 	if message := parseConsensusFrame(frame); message != nil && !r.behavior.has(Silent) {
 		r.observeConsensus(from, message)
 	}
 	if r.behavior.has(Censor|Pad|Crawl) && (hasKind(frame, replica.FrameRequests) || hasKind(frame, replica.FrameDelivery)) {
-		r.lastEmptyBlock = now.Add(emptyBlockDuration)
+		r.lastEmptyBlock = now.Monotonic.Add(emptyBlockDuration)
 		if r.behavior.has(Crawl) && len(r.crawler.held) < maxHeldFrames {
 			r.crawler.held = append(r.crawler.held, heldFrame{from, frame})
 		}
@@ -68,13 +68,13 @@ func (r *Replica) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID,
 
 // Advance also makes a censoring leader propose empty blocks, which it does by
 // handing the replica a nonce in a peer's name.
-func (r *Replica) Advance(now receipt.Timestamp) (receipt.Timestamp, error) {
+func (r *Replica) Advance(now clock.Reading) (clock.Instant, error) {
 	r.now = now
-	if now >= r.lastEmptyBlock || !r.Status().Leader {
+	if now.Monotonic >= r.lastEmptyBlock || !r.Status().Leader {
 		return r.Replica.Advance(now)
 	}
-	if now >= r.nextEmptyBlock {
-		r.nextEmptyBlock = now.Add(emptyBlockInterval)
+	if now.Monotonic >= r.nextEmptyBlock {
+		r.nextEmptyBlock = now.Monotonic.Add(emptyBlockInterval)
 		if r.behavior.has(Pad) {
 			r.submitPadding()
 		}
@@ -130,8 +130,8 @@ func (r *Replica) isWithheld(to proof.ReplicaID, frame []byte) bool {
 	if !r.behavior.has(Withhold) {
 		return false
 	}
-	if r.now >= r.withheldUntil {
-		r.withheldUntil = r.now.Add(withholdPeriod)
+	if r.now.Monotonic >= r.withheldUntil {
+		r.withheldUntil = r.now.Monotonic.Add(withholdPeriod)
 		for index := range r.withheldKinds {
 			r.withheldKinds[index] = r.random.Uint32() & r.random.Uint32()
 		}

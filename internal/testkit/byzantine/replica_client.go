@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -31,7 +32,7 @@ func putBounded[K comparable, V any](table *map[K]V, key K, value V) {
 }
 
 // HandleClientRequests answers some entries falsely and passes on the rest.
-func (r *Replica) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
+func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch) {
 	if r.behavior.has(Silent) {
 		return
 	}
@@ -39,7 +40,7 @@ func (r *Replica) HandleClientRequests(now receipt.Timestamp, client session.Cli
 	passed := &api.RequestBatch{Submits: batch.Submits, Queries: batch.Queries}
 	lies := &api.ResponseBatch{View: uint64(r.config.ID.Index)}
 	if r.behavior.has(Censor|Pad|Crawl) && len(batch.Submits) > 0 {
-		passed.Submits, r.lastEmptyBlock = nil, now.Add(emptyBlockDuration)
+		passed.Submits, r.lastEmptyBlock = nil, now.Monotonic.Add(emptyBlockDuration)
 	}
 	for _, watch := range batch.Watches {
 		if r.drawLie(FalseOutcomes, 2) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -33,7 +34,7 @@ type heldFrame struct {
 // crawler holds back the inputs of a leader.
 type crawler struct {
 	held      []heldFrame
-	releaseAt receipt.Timestamp
+	releaseAt clock.Instant
 	// releasedCounts is how many batches of each ledger have been released.
 	releasedCounts map[label.LedgerID]uint64
 }
@@ -53,7 +54,7 @@ func EncodePadding(signer signature.Signer, network receipt.NetworkID, header re
 func (r *Replica) submitPadding() {
 	batch := new(api.RequestBatch)
 	for range paddingRequestCount {
-		header := receipt.OrderHeader{Destination: r.config.ID.Ledger, Deadline: r.now.Add(time.Second), Reference: fmt.Sprint(r.random.Uint64())}
+		header := receipt.OrderHeader{Destination: r.config.ID.Ledger, Deadline: r.now.Wall.Add(time.Second), Reference: fmt.Sprint(r.random.Uint64())}
 		batch.Submits = append(batch.Submits, &api.Submit{Request: EncodePadding(r.config.Signer, r.config.Keyring.Network(), header)})
 	}
 	r.Replica.HandleClientRequests(r.now, session.Client{ID: paddingClientID}, batch)
@@ -64,11 +65,11 @@ func (r *Replica) submitPadding() {
 // follower, and one new delivery per channel.
 func (r *Replica) maybeReleaseFrames() {
 	c := &r.crawler
-	if r.now < c.releaseAt {
+	if r.now.Monotonic < c.releaseAt {
 		return
 	}
 	held, served := c.held, map[label.LedgerID]bool{}
-	c.held, c.releaseAt = nil, r.now.Add(crawlInterval)
+	c.held, c.releaseAt = nil, r.now.Monotonic.Add(crawlInterval)
 	for _, input := range held {
 		if delivery, err := proof.ParseDelivery(input.frame[1:]); err == nil && len(delivery.Batches) > 0 {
 			if sender := delivery.Sender(); delivery.EndSequence() > c.releasedCounts[sender] {

@@ -3,6 +3,7 @@ package chaos
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
@@ -11,11 +12,10 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // newTrackedReplica returns a production replica whose inputs, outputs, executions and log pass through slot.
-func newTrackedReplica(slot *trackerSlot, config replica.Config, host replica.Host, store replica.Store, now receipt.Timestamp) (server.Machine, error) {
+func newTrackedReplica(slot *trackerSlot, config replica.Config, host replica.Host, store replica.Store, now clock.Reading) (server.Machine, error) {
 	config.NewExecutor = func(executor *ledger.Ledger, _ *table.Store) execution.Executor {
 		return trackedExecutor{executor, slot}
 	}
@@ -28,13 +28,13 @@ type trackedMachine struct {
 	slot *trackerSlot
 }
 
-func (m trackedMachine) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte) {
+func (m trackedMachine) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte) {
 	if m.slot.applyFilter(func(t *blockTracker) bool { return t.filterIncomingFrame(frame) }) {
 		m.Machine.HandlePeerMessage(now, from, frame)
 	}
 }
 
-func (m trackedMachine) HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch) {
+func (m trackedMachine) HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch) {
 	if m.slot.applyFilter(func(t *blockTracker) bool { return t.filterRequests(batch) }) {
 		m.Machine.HandleClientRequests(now, client, batch)
 	}

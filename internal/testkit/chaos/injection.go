@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -82,7 +82,7 @@ type throttledMachine struct {
 	conditions *conditionsFile
 }
 
-func (m throttledMachine) HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte) {
+func (m throttledMachine) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte) {
 	sleepWhileActive(func() time.Duration {
 		if rate := m.conditions.Load().ReceiveBytesPerSecond; rate > 0 {
 			return time.Duration(len(frame)) * time.Second / time.Duration(rate)

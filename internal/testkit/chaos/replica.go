@@ -13,12 +13,12 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // runReplica runs the production server on a network, disk and clock that follow the conditions file.
@@ -46,7 +46,7 @@ func runReplica(parent context.Context, configPath string) error {
 	err = server.Run(ctx, config, server.Dependencies{
 		FS:    faultyFS{FS: storage.NewDirectoryFS(config.DataDirectory), conditions: current},
 		Clock: func() time.Time { return time.Now().Add(current.Load().ClockOffset) },
-		NewReplica: func(config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (server.Machine, error) {
+		NewReplica: func(config replica.Config, host replica.Host, store *storage.Store, now clock.Reading) (server.Machine, error) {
 			config.Options.ParkedStepMemoryBytes = cmp.Or(current.Load().ParkedStepMemoryBytes, config.Options.ParkedStepMemoryBytes)
 			host = newFaultyHost(ctx, host, current)
 			if current.Load().IsDishonest {
@@ -82,7 +82,7 @@ func loadLedgerSigners(networkDirectory string, ledger label.LedgerID) (signers 
 	return signers, nil
 }
 
-func newMachine(current *conditionsFile, config replica.Config, host replica.Host, store *storage.Store, now receipt.Timestamp) (server.Machine, error) {
+func newMachine(current *conditionsFile, config replica.Config, host replica.Host, store *storage.Store, now clock.Reading) (server.Machine, error) {
 	if behavior := current.Load().Behavior; behavior != 0 {
 		return byzantine.NewReplica(config, host, store, now, behavior)
 	}

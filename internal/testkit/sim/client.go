@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -79,7 +80,7 @@ func (c *Client) sendBatch(node *Node, batch *api.RequestBatch) {
 		node = node.duplicate
 	}
 	c.simulation.transmit(&Packet{To: node}, func() {
-		node.enqueue(func(now receipt.Timestamp) {
+		node.enqueue(func(now clock.Reading) {
 			node.machine.HandleClientRequests(now, session.Client{ID: 1, Role: session.RoleAuditor}, batch)
 		})
 	})

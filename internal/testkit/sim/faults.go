@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // target is the ledger that a fault applies to. Its roles keep a run within the
@@ -69,7 +69,7 @@ func stopNodes(nodes []*Node, stop func(*Node)) func() {
 func (t target) killAndDisconnect(node *Node) {
 	node.Kill()
 	for _, peer := range t.nodes {
-		peer.enqueue(func(receipt.Timestamp) { peer.machine.HandlePeerDisconnect(node.ID) })
+		peer.enqueue(func(clock.Reading) { peer.machine.HandlePeerDisconnect(node.ID) })
 	}
 }
 

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxInboxLength models the transport's bounded queues: later packets are dropped.
@@ -43,7 +43,7 @@ func (h host) RunParallel(count int, work func(index int)) {
 }
 
 // RunInBackground runs work and done at two later times, between calls of the replica.
-func (h host) RunInBackground(work func(), done func(now receipt.Timestamp)) {
+func (h host) RunInBackground(work func(), done func(now clock.Reading)) {
 	s, startCount := h.simulation, h.startCount
 	scheduleInProcess := func(action func()) {
 		s.Schedule(s.DrawDuration(0, 20*time.Millisecond), func() {

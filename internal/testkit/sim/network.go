@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Packet is one message in the network. A nil node is the client, whose packets have no Frame.
@@ -77,7 +77,7 @@ func (s *Simulation) SendFrame(from *Node, to proof.ReplicaID, frame []byte) {
 	for receiver := s.Replicas(to.Ledger)[to.Index]; receiver != nil; receiver = receiver.duplicate {
 		s.transmit(&Packet{From: from, To: receiver, Frame: frame}, func() {
 			if !s.hasRotated || authenticate(receiver.keyring, from) && authenticate(from.keyring, receiver) {
-				receiver.enqueue(func(now receipt.Timestamp) { receiver.machine.HandlePeerMessage(now, from.ID, frame) })
+				receiver.enqueue(func(now clock.Reading) { receiver.machine.HandlePeerMessage(now, from.ID, frame) })
 			}
 		})
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxSpinCount is how often in a row a replica without input may ask for an immediate Advance.
@@ -26,10 +26,10 @@ const maxSpinCount = 1000
 
 // Machine is a production replica or a lying one.
 type Machine interface {
-	HandlePeerMessage(now receipt.Timestamp, from proof.ReplicaID, frame []byte)
+	HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte)
 	HandlePeerDisconnect(peer proof.ReplicaID)
-	HandleClientRequests(now receipt.Timestamp, client session.Client, batch *api.RequestBatch)
-	Advance(now receipt.Timestamp) (next receipt.Timestamp, err error)
+	HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch)
+	Advance(now clock.Reading) (next clock.Instant, err error)
 	Status() replica.Status
 	Close()
 }
@@ -67,7 +67,7 @@ type Node struct {
 type process struct {
 	machine   Machine
 	store     *storage.Store
-	inbox     []func(now receipt.Timestamp)
+	inbox     []func(now clock.Reading)
 	isPaused  bool
 	busyUntil time.Duration
 	// wakeupAt is the time of the earliest scheduled wakeup, or 0.
@@ -113,7 +113,9 @@ func (n *Node) Status() replica.Status {
 	return n.machine.Status()
 }
 
-func (n *Node) readClock() receipt.Timestamp { return n.simulation.Now().Add(n.clockOffset) }
+func (n *Node) readClock() clock.Reading {
+	return clock.Reading{Wall: n.simulation.Now().Add(n.clockOffset), Monotonic: clock.Start.Add(n.simulation.elapsed)}
+}
 
 // Start starts the process, unless it is running.
 func (n *Node) Start() {
@@ -189,7 +191,7 @@ func (n *Node) stopWithError(err error) {
 }
 
 // enqueue hands input to the process. Inputs that arrive while it is busy share one Advance.
-func (n *Node) enqueue(input func(now receipt.Timestamp)) {
+func (n *Node) enqueue(input func(now clock.Reading)) {
 	if n.IsRunning() && len(n.inbox) < maxInboxLength {
 		n.inbox = append(n.inbox, input)
 		n.requestWakeup(0)
@@ -224,7 +226,7 @@ func (n *Node) runProcess() {
 	n.isInCall = false
 	n.simulation.observeNode(n)
 	n.spinCount++
-	if len(inputs) > 0 || next > now {
+	if len(inputs) > 0 || next > now.Monotonic {
 		n.spinCount = 0
 	}
 	switch {
@@ -233,9 +235,9 @@ func (n *Node) runProcess() {
 	case err != nil:
 		n.stopWithError(err)
 	case n.spinCount > maxSpinCount:
-		n.simulation.Failf("replica %s spins: its next timer is %s", n, next.Sub(now))
+		n.simulation.Failf("replica %s spins: its next timer is %s", n, next.Sub(now.Monotonic))
 	default:
-		n.requestWakeup(min(next.Sub(now), time.Hour))
+		n.requestWakeup(min(next.Sub(now.Monotonic), time.Hour))
 	}
 }
 

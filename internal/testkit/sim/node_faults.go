@@ -61,7 +61,7 @@ func (n *Node) Resume() {
 	n.requestWakeup(0)
 }
 
-// SetClockOffset steps the node's clock to offset from the correct time.
+// SetClockOffset steps the node's wall clock to offset from the correct time.
 func (n *Node) SetClockOffset(offset time.Duration) {
 	n.clockOffset = offset
 	n.requestWakeup(0)

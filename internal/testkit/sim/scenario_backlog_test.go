@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -171,7 +172,7 @@ func runFloodedFollowers(s scenario) {
 	request := message.Request{Kind: message.RequestRead, Deadline: s.Now().Add(requestLifetime), ReceiptIDs: make([]receipt.ID, 1)}
 	batch, id := &api.RequestBatch{Submits: []*api.Submit{{Request: request.AppendTo(nil)}}}, request.ComputeID(s.Manifest.Network)
 	ApplyToNodes(s.Nodes[1:], func(node *Node) {
-		node.enqueue(func(now receipt.Timestamp) {
+		node.enqueue(func(now clock.Reading) {
 			node.machine.HandleClientRequests(now, session.Client{ID: 2, Key: Owner(0)}, batch)
 		})
 	})
