@@ -97,7 +97,7 @@ function renderBacklogs(ledgers) {
 /** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
 function renderSample({ ledgers, timeMs }, previous) {
   const rows = ledgers.map((status) => [
-    createElement("span", {}, status.operator, createElement("span", { className: "muted" }, ` (${status.ledger})`)),
+    createElement("span", {}, status.operator, createElement("span", { className: "muted" }, `\u00a0(${status.ledger})`)),
     createHealthBadges(status),
     groupBadges(...status.replicas.map(createReplicaBadge)),
     status.replicas.some((replica) => replica.reachable)
