@@ -8,7 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -36,7 +36,7 @@ type outcome struct {
 type application struct {
 	abci.BaseApplication
 	ledger   *peerLedger
-	verifier signature.Verifier
+	verifier signing.Verifier
 
 	mutex         sync.Mutex
 	records       map[int64]record
@@ -89,7 +89,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 func (a *application) verifyTransactions(encoded [][]byte) []outcome {
 	outcomes := make([]outcome, len(encoded))
 	var signed []*outcome
-	var items []signature.Item
+	var items []signing.Item
 	for index := range outcomes {
 		parsed, err := parseTransaction(encoded[index])
 		outcomes[index] = outcome{transaction: parsed, isAccepted: err == nil}
@@ -138,7 +138,7 @@ func (a *application) getRecord(number int64) record {
 // peerVerifier is CometBFT's own batch verifier.
 type peerVerifier struct{}
 
-func (peerVerifier) VerifyBatch(items []signature.Item, valid []bool) {
+func (peerVerifier) VerifyBatch(items []signing.Item, valid []bool) {
 	batch := ed25519.NewBatchVerifier()
 	for index := range items {
 		item := &items[index]

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // peerNetwork is all CometBFT ledgers and the owners' keys.
 type peerNetwork struct {
 	ledgers []*peerLedger
-	signers map[int64]signature.Signer
+	signers map[int64]signing.Signer
 	blocks  chan []outcome
 }
 
@@ -36,7 +37,7 @@ func runPeer(ctx context.Context, workload *plan, directory string, options peer
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
-	network := &peerNetwork{signers: map[int64]signature.Signer{}, blocks: make(chan []outcome, maxQueuedBlocks)}
+	network := &peerNetwork{signers: map[int64]signing.Signer{}, blocks: make(chan []outcome, maxQueuedBlocks)}
 	for owner := range workload.owners {
 		network.signers[owner] = deriveSigner(owner)
 	}
@@ -56,7 +57,7 @@ func runPeer(ctx context.Context, workload *plan, directory string, options peer
 	return result, nil
 }
 
-func deriveSigner(owner int64) signature.Signer {
+func deriveSigner(owner int64) signing.Signer {
 	seed := sha256.Sum256(fmt.Append(nil, "owner ", owner))
 	return signature.NewSigner(ed25519.NewKeyFromSeed(seed[:]))
 }

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // The kinds of transaction. A cross-ledger transfer is the first three.
@@ -25,13 +25,13 @@ type transaction struct {
 	outputs     []int64
 	newOwner    [32]byte
 	// authorization is set by parseTransaction for the signed kinds.
-	authorization signature.Item
+	authorization signing.Item
 }
 
 func (t *transaction) isSigned() bool { return t.kind == kindSend || t.kind == kindLocal }
 
 // encodeTransaction uses signer only for the signed kinds.
-func encodeTransaction(t *transaction, signer signature.Signer) []byte {
+func encodeTransaction(t *transaction, signer signing.Signer) []byte {
 	const typicalSize = 160
 	encoded := binary.AppendUvarint(append(make([]byte, 0, typicalSize), t.kind, t.destination), uint64(t.operation))
 	for _, numbers := range [][]int64{t.inputs, t.outputs} {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -88,7 +87,7 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 		remaining, isEqual = bytes.CutPrefix(remaining, outputs[index].State.AppendTo(buffer))
 		if !isEqual {
 			var expected receipt.State
-			expected.Decode(new(codec.NewReader(remaining)))
+			_, _ = expected.DecodeAt(remaining, 0) // This client encoded it.
 			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v", ErrDishonestLedger, op.id, index, outputs[index].State, expected)
 		}
 	}

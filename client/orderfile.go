@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -130,7 +131,7 @@ func (r *Request) addVerifiedSignatures(signatures []message.OwnerSignature) err
 	verifier, missing := signature.NewVerifier(), r.ListMissingSigners()
 	for _, signed := range signatures {
 		index := slices.Index(missing, signed.Owner)
-		if index < 0 || !signature.Verify(verifier, signature.Item{PublicKey: signed.Owner, Digest: r.ID, Signature: signed.Signature}) {
+		if index < 0 || !signature.Verify(verifier, signing.Item{PublicKey: signed.Owner, Digest: r.ID, Signature: signed.Signature}) {
 			return fmt.Errorf("signature of %v is repeated or is not a required signature on order %v", signed.Owner.Address(), r.ID)
 		}
 		missing = slices.Delete(missing, index, index+1)

@@ -247,7 +247,7 @@ func (s *session) resolveReads(batch *readBatch) bool {
 			s.suspect = s.streams[bits.TrailingZeros8(uint8(others))]
 		}
 		reader := codec.NewReader(encoded)
-		entry.getView().Decode(&reader)
+		reader.Advance(entry.getView().DecodeAt(reader.Position()))
 		if err := reader.Finish(); err != nil {
 			s.failRead(entry.call, fmt.Errorf("ledger %d: receipt %v: %w", s.ledger, entry.id, err))
 			continue

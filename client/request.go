@@ -8,13 +8,11 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Signer signs 32-byte digests with one Ed25519 key, which may be in hardware.
-type Signer interface {
-	PublicKey() [32]byte
-	Sign(digest [32]byte) [64]byte
-}
+type Signer = signing.Signer
 
 // NewSigner returns the Signer of key.
 func NewSigner(key ed25519.PrivateKey) Signer { return signature.NewSigner(key) }

@@ -136,7 +136,7 @@ func (v *outcomeVerifier) verifyEvent(response *api.Outcome, leaf proof.Hash) (O
 	}
 	event, reader := &v.event, codec.NewReader(response.Event)
 	event.Receipts = allocateView()
-	event.Decode(&reader)
+	reader.Advance(event.DecodeAt(reader.Position()))
 	if len(event.Receipts) == 0 {
 		event.Receipts = nil
 	}

@@ -17,15 +17,22 @@ func (l *Label) AppendTo(buffer []byte) []byte {
 	return l.DisputedBy.appendBitmap(l.Removed.appendBitmap(buffer))
 }
 
-// Decode reads the canonical encoding into l and checks the invariants of Label.
-func (l *Label) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into l, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (l *Label) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	l.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (l *Label) decode(reader *codec.Reader) {
 	count := reader.ReadCount("label entry", MaxLedgers)
 	l.Entries = slices.Grow(l.Entries[:0], count)[:count]
 	var ledgers, predecessors Set
 	for index := range l.Entries {
 		entry := &l.Entries[index]
 		entry.Ledger = LedgerID(reader.ReadUint8())
-		entry.From.Decode(reader)
+		entry.From.decode(reader)
 		// Set.Contains would copy the set that was just written; see addAll.
 		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From[entry.Ledger/64]>>(entry.Ledger%64)&1 != 0 {
 			reader.Failf("label entry for ledger %d is out of order or has a self-edge", entry.Ledger)
@@ -33,8 +40,8 @@ func (l *Label) Decode(reader *codec.Reader) {
 		ledgers.Add(entry.Ledger)
 		predecessors.addAll(&entry.From)
 	}
-	l.Removed.Decode(reader)
-	l.DisputedBy.Decode(reader)
+	l.Removed.decode(reader)
+	l.DisputedBy.decode(reader)
 	if !predecessors.IsSubsetOf(ledgers) {
 		reader.Failf("label has edges from ledgers %v, which have no entry", predecessors.Subtract(ledgers))
 	}
@@ -47,7 +54,7 @@ func (l *Label) Decode(reader *codec.Reader) {
 func ParseLabel(encoded []byte) (Label, error) {
 	var parsed Label
 	reader := codec.NewReader(encoded)
-	parsed.Decode(&reader)
+	parsed.decode(&reader)
 	return parsed, reader.Finish()
 }
 

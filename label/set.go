@@ -162,8 +162,15 @@ func (s *Set) appendBitmap(buffer []byte) []byte {
 	return buffer[:len(buffer)-zeroByteCount]
 }
 
-// Decode reads the canonical encoding into s.
-func (s *Set) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into s, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (s *Set) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	s.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (s *Set) decode(reader *codec.Reader) {
 	size := int(reader.ReadUint8())
 	*s = Set{}
 	index, lastSize := 0, size

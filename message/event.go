@@ -228,8 +228,15 @@ func (e *Event) appendLists(buffer []byte, fields eventFields, statesAndLabels [
 	return buffer
 }
 
-// Decode reads e from reader, reusing e's slices.
-func (e *Event) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into e, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (e *Event) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	e.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (e *Event) decode(reader *codec.Reader) {
 	*e = Event{
 		Kind: EventKind(reader.ReadUint8()), Receipts: e.Receipts[:0], Inputs: e.Inputs[:0],
 		Versions: e.Versions[:0], Warrants: e.Warrants[:0], AlreadyIssued: e.AlreadyIssued[:0],
@@ -249,10 +256,10 @@ func (e *Event) Decode(reader *codec.Reader) {
 		e.Ledger = label.LedgerID(reader.ReadUint8())
 	}
 	if fields&fieldLedgers != 0 {
-		e.Ledgers.Decode(reader)
+		reader.Advance(e.Ledgers.DecodeAt(reader.Position()))
 	}
 	if fields&fieldConfirmedBy != 0 {
-		e.ConfirmedBy.Decode(reader)
+		reader.Advance(e.ConfirmedBy.DecodeAt(reader.Position()))
 	}
 	if fields&fieldKeys != 0 {
 		e.Epoch = reader.ReadUint32()
@@ -262,7 +269,7 @@ func (e *Event) Decode(reader *codec.Reader) {
 		e.Payload = reader.ReadBytes()
 	}
 	if fields&fieldPolicy != 0 {
-		e.Policy.Decode(reader)
+		e.Policy.decode(reader)
 	}
 	e.decodeLists(reader, fields)
 }
@@ -274,7 +281,7 @@ func (e *Event) decodeLists(reader *codec.Reader, fields eventFields) {
 	if fields&fieldReceipts != 0 {
 		e.Receipts = codec.Resize(e.Receipts, reader.ReadCount("receipt", maxEventListLength))
 		for index := range e.Receipts {
-			e.Receipts[index].Decode(reader)
+			e.Receipts[index].decode(reader)
 		}
 	}
 	if fields&fieldInputs != 0 {
@@ -329,6 +336,6 @@ func (i *SettledInput) decode(reader *codec.Reader, outputCount int) {
 func ParseEvent(encoded []byte) (Event, error) {
 	var event Event
 	reader := codec.NewReader(encoded)
-	event.Decode(&reader)
+	event.decode(&reader)
 	return event, reader.Finish()
 }

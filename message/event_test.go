@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/internal/testkit/messagetest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -12,8 +14,8 @@ import (
 func listViews() []message.ReceiptView {
 	retired := receipt.State{ID: receipt.ID{1}, Version: 300}
 	return []message.ReceiptView{
-		{Status: message.StatusActive, State: newState(1), Label: label.New(issuer), Confirmed: true},
-		{Status: message.StatusOutgoing, State: newState(1), Label: label.New(issuer), TaintedBy: label.NewSet(9), MovedTo: 2, OrderID: receipt.OrderID{3}},
+		{Status: message.StatusActive, State: messagetest.NewState(1), Label: label.New(messagetest.Issuer), Confirmed: true},
+		{Status: message.StatusOutgoing, State: messagetest.NewState(1), Label: label.New(messagetest.Issuer), TaintedBy: label.NewSet(9), MovedTo: 2, OrderID: receipt.OrderID{3}},
 		{Status: message.StatusUnknown, State: receipt.State{ID: receipt.ID{1}}},
 		{Status: message.StatusMoved, State: retired, MovedTo: 2},
 		{Status: message.StatusConsumed, State: retired, MovedTo: 2},
@@ -53,7 +55,7 @@ func TestEventsKeepTheirFields(t *testing.T) {
 		if actual, err := message.ParseEvent(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("event is %+v and error is %v, expected %+v", actual, err, expected)
 		}
-		if kind, id, isOutcome := message.PeekOutcome(encoded); isOutcome != expected.Kind.IsOutcome() || (isOutcome && (kind != expected.Kind || id != expected.ID)) {
+		if kind, id, isOutcome := wire.PeekOutcome(encoded); isOutcome != expected.Kind.IsOutcome() || (isOutcome && (kind != expected.Kind || id != expected.ID)) {
 			t.Errorf("PeekOutcome of %v is %v, %v, %t", expected.Kind, kind, id, isOutcome)
 		}
 	}
@@ -64,7 +66,7 @@ func FuzzParseEvent(f *testing.F) {
 	for _, event := range listEvents() {
 		samples = append(samples, event.AppendTo(nil))
 	}
-	fuzzCanonicalEncoding(f, samples, makeReencoder(message.ParseEvent, (*message.Event).AppendTo))
+	messagetest.RunFuzzTest(f, samples, messagetest.MakeReencoder(message.ParseEvent, (*message.Event).AppendTo))
 }
 
 func FuzzParseReceiptView(f *testing.F) {
@@ -72,5 +74,5 @@ func FuzzParseReceiptView(f *testing.F) {
 	for _, view := range listViews() {
 		samples = append(samples, view.AppendTo(nil))
 	}
-	fuzzCanonicalEncoding(f, samples, makeReencoder(message.ParseReceiptView, (*message.ReceiptView).AppendTo))
+	messagetest.RunFuzzTest(f, samples, messagetest.MakeReencoder(message.ParseReceiptView, (*message.ReceiptView).AppendTo))
 }

@@ -66,7 +66,7 @@ func (k Kind) IsStatement() bool { return k >= KindExport && k <= KindRestore }
 type Message struct {
 	Kind Kind
 	// OrderID is encoded only in the kinds without an Order. For the others,
-	// Statement.Parse computes it.
+	// Order.ComputeID returns it.
 	OrderID receipt.OrderID
 	// Order is complete for a source or destination. An issuer gets the items that carry its backing.
 	Order receipt.PartialOrder
@@ -128,11 +128,10 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 	return buffer
 }
 
-// Decode reads m from reader, reusing m's slices.
-func (m *Message) Decode(reader *codec.Reader) { m.decode(reader, true) }
-
-// decode returns the part of a statement that encodes Order and States.
-func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder []byte) {
+// Unmarshal decodes exactly one Message into m, reusing its slices, and returns the
+// part of encoded that holds Order and States. See PartialOrder.DecodeWithStates for hashesStates.
+func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []byte, err error) {
+	reader := new(codec.NewReader(encoded))
 	// A literal with these fields would be built on the stack and then copied.
 	items, states, labels, signatures := m.Order.Items[:0], m.States[:0], m.Labels[:0], m.Signatures[:0]
 	indexes, proof := m.Order.Indexes[:0], m.Order.Proof[:0]
@@ -140,11 +139,9 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder 
 	m.Order.Indexes, m.Order.Proof = indexes, proof
 	m.Kind, m.Order.Items, m.States, m.Labels, m.Signatures = Kind(reader.ReadUint8()), items, states, labels, signatures
 	if start := reader.Offset(); m.Kind.IsStatement() {
-		if hashesStates {
-			m.States = m.Order.DecodeWithStates(reader, m.States)
-		} else {
-			m.States = m.Order.DecodeWithUnhashedStates(reader, m.States)
-		}
+		var end int
+		m.States, end, err = m.Order.DecodeWithStates(encoded, start, m.States, hashesStates)
+		reader.Advance(end, err)
 		encodedOrder = reader.SliceFrom(start)
 	}
 	switch m.Kind {
@@ -152,14 +149,14 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder 
 		m.Signatures = decodeSignatures(reader, &m.Order.Order, m.Signatures)
 		m.Labels = codec.Resize(m.Labels, reader.ReadCount("label", len(m.States)))
 		for index := range m.Labels {
-			m.Labels[index].Decode(reader)
+			reader.Advance(m.Labels[index].DecodeAt(reader.Position()))
 		}
 	case KindReturn:
 		m.Reason = decodeReason(reader, version1ReasonCount)
 	case KindSettleNotice:
 		reader.ReadInto(m.OrderID[:])
 	case KindDecline:
-		m.Order.Decode(reader)
+		reader.Advance(m.Order.DecodeAt(reader.Position()))
 		m.Reason = decodeReason(reader, reasonCount)
 		if m.Reason.NamesIssuer() {
 			m.Issuer = label.LedgerID(reader.ReadUint8())
@@ -178,32 +175,17 @@ func (m *Message) decode(reader *codec.Reader, hashesStates bool) (encodedOrder 
 		m.Height = reader.ReadUvarint()
 	case KindAnnouncement:
 		m.RulesVersion = reader.ReadUint8()
-		m.Policy.Decode(reader)
+		m.Policy.decode(reader)
 	case KindSettle, KindRestore, KindTick:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
 	}
-	return encodedOrder
+	return encodedOrder, reader.Finish()
 }
 
-// HashStates sets the zero Digest that Statement.Reload leaves in each input that has a state.
-func (m *Message) HashStates() {
-	states := m.States
-	for _, input := range m.Order.Order.Inputs {
-		if len(states) > 0 && states[0].ID == input.ID {
-			if input.Digest == (receipt.Digest{}) {
-				input.Digest = states[0].Digest()
-			}
-			states = states[1:]
-		}
-	}
-}
-
-// ParseMessage decodes exactly one Message. Use ParseStatement to also get the
-// order ID and steps of a statement.
+// ParseMessage decodes exactly one Message.
 func ParseMessage(encoded []byte) (Message, error) {
 	var parsed Message
-	reader := codec.NewReader(encoded)
-	parsed.Decode(&reader)
-	return parsed, reader.Finish()
+	_, err := parsed.Unmarshal(encoded, true)
+	return parsed, err
 }

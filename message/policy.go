@@ -32,10 +32,17 @@ func (p *Policy) AppendTo(buffer []byte) []byte {
 	return p.AcceptedSources.AppendTo(buffer)
 }
 
-// Decode reads p from reader.
-func (p *Policy) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into p, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (p *Policy) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	p.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (p *Policy) decode(reader *codec.Reader) {
 	p.Version = reader.ReadUvarint()
 	p.ManualEndorsement = reader.ReadBool()
 	p.RequireConfirmed = reader.ReadBool()
-	p.AcceptedSources.Decode(reader)
+	reader.Advance(p.AcceptedSources.DecodeAt(reader.Position()))
 }

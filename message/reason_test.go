@@ -3,6 +3,7 @@ package message_test
 import (
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/messagetest"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -10,7 +11,7 @@ import (
 func TestReturnCarriesOnlyVersion1Reasons(t *testing.T) {
 	const reason = message.ReasonIssuerUnresponsive
 	for carried, isValid := range map[message.Reason]bool{reason: false, reason.MapToVersion1(): true} {
-		returned := newMessage(message.KindReturn, newState(1))
+		returned := messagetest.NewMessage(message.KindReturn, messagetest.NewState(1))
 		returned.Reason = carried
 		_, err := message.ParseMessage(returned.AppendTo(nil))
 		if (err == nil) != isValid {

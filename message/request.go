@@ -239,8 +239,8 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads r from reader, reusing r's slices. It does not call Validate.
-func (r *Request) Decode(reader *codec.Reader) {
+// decode reads r from reader, reusing r's slices. It does not call Validate.
+func (r *Request) decode(reader *codec.Reader) {
 	items, signatures, warrants, receiptIDs := r.Order.Items[:0], r.Signatures[:0], r.Warrants[:0], r.ReceiptIDs[:0]
 	*r = Request{}
 	r.Kind, r.Order.Items, r.Signatures, r.Warrants, r.ReceiptIDs = RequestKind(reader.ReadUint8()), items, signatures, warrants, receiptIDs
@@ -248,7 +248,7 @@ func (r *Request) Decode(reader *codec.Reader) {
 	case r.Kind == 0 || r.Kind >= requestKindCount:
 		reader.Failf("request kind is %d, expected 1 to %d", r.Kind, requestKindCount-1)
 	case r.Kind == RequestOrder:
-		r.Order.Decode(reader)
+		reader.Advance(r.Order.DecodeAt(reader.Position()))
 		r.Signatures = decodeSignatures(reader, &r.Order, r.Signatures)
 	default:
 		r.decodeUnsigned(reader)
@@ -287,7 +287,7 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 		r.Epoch = reader.ReadUint32()
 		r.Keys.decode(reader)
 	case RequestSetPolicy:
-		r.Policy.Decode(reader)
+		r.Policy.decode(reader)
 	default:
 		r.Payload = reader.ReadBytes()
 	}
@@ -300,7 +300,7 @@ func (r *Request) Parse(encoded []byte) error {
 		return fmt.Errorf("%w: size is %d bytes, limit is %d", ErrMalformedRequest, len(encoded), MaxRequestSize)
 	}
 	reader := codec.NewReader(encoded)
-	r.Decode(&reader)
+	r.decode(&reader)
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedRequest, err)
 	}

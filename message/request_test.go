@@ -5,14 +5,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/messagetest"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func newRequest(kind message.RequestKind) *message.Request {
-	export := newMessage(message.KindExport, newState(1))
+	export := messagetest.NewMessage(message.KindExport, messagetest.NewState(1))
 	return &message.Request{
-		Kind: kind, Order: export.Order.Order, Signatures: export.Signatures, Ledger: source, Deadline: 1000, Reference: "reference",
+		Kind: kind, Order: export.Order.Order, Signatures: export.Signatures, Ledger: messagetest.Source, Deadline: 1000, Reference: "reference",
 		Warrants: []message.Warrant{{Number: "W1", Kind: "copper/A", Quantity: 25, Attributes: []message.Attribute{{Name: "brand", Value: "X"}}}},
 		Input:    export.States[0].AsInput(), ReceiptIDs: []receipt.ID{{1}}, Payload: []byte("payload"),
 		Epoch: 1, Keys: message.ReplicaKeys{{1}, {2}, {3}, {4}}, OwnerSignature: receipt.Signature{1}, OperatorSignature: receipt.Signature{2},
@@ -24,7 +25,7 @@ func FuzzParseRequest(f *testing.F) {
 	for kind := message.RequestOrder; kind <= message.RequestSetPolicy; kind++ {
 		samples = append(samples, newRequest(kind).AppendTo(nil))
 	}
-	fuzzCanonicalEncoding(f, samples, makeReencoder(message.ParseRequest, (*message.Request).AppendTo))
+	messagetest.RunFuzzTest(f, samples, messagetest.MakeReencoder(message.ParseRequest, (*message.Request).AppendTo))
 }
 
 type requestChange struct {
@@ -52,9 +53,9 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 		"keys":      {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[3][0]++ }},
 	} {
 		request := newRequest(change.kind)
-		original, foreign := request.ComputeID(network), request.ComputeID(receipt.NetworkID{})
+		original, foreign := request.ComputeID(messagetest.Network), request.ComputeID(receipt.NetworkID{})
 		change.modify(request)
-		if request.ComputeID(network) == original || foreign == original {
+		if request.ComputeID(messagetest.Network) == original || foreign == original {
 			t.Errorf("the ID of a %v request does not cover its %s and network", change.kind, name)
 		}
 	}
@@ -96,7 +97,7 @@ func TestParseRequestRejectsOversizedInput(t *testing.T) {
 
 func TestIssuedIDsDependOnTheOperatorSignature(t *testing.T) {
 	request := newRequest(message.RequestIssue)
-	id := request.ComputeID(network)
+	id := request.ComputeID(messagetest.Network)
 	first := request.ComputeIssuedStates(id)[0]
 	request.OperatorSignature[0]++
 	if second := request.ComputeIssuedStates(id)[0]; first.ID == second.ID {

@@ -111,8 +111,15 @@ func (v *ReceiptView) appendLiveFields(buffer, stateAndLabel []byte) []byte {
 	return buffer
 }
 
-// Decode reads v from reader, reusing v's slices.
-func (v *ReceiptView) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into v, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (v *ReceiptView) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	v.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (v *ReceiptView) decode(reader *codec.Reader) {
 	flags := reader.ReadUint8()
 	v.Slot, v.Variant = receipt.NoSlot, 0
 	if flags == viewSlotPrefix {
@@ -127,10 +134,10 @@ func (v *ReceiptView) Decode(reader *codec.Reader) {
 	v.TaintedBy, v.MovedTo, v.OrderID = label.Set{}, 0, receipt.OrderID{}
 	switch {
 	case v.Status.IsLive() && flags&^(viewStatusMask|viewFlagConfirmed|viewFlagTainted) == 0:
-		v.State.Decode(reader)
-		v.Label.Decode(reader)
+		reader.Advance(v.State.DecodeAt(reader.Position()))
+		reader.Advance(v.Label.DecodeAt(reader.Position()))
 		if flags&viewFlagTainted != 0 {
-			v.TaintedBy.Decode(reader)
+			reader.Advance(v.TaintedBy.DecodeAt(reader.Position()))
 			if v.TaintedBy.IsEmpty() {
 				reader.Failf("tainted_by is present but empty")
 			}
@@ -154,6 +161,6 @@ func (v *ReceiptView) Decode(reader *codec.Reader) {
 func ParseReceiptView(encoded []byte) (ReceiptView, error) {
 	var view ReceiptView
 	reader := codec.NewReader(encoded)
-	view.Decode(&reader)
+	view.decode(&reader)
 	return view, reader.Finish()
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // MaxMigratedNumbers limits the numbers of one MigrateWarrants request. That many of
@@ -51,4 +53,10 @@ func ParseWarrantNumbers(payload []byte) ([]string, error) {
 		numbers[index] = string(reader.ReadBytes())
 	}
 	return numbers, reader.Finish()
+}
+
+// HashWarrantNumber returns the digest under which an issuer records number.
+func HashWarrantNumber(number string) receipt.Digest {
+	var buffer [32 + MaxWarrantNumberBytes]byte
+	return hashing.Sum256(append(append(buffer[:0], "tessera/warrant\x00"...), number...))
 }

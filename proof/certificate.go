@@ -74,8 +74,15 @@ func (c *Certificate) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads c from reader. It rejects signers that are not a quorum.
-func (c *Certificate) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into c, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (c *Certificate) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	c.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (c *Certificate) decode(reader *codec.Reader) {
 	c.View = reader.ReadUvarint()
 	c.Signers = SignerSet(reader.ReadUint8())
 	if !c.Signers.IsQuorum() {
@@ -97,13 +104,20 @@ func (c *CertifiedHeader) AppendTo(buffer []byte) []byte {
 	return c.Certificate.AppendTo(c.Header.AppendTo(buffer))
 }
 
-// Decode reads c from reader.
-func (c *CertifiedHeader) Decode(reader *codec.Reader) {
-	c.Header.Decode(reader)
-	c.Certificate.Decode(reader)
+// DecodeAt reads the output of AppendTo from encoded[offset:] into c, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (c *CertifiedHeader) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	c.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (c *CertifiedHeader) decode(reader *codec.Reader) {
+	c.Header.decode(reader)
+	c.Certificate.decode(reader)
 }
 
 // ParseCertifiedHeader decodes exactly one CertifiedHeader.
 func ParseCertifiedHeader(encoded []byte) (CertifiedHeader, error) {
-	return codec.Parse[CertifiedHeader](encoded)
+	return codec.ParseWith(encoded, (*CertifiedHeader).decode)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxHashSteps bounds the path from a batch to its channel's root.
@@ -27,14 +26,6 @@ func (l ChannelLeaf) Hash() Hash {
 	var storage [55]byte
 	buffer := append(append(storage[:0], "tessera/leaf\x00"...), byte(l.Peer))
 	return hashing.Sum256(binary.BigEndian.AppendUint64(append(buffer, l.SentRoot[:]...), l.ReceivedCount))
-}
-
-// hashBatch returns the digest of a channel's batch. It covers the sequence
-// number, so any hash path from it to a ChannelLeaf proves the batch's position.
-func hashBatch(sequence uint64, time receipt.Timestamp, messagesRoot Hash) Hash {
-	var storage [55]byte
-	buffer := binary.BigEndian.AppendUint64(append(storage[:0], "Tbatch"...), sequence)
-	return hashing.Sum256(append(binary.BigEndian.AppendUint64(buffer, uint64(time)), messagesRoot[:]...))
 }
 
 // HashPair returns an interior node between batch digests and ChannelLeaf.SentRoot.
@@ -90,7 +81,7 @@ func (p *ChannelProof) appendTo(buffer []byte) []byte {
 }
 
 func (p *ChannelProof) decode(reader *codec.Reader) {
-	p.Certified.Decode(reader)
+	p.Certified.decode(reader)
 	p.Receiver = label.LedgerID(reader.ReadUint8())
 	p.Acknowledged = reader.ReadBounded("acknowledged batch count", maxCounter)
 	p.Steps = codec.Resize(p.Steps, reader.ReadCount("hash step", maxHashSteps))

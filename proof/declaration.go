@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // MaxDeclarationReasonBytes bounds Declaration.Reason.
@@ -35,7 +36,7 @@ func (d *Declaration) computeDigest() Hash {
 }
 
 // Sign sets Signature.
-func (d *Declaration) Sign(authority signature.Signer) {
+func (d *Declaration) Sign(authority signing.Signer) {
 	d.Signature = authority.Sign(d.computeDigest())
 }
 
@@ -47,7 +48,7 @@ func (d *Declaration) Verify(keyring *Keyring) error {
 		return fmt.Errorf("%w: network is %s, expected %s", ErrInvalidEvidence, d.Network, manifest.Network)
 	case !manifest.HasLedger(d.Ledger):
 		return fmt.Errorf("%w: %w %d", ErrInvalidEvidence, ErrUnknownLedger, d.Ledger)
-	case !signature.Verify(keyring.verifier, signature.Item{PublicKey: manifest.AuthorityKey, Digest: d.computeDigest(), Signature: d.Signature}):
+	case !signature.Verify(keyring.verifier, signing.Item{PublicKey: manifest.AuthorityKey, Digest: d.computeDigest(), Signature: d.Signature}):
 		return fmt.Errorf("%w: the declaration's signature does not verify under authority key %s", ErrInvalidEvidence, manifest.AuthorityKey)
 	}
 	return nil
@@ -75,8 +76,8 @@ func (d *Declaration) AppendTo(buffer []byte) []byte {
 	return append(d.appendUnsigned(buffer), d.Signature[:]...)
 }
 
-// Decode reads d from reader.
-func (d *Declaration) Decode(reader *codec.Reader) {
+// decode reads d from reader.
+func (d *Declaration) decode(reader *codec.Reader) {
 	reader.ReadInto(d.Network[:])
 	d.Ledger = label.LedgerID(reader.ReadUint8())
 	d.Reason = string(reader.ReadFixed(reader.ReadCount("reason byte", MaxDeclarationReasonBytes)))
@@ -84,4 +85,6 @@ func (d *Declaration) Decode(reader *codec.Reader) {
 }
 
 // ParseDeclaration decodes exactly one Declaration.
-func ParseDeclaration(encoded []byte) (Declaration, error) { return codec.Parse[Declaration](encoded) }
+func ParseDeclaration(encoded []byte) (Declaration, error) {
+	return codec.ParseWith(encoded, (*Declaration).decode)
+}

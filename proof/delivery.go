@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -23,12 +24,6 @@ type Batch struct {
 	// Time is the time of the sender's block.
 	Time     receipt.Timestamp
 	Messages [][]byte
-}
-
-// AppendBatchPrefix appends the start of an encoded Batch. Each message follows
-// with a length prefix.
-func AppendBatchPrefix(buffer []byte, time receipt.Timestamp, messageCount int) []byte {
-	return codec.AppendCount(binary.BigEndian.AppendUint64(buffer, uint64(time)), messageCount)
 }
 
 // Delivery carries consecutive batches of one channel, or none, and the
@@ -60,7 +55,7 @@ func (d *Delivery) AppendPrefix(buffer []byte, batchCount int) []byte {
 func (d *Delivery) AppendTo(buffer []byte) []byte {
 	buffer = d.AppendPrefix(buffer, len(d.Batches))
 	for _, batch := range d.Batches {
-		buffer = AppendBatchPrefix(buffer, batch.Time, len(batch.Messages))
+		buffer = wire.AppendBatchPrefix(buffer, batch.Time, len(batch.Messages))
 		for _, message := range batch.Messages {
 			buffer = codec.AppendBytes(buffer, message)
 		}
@@ -68,11 +63,11 @@ func (d *Delivery) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads d from reader, reusing d's slices.
-func (d *Delivery) Decode(reader *codec.Reader) {
+// decode reads d from reader, reusing d's slices.
+func (d *Delivery) decode(reader *codec.Reader) {
 	start := reader.Offset()
-	d.decode(reader)
-	d.Links.Decode(reader, MaxDeliveryLinks)
+	d.ChannelProof.decode(reader)
+	d.Links.decode(reader, MaxDeliveryLinks)
 	d.FirstSequence = reader.ReadBounded("first sequence number", maxCounter)
 	reader.ReadInto(d.Previous[:])
 	d.Batches = codec.Resize(d.Batches, reader.ReadCount("batch", MaxDeliveryBatches))
@@ -102,7 +97,7 @@ func ParseDelivery(encoded []byte) (*Delivery, error) {
 	delivery := &storage.delivery
 	delivery.Batches, delivery.Steps, delivery.LeafPath.Hashes = storage.batches[:], storage.steps[:], storage.path[:]
 	reader := codec.NewReader(encoded)
-	delivery.Decode(&reader)
+	delivery.decode(&reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse delivery: %w", err)
 	}

@@ -109,7 +109,7 @@ func (k *Keyring) AddEpochChain(chain []byte) error { return k.addEpochChain(cha
 func (k *Keyring) addEpochChain(chain []byte, lastEpoch uint32) error {
 	var change EpochChange
 	for reader := codec.NewReader(chain); reader.Len() > 0; {
-		change.Decode(&reader)
+		change.decode(&reader)
 		if reader.Err() != nil {
 			return reader.Err()
 		}

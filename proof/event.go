@@ -72,12 +72,14 @@ func (p *EventProof) AppendTo(buffer []byte) []byte {
 	return p.Path.appendTo(codec.AppendBytes(p.Certified.AppendTo(buffer), p.Event))
 }
 
-// Decode reads p from reader. Event aliases the input.
-func (p *EventProof) Decode(reader *codec.Reader) {
-	p.Certified.Decode(reader)
+// decode reads p from reader. Event aliases the input.
+func (p *EventProof) decode(reader *codec.Reader) {
+	p.Certified.decode(reader)
 	p.Event = reader.ReadBytes()
 	p.Path.decode(reader)
 }
 
 // ParseEventProof decodes exactly one EventProof.
-func ParseEventProof(encoded []byte) (EventProof, error) { return codec.Parse[EventProof](encoded) }
+func ParseEventProof(encoded []byte) (EventProof, error) {
+	return codec.ParseWith(encoded, (*EventProof).decode)
+}

@@ -112,21 +112,21 @@ func (e *Evidence) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads e from reader, aliasing the input.
-func (e *Evidence) Decode(reader *codec.Reader) {
+// decode reads e from reader, aliasing the input.
+func (e *Evidence) decode(reader *codec.Reader) {
 	*e = (Evidence{Kind: EvidenceKind(reader.ReadUint8())})
 	if !e.Kind.isValid() {
 		reader.Failf("evidence kind is %d, expected 1 to %d", uint8(e.Kind), evidenceKindCount-1)
 		return
 	}
 	if e.Kind == EvidenceFork {
-		e.Fork.Low.Decode(reader)
-		e.Fork.High.Decode(reader)
-		e.Fork.Links.Decode(reader, MaxForkLinks)
+		e.Fork.Low.decode(reader)
+		e.Fork.High.decode(reader)
+		e.Fork.Links.decode(reader, MaxForkLinks)
 	}
 	e.Statements = make([]StatementProof, evidenceSchemas[e.Kind].statementCount)
 	for index := range e.Statements {
-		e.Statements[index].Decode(reader)
+		e.Statements[index].decode(reader)
 	}
 	for index := range e.Certificates() {
 		e.EpochChains[index] = reader.ReadBytes()
@@ -134,4 +134,6 @@ func (e *Evidence) Decode(reader *codec.Reader) {
 }
 
 // ParseEvidence decodes exactly one Evidence.
-func ParseEvidence(encoded []byte) (Evidence, error) { return codec.Parse[Evidence](encoded) }
+func ParseEvidence(encoded []byte) (Evidence, error) {
+	return codec.ParseWith(encoded, (*Evidence).decode)
+}

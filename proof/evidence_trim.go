@@ -25,7 +25,7 @@ func trimEpochChain(chain []byte, header *Header) (trimmed []byte) {
 	var change EpochChange
 	reader := codec.NewReader(chain)
 	for epoch := uint32(0); epoch < header.Epoch && reader.Len() > 0; {
-		change.Decode(&reader)
+		change.decode(&reader)
 		if reader.Err() != nil {
 			break
 		}

@@ -6,9 +6,12 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Verify checks that e proves the accused ledger dishonest. It uses only the
@@ -41,7 +44,7 @@ func (e *Evidence) Explain(keyring *Keyring) (string, error) {
 			strings.Join(signers, ", "), header.Hash(), header.Height, header.Time)
 		if index < len(e.Statements) {
 			statement := &e.Statements[index]
-			fmt.Fprintf(&text, ", which certifies the %s sent to %s", message.PeekKind(statement.Message), manifest.DescribeLedger(statement.Receiver))
+			fmt.Fprintf(&text, ", which certifies the %s sent to %s", wire.PeekKind(statement.Message), manifest.DescribeLedger(statement.Receiver))
 		}
 		text.WriteString(".")
 	}
@@ -88,8 +91,8 @@ func (e *Evidence) findContradiction(keyring *Keyring) (string, error) {
 		return findDefect(&e.Statements[0], keyring)
 	default:
 	}
-	first, firstErr := e.Statements[0].ParseStatement()
-	second, secondErr := e.Statements[1].ParseStatement()
+	first, firstErr := e.Statements[0].parseStatement()
+	second, secondErr := e.Statements[1].parseStatement()
 	if err := errors.Join(firstErr, secondErr); err != nil {
 		return "", err
 	}
@@ -114,7 +117,7 @@ func (f *Fork) findDivergence() (string, error) {
 	return fmt.Sprintf("certified two chains with different blocks at height %d", low.Height), nil
 }
 
-func findDoubleExport(first, second *message.Statement) (string, error) {
+func findDoubleExport(first, second *transition.Statement) (string, error) {
 	if first.Kind != message.KindExport || second.Kind != message.KindExport {
 		return "", fmt.Errorf("the statements are %s and %s, expected two Exports", first.Kind, second.Kind)
 	}
@@ -135,7 +138,7 @@ func findDoubleExport(first, second *message.Statement) (string, error) {
 	return "", errors.New("the Exports have no receipt version in common")
 }
 
-func findSettleAndReturn(first, second *message.Statement) (string, error) {
+func findSettleAndReturn(first, second *transition.Statement) (string, error) {
 	if (first.Kind != message.KindSettle && first.Kind != message.KindSettleNotice) || second.Kind != message.KindReturn {
 		return "", fmt.Errorf("the statements are %s and %s, expected Settle and Return", first.Kind, second.Kind)
 	}
@@ -149,7 +152,7 @@ func findDefect(proven *StatementProof, keyring *Keyring) (string, error) {
 	if defect := CheckStatement(keyring, proven.Author(), proven.Message); defect != nil {
 		return fmt.Sprintf("certified an %v", defect), nil
 	}
-	kind := message.PeekKind(proven.Message)
+	kind := wire.PeekKind(proven.Message)
 	if !kind.IsStatement() {
 		return "", fmt.Errorf("the message is %s, expected a statement", kind)
 	}
@@ -159,15 +162,15 @@ func findDefect(proven *StatementProof, keyring *Keyring) (string, error) {
 // CheckStatement returns why an encoded statement is invalid in itself. It
 // returns nil for a valid statement and for any other message.
 func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) error {
-	if !message.PeekKind(encoded).IsStatement() {
+	if !wire.PeekKind(encoded).IsStatement() {
 		return nil
 	}
-	statement, err := message.ParseStatement(keyring.Network(), author, encoded)
+	statement, err := transition.ParseStatement(keyring.Network(), author, encoded)
 	if err != nil {
 		return err
 	}
 	// An honest source verifies only the signatures of its own inputs' owners.
-	var items []signature.Item
+	var items []signing.Item
 	isListed := make([]bool, len(statement.Signatures))
 	for _, step := range statement.Steps {
 		if step.Err != nil {
@@ -176,11 +179,11 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 		if statement.Kind == message.KindExport && !isListed[step.SignatureIndex] {
 			isListed[step.SignatureIndex] = true
 			signed := &statement.Signatures[step.SignatureIndex]
-			items = append(items, signature.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
+			items = append(items, signing.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
 		}
 	}
 	if !signature.VerifyAll(keyring.verifier, items) {
-		return fmt.Errorf("%w: Export of order %s has an owner signature that does not verify", message.ErrInvalidStatement, statement.OrderID)
+		return fmt.Errorf("%w: Export of order %s has an owner signature that does not verify", transition.ErrInvalidStatement, statement.OrderID)
 	}
 	return nil
 }
@@ -190,7 +193,7 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
 	evidence := &Evidence{Kind: EvidenceInvalidStatement, Statements: statements}
 	if len(statements) == 2 {
-		switch message.PeekKind(statements[0].Message) {
+		switch wire.PeekKind(statements[0].Message) {
 		case message.KindExport:
 			evidence.Kind = EvidenceDoubleExport
 		case message.KindReturn:

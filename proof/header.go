@@ -68,8 +68,8 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 	return h.appendBody(append(binary.AppendUvarint(buffer, h.Height), h.Parent[:]...))
 }
 
-// Decode reads h from reader.
-func (h *Header) Decode(reader *codec.Reader) {
+// decode reads h from reader.
+func (h *Header) decode(reader *codec.Reader) {
 	reader.ReadInto(h.Network[:])
 	h.Ledger = label.LedgerID(reader.ReadUint8())
 	h.Height = reader.ReadBounded("height", maxCounter)

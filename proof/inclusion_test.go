@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
 )
 
@@ -19,7 +20,7 @@ func newDelivery(firstSequence uint64, messageCounts ...int) *Delivery {
 			message := fmt.Append(make([]byte, 50*(index%5)), delivery.EndSequence(), index)
 			batch.Messages, leaves = append(batch.Messages, message), append(leaves, merkle.HashLeaf(message))
 		}
-		sentRoot = HashPair(sentRoot, hashBatch(delivery.EndSequence(), batch.Time, merkle.NewTree(leaves).Root()))
+		sentRoot = HashPair(sentRoot, batchhash.ComputeDigest(delivery.EndSequence(), batch.Time, merkle.NewTree(leaves).Root()))
 		delivery.Batches = append(delivery.Batches, batch)
 	}
 	delivery.LeafPath.LeafCount = 1

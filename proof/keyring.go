@@ -9,12 +9,13 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Keyring is what one process knows of the network's keys: the latest manifest
 // and the key epochs that it has verified. It is safe for concurrent use.
 type Keyring struct {
-	verifier signature.Verifier
+	verifier signing.Verifier
 	// updateMutex serializes writers, which replace contents as a whole.
 	updateMutex sync.Mutex
 	contents    atomic.Pointer[keyringContents]
@@ -28,7 +29,7 @@ type keyringContents struct {
 
 // NewKeyring returns a Keyring that trusts manifest, which the caller must not
 // modify afterwards. A nil verifier selects the default one.
-func NewKeyring(manifest *Manifest, verifier signature.Verifier) *Keyring {
+func NewKeyring(manifest *Manifest, verifier signing.Verifier) *Keyring {
 	if verifier == nil {
 		verifier = signature.NewVerifier()
 	}
@@ -79,7 +80,7 @@ func (k *Keyring) Revision() uint64 {
 }
 
 // Verifier returns the signature verifier of k.
-func (k *Keyring) Verifier() signature.Verifier { return k.verifier }
+func (k *Keyring) Verifier() signing.Verifier { return k.verifier }
 
 // UpdateManifest adopts next if it is a valid, signed successor of the latest
 // manifest. It ignores a manifest whose version is not higher.
@@ -141,7 +142,7 @@ func (k *Keyring) KeysAt(ledger label.LedgerID, height uint64) (keys ReplicaKeys
 // AppendCertificateItems appends the QuorumSize signatures that make certified
 // valid, for a caller that verifies many certificates in one batch. An error
 // that matches ErrUnknownEpoch or ErrUnknownLedger can end once k learns more.
-func (k *Keyring) AppendCertificateItems(items []signature.Item, certified *CertifiedHeader) ([]signature.Item, error) {
+func (k *Keyring) AppendCertificateItems(items []signing.Item, certified *CertifiedHeader) ([]signing.Item, error) {
 	header, certificate := &certified.Header, &certified.Certificate
 	epochs := k.getEpochs(header.Ledger)
 	switch {
@@ -161,7 +162,7 @@ func (k *Keyring) AppendCertificateItems(items []signature.Item, certified *Cert
 	}
 	digest := VoteDigest(certificate.View, header.Hash())
 	for index, vote := range certificate.All {
-		items = append(items, signature.Item{PublicKey: epochs[header.Epoch].keys[index], Digest: digest, Signature: vote})
+		items = append(items, signing.Item{PublicKey: epochs[header.Epoch].keys[index], Digest: digest, Signature: vote})
 	}
 	return items, nil
 }
@@ -169,7 +170,7 @@ func (k *Keyring) AppendCertificateItems(items []signature.Item, certified *Cert
 // VerifyCertificate checks that a quorum of the header's ledger, with the keys
 // of the header's height, voted for it.
 func (k *Keyring) VerifyCertificate(certified *CertifiedHeader) error {
-	items, err := k.AppendCertificateItems(make([]signature.Item, 0, QuorumSize), certified)
+	items, err := k.AppendCertificateItems(make([]signing.Item, 0, QuorumSize), certified)
 	if err == nil && !signature.VerifyAll(k.verifier, items) {
 		return fmt.Errorf("%w: ledger %d, height %d: a vote signature does not verify",
 			ErrInvalidCertificate, certified.Header.Ledger, certified.Header.Height)

@@ -54,8 +54,15 @@ func (l *Links) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads at most limit links from reader.
-func (l *Links) Decode(reader *codec.Reader, limit int) {
+// DecodeAt reads at most MaxDeliveryLinks links from encoded[offset:] into l, and
+// returns the offset at which they end.
+func (l *Links) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	l.decode(&reader, MaxDeliveryLinks)
+	return reader.Offset(), reader.Err()
+}
+
+func (l *Links) decode(reader *codec.Reader, limit int) {
 	*l = (Links{Bodies: reader.ReadHashes(l.Bodies, "hash link", limit)})
 	if len(l.Bodies) > 0 {
 		reader.ReadInto(l.Base[:])

@@ -16,6 +16,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Sizes of a ledger's replica set.
@@ -156,17 +157,17 @@ func (m *Manifest) Digest() receipt.Digest {
 }
 
 // Sign sets FormatVersion, AuthorityKey and Signature.
-func (m *Manifest) Sign(authority signature.Signer) {
+func (m *Manifest) Sign(authority signing.Signer) {
 	m.FormatVersion, m.AuthorityKey = ManifestFormatVersion, authority.PublicKey()
 	m.Signature = authority.Sign(m.Digest())
 }
 
 // Verify validates m and checks that AuthorityKey signed it.
-func (m *Manifest) Verify(verifier signature.Verifier) error {
+func (m *Manifest) Verify(verifier signing.Verifier) error {
 	if err := m.Validate(); err != nil {
 		return err
 	}
-	if !signature.Verify(verifier, signature.Item{PublicKey: m.AuthorityKey, Digest: m.Digest(), Signature: m.Signature}) {
+	if !signature.Verify(verifier, signing.Item{PublicKey: m.AuthorityKey, Digest: m.Digest(), Signature: m.Signature}) {
 		return fmt.Errorf("%w: signature does not verify under authority_key %s", ErrInvalidManifest, m.AuthorityKey)
 	}
 	return nil

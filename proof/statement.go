@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // MaxRelayStatements bounds the statements of one Relay.
@@ -62,9 +64,12 @@ func (p *StatementProof) hasSameMessage(other StatementProof) bool {
 	return p.Author() == other.Author() && bytes.Equal(p.Message, other.Message)
 }
 
-// ParseStatement decodes the message and computes its steps.
-func (p *StatementProof) ParseStatement() (*message.Statement, error) {
-	return message.ParseStatement(p.Certified.Header.Network, p.Author(), p.Message)
+// Network returns the network of the header that certifies the message.
+func (p *StatementProof) Network() receipt.NetworkID { return p.Certified.Header.Network }
+
+// parseStatement decodes the message and computes its steps.
+func (p *StatementProof) parseStatement() (*transition.Statement, error) {
+	return transition.ParseStatement(p.Network(), p.Author(), p.Message)
 }
 
 // VerifyInclusion checks everything except the certificate.
@@ -74,7 +79,7 @@ func (p *StatementProof) VerifyInclusion() error {
 		return fmt.Errorf("%w: %d hashes are not a path to message %d of %d",
 			ErrInvalidProof, len(p.MessagePath.Hashes), p.MessagePath.Index, p.MessagePath.LeafCount)
 	}
-	return p.verifyPath(hashBatch(p.Sequence, p.Time, root))
+	return p.verifyPath(batchhash.ComputeDigest(p.Sequence, p.Time, root))
 }
 
 // Verify checks the message's inclusion and the certificate.
@@ -91,9 +96,16 @@ func (p *StatementProof) AppendTo(buffer []byte) []byte {
 	return p.MessagePath.appendTo(codec.AppendBytes(buffer, p.Message))
 }
 
-// Decode reads p from reader. Message aliases the input.
-func (p *StatementProof) Decode(reader *codec.Reader) {
-	p.decode(reader)
+// DecodeAt reads the output of AppendTo from encoded[offset:] into p, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (p *StatementProof) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	p.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (p *StatementProof) decode(reader *codec.Reader) {
+	p.ChannelProof.decode(reader)
 	p.Sequence = reader.ReadUvarint()
 	p.Time = receipt.Timestamp(reader.ReadUint64())
 	p.Message = reader.ReadBytes()
@@ -102,7 +114,7 @@ func (p *StatementProof) Decode(reader *codec.Reader) {
 
 // ParseStatementProof decodes exactly one StatementProof.
 func ParseStatementProof(encoded []byte) (StatementProof, error) {
-	return codec.Parse[StatementProof](encoded)
+	return codec.ParseWith(encoded, (*StatementProof).decode)
 }
 
 // Relay gives an issuer statements that their authors sent to other ledgers.
@@ -113,7 +125,7 @@ type Relay struct {
 
 // Verify checks every statement's proof, and that no statement is repeated.
 func (r *Relay) Verify(keyring *Keyring) error {
-	var items []signature.Item
+	var items []signing.Item
 	for index := range r.Statements {
 		if earlier := slices.IndexFunc(r.Statements[:index], r.Statements[index].hasSameMessage); earlier >= 0 {
 			return fmt.Errorf("%w: relayed statement %d repeats statement %d", ErrInvalidProof, index, earlier)
@@ -141,13 +153,20 @@ func (r *Relay) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads r from reader.
-func (r *Relay) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into r, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (r *Relay) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	r.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (r *Relay) decode(reader *codec.Reader) {
 	r.Statements = make([]StatementProof, reader.ReadCount("relayed statement", MaxRelayStatements))
 	for index := range r.Statements {
-		r.Statements[index].Decode(reader)
+		r.Statements[index].decode(reader)
 	}
 }
 
 // ParseRelay decodes exactly one Relay.
-func ParseRelay(encoded []byte) (Relay, error) { return codec.Parse[Relay](encoded) }
+func ParseRelay(encoded []byte) (Relay, error) { return codec.ParseWith(encoded, (*Relay).decode) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -24,13 +25,13 @@ func (s Subject) IsOrder() bool { return s.Order != receipt.OrderID{} }
 // IndexKey returns the archive index key of the statements that decide s.
 func (s Subject) IndexKey() uint64 {
 	if s.IsOrder() {
-		return message.IndexKeyOfOrder(s.Order)
+		return indexkey.ForOrder(s.Order)
 	}
-	return message.IndexKeyOfReceipt(s.Receipt)
+	return indexkey.ForReceipt(s.Receipt)
 }
 
-// IsDecidedBy reports whether statement decides s.
-func (s Subject) IsDecidedBy(statement *message.Statement) bool {
+// IsDecidedBy reports whether statement, whose OrderID must be set, decides s.
+func (s Subject) IsDecidedBy(statement *message.Message) bool {
 	switch statement.Kind {
 	case message.KindSettle, message.KindSettleNotice, message.KindReturn:
 		return s.IsOrder() && statement.OrderID == s.Order

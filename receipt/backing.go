@@ -113,8 +113,8 @@ func (b Backing) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads the canonical encoding into b, reusing its memory.
-func (b *Backing) Decode(reader *codec.Reader) {
+// decode reads the canonical encoding into b, reusing its memory.
+func (b *Backing) decode(reader *codec.Reader) {
 	*b = codec.Resize(*b, reader.ReadCount("issuer", label.MaxLedgers))
 	for index := range *b {
 		(*b)[index] = Share{Issuer: label.LedgerID(reader.ReadUint8()), Quantity: reader.ReadUvarint()}

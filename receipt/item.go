@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -19,12 +20,7 @@ type Input struct {
 
 // Matches reports whether state has the input's digest, ID, owner and controller.
 func (i *Input) Matches(state *State) bool {
-	return i.MatchesEncoded(state, state.AppendTo(make([]byte, 0, hashBufferSize)))
-}
-
-// MatchesEncoded is Matches for a caller that has the canonical encoding of state.
-func (i *Input) MatchesEncoded(state *State, encoded []byte) bool {
-	return i.Source == state.Controller && i.ID == state.ID && i.Owner == state.Owner && i.Digest == HashEncodedState(encoded)
+	return i.Source == state.Controller && i.ID == state.ID && i.Owner == state.Owner && i.Digest == state.Digest()
 }
 
 func (i *Input) appendTo(buffer []byte) []byte {
@@ -131,12 +127,10 @@ func (i *Item) validate(ledgerCount int) error {
 func (i *Item) computeLeafHash() merkle.Hash {
 	if i.Type != Transfer {
 		// A larger stack buffer keeps a ten-way merge or split off the heap.
-		return hashing.Sum256(i.appendHashInput(make([]byte, 0, 1<<10)))
+		return hashing.Sum256(i.AppendTo(append(make([]byte, 0, 1<<10), preimage.ItemTag...)))
 	}
-	return hashing.Sum256(i.appendHashInput(make([]byte, 0, hashBufferSize)))
+	return hashing.Sum256(i.AppendTo(append(make([]byte, 0, preimage.BufferSize), preimage.ItemTag...)))
 }
-
-func (i *Item) appendHashInput(buffer []byte) []byte { return i.AppendTo(append(buffer, itemTag...)) }
 
 // AppendTo appends the canonical encoding of i.
 func (i *Item) AppendTo(buffer []byte) []byte {
@@ -147,8 +141,8 @@ func (i *Item) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads the canonical encoding into i, reusing its slices.
-func (i *Item) Decode(reader *codec.Reader) {
+// decode reads the canonical encoding into i, reusing its slices.
+func (i *Item) decode(reader *codec.Reader) {
 	i.decodePrefix(reader)
 	for index := range i.Inputs {
 		i.Inputs[index].decode(reader)
@@ -180,6 +174,6 @@ func (i *Item) decodePrefix(reader *codec.Reader) {
 	i.Outputs = codec.Resize(i.Outputs, reader.ReadCount("output", MaxOutputs))
 	for index := range i.Outputs {
 		reader.ReadInto(i.Outputs[index].Owner[:])
-		i.Outputs[index].Backing.Decode(reader)
+		i.Outputs[index].Backing.decode(reader)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -71,23 +72,26 @@ func (h *OrderHeader) AppendTo(buffer []byte) []byte {
 	return codec.AppendString(h.Trusted.AppendTo(buffer), h.Reference)
 }
 
-// Decode reads the canonical encoding into h.
-func (h *OrderHeader) Decode(reader *codec.Reader) {
+// DecodeAt reads the output of AppendTo from encoded[offset:] into h, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (h *OrderHeader) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	h.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (h *OrderHeader) decode(reader *codec.Reader) {
 	h.Deadline = Timestamp(reader.ReadUint64())
 	h.Destination = label.LedgerID(reader.ReadUint8())
 	h.Mode = Mode(reader.ReadUint8())
 	h.AllowTainted = reader.ReadBool()
-	h.Trusted.Decode(reader)
+	reader.Advance(h.Trusted.DecodeAt(reader.Position()))
 	h.Reference = string(reader.ReadFixed(reader.ReadCount("reference byte", MaxReferenceSize)))
 }
 
 func (h *OrderHeader) computeOrderID(network NetworkID, itemCount int, root merkle.Hash) OrderID {
-	return NewOrderID(h.Deadline, hashing.Sum256(h.appendHashInput(make([]byte, 0, hashBufferSize), &network, itemCount, &root)))
-}
-
-func (h *OrderHeader) appendHashInput(buffer []byte, network *NetworkID, itemCount int, root *merkle.Hash) []byte {
-	buffer = append(append(buffer, orderTag...), network[:]...)
-	return append(codec.AppendCount(h.AppendTo(buffer), itemCount), root[:]...)
+	buffer := h.AppendTo(preimage.AppendOrderPrefix(make([]byte, 0, preimage.BufferSize), network[:]))
+	return NewOrderID(h.Deadline, hashing.Sum256(preimage.AppendOrderSuffix(buffer, itemCount, &root)))
 }
 
 // Order is an atomic set of items with one destination.
@@ -232,12 +236,19 @@ func (o *Order) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode reads the canonical encoding into o, reusing its slices. It does not call Validate.
-func (o *Order) Decode(reader *codec.Reader) {
-	o.Header.Decode(reader)
+// DecodeAt reads the output of AppendTo from encoded[offset:] into o, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (o *Order) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	o.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (o *Order) decode(reader *codec.Reader) {
+	o.Header.decode(reader)
 	o.Items = codec.Resize(o.Items, reader.ReadCount("item", MaxInputs))
 	for index := range o.Items {
-		o.Items[index].Decode(reader)
+		o.Items[index].decode(reader)
 	}
 }
 
@@ -245,6 +256,6 @@ func (o *Order) Decode(reader *codec.Reader) {
 func ParseOrder(encoded []byte) (Order, error) {
 	var order Order
 	reader := codec.NewReader(encoded)
-	order.Decode(&reader)
+	order.decode(&reader)
 	return order, reader.Finish()
 }

@@ -25,7 +25,8 @@ func newBasket(itemCount int) receipt.Order {
 
 func decodeWithStates(order *receipt.PartialOrder, encoded []byte, states []receipt.State) ([]receipt.State, error) {
 	reader := codec.NewReader(encoded)
-	states = order.DecodeWithStates(&reader, states)
+	states, end, decodeErr := order.DecodeWithStates(encoded, 0, states, true)
+	reader.Advance(end, decodeErr)
 	return states, reader.Finish()
 }
 

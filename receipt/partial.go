@@ -87,9 +87,16 @@ func (s *ItemSelector) SelectItems(indexes []int) PartialOrder {
 // AppendTo appends the canonical encoding of p.
 func (p *PartialOrder) AppendTo(buffer []byte) []byte { return p.appendProof(p.Order.AppendTo(buffer)) }
 
-// Decode reads the output of AppendTo into p, reusing its slices.
-func (p *PartialOrder) Decode(reader *codec.Reader) {
-	p.Order.Decode(reader)
+// DecodeAt reads the output of AppendTo from encoded[offset:] into p, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (p *PartialOrder) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	p.decode(&reader)
+	return reader.Offset(), reader.Err()
+}
+
+func (p *PartialOrder) decode(reader *codec.Reader) {
+	p.Order.decode(reader)
 	p.decodeProof(reader)
 }
 
@@ -114,21 +121,13 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 	return p.appendProof(buffer)
 }
 
-// DecodeWithStates reads the output of AppendWithStates into p and returns the
-// states, reusing the memory of states. Each returned state matches its input.
-func (p *PartialOrder) DecodeWithStates(reader *codec.Reader, states []State) []State {
-	return p.decodeWithStates(reader, states, true)
-}
-
-// DecodeWithUnhashedStates is DecodeWithStates for a caller that already has the
-// order ID. It leaves the digests of the states' inputs zero.
-func (p *PartialOrder) DecodeWithUnhashedStates(reader *codec.Reader, states []State) []State {
-	return p.decodeWithStates(reader, states, false)
-}
-
-func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, hashesStates bool) []State {
+// DecodeWithStates is DecodeAt for the output of AppendWithStates. It also returns the
+// states, reusing the memory of states. Each matches its input, except that the input's
+// Digest stays zero unless hashesStates is true: only the order ID depends on it.
+func (p *PartialOrder) DecodeWithStates(encoded []byte, offset int, states []State, hashesStates bool) (decoded []State, end int, err error) {
+	reader := new(codec.NewReaderAt(encoded, offset))
 	states = states[:0]
-	p.Header.Decode(reader)
+	p.Header.decode(reader)
 	p.Items = codec.Resize(p.Items, reader.ReadCount("item", MaxInputs))
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
@@ -140,7 +139,7 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, ha
 			}
 			states = codec.Resize(states, len(states)+1)
 			state := &states[len(states)-1]
-			state.Decode(reader)
+			state.decode(reader)
 			input := &item.Inputs[index]
 			input.Source, input.Digest = state.Controller, Digest{}
 			input.ID = state.ID
@@ -151,7 +150,7 @@ func (p *PartialOrder) decodeWithStates(reader *codec.Reader, states []State, ha
 		}
 	}
 	p.decodeProof(reader)
-	return states
+	return states, reader.Offset(), reader.Err()
 }
 
 func (p *PartialOrder) appendProof(buffer []byte) []byte {

@@ -10,24 +10,12 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/label"
 )
 
 // MaxKindSize is the limit on the size of State.Kind in bytes.
 const MaxKindSize = 64
-
-// Domain tags of this package's hashes. They are short so that most inputs fit one or two SHA-256 blocks.
-const (
-	stateTag    = "Tsta"
-	transitTag  = "Ttra"
-	returnedTag = "Tret"
-	itemTag     = "Titm"
-	orderTag    = "Tord"
-	newIDTag    = "Tnid"
-)
-
-// hashBufferSize is the size of the stack buffers that hold typical hash inputs.
-const hashBufferSize = 192
 
 // ErrMalformedState matches every error of State.Validate and ValidateKind.
 var ErrMalformedState = errors.New("malformed state")
@@ -84,14 +72,7 @@ func (s *State) Equal(other *State) bool {
 
 // Digest returns the hash of all fields of s.
 func (s *State) Digest() Digest {
-	return hashing.Sum256(s.appendHashInput(make([]byte, 0, hashBufferSize)))
-}
-
-func (s *State) appendHashInput(buffer []byte) []byte { return s.AppendTo(append(buffer, stateTag...)) }
-
-// HashEncodedState returns the Digest of the state whose canonical encoding is encoded.
-func HashEncodedState(encoded []byte) Digest {
-	return hashing.Sum256(append(append(make([]byte, 0, hashBufferSize), stateTag...), encoded...))
+	return hashing.Sum256(s.AppendTo(append(make([]byte, 0, preimage.BufferSize), preimage.StateTag...)))
 }
 
 // AsInput returns the order input that s matches.
@@ -110,19 +91,21 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	return append(buffer, s.Origin[:]...)
 }
 
-// SetEncodedOrigin replaces the Origin of the state whose encoding ends encoded.
-func SetEncodedOrigin(encoded []byte, origin Origin) {
-	*(*Origin)(encoded[len(encoded)-len(origin):]) = origin
+// DecodeAt reads the output of AppendTo from encoded[offset:] into s, reusing its
+// memory, and returns the offset at which it ends. It checks only the encoding.
+func (s *State) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	reader := codec.NewReaderAt(encoded, offset)
+	s.decode(&reader)
+	return reader.Offset(), reader.Err()
 }
 
-// Decode reads the canonical encoding into s, reusing s.Backing. It does not call Validate.
-func (s *State) Decode(reader *codec.Reader) {
+func (s *State) decode(reader *codec.Reader) {
 	reader.ReadInto(s.ID[:])
 	s.Version = reader.ReadUvarint()
 	if kind := reader.ReadFixed(reader.ReadCount("kind byte", MaxKindSize)); string(kind) != s.Kind {
 		s.Kind = internKind(kind)
 	}
-	s.Backing.Decode(reader)
+	s.Backing.decode(reader)
 	reader.ReadInto(s.Owner[:])
 	s.Controller = label.LedgerID(reader.ReadUint8())
 	reader.ReadInto(s.Origin[:])
@@ -132,7 +115,7 @@ func (s *State) Decode(reader *codec.Reader) {
 func ParseState(encoded []byte) (State, error) {
 	var state State
 	reader := codec.NewReader(encoded)
-	state.Decode(&reader)
+	state.decode(&reader)
 	return state, reader.Finish()
 }
 
@@ -144,31 +127,23 @@ type Position struct {
 	Index int
 }
 
-func (p Position) appendTo(buffer []byte) []byte {
-	return codec.AppendCount(codec.AppendCount(buffer, p.Item), p.Index)
-}
-
 // DeriveID returns the ID of the new receipt at position in the order or issue request orderID.
 func DeriveID(orderID OrderID, position Position) ID {
-	buffer := append(append(make([]byte, 0, 64), newIDTag...), orderID[:]...)
-	hash := hashing.Sum256(position.appendTo(buffer))
+	buffer := append(append(make([]byte, 0, 64), preimage.NewIDTag...), orderID[:]...)
+	hash := hashing.Sum256(preimage.AppendPosition(buffer, position.Item, position.Index))
 	return ID(hash[:])
 }
 
 // TransitDigest returns the digest that an Export produces from the state
 // digest of the input at position. The destination holds it.
 func TransitDigest(stateDigest Digest, orderID OrderID, position Position) Digest {
-	return hashing.Sum256(appendTransitInput(make([]byte, 0, 96), &stateDigest, &orderID, position))
-}
-
-func appendTransitInput(buffer []byte, stateDigest *Digest, orderID *OrderID, position Position) []byte {
-	buffer = append(append(buffer, transitTag...), stateDigest[:]...)
-	return position.appendTo(append(buffer, orderID[:]...))
+	buffer := preimage.AppendTransitPrefix(make([]byte, 0, 96), stateDigest[:], orderID[:])
+	return hashing.Sum256(preimage.AppendPosition(buffer, position.Item, position.Index))
 }
 
 // ReturnedDigest returns the digest that a Return produces from transit. The source holds it.
 func ReturnedDigest(transit Digest) Digest {
-	return hashing.Sum256(append(append(make([]byte, 0, 64), returnedTag...), transit[:]...))
+	return hashing.Sum256(append(append(make([]byte, 0, 64), preimage.ReturnedTag...), transit[:]...))
 }
 
 // RestoreState returns the state that a Restore produces from the exported

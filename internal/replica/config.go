@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/detection"
@@ -15,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Config identifies a replica.
@@ -23,8 +23,8 @@ type Config struct {
 	Keyring *proof.Keyring
 	// Genesis is the manifest that the ledger was created with.
 	Genesis  *proof.Manifest
-	Signer   signature.Signer
-	Verifier signature.Verifier
+	Signer   signing.Signer
+	Verifier signing.Verifier
 	// Marks holds the high-water mark of the Store.
 	Marks consensus.MarkStore
 	// VerifyAuditor checks the certificate in a challenge. It must be safe on any thread.

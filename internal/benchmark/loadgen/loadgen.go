@@ -22,6 +22,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Defaults of Options.
@@ -72,7 +73,7 @@ type runner struct {
 	abortRun     context.CancelCauseFunc
 	client       *client.Client
 	model        *model
-	operatorKeys []func() (signature.Signer, error)
+	operatorKeys []func() (signing.Signer, error)
 	// warrantPrefix is unique, so that a trace can run twice on one network.
 	warrantPrefix string
 	scheduler
@@ -91,7 +92,7 @@ func Run(ctx context.Context, sdk *client.Client, input io.Reader, options Optio
 	r.initScheduler()
 	r.ctx, r.abortRun = context.WithCancelCause(ctx)
 	for _, ledger := range sdk.Manifest().Ledgers {
-		r.operatorKeys = append(r.operatorKeys, sync.OnceValues(func() (signature.Signer, error) {
+		r.operatorKeys = append(r.operatorKeys, sync.OnceValues(func() (signing.Signer, error) {
 			found, err := options.Profile.FindKey(ledger.OperatorKey)
 			if err != nil {
 				return nil, err

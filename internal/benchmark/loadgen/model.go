@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -27,7 +28,7 @@ type owner struct {
 	number        int64
 	index         uint32 // in model.owners
 	publicKey     receipt.PublicKey
-	signer        signature.Signer
+	signer        signing.Signer
 	keyGeneration sync.Once
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // attempt is a request that is built but not yet signed by the owners.
@@ -28,13 +29,13 @@ type worker struct {
 	// scratch holds the requests of attempts. Reuse keeps them and their slices in the CPU's cache.
 	scratch [workerBatchSize]client.Request
 	// These have one element per signature.
-	signers  []signature.Signer
-	items    []signature.Item
+	signers  []signing.Signer
+	items    []signing.Item
 	requests []*client.Request
 }
 
 // computedSignature is a Signer that returns a signature of SignBatch.
-type computedSignature struct{ item *signature.Item }
+type computedSignature struct{ item *signing.Item }
 
 func (c computedSignature) PublicKey() [32]byte    { return c.item.PublicKey }
 func (c computedSignature) Sign([32]byte) [64]byte { return c.item.Signature }
@@ -83,7 +84,7 @@ func (w *worker) prepareTask(current *task) error {
 	firstSigner := len(w.signers)
 	for index := range current.inputs {
 		if signer := current.inputs[index].owner.signer; !slices.Contains(w.signers[firstSigner:], signer) {
-			w.signers, w.items, w.requests = append(w.signers, signer), append(w.items, signature.Item{Digest: request.ID}), append(w.requests, request)
+			w.signers, w.items, w.requests = append(w.signers, signer), append(w.items, signing.Item{Digest: request.ID}), append(w.requests, request)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -16,7 +17,7 @@ import (
 
 func encodeClaims(t testing.TB, author label.LedgerID, sequence uint64, encoded []byte) []byte {
 	t.Helper()
-	statement, err := message.ParseStatement(prooftest.Network, author, encoded)
+	statement, err := transition.ParseStatement(prooftest.Network, author, encoded)
 	if err != nil {
 		t.Fatal(err)
 	}

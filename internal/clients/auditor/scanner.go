@@ -92,7 +92,7 @@ func (s *scanner) visitRange(ctx context.Context, replicaIndex uint8, visit func
 	var view message.ReceiptView
 	for _, item := range items {
 		reader := codec.NewReader(item)
-		view.Decode(&reader)
+		reader.Advance(view.DecodeAt(reader.Position()))
 		if reader.Err() != nil {
 			return false, reader.Err()
 		}

@@ -140,7 +140,7 @@ func visitEvents(block []byte, visit func(*message.Event)) error {
 	var event message.Event
 	for events := codec.NewReader(block); events.Len() > 0; visit(&event) {
 		reader := codec.NewReader(events.ReadBytes())
-		event.Decode(&reader)
+		reader.Advance(event.DecodeAt(reader.Position()))
 		if reader.Finish() != nil {
 			return reader.Err()
 		}

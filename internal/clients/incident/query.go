@@ -108,7 +108,7 @@ func visitViews(encodedViews [][]byte, visit func(*message.ReceiptView)) error {
 	var view message.ReceiptView
 	for _, encoded := range encodedViews {
 		reader := codec.NewReader(encoded)
-		view.Decode(&reader)
+		reader.Advance(view.DecodeAt(reader.Position()))
 		if reader.Finish() != nil {
 			return reader.Err()
 		}

@@ -5,8 +5,10 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Answer ends the challenges of a Gap. It is the payload of an Answer request.
@@ -20,7 +22,7 @@ type Answer struct {
 }
 
 // NewPrunedAnswer returns the answer of a replica whose archive does not cover gap.
-func NewPrunedAnswer(network receipt.NetworkID, gap Gap, replicaIndex uint8, replica signature.Signer) *Answer {
+func NewPrunedAnswer(network receipt.NetworkID, gap Gap, replicaIndex uint8, replica signing.Signer) *Answer {
 	return &Answer{Gap: gap, ReplicaIndex: replicaIndex, Signature: replica.Sign(gap.computeDigest(prunedTag, network))}
 }
 
@@ -29,13 +31,13 @@ func (a *Answer) Verify(keyring *proof.Keyring) error {
 	if a.Arrival == nil {
 		replica := proof.ReplicaID{Ledger: a.Gap.Exporter, Index: a.ReplicaIndex}
 		key, found := keyring.CurrentKey(replica)
-		item := signature.Item{PublicKey: key, Digest: a.Gap.computeDigest(prunedTag, keyring.Network()), Signature: a.Signature}
+		item := signing.Item{PublicKey: key, Digest: a.Gap.computeDigest(prunedTag, keyring.Network()), Signature: a.Signature}
 		if !found || !signature.Verify(keyring.Verifier(), item) {
 			return fmt.Errorf("%w: replica %s did not sign the answer", proof.ErrInvalidProof, replica)
 		}
 		return nil
 	}
-	statement, err := a.Arrival.ParseStatement()
+	statement, err := transition.ParseStatement(a.Arrival.Network(), a.Arrival.Author(), a.Arrival.Message)
 	if err != nil {
 		return err
 	}
@@ -62,7 +64,7 @@ func (a *Answer) Decode(reader *codec.Reader) {
 	hasArrival := reader.ReadBool()
 	if hasArrival {
 		a.Arrival = new(proof.StatementProof)
-		a.Arrival.Decode(reader)
+		reader.Advance(a.Arrival.DecodeAt(reader.Position()))
 		return
 	}
 	a.ReplicaIndex = uint8(reader.ReadBounded("replica index", proof.ReplicaCount-1))

@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -32,13 +33,13 @@ type Challenge struct {
 }
 
 // New returns the challenge of gap by the auditor that holds certificate.
-func New(network receipt.NetworkID, gap Gap, certificate []byte, auditor signature.Signer) Challenge {
+func New(network receipt.NetworkID, gap Gap, certificate []byte, auditor signing.Signer) Challenge {
 	return Challenge{gap, auditor.PublicKey(), certificate, auditor.Sign(gap.computeDigest(challengeTag, network))}
 }
 
 // Verify checks that an auditor signed c.
 func (c *Challenge) Verify(keyring *proof.Keyring, verifyAuditor AuditorVerifier) error {
-	item := signature.Item{PublicKey: c.Auditor, Digest: c.Gap.computeDigest(challengeTag, keyring.Network()), Signature: c.Signature}
+	item := signing.Item{PublicKey: c.Auditor, Digest: c.Gap.computeDigest(challengeTag, keyring.Network()), Signature: c.Signature}
 	if !signature.Verify(keyring.Verifier(), item) {
 		return fmt.Errorf("%w: the challenge's signature does not verify under key %s", proof.ErrInvalidProof, c.Auditor)
 	}
@@ -87,5 +88,5 @@ func (s *Submission) AppendTo(buffer []byte) []byte {
 // Decode reads s from reader.
 func (s *Submission) Decode(reader *codec.Reader) {
 	s.Challenge.Decode(reader)
-	s.Statements.Decode(reader)
+	reader.Advance(s.Statements.DecodeAt(reader.Position()))
 }

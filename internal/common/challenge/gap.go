@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -32,7 +33,7 @@ type Gap struct {
 }
 
 // IsArrival reports whether statement brought the receipt back to the exporter.
-func (g *Gap) IsArrival(statement *message.Statement) bool {
+func (g *Gap) IsArrival(statement *transition.Statement) bool {
 	state := FindState(statement, g.Receipt)
 	switch {
 	case state == nil || statement.Author == g.Exporter:
@@ -45,7 +46,7 @@ func (g *Gap) IsArrival(statement *message.Statement) bool {
 }
 
 // FindState returns the state of receipt id among the States of statement, or nil.
-func FindState(statement *message.Statement, id receipt.ID) *receipt.State {
+func FindState(statement *transition.Statement, id receipt.ID) *receipt.State {
 	index := slices.IndexFunc(statement.States, func(state receipt.State) bool { return state.ID == id })
 	if index < 0 {
 		return nil
@@ -95,7 +96,7 @@ type ProvenGap struct {
 
 // move is a proven statement and its state of one receipt.
 type move struct {
-	*message.Statement
+	*transition.Statement
 	proven *proof.StatementProof
 	state  *receipt.State
 }
@@ -105,7 +106,7 @@ type move struct {
 func FindGaps(id receipt.ID, statements []proof.StatementProof) (gaps []ProvenGap) {
 	var moves []move
 	for index := range statements {
-		statement, err := statements[index].ParseStatement()
+		statement, err := transition.ParseStatement(statements[index].Network(), statements[index].Author(), statements[index].Message)
 		if err == nil && FindState(statement, id) != nil {
 			moves = append(moves, move{statement, &statements[index], FindState(statement, id)})
 		}

@@ -50,6 +50,9 @@ type Reader struct {
 // NewReader returns a Reader positioned at the start of data.
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
+// NewReaderAt returns a Reader positioned at offset, which must be from 0 to len(data).
+func NewReaderAt(data []byte, offset int) Reader { return Reader{data: data, offset: offset} }
+
 // Failf records a decoding error unless one is already recorded.
 func (r *Reader) Failf(format string, arguments ...any) {
 	if r.Err() == nil {
@@ -60,10 +63,16 @@ func (r *Reader) Failf(format string, arguments ...any) {
 
 // Err returns the first decoding error.
 func (r *Reader) Err() error {
-	if r.truncatedSize != 0 && r.err == nil {
-		r.err = fmt.Errorf("%w at offset %d: expected %d bytes, %d remain", ErrMalformed, r.truncatedOffset, r.truncatedSize, len(r.data)-r.truncatedOffset)
+	if r.truncatedSize != 0 {
+		r.formatTruncation()
 	}
 	return r.err
+}
+
+func (r *Reader) formatTruncation() {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w at offset %d: expected %d bytes, %d remain", ErrMalformed, r.truncatedOffset, r.truncatedSize, len(r.data)-r.truncatedOffset)
+	}
 }
 
 func (r *Reader) markTruncated(size int) {
@@ -87,6 +96,20 @@ func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Offset returns the number of bytes read.
 func (r *Reader) Offset() int { return r.offset }
+
+// Position returns the arguments for a DecodeAt method. Public types have that
+// method instead of one that takes a Reader, which other modules cannot name:
+//
+//	reader.Advance(state.DecodeAt(reader.Position()))
+func (r *Reader) Position() (data []byte, offset int) { return r.data, r.offset }
+
+// Advance takes the results of a DecodeAt method. It keeps an earlier error.
+func (r *Reader) Advance(end int, err error) {
+	r.offset = end
+	if err != nil && r.err == nil && r.truncatedSize == 0 {
+		r.err = err
+	}
+}
 
 // SliceFrom returns the bytes read since start, an earlier result of Offset.
 func (r *Reader) SliceFrom(start int) []byte { return r.data[start:r.offset:r.offset] }

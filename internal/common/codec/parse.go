@@ -4,9 +4,14 @@ package codec
 func Parse[T any, Pointer interface {
 	*T
 	Decode(*Reader)
-}](encoded []byte) (value T, err error) {
+}](encoded []byte) (T, error) {
+	return ParseWith(encoded, func(value *T, reader *Reader) { Pointer(value).Decode(reader) })
+}
+
+// ParseWith is Parse for a type whose decode method is not exported.
+func ParseWith[T any](encoded []byte, decode func(*T, *Reader)) (value T, err error) {
 	reader := NewReader(encoded)
-	Pointer(&value).Decode(&reader)
+	decode(&value, &reader)
 	return value, reader.Finish()
 }
 

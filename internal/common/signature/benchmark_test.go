@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // BenchmarkVerify reports the time per signature.
@@ -24,7 +26,7 @@ func BenchmarkVerify(b *testing.B) {
 		{"invalid_uncached", random.Uint64, 1, []int{1, 200}},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			items := make([]Item, 30_000)
+			items := make([]signing.Item, 30_000)
 			for index := range items {
 				items[index] = signItem(workload.drawKey(), uint64(index))
 				if workload.invalidInterval > 0 && index%workload.invalidInterval == 0 {
@@ -60,7 +62,7 @@ func BenchmarkSign(b *testing.B) {
 // BenchmarkSignBatch reports the time per signature.
 func BenchmarkSignBatch(b *testing.B) {
 	for _, size := range []int{2, 8, 64} {
-		signers, items := slices.Repeat([]Signer{NewSigner(deriveKey(1))}, size), make([]Item, size)
+		signers, items := slices.Repeat([]signing.Signer{NewSigner(deriveKey(1))}, size), make([]signing.Item, size)
 		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
 			for start := 0; start < b.N; start += size {
 				SignBatch(signers, items)

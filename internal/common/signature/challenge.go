@@ -1,9 +1,13 @@
 package signature
 
-import "github.com/oasisprotocol/curve25519-voi/curve/scalar"
+import (
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tevora-clearing/tessera/signing"
+)
 
 // encodeChallengeInput returns R, A and the digest, whose SHA-512 is the challenge k.
-func (item *Item) encodeChallengeInput() (message [96]byte) {
+func encodeChallengeInput(item *signing.Item) (message [96]byte) {
 	copy(message[:], item.Signature[:32])
 	copy(message[32:], item.PublicKey[:])
 	copy(message[64:], item.Digest[:])

@@ -8,12 +8,14 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 var differentialBatchCount = flag.Int("batches", 40, "number of batches of TestExtremeEncodingsMatchSpecification")
 
 // verifyBySpecification is ZIP-215 on a library that no verifier uses for points.
-func verifyBySpecification(item Item) bool {
+func verifyBySpecification(item signing.Item) bool {
 	key, keyError := new(edwards25519.Point).SetBytes(item.PublicKey[:])
 	commitment, commitmentError := new(edwards25519.Point).SetBytes(item.Signature[:32])
 	response, err := edwards25519.NewScalar().SetCanonicalBytes(item.Signature[32:])
@@ -38,7 +40,7 @@ func drawBitRuns(random *rand.Rand, bitCount int) (encoded [32]byte) {
 	return encoded
 }
 
-func generateExtremeItem(random *rand.Rand, smallOrder [][32]byte, keyNumber uint64) (item Item) {
+func generateExtremeItem(random *rand.Rand, smallOrder [][32]byte, keyNumber uint64) (item signing.Item) {
 	if random.IntN(2) == 0 {
 		item = generateItem(random, keyNumber)
 	} else {
@@ -49,7 +51,7 @@ func generateExtremeItem(random *rand.Rand, smallOrder [][32]byte, keyNumber uin
 			response.Negate(response)
 		}
 		commitment := new(edwards25519.Point).ScalarBaseMult(response)
-		item = Item{PublicKey: smallOrder[random.IntN(len(smallOrder))], Digest: hashNumber(random.Uint64())}
+		item = signing.Item{PublicKey: smallOrder[random.IntN(len(smallOrder))], Digest: hashNumber(random.Uint64())}
 		item.Signature = [64]byte(append(commitment.Add(commitment, getTorsionPoint(random.IntN(2)*random.IntN(8))).Bytes(), response.Bytes()...))
 	}
 	switch extreme := drawBitRuns(random, 256); random.IntN(12) {
@@ -69,8 +71,8 @@ func TestExtremeEncodingsMatchSpecification(t *testing.T) {
 	keys, smallOrder, verifiers := rand.NewZipf(random, 1.05, 1, 100_000), listSmallOrderEncodings(), newVerifiers()
 	verdictCounts := map[bool]int{}
 	for range *differentialBatchCount {
-		var items []Item
-		isValid, hasOnlyValidItems := map[Item]bool{}, random.IntN(3) == 0
+		var items []signing.Item
+		isValid, hasOnlyValidItems := map[signing.Item]bool{}, random.IntN(3) == 0
 		for range 1 + random.IntN(1<<random.IntN(10)) {
 			item := generateExtremeItem(random, smallOrder, keys.Uint64())
 			isValid[item] = verifyBySpecification(item)
@@ -80,7 +82,7 @@ func TestExtremeEncodingsMatchSpecification(t *testing.T) {
 			}
 		}
 		for _, verifier := range verifiers {
-			checkVerdicts(t, verifier, items, func(item Item) bool { return isValid[item] })
+			checkVerdicts(t, verifier, items, func(item signing.Item) bool { return isValid[item] })
 		}
 	}
 	t.Logf("%d verifiers checked %d valid and %d invalid signatures", len(verifiers), verdictCounts[true], verdictCounts[false])

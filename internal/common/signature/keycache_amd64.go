@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -60,7 +61,7 @@ func newKeyCache(narrowCapacity, wideCapacity int) *keyCache {
 }
 
 // pinKeys sets keys[i] to the widest table of items[i], or to the zero value.
-func (c *keyCache) pinKeys(items []Item, keys []itemKey) {
+func (c *keyCache) pinKeys(items []signing.Item, keys []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range items {
@@ -73,7 +74,7 @@ func (c *keyCache) pinKeys(items []Item, keys []itemKey) {
 
 // unpinKeys reverses pinKeys, counts the valid uses and copies their new narrow tables.
 // The caller must build the returned wide tables and call publishKeys.
-func (c *keyCache) unpinKeys(items []Item, keys []itemKey, valid []bool) (promoted []itemKey) {
+func (c *keyCache) unpinKeys(items []signing.Item, keys []itemKey, valid []bool) (promoted []itemKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range items {

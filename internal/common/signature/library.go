@@ -12,6 +12,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -59,7 +60,7 @@ var equationPool = sync.Pool{New: func() any { return &equation{keyIndexes: map[
 
 func newLibraryVerifier() *libraryVerifier { return &libraryVerifier{seed: maphash.MakeSeed()} }
 
-func (v *libraryVerifier) VerifyBatch(items []Item, valid []bool) {
+func (v *libraryVerifier) VerifyBatch(items []signing.Item, valid []bool) {
 	e := equationPool.Get().(*equation)
 	defer equationPool.Put(e)
 	clear(valid[:len(items)])
@@ -86,7 +87,7 @@ func decodePoint(point *edwards.EdwardsPoint, encoded []byte) bool {
 	return err == nil
 }
 
-func (v *libraryVerifier) decodeItem(decoded *decodedItem, item *Item) bool {
+func (v *libraryVerifier) decodeItem(decoded *decodedItem, item *signing.Item) bool {
 	if _, err := decoded.s.SetCanonicalBytes(item.Signature[32:]); err != nil || !decodePoint(&decoded.r, item.Signature[:32]) {
 		return false
 	}
@@ -99,7 +100,7 @@ func (v *libraryVerifier) decodeItem(decoded *decodedItem, item *Item) bool {
 		}
 		slot.Store(decoded.key)
 	}
-	challengeInput := item.encodeChallengeInput()
+	challengeInput := encodeChallengeInput(item)
 	decoded.k = reduceDigest(sha512.Sum512(challengeInput[:]))
 	return true
 }

@@ -2,10 +2,16 @@
 
 package signature
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
 
-func newPlatformVerifier() Verifier { return newLibraryVerifier() }
+	"github.com/tevora-clearing/tessera/signing"
+)
 
-func newPlatformSigner(privateKey ed25519.PrivateKey) Signer { return newLibrarySigner(privateKey) }
+func newPlatformVerifier() signing.Verifier { return newLibraryVerifier() }
 
-func signPlatformBatch(signers []Signer, items []Item) { signSerially(signers, items) }
+func newPlatformSigner(privateKey ed25519.PrivateKey) signing.Signer {
+	return newLibrarySigner(privateKey)
+}
+
+func signPlatformBatch(signers []signing.Signer, items []signing.Item) { signSerially(signers, items) }

@@ -8,47 +8,29 @@ package signature
 import (
 	"crypto/ed25519"
 	"slices"
+
+	"github.com/tevora-clearing/tessera/signing"
 )
-
-// Item is one signature to verify.
-type Item struct {
-	PublicKey [32]byte
-	Digest    [32]byte
-	Signature [64]byte
-}
-
-// Verifier checks signatures synchronously. It is safe for concurrent use.
-type Verifier interface {
-	// VerifyBatch sets valid[i] to whether items[i] is valid.
-	// len(valid) must be at least len(items).
-	VerifyBatch(items []Item, valid []bool)
-}
-
-// Signer signs digests with one key. It is safe for concurrent use.
-type Signer interface {
-	PublicKey() [32]byte
-	Sign(digest [32]byte) [64]byte
-}
 
 // NewVerifier returns the fastest Verifier for this processor. A Verifier
 // caches public keys, so a process should share one.
-func NewVerifier() Verifier {
+func NewVerifier() signing.Verifier {
 	return newPlatformVerifier()
 }
 
 // NewSigner returns a Signer for privateKey, which must have
 // ed25519.PrivateKeySize bytes.
-func NewSigner(privateKey ed25519.PrivateKey) Signer {
+func NewSigner(privateKey ed25519.PrivateKey) signing.Signer {
 	return newPlatformSigner(privateKey)
 }
 
 // Verify reports whether item is valid.
-func Verify(verifier Verifier, item Item) bool {
-	return VerifyAll(verifier, []Item{item})
+func Verify(verifier signing.Verifier, item signing.Item) bool {
+	return VerifyAll(verifier, []signing.Item{item})
 }
 
 // VerifyAll reports whether every one of items is valid.
-func VerifyAll(verifier Verifier, items []Item) bool {
+func VerifyAll(verifier signing.Verifier, items []signing.Item) bool {
 	valid := make([]bool, len(items))
 	verifier.VerifyBatch(items, valid)
 	return !slices.Contains(valid, false)
@@ -56,9 +38,11 @@ func VerifyAll(verifier Verifier, items []Item) bool {
 
 // SignBatch signs items[i].Digest with signers[i], and sets the item's PublicKey and
 // Signature. It can be several times faster than separate calls of Sign.
-func SignBatch(signers []Signer, items []Item) { signPlatformBatch(signers[:len(items)], items) }
+func SignBatch(signers []signing.Signer, items []signing.Item) {
+	signPlatformBatch(signers[:len(items)], items)
+}
 
-func signSerially(signers []Signer, items []Item) {
+func signSerially(signers []signing.Signer, items []signing.Item) {
 	for index, signer := range signers {
 		items[index].PublicKey, items[index].Signature = signer.PublicKey(), signer.Sign(items[index].Digest)
 	}

@@ -13,6 +13,8 @@ import (
 
 	"filippo.io/edwards25519"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // cachingRepetitions is enough verifications of a key for any verifier to cache it.
@@ -27,35 +29,35 @@ func deriveKey(number uint64) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func signItem(keyNumber, digestNumber uint64) Item {
+func signItem(keyNumber, digestNumber uint64) signing.Item {
 	signer, digest := newLibrarySigner(deriveKey(keyNumber)), hashNumber(digestNumber)
-	return Item{PublicKey: signer.PublicKey(), Digest: digest, Signature: signer.Sign(digest)}
+	return signing.Item{PublicKey: signer.PublicKey(), Digest: digest, Signature: signer.Sign(digest)}
 }
 
 type implementation struct {
-	newVerifier func() Verifier
-	newSigner   func(ed25519.PrivateKey) Signer
+	newVerifier func() signing.Verifier
+	newSigner   func(ed25519.PrivateKey) signing.Signer
 }
 
 // implementations also gets each vector backend that the processor supports.
 var implementations = map[string]implementation{"library": {
-	newVerifier: func() Verifier { return newLibraryVerifier() },
-	newSigner:   func(privateKey ed25519.PrivateKey) Signer { return newLibrarySigner(privateKey) },
+	newVerifier: func() signing.Verifier { return newLibraryVerifier() },
+	newSigner:   func(privateKey ed25519.PrivateKey) signing.Signer { return newLibrarySigner(privateKey) },
 }}
 
-func newVerifiers() map[string]Verifier {
-	verifiers := map[string]Verifier{}
+func newVerifiers() map[string]signing.Verifier {
+	verifiers := map[string]signing.Verifier{}
 	for name, tested := range implementations {
 		verifiers[name] = tested.newVerifier()
 	}
 	return verifiers
 }
 
-func verifyWithReference(item Item) bool {
+func verifyWithReference(item signing.Item) bool {
 	return voi.VerifyWithOptions(item.PublicKey[:], item.Digest[:], item.Signature[:], &voi.Options{Verify: voi.VerifyOptionsZIP_215})
 }
 
-func checkVerdicts(t *testing.T, verifier Verifier, items []Item, getExpected func(Item) bool) {
+func checkVerdicts(t *testing.T, verifier signing.Verifier, items []signing.Item, getExpected func(signing.Item) bool) {
 	t.Helper()
 	valid := make([]bool, len(items))
 	verifier.VerifyBatch(items, valid)
@@ -105,7 +107,7 @@ func listSmallOrderEncodings() (encodings [][32]byte) {
 }
 
 // signWithTorsion signs with small-order components added to A and R.
-func signWithTorsion(keyNumber, digestNumber uint64, keyTorsion, nonceTorsion int) Item {
+func signWithTorsion(keyNumber, digestNumber uint64, keyTorsion, nonceTorsion int) signing.Item {
 	deriveScalar := func(message []byte) *edwards25519.Scalar {
 		digest := sha512.Sum512(message)
 		result, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
@@ -120,14 +122,14 @@ func signWithTorsion(keyNumber, digestNumber uint64, keyTorsion, nonceTorsion in
 	publicKey, commitment := encodePoint(secret, keyTorsion), encodePoint(nonce, nonceTorsion)
 	response := deriveScalar(slices.Concat(commitment, publicKey, digest[:]))
 	response.MultiplyAdd(response, secret, nonce)
-	return Item{PublicKey: [32]byte(publicKey), Digest: digest, Signature: [64]byte(append(commitment, response.Bytes()...))}
+	return signing.Item{PublicKey: [32]byte(publicKey), Digest: digest, Signature: [64]byte(append(commitment, response.Bytes()...))}
 }
 
 func TestZIP215EdgeCases(t *testing.T) {
-	var accepted, rejected []Item
+	var accepted, rejected []signing.Item
 	for _, publicKey := range listSmallOrderEncodings() {
 		for _, commitment := range listSmallOrderEncodings() {
-			item := Item{PublicKey: publicKey}
+			item := signing.Item{PublicKey: publicKey}
 			copy(item.Signature[:], commitment[:])
 			accepted = append(accepted, item)
 		}
@@ -141,7 +143,7 @@ func TestZIP215EdgeCases(t *testing.T) {
 	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	offCurve := [32]byte{2}
 	for _, item := range accepted {
-		variants := slices.Repeat([]Item{item}, 5)
+		variants := slices.Repeat([]signing.Item{item}, 5)
 		addToLittleEndian(variants[0].Signature[32:], groupOrder)
 		addToLittleEndian(variants[1].Signature[32:], new(big.Int).Lsh(groupOrder, 3))
 		addToLittleEndian(variants[2].Signature[32:], big.NewInt(1))
@@ -152,14 +154,14 @@ func TestZIP215EdgeCases(t *testing.T) {
 	for _, verifier := range newVerifiers() {
 		// Each key has at least 8 accepted cases, so the last round uses wide tables.
 		for range 2 + cachingRepetitions/8 {
-			checkVerdicts(t, verifier, rejected, func(Item) bool { return false })
-			checkVerdicts(t, verifier, accepted, func(Item) bool { return true })
+			checkVerdicts(t, verifier, rejected, func(signing.Item) bool { return false })
+			checkVerdicts(t, verifier, accepted, func(signing.Item) bool { return true })
 		}
 	}
 }
 
 // generateItem returns a valid signature or, half of the time, a damaged one.
-func generateItem(random *rand.Rand, keyNumber uint64) Item {
+func generateItem(random *rand.Rand, keyNumber uint64) signing.Item {
 	item := signWithTorsion(keyNumber, random.Uint64(), int(keyNumber%8), random.IntN(8))
 	switch bit := byte(1) << random.IntN(8); random.IntN(10) {
 	case 0:
@@ -180,7 +182,7 @@ func TestBatchesOfEverySizeMatchReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	keys, verifiers := rand.NewZipf(random, 1.2, 1, 1000), newVerifiers()
 	for size := 0; size < 600; size += 1 + size/40*30 {
-		var mixed, fewKeys []Item
+		var mixed, fewKeys []signing.Item
 		for range size {
 			mixed = append(mixed, generateItem(random, keys.Uint64()))
 			fewKeys = append(fewKeys, generateItem(random, random.Uint64N(2)))
@@ -200,15 +202,15 @@ func TestZeroCommitmentIsRejectedAmongMalformedItems(t *testing.T) {
 	clear(forged.Signature[:32])
 	for _, verifier := range newVerifiers() {
 		for count := range 40 {
-			items := slices.Repeat([]Item{forged}, count)
-			checkVerdicts(t, verifier, items, func(Item) bool { return false })
-			checkVerdicts(t, verifier, append(items, Item{PublicKey: [32]byte{2}}), func(Item) bool { return false })
+			items := slices.Repeat([]signing.Item{forged}, count)
+			checkVerdicts(t, verifier, items, func(signing.Item) bool { return false })
+			checkVerdicts(t, verifier, append(items, signing.Item{PublicKey: [32]byte{2}}), func(signing.Item) bool { return false })
 		}
 	}
 }
 
 func TestVerifyAllRequiresEveryItem(t *testing.T) {
-	verifier, items := NewVerifier(), []Item{signItem(1, 1), signItem(2, 2)}
+	verifier, items := NewVerifier(), []signing.Item{signItem(1, 1), signItem(2, 2)}
 	if !VerifyAll(verifier, items) {
 		t.Error("valid items were rejected")
 	}
@@ -239,10 +241,10 @@ func FuzzVerify(f *testing.F) {
 			}
 		}
 		isValid, verifiers := verifyWithReference(item), newVerifiers()
-		items := append(slices.Repeat([]Item{original}, int(shape%10)), item)
-		for _, batch := range [][]Item{items, slices.Repeat([]Item{original, item}, cachingRepetitions), items} {
+		items := append(slices.Repeat([]signing.Item{original}, int(shape%10)), item)
+		for _, batch := range [][]signing.Item{items, slices.Repeat([]signing.Item{original, item}, cachingRepetitions), items} {
 			for _, verifier := range verifiers {
-				checkVerdicts(t, verifier, batch, func(checked Item) bool { return checked != item || isValid })
+				checkVerdicts(t, verifier, batch, func(checked signing.Item) bool { return checked != item || isValid })
 			}
 		}
 	})
@@ -270,13 +272,13 @@ func TestSignBatchMatchesLibrary(t *testing.T) {
 	}
 }
 
-func checkSignBatch(t *testing.T, newSigner func(ed25519.PrivateKey) Signer) {
+func checkSignBatch(t *testing.T, newSigner func(ed25519.PrivateKey) signing.Signer) {
 	for size := range uint64(70) {
-		var signers []Signer
-		var items, expected []Item
+		var signers []signing.Signer
+		var items, expected []signing.Item
 		for number := range size {
 			signers = append(signers, newSigner(deriveKey(number)))
-			items, expected = append(items, Item{Digest: hashNumber(size + number)}), append(expected, signItem(number, size+number))
+			items, expected = append(items, signing.Item{Digest: hashNumber(size + number)}), append(expected, signItem(number, size+number))
 		}
 		if size == 50 {
 			signers[3] = newLibrarySigner(deriveKey(3))
@@ -290,10 +292,10 @@ func checkSignBatch(t *testing.T, newSigner func(ed25519.PrivateKey) Signer) {
 
 // Errors of +1 and -1 in s cancel in a batch equation without distinct weights.
 func TestCancellingErrorsAreRejected(t *testing.T) {
-	items := []Item{signItem(1, 1), signItem(1, 1)}
+	items := []signing.Item{signItem(1, 1), signItem(1, 1)}
 	addToLittleEndian(items[0].Signature[32:], big.NewInt(1))
 	addToLittleEndian(items[1].Signature[32:], big.NewInt(-1))
 	for _, verifier := range newVerifiers() {
-		checkVerdicts(t, verifier, items, func(Item) bool { return false })
+		checkVerdicts(t, verifier, items, func(signing.Item) bool { return false })
 	}
 }

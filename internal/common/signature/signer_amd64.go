@@ -8,6 +8,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // maxSigningGroupSize is how many signatures share one inversion.
@@ -22,7 +23,7 @@ type vectorSigner struct {
 	noncePrefix [32]byte
 }
 
-func newPlatformSigner(privateKey ed25519.PrivateKey) Signer {
+func newPlatformSigner(privateKey ed25519.PrivateKey) signing.Signer {
 	if len(backends) == 0 {
 		return newLibrarySigner(privateKey)
 	}
@@ -41,12 +42,12 @@ func newVectorSigner(b *backend, privateKey ed25519.PrivateKey) *vectorSigner {
 func (s *vectorSigner) PublicKey() [32]byte { return s.publicKey }
 
 func (s *vectorSigner) Sign(digest [32]byte) [64]byte {
-	items := []Item{{Digest: digest}}
-	signGroup([]Signer{s}, items)
+	items := []signing.Item{{Digest: digest}}
+	signGroup([]signing.Signer{s}, items)
 	return items[0].Signature
 }
 
-func signPlatformBatch(signers []Signer, items []Item) {
+func signPlatformBatch(signers []signing.Signer, items []signing.Item) {
 	for _, signer := range signers {
 		if _, isVector := signer.(*vectorSigner); !isVector {
 			signSerially(signers, items)
@@ -65,7 +66,7 @@ func newSigningWorkspace(b *backend) *workspace {
 	return w
 }
 
-func signGroup(signers []Signer, items []Item) {
+func signGroup(signers []signing.Signer, items []signing.Item) {
 	pool := &signers[0].(*vectorSigner).backend.signerPool
 	w := pool.Get().(*workspace)
 	defer pool.Put(w)
@@ -82,7 +83,7 @@ func signGroup(signers []Signer, items []Item) {
 }
 
 // commitToNonces sets the nonce r of one item per lane, and appends R = r*B to w.sums.
-func (w *workspace) commitToNonces(nonces []uint256, signers []Signer, items []Item) {
+func (w *workspace) commitToNonces(nonces []uint256, signers []signing.Signer, items []signing.Item) {
 	var messages [maxLaneCount][96]byte
 	var digests [maxLaneCount][64]byte
 	for lane := range items {
@@ -99,14 +100,14 @@ func (w *workspace) commitToNonces(nonces []uint256, signers []Signer, items []I
 }
 
 // completeSignatures sets the key and signature of one item per lane, given the normalized R.
-func (w *workspace) completeSignatures(commitments *pointVector, nonces []uint256, signers []Signer, items []Item) {
+func (w *workspace) completeSignatures(commitments *pointVector, nonces []uint256, signers []signing.Signer, items []signing.Item) {
 	var messages [maxLaneCount][96]byte
 	var digests [maxLaneCount][64]byte
 	for lane := range items {
 		commitment := w.encodePoint(commitments, lane)
 		commitment.encodeInto(items[lane].Signature[:32])
 		items[lane].PublicKey = signers[lane].(*vectorSigner).publicKey
-		messages[lane] = items[lane].encodeChallengeInput()
+		messages[lane] = encodeChallengeInput(&items[lane])
 	}
 	hashing.Sum512Batch(digests[:], messages[:len(items)], len(messages[0]))
 	for lane := range items {

@@ -6,6 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // maxVectorBatchSize is how many items share one inversion.
@@ -19,7 +20,7 @@ type vectorVerifier struct {
 	keys *keyCache
 }
 
-func newPlatformVerifier() Verifier {
+func newPlatformVerifier() signing.Verifier {
 	if len(backends) == 0 {
 		return newLibraryVerifier()
 	}
@@ -39,7 +40,7 @@ type vectorBatch struct {
 	newEntries []combEntry
 }
 
-func (v *vectorVerifier) VerifyBatch(items []Item, valid []bool) {
+func (v *vectorVerifier) VerifyBatch(items []signing.Item, valid []bool) {
 	b := v.verifierPool.Get().(*vectorBatch)
 	defer v.verifierPool.Put(b)
 	for group := range slices.Chunk(items, maxVectorBatchSize) {
@@ -56,7 +57,7 @@ func (v *vectorVerifier) VerifyBatch(items []Item, valid []bool) {
 	}
 }
 
-func (b *vectorBatch) buildMissingTables(items []Item) {
+func (b *vectorBatch) buildMissingTables(items []signing.Item) {
 	var tableIndexes [maxVectorBatchSize]uint8
 	b.newKeys, b.newTables = b.newKeys[:0], b.newTables[:0]
 	for index := range items {
@@ -90,7 +91,7 @@ func (b *vectorBatch) buildPromotedTables(keys []itemKey) {
 	b.buildTables(tables, encodings)
 }
 
-func (b *vectorBatch) verifyItems(items []Item, valid []bool) {
+func (b *vectorBatch) verifyItems(items []signing.Item, valid []bool) {
 	clear(valid[:len(items)])
 	// A vector takes as long as its narrowest table, so equal shapes go together.
 	b.indexes, b.sums = b.indexes[:0], b.sums[:0]
@@ -120,11 +121,11 @@ func (b *vectorBatch) verifyItems(items []Item, valid []bool) {
 }
 
 // appendCommitments appends s*B - k*A, with k = SHA-512(R, A, digest), to b.sums.
-func (b *vectorBatch) appendCommitments(items []Item, lanes []int) {
+func (b *vectorBatch) appendCommitments(items []signing.Item, lanes []int) {
 	var messages [maxLaneCount][96]byte
 	var digests [maxLaneCount][64]byte
 	for lane, index := range lanes {
-		messages[lane] = items[index].encodeChallengeInput()
+		messages[lane] = encodeChallengeInput(&items[index])
 	}
 	hashing.Sum512Batch(digests[:], messages[:len(lanes)], len(messages[0]))
 	var keyTerms, baseTerms [maxLaneCount]combTerm

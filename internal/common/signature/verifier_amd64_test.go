@@ -5,13 +5,15 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 func init() {
 	for _, b := range backends {
 		implementations[b.name] = implementation{
-			newVerifier: func() Verifier { return &vectorVerifier{b, newKeyCache(maxNarrowTables, maxWideTables)} },
-			newSigner:   func(privateKey ed25519.PrivateKey) Signer { return newVectorSigner(b, privateKey) },
+			newVerifier: func() signing.Verifier { return &vectorVerifier{b, newKeyCache(maxNarrowTables, maxWideTables)} },
+			newSigner:   func(privateKey ed25519.PrivateKey) signing.Signer { return newVectorSigner(b, privateKey) },
 		}
 	}
 }
@@ -34,7 +36,7 @@ func TestEvictionUnderConcurrentUse(t *testing.T) {
 			for round := range uint64(100) {
 				valid, invalid := signItem((worker+round/4)%keyCount, round), signItem(round%keyCount, round)
 				invalid.Digest[0]++
-				checkVerdicts(t, verifier, slices.Repeat([]Item{valid, invalid}, 50), func(item Item) bool { return item == valid })
+				checkVerdicts(t, verifier, slices.Repeat([]signing.Item{valid, invalid}, 50), func(item signing.Item) bool { return item == valid })
 				verifier.keys.mutex.Lock()
 				verifier.keys.halveCounts()
 				verifier.keys.mutex.Unlock()
@@ -46,7 +48,7 @@ func TestEvictionUnderConcurrentUse(t *testing.T) {
 		verifier.keys.halveCounts()
 	}
 	busy := signItem(keyCount, 0)
-	checkVerdicts(t, verifier, slices.Repeat([]Item{busy}, agingInterval), func(Item) bool { return true })
+	checkVerdicts(t, verifier, slices.Repeat([]signing.Item{busy}, agingInterval), func(signing.Item) bool { return true })
 	if key := verifier.keys.wide.pinKey(&busy.PublicKey).cached; key == nil || key.pinCount != 1 || key.useCount > agingInterval*2/3 {
 		t.Errorf("expected an aged wide table with one pin for the busiest key, found %+v", key)
 	}
@@ -69,7 +71,7 @@ func TestOnlyValidSignaturesAdmitKeys(t *testing.T) {
 	valid, invalid := signItem(1, 1), signItem(2, 2)
 	invalid.Digest[0]++
 	for _, cache := range []*tableCache{&verifier.keys.narrow, &verifier.keys.wide} {
-		checkVerdicts(t, verifier, slices.Repeat([]Item{valid, invalid}, cachingRepetitions), verifyWithReference)
+		checkVerdicts(t, verifier, slices.Repeat([]signing.Item{valid, invalid}, cachingRepetitions), verifyWithReference)
 		if len(cache.keys) != 1 || cache.keys[0].publicKey != valid.PublicKey {
 			t.Errorf("shape %v: the cache has %d keys, expected only the valid signer's", *cache.shape, len(cache.keys))
 		}
@@ -89,7 +91,7 @@ func TestWideTablesAreBuiltTogether(t *testing.T) {
 	verifier := &vectorVerifier{requireBackends(t)[0], newKeyCache(maxLaneCount, maxLaneCount)}
 	for number := range uint64(maxLaneCount) {
 		for range minWideUseCount + 1 {
-			checkVerdicts(t, verifier, []Item{signItem(number, 0)}, func(Item) bool { return true })
+			checkVerdicts(t, verifier, []signing.Item{signItem(number, 0)}, func(signing.Item) bool { return true })
 		}
 		if isBuilt, expected := verifier.keys.wide.keys[0].isBuilt, number == maxLaneCount-1; isBuilt != expected {
 			t.Fatalf("after key %d: isBuilt of the first wide table is %t, expected %t", number, isBuilt, expected)

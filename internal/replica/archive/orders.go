@@ -3,6 +3,8 @@ package archive
 import (
 	"bytes"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -16,7 +18,7 @@ func getEarliestDecisionTime(id receipt.OrderID) receipt.Timestamp {
 }
 
 func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {
-	return store.FindHeightsSince(message.IndexKeyOfOrder(id), int64(getEarliestDecisionTime(id)))
+	return store.FindHeightsSince(indexkey.ForOrder(id), int64(getEarliestDecisionTime(id)))
 }
 
 // SearchResult is what the archive has about one request.
@@ -61,10 +63,10 @@ func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
 
 // rankDecision returns 0 if event does not decide id, 1 for a source's decision and 2 for a final one.
 func rankDecision(event []byte, id receipt.OrderID) int {
-	kind, eventID, isOutcome := message.PeekOutcome(event)
+	kind, eventID, isOutcome := wire.PeekOutcome(event)
 	isExport := message.EventKind(event[0]) == message.EventExported
 	if isExport {
-		eventID, _ = message.PeekExported(event)
+		eventID, _ = wire.PeekExported(event)
 	}
 	switch {
 	case eventID != id || (!isOutcome && !isExport):
@@ -94,7 +96,7 @@ func FindSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, err
 				return nil, err
 			}
 			for _, event := range events {
-				if kind, id, _ := message.PeekOutcome(event); kind == message.EventSettled && id == order {
+				if kind, id, _ := wire.PeekOutcome(event); kind == message.EventSettled && id == order {
 					results[index] = height
 				}
 			}

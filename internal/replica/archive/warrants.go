@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -27,7 +28,7 @@ func readIssuedWarrants(store Store, height uint64) (warrants []message.Warrant,
 	}
 	encodedEvents, err := blockdata.SplitEvents(commit.Encoded)
 	for _, encoded := range encodedEvents {
-		if kind, _, _ := message.PeekOutcome(encoded); kind != message.EventIssued {
+		if kind, _, _ := wire.PeekOutcome(encoded); kind != message.EventIssued {
 			continue
 		}
 		event, err := message.ParseEvent(encoded)

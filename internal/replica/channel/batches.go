@@ -1,7 +1,9 @@
 package channel
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -48,16 +50,16 @@ func (s *State) ListHashingTasks() (tasks []func()) {
 	}
 	for index, peers := range groups {
 		if index == len(s.hashers) {
-			s.hashers = append(s.hashers, proof.BatchHasher{})
+			s.hashers = append(s.hashers, batchhash.Hasher{})
 		}
 		tasks = append(tasks, func() { s.hashBatches(&s.hashers[index], peers) })
 	}
 	return tasks
 }
 
-func (s *State) hashBatches(hasher *proof.BatchHasher, peers label.Set) {
+func (s *State) hashBatches(hasher *batchhash.Hasher, peers label.Set) {
 	for id := range peers.All() {
-		hasher.AddBatch(&proof.Batch{Time: s.time, Messages: s.openBatches[id].messages}, s.peers[id].sentCount)
+		hasher.AddBatch(s.peers[id].sentCount, s.time, s.openBatches[id].messages)
 	}
 	digests := hasher.ComputeDigests()
 	for id := range peers.All() {
@@ -83,7 +85,7 @@ func (s *State) closeBatch(to label.LedgerID) {
 	}
 
 	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: open.digest, before: peer.sent}
-	s.record = proof.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.messages))
+	s.record = wire.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.messages))
 	s.record = append(s.record, open.encoded...)
 	key := makeOutboxKey(to, peer.sentCount)
 	s.outbox.Put(key[:], s.record)

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -31,7 +32,7 @@ type State struct {
 	changedPeers label.Set
 	openBatches  []openBatch // By peer.
 	record       []byte
-	hashers      []proof.BatchHasher // By hashing task.
+	hashers      []batchhash.Hasher // By hashing task.
 }
 
 // NewState declares the channel tables of ledger self in store. countLedgers

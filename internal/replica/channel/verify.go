@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // A verification task ends at either limit. The count fills a batch of 64 signatures.
@@ -56,7 +56,7 @@ func (e *Endpoint) verifyEach(deliveries []*proof.Delivery) []error {
 }
 
 func verifyBatch(keyring *proof.Keyring, deliveries []*proof.Delivery, errs []error) {
-	items := make([]signature.Item, 0, len(deliveries)*proof.QuorumSize)
+	items := make([]signing.Item, 0, len(deliveries)*proof.QuorumSize)
 	proof.VerifyInclusions(deliveries, errs)
 	for index, delivery := range deliveries {
 		if errs[index] == nil {

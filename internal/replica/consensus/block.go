@@ -108,7 +108,7 @@ func (l *Lock) AppendTo(buffer []byte) []byte {
 func (l *Lock) Decode(reader *codec.Reader) {
 	l.Height = reader.ReadUvarint()
 	reader.ReadInto(l.BlockHash[:])
-	l.Prepares.Decode(reader)
+	reader.Advance(l.Prepares.DecodeAt(reader.Position()))
 }
 
 // Domain binds prepares and reports to one ledger of one network.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const testStartTime = receipt.Timestamp(1_800_000_000_000_000)
@@ -70,7 +70,7 @@ func newCluster(t testing.TB) *cluster {
 	return c
 }
 
-func (c *cluster) VerifyBatch(items []signature.Item, valid []bool) {
+func (c *cluster) VerifyBatch(items []signing.Item, valid []bool) {
 	c.verifiedCount += len(items)
 	symbolic.Verifier{}.VerifyBatch(items, valid)
 }

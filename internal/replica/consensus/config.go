@@ -11,10 +11,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Log is the durable storage of one replica. Appends copy their arguments and
@@ -110,7 +110,7 @@ type Config struct {
 	ID proof.ReplicaID
 	// Keyring supplies the replica keys of each height and the verifier.
 	Keyring *proof.Keyring
-	Signer  signature.Signer
+	Signer  signing.Signer
 	// Seed must be unpredictable and fresh at each start.
 	Seed [32]byte
 	// FramePrefix is the first byte of every frame given to Network.Send.

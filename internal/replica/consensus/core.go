@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // ErrDiverged matches the halt of a replica that disagrees with a certified header.
@@ -24,7 +24,7 @@ type Core struct {
 	index       uint8
 	domain      Domain
 	keyring     *proof.Keyring
-	signer      signature.Signer
+	signer      signing.Signer
 	log         Log
 	marks       MarkStore
 	network     Network

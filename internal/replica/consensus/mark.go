@@ -60,7 +60,7 @@ func ReadMark(store MarkStore) (Mark, error) {
 		View: reader.ReadUvarint(), RequestedView: reader.ReadUvarint(), CommittedHeight: reader.ReadUvarint(),
 		LockRank: reader.ReadUvarint(), Joined: proof.SignerSet(reader.ReadUint8()), IsAdopted: reader.ReadBool(),
 	}
-	mark.SkippedLedgers.Decode(&reader)
+	reader.Advance(mark.SkippedLedgers.DecodeAt(reader.Position()))
 	if err := reader.Finish(); err != nil {
 		return Mark{}, fmt.Errorf("read high-water mark: %w", err)
 	}

@@ -98,7 +98,7 @@ func (p *Proposal) AppendTo(buffer []byte) []byte {
 
 // Decode reads p from reader.
 func (p *Proposal) Decode(reader *codec.Reader) {
-	p.View, p.Parent = reader.ReadUvarint(), decodeOptional[proof.CertifiedHeader](reader)
+	p.View, p.Parent = reader.ReadUvarint(), decodeOptionalHeader(reader)
 	p.Reports = make([]SignedReport, reader.ReadCount("report", proof.QuorumSize))
 	for index := range p.Reports {
 		p.Reports[index].Decode(reader)
@@ -133,6 +133,9 @@ type Vote struct{ Share }
 // Commit announces a certificate.
 type Commit struct{ proof.CertifiedHeader }
 
+// Decode reads c from reader.
+func (c *Commit) Decode(reader *codec.Reader) { reader.Advance(c.DecodeAt(reader.Position())) }
+
 // SignedReport is a signature on Domain.ReportDigest. The enclosing message
 // gives the view and the committed height.
 type SignedReport struct {
@@ -148,7 +151,7 @@ func (r *SignedReport) AppendTo(buffer []byte) []byte {
 
 // Decode reads r from reader.
 func (r *SignedReport) Decode(reader *codec.Reader) {
-	r.Signer, r.Lock = readReplicaIndex(reader), decodeOptional[Lock](reader)
+	r.Signer, r.Lock = readReplicaIndex(reader), decodeOptionalLock(reader)
 	reader.ReadInto(r.Signature[:])
 }
 
@@ -167,7 +170,7 @@ func (r *Report) AppendTo(buffer []byte) []byte {
 
 // Decode reads r from reader.
 func (r *Report) Decode(reader *codec.Reader) {
-	r.View, r.Committed = reader.ReadUvarint(), decodeOptional[proof.CertifiedHeader](reader)
+	r.View, r.Committed = reader.ReadUvarint(), decodeOptionalHeader(reader)
 	r.Signed.Decode(reader)
 }
 
@@ -205,7 +208,7 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 func (s *Status) Decode(reader *codec.Reader) {
 	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
 	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
-	s.Recovering, s.Highest = reader.ReadBool(), decodeOptional[proof.CertifiedHeader](reader)
+	s.Recovering, s.Highest = reader.ReadBool(), decodeOptionalHeader(reader)
 	s.Unjoined = readTrailingSet(reader, 0)
 	if s.Unjoined != 0 {
 		if complement := reader.ReadUint8(); complement != ^byte(s.Unjoined) {
@@ -267,7 +270,7 @@ func (f *FetchResponse) Decode(reader *codec.Reader) {
 	f.Pruned = reader.ReadBool()
 	f.Blocks = make([]FetchedBlock, reader.ReadCount("fetched block", maxBufferedHeights))
 	for index := range f.Blocks {
-		f.Blocks[index] = FetchedBlock{Certified: decodeOptional[proof.CertifiedHeader](reader), Block: new(Block)}
+		f.Blocks[index] = FetchedBlock{Certified: decodeOptionalHeader(reader), Block: new(Block)}
 		f.Blocks[index].Block.Decode(reader)
 	}
 }
@@ -275,7 +278,6 @@ func (f *FetchResponse) Decode(reader *codec.Reader) {
 type encodable[T any] interface {
 	*T
 	AppendTo(buffer []byte) []byte
-	Decode(reader *codec.Reader)
 }
 
 func appendOptional[T any, P encodable[T]](buffer []byte, value P) []byte {
@@ -286,13 +288,22 @@ func appendOptional[T any, P encodable[T]](buffer []byte, value P) []byte {
 	return value.AppendTo(buffer)
 }
 
-func decodeOptional[T any, P encodable[T]](reader *codec.Reader) *T {
+func decodeOptionalLock(reader *codec.Reader) *Lock {
 	if !reader.ReadBool() {
 		return nil
 	}
-	value := new(T)
-	P(value).Decode(reader)
-	return value
+	lock := new(Lock)
+	lock.Decode(reader)
+	return lock
+}
+
+func decodeOptionalHeader(reader *codec.Reader) *proof.CertifiedHeader {
+	if !reader.ReadBool() {
+		return nil
+	}
+	certified := new(proof.CertifiedHeader)
+	reader.Advance(certified.DecodeAt(reader.Position()))
+	return certified
 }
 
 // appendTrailingSet appends the last field of an encoding, unless it is defaultSet.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // collector holds the signatures of one round: the replica's own and, at the
@@ -52,10 +53,10 @@ func (c *Core) collectQuorum(shares *collector) (quorum proof.Certificate, found
 		if unchecked.Len() < missingCount {
 			return quorum, false
 		}
-		items, signers := make([]signature.Item, 0, missingCount), make([]uint8, 0, proof.QuorumSize)
+		items, signers := make([]signing.Item, 0, missingCount), make([]uint8, 0, proof.QuorumSize)
 		for index := uint8(0); len(items) < missingCount; index++ {
 			if unchecked.Contains(index) {
-				items = append(items, signature.Item{PublicKey: c.keys[index], Digest: shares.digest, Signature: shares.signatures[index]})
+				items = append(items, signing.Item{PublicKey: c.keys[index], Digest: shares.digest, Signature: shares.signatures[index]})
 				signers = append(signers, index)
 			}
 		}
@@ -86,11 +87,11 @@ func (c *Core) verifyQuorum(quorum *proof.Certificate, digest proof.Hash, keys *
 	if c.hasSigned(own) && own.digest == digest {
 		verified.AddSignature(c.index, own.signatures[c.index])
 	}
-	items := make([]signature.Item, 0, proof.QuorumSize)
+	items := make([]signing.Item, 0, proof.QuorumSize)
 	for index, signed := range quorum.All {
 		if !verified.Signers.IsQuorum() && !verified.Signers.Contains(index) {
 			verified.AddSignature(index, signed)
-			items = append(items, signature.Item{PublicKey: keys[index], Digest: digest, Signature: signed})
+			items = append(items, signing.Item{PublicKey: keys[index], Digest: digest, Signature: signed})
 		}
 	}
 	if !verified.Signers.IsQuorum() || !c.verifySignatures(items) {
@@ -100,7 +101,7 @@ func (c *Core) verifyQuorum(quorum *proof.Certificate, digest proof.Hash, keys *
 	return true
 }
 
-func (c *Core) verifySignatures(items []signature.Item) bool {
+func (c *Core) verifySignatures(items []signing.Item) bool {
 	isValid := signature.VerifyAll(c.keyring.Verifier(), items)
 	if !isValid {
 		c.counters.InvalidSignatures++

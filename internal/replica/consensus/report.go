@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // hasCertificateOfView reports whether the committed block justifies the next
@@ -92,10 +92,10 @@ func (c *Core) isReportUsable(sender *peer) bool {
 // verifyReports checks that reports are of the current view and the committed
 // height, and that their highest lock is valid.
 func (c *Core) verifyReports(reports []SignedReport) bool {
-	items := make([]signature.Item, len(reports))
+	items := make([]signing.Item, len(reports))
 	for position, report := range reports {
 		digest := c.domain.ReportDigest(c.state.View, c.CommittedHeight(), report.Lock)
-		items[position] = signature.Item{PublicKey: c.keys[report.Signer], Digest: digest, Signature: report.Signature}
+		items[position] = signing.Item{PublicKey: c.keys[report.Signer], Digest: digest, Signature: report.Signature}
 	}
 	lock := findHighestLock(reports)
 	return c.verifySignatures(items) && (lock == nil || c.verifyLock(lock))

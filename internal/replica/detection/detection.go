@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -20,6 +19,7 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -81,7 +81,7 @@ type Config struct {
 	Channels      Channels
 	Store         archive.Store
 	Keyring       *proof.Keyring
-	Signer        signature.Signer
+	Signer        signing.Signer
 	VerifyAuditor challenge.AuditorVerifier
 	// ConfirmedTime holds the latest receipt.Timestamp at which the clock was trusted.
 	ConfirmedTime *atomic.Int64

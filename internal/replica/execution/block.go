@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -30,7 +31,7 @@ type Result struct {
 
 // SendMessage implements ledger.Output.
 func (r *Result) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
-	if message.PeekKind(encoded) == message.KindDispute {
+	if wire.PeekKind(encoded) == message.KindDispute {
 		r.DisputeCount++
 	}
 	r.channels.Send(to, encoded, urgent)
@@ -117,7 +118,7 @@ func (e *Engine) CommitBlock() {
 
 func (e *Engine) learnOwnKeys(events *blockdata.Events) error {
 	for index, event := range events.List {
-		if kind, _, _ := message.PeekOutcome(event); kind == message.EventKeysChanged {
+		if kind, _, _ := wire.PeekOutcome(event); kind == message.EventKeysChanged {
 			change := events.ProveEvent(index)
 			if err := e.config.Ledger.Keyring.AddEpochChange(&change); err != nil {
 				return err

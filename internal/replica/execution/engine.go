@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // blockOverheadBytes charges each block for its certificate, its lock and the
@@ -30,7 +30,7 @@ type Executor interface {
 // Config is what New needs.
 type Config struct {
 	Ledger   ledger.Config
-	Verifier signature.Verifier
+	Verifier signing.Verifier
 	Tables   table.Options
 	Channel  channel.Options
 	// NewExecutor, unless nil, decorates the ledger's execution of blocks.

@@ -79,8 +79,8 @@ func parseSummary(encoded []byte) (*summary, error) {
 	s.manifest, s.epochChain = reader.ReadBytes(), reader.ReadBytes()
 	if reader.ReadBool() {
 		s.segment = new(Segment)
-		s.segment.Certified.Decode(&reader)
-		s.segment.Links.Decode(&reader, proof.MaxDeliveryLinks)
+		reader.Advance(s.segment.Certified.DecodeAt(reader.Position()))
+		reader.Advance(s.segment.Links.DecodeAt(reader.Position()))
 		s.segmentEpochs = reader.ReadBytes()
 	}
 	return s, reader.Finish()

@@ -78,7 +78,7 @@ func (l *Ledger) loadAnnouncements() {
 	l.announcements.Scan(0, func(key, value []byte) bool {
 		stored, reader := &l.announced[key[0]], codec.NewReader(value)
 		stored.rulesVersion = reader.ReadUint8()
-		stored.policy.Decode(&reader)
+		reader.Advance(stored.policy.DecodeAt(reader.Position()))
 		checkStoredValue("announcement", reader.Finish())
 		return true
 	})

@@ -203,9 +203,8 @@ func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []h
 
 // parseHeldExport is parseOwnMessage without hashing and validating the order again, which each source's Export repeats.
 func (l *Ledger) parseHeldExport(source label.LedgerID, orderID receipt.OrderID, encoded []byte) *preparedMessage {
-	export, reader := messagePool.Get().(*preparedMessage), codec.NewReader(encoded)
-	export.Decode(&reader)
-	checkStoredValue("held Export", reader.Finish())
+	export := messagePool.Get().(*preparedMessage)
+	checkStoredValue("held Export", export.Decode(encoded))
 	export.Author, export.OrderID = source, orderID
 	export.ComputeSteps()
 	l.assignRoles(export, nil)
@@ -238,9 +237,9 @@ func (l *Ledger) getWaitingOrder(orderID receipt.OrderID) (waitingOrder, bool) {
 func decodeWaitingOrder(value []byte) waitingOrder {
 	reader := codec.NewReader(value)
 	waiting := waitingOrder{missingConfirmCount: reader.ReadUint32(), firstHeight: reader.ReadUvarint()}
-	waiting.sources.Decode(&reader)
-	waiting.exported.Decode(&reader)
-	waiting.missingIssuers.Decode(&reader)
+	reader.Advance(waiting.sources.DecodeAt(reader.Position()))
+	reader.Advance(waiting.exported.DecodeAt(reader.Position()))
+	reader.Advance(waiting.missingIssuers.DecodeAt(reader.Position()))
 	checkStoredValue("waiting order", reader.Finish())
 	return waiting
 }

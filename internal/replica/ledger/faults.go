@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -33,7 +34,7 @@ func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 		l.forwardedFaults.Delete([]byte{byte(accused), byte(sender)})
 	}
 	l.completeRequest(&message.Event{Kind: message.EventLedgerFaulty, ID: id, Ledger: accused, Payload: request.AppendTo(nil)})
-	l.output.AddIndexKey(message.IndexKeyOfFaults)
+	l.output.AddIndexKey(indexkey.Faults)
 	l.unblockOrders(awaitedUpgradesKey)
 	l.forwardFault(&Fault{Accused: accused, Kind: request.Kind, Payload: request.Payload}, l.knownLedgers)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -48,7 +49,7 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 		created.setState(issued.state)
 		l.storeRecord(&created)
 		l.appendView(&created)
-		l.output.AddIndexKey(message.IndexKeyOfWarrantHash(*numberHash))
+		l.output.AddIndexKey(indexkey.ForWarrantHash(*numberHash))
 		event.Warrants = append(event.Warrants, warrant.Details())
 		total, found := totals[warrant.Kind]
 		if !found {

@@ -8,12 +8,12 @@ package ledger
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Config identifies a ledger. Except for Keyring, it must be equal on all the
@@ -80,7 +80,7 @@ type Ledger struct {
 }
 
 // New declares the ledger's tables in store and returns the ledger.
-func New(config Config, store *table.Store, verifier signature.Verifier) *Ledger {
+func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier}, tables: declareTables(&config, store)}
 }
 

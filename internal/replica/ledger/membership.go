@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -57,5 +58,5 @@ func (l *Ledger) handleChangeReplicaKeys(id receipt.OrderID, request *requestBod
 	}
 	l.settings.Put([]byte{settingKeyEpoch}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, request.Epoch), l.block.Height))
 	l.completeRequest(&message.Event{Kind: message.EventKeysChanged, ID: id, Epoch: request.Epoch, Keys: request.Keys})
-	l.output.AddIndexKey(message.IndexKeyOfKeyChanges)
+	l.output.AddIndexKey(indexkey.KeyChanges)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -72,7 +73,7 @@ func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, 
 }
 
 func mutateMessage(random *rand.Rand, author label.LedgerID, encoded []byte) []byte {
-	parsed, err := message.ParseStatement(networkID, author, encoded)
+	parsed, err := transition.ParseStatement(networkID, author, encoded)
 	if err == nil && len(parsed.States) > 0 && random.IntN(2) == 0 {
 		mutateStatement(random, &parsed.Message)
 		return parsed.AppendTo(nil)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -46,20 +47,20 @@ func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
 	if event.ID != (receipt.OrderID{}) {
-		l.output.AddIndexKey(message.IndexKeyOfOrder(event.ID))
+		l.output.AddIndexKey(indexkey.ForOrder(event.ID))
 	}
 	if event.Kind == message.EventReadResult {
 		return
 	}
 	for index := range event.Receipts {
-		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Receipts[index].State.ID))
+		l.output.AddIndexKey(indexkey.ForReceipt(event.Receipts[index].State.ID))
 	}
 	for index := range event.Versions {
-		l.output.AddIndexKey(message.IndexKeyOfReceipt(event.Versions[index].ID))
+		l.output.AddIndexKey(indexkey.ForReceipt(event.Versions[index].ID))
 	}
 	for index := range event.Inputs {
 		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
-			l.output.AddIndexKey(message.IndexKeyOfReceipt(input.ID))
+			l.output.AddIndexKey(indexkey.ForReceipt(input.ID))
 		}
 	}
 }

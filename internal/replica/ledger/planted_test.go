@@ -22,7 +22,7 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{
 			"input_matches_by_id_alone", "input_id_mismatch", `"r2" is not ACTIVE`, "source.go",
-			"input.MatchesEncoded(&candidate.state, candidate.encodedState)", "true",
+			"wire.MatchesEncodedState(input, &candidate.state, candidate.encodedState)", "true",
 		},
 		{
 			"confirm_before_return_is_lost", "confirm_overtakes_return", unsound, "confirmation.go",
@@ -97,8 +97,8 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"same_ledger", "conflict.go", "if input.Source != l.id {", "if true {"},
 		{"destination", "source.go", "l.checkDestination(order.Header.Destination)", "message.ReasonNone"},
 		{"outgoing", "source.go", "if candidate.isOutgoing {", "if false {"},
-		{"input_owner", "../../../receipt/item.go", "i.Owner == state.Owner && ", ""},
-		{"input_digest", "../../../receipt/item.go", " && i.Digest == HashEncodedState(encoded)", ""},
+		{"input_owner", "../../common/wire/wire.go", "input.Owner == state.Owner && ", ""},
+		{"input_digest", "../../common/wire/wire.go", " && input.Digest == preimage.HashEncodedState(encoded)", ""},
 		{"source_label", "source.go", "l.checkLabel(header, input.label.Ledgers(), input.label.DisputedBy)", "message.ReasonNone"},
 		{"taint", "read.go", "source.label.Ledgers().Intersect(l.faulty)", "label.Set{}"},
 		{"received_label", "export_check.go", "l.checkLabel(&export.header, export.ledgers, export.disputedBy)", "message.ReasonNone"},

@@ -3,6 +3,7 @@ package ledger
 import (
 	"sync"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -67,7 +68,7 @@ type workspace struct {
 	request    message.Request
 	signatures signatureBatch
 	planner    settlementPlanner
-	hasher     receipt.TransferHasher
+	hasher     transition.TransferHasher
 	unhashed   []unhashedTransfer
 }
 
@@ -164,11 +165,11 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	return summary
 }
 
-func (a *batchArena) storeDigests(messageIndex int, digests *receipt.TransferDigests) {
+func (a *batchArena) storeDigests(messageIndex int, digests *transition.TransferDigests) {
 	summary := &a.summaries[messageIndex]
 	stored := a.digests[summary.digestStart:summary.digestEnd]
 	stored[0] = receipt.Digest(digests.OrderID)
-	stored[1], stored[2] = message.SelectStepDigests(summary.kind, digests)
+	stored[1], stored[2] = transition.SelectStepDigests(summary.kind, digests)
 	if summary.hasPlan {
 		a.exports[summary.exportIndex].setDigests(digests)
 	}
@@ -184,7 +185,7 @@ func (b *PreparedBatch) getDigests(summary *messageSummary) []receipt.Digest {
 }
 
 // reloadStatement decodes the well-formed message at index into statement.
-func (b *PreparedBatch) reloadStatement(index int, statement *message.Statement) {
+func (b *PreparedBatch) reloadStatement(index int, statement *transition.Statement) {
 	digests := b.getDigests(b.getSummary(index))
 	statement.Reload(b.Sender, b.Encoded[index], receipt.OrderID(digests[0]), digests[1:])
 	for _, stepIndex := range b.arena.unsignedSteps[b.firstIndex+index] {

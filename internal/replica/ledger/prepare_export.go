@@ -1,8 +1,9 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // plannedExport is the Export of a single transfer to this destination.
@@ -27,8 +28,8 @@ func (a *batchArena) planExport(planner *settlementPlanner, export heldExport) b
 }
 
 // setDigests sets the fields that ParseTransfer leaves undefined.
-func (e *plannedExport) setDigests(digests *receipt.TransferDigests) {
+func (e *plannedExport) setDigests(digests *transition.TransferDigests) {
 	e.summary.orderID = digests.OrderID
 	e.plan.transits[0].digest = digests.Transit
-	receipt.SetEncodedOrigin(e.plan.outputs[:e.plan.lastStateEnd], digests.OrderID.Origin())
+	wire.SetEncodedOrigin(e.plan.outputs[:e.plan.lastStateEnd], digests.OrderID.Origin())
 }

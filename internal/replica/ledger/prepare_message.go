@@ -3,15 +3,16 @@ package ledger
 import (
 	"sync"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // preparedMessage is a decoded, well-formed message and this ledger's roles in it.
 type preparedMessage struct {
-	message.Statement
+	transition.Statement
 	encoded []byte
 	issuers label.Set
 	// isForDestination marks a complete Export or Decline of an order to this ledger.
@@ -75,7 +76,7 @@ func (p *preparer) addExportSignatures(batch *signatureBatch, m *preparedMessage
 			continue
 		}
 		if signed := &m.Signatures[step.SignatureIndex]; itemNumbers[step.SignatureIndex] == 0 {
-			batch.items = append(batch.items, signature.Item{PublicKey: signed.Owner, Digest: m.OrderID, Signature: signed.Signature})
+			batch.items = append(batch.items, signing.Item{PublicKey: signed.Owner, Digest: m.OrderID, Signature: signed.Signature})
 			itemNumbers[step.SignatureIndex] = len(batch.items)
 		}
 		batch.uses = append(batch.uses, signatureUse{itemNumbers[step.SignatureIndex] - 1, messageIndex, stepIndex})

@@ -5,11 +5,12 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // preparer is the immutable part of a Ledger. A manifest update changes none of
@@ -19,7 +20,7 @@ type preparer struct {
 	genesis       *proof.Manifest
 	keyring       *proof.Keyring
 	verifyAuditor challenge.AuditorVerifier
-	verifier      signature.Verifier
+	verifier      signing.Verifier
 }
 
 // PreparedRequest is a request, decoded and ready for ExecuteBlock.
@@ -70,7 +71,7 @@ func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequ
 	requests := make([]PreparedRequest, len(encoded))
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
-	storeDigests := func(index int, digests *receipt.TransferDigests) {
+	storeDigests := func(index int, digests *transition.TransferDigests) {
 		requests[index].ID, requests[index].firstStepDigests = digests.OrderID, [2]receipt.Digest{digests.Input, digests.Transit}
 	}
 	for index := range requests {
@@ -148,7 +149,7 @@ func (b *requestBody) prepareIssue(id receipt.OrderID) {
 func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderID, body *message.Request, requestIndex int) error {
 	addSignature := func(key *receipt.PublicKey, value *receipt.Signature) {
 		batch.uses = append(batch.uses, signatureUse{itemIndex: len(batch.items), inputIndex: requestIndex})
-		batch.items = append(batch.items, signature.Item{PublicKey: *key, Digest: id, Signature: *value})
+		batch.items = append(batch.items, signing.Item{PublicKey: *key, Digest: id, Signature: *value})
 	}
 	if body.Kind.NeedsOperatorSignature() {
 		addSignature(&p.genesis.Ledgers[p.id].OperatorKey, &body.OperatorSignature)

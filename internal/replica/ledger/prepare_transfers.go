@@ -1,6 +1,8 @@
 package ledger
 
-import "github.com/tevora-clearing/tessera/receipt"
+import (
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+)
 
 // maxUnhashedTransfers keeps the inputs of the hasher in the first-level cache.
 const maxUnhashedTransfers = 64
@@ -13,7 +15,7 @@ type unhashedTransfer struct {
 }
 
 // digestStore gives the request or message at inputIndex its digests.
-type digestStore func(inputIndex int, digests *receipt.TransferDigests)
+type digestStore func(inputIndex int, digests *transition.TransferDigests)
 
 // deferTransfer records the hasher's latest transfer, whose signatures start at itemStart.
 func (w *workspace) deferTransfer(inputIndex, itemStart int, storeDigests digestStore) {

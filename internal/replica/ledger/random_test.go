@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -30,7 +31,7 @@ type schedule struct {
 	liars  []label.LedgerID
 	orders []*scriptOrder
 	// statements are those that any ledger has received, and so could prove.
-	statements []*message.Statement
+	statements []*transition.Statement
 	outcomes   map[receipt.OrderID]message.EventKind
 }
 
@@ -72,7 +73,7 @@ func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
 		}
 	}
 	s.onMessage = func(from label.LedgerID, sent sentMessage) {
-		parsed, err := message.ParseStatement(networkID, from, sent.encoded)
+		parsed, err := transition.ParseStatement(networkID, from, sent.encoded)
 		if s.honest[from] != nil {
 			s.requireNoError(err)
 		}
@@ -249,7 +250,7 @@ func (s *schedule) checkHonestStatements() {
 		variant receipt.Variant
 	}
 	exports, isReturned := map[export]receipt.OrderID{}, map[receipt.OrderID]bool{}
-	for _, statement := range slices.DeleteFunc(s.statements, func(sent *message.Statement) bool { return s.honest[sent.Author] == nil }) {
+	for _, statement := range slices.DeleteFunc(s.statements, func(sent *transition.Statement) bool { return s.honest[sent.Author] == nil }) {
 		if kind := statement.Kind; kind != message.KindExport && kind != message.KindRestore {
 			if previous, found := isReturned[statement.OrderID]; found && previous != (kind == message.KindReturn) {
 				s.t.Fatalf("honest ledger %d settled and returned order %v", statement.Author, statement.OrderID)

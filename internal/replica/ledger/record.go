@@ -92,16 +92,16 @@ func (l *Ledger) decodeRecord(key receipt.ID, head []byte, destination *record) 
 		encoded = append(encoded, tail...)
 	}
 	reader := codec.NewReader(encoded)
-	destination.state.Decode(&reader)
+	reader.Advance(destination.state.DecodeAt(reader.Position()))
 	destination.encodedState = encoded[:reader.Offset()]
 	destination.decodeAfterState(&reader, head[0])
 }
 
 func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
-	r.label.Decode(reader)
+	reader.Advance(r.label.DecodeAt(reader.Position()))
 	r.pendingIssuers = (label.Set{})
 	if flags&flagUnconfirmed != 0 {
-		r.pendingIssuers.Decode(reader)
+		reader.Advance(r.pendingIssuers.DecodeAt(reader.Position()))
 		reader.ReadInto(r.transit[:])
 		r.pinnedHeight = reader.ReadUvarint()
 	}
@@ -111,7 +111,7 @@ func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
 		reader.ReadInto(outgoing.orderID[:])
 		outgoing.destination = label.LedgerID(reader.ReadUint8())
 		outgoing.position = receipt.Position{Item: int(reader.ReadUvarint()), Index: int(reader.ReadUvarint())}
-		outgoing.returnConfirmedBy.Decode(reader)
+		reader.Advance(outgoing.returnConfirmedBy.DecodeAt(reader.Position()))
 	}
 	checkStoredValue("receipt", reader.Err())
 }

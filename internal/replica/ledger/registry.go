@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -9,7 +11,7 @@ import (
 // registryStep is the part of a statement's step that carries this issuer's backing.
 //
 // The registry stores no holders. A state digest covers its controller and a
-// transit digest covers its order, and message.Statement has checked that the
+// transit digest covers its order, and transition.Statement has checked that the
 // author is that controller or that order's destination.
 type registryStep struct {
 	kind           message.Kind
@@ -53,7 +55,7 @@ func (s *registryStep) producesTransit() bool {
 
 // selectStep fills l.step from one step of statement. It reports false if the
 // step is invalid or carries none of this issuer's backing.
-func (l *Ledger) selectStep(statement *preparedMessage, source *message.Step) bool {
+func (l *Ledger) selectStep(statement *preparedMessage, source *transition.Step) bool {
 	step, header := &l.step, &statement.Order.Header
 	step.consumed, step.produced, step.receiptIDs = step.consumed[:0], step.produced[:0], step.receiptIDs[:0]
 	for index := range source.States {
@@ -138,7 +140,7 @@ func (l *Ledger) hashOwnOutputs(s *settlement) {
 	s.ownDigests = s.ownDigests[:0]
 	for index := range s.records {
 		if output := &s.records[index]; output.state.Backing.Contains(l.id) {
-			digest := receipt.HashEncodedState(output.encodedState)
+			digest := preimage.HashEncodedState(output.encodedState)
 			l.registry.PrefetchAbsentNow(digest[:])
 			s.ownDigests = append(s.ownDigests, digest)
 		}

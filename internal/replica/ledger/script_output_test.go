@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -59,7 +60,7 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 }
 
 func (s *script) printMessage(from label.LedgerID, sent sentMessage) {
-	parsed, err := message.ParseStatement(networkID, from, sent.encoded)
+	parsed, err := transition.ParseStatement(networkID, from, sent.encoded)
 	s.requireNoError(err)
 	if parsed.Kind == message.KindAnnouncement && parsed.Policy.Version == 0 {
 		return // Every script starts with these.

@@ -34,9 +34,9 @@ func (s *settlement) decodeOutputs() {
 	for reader := codec.NewReader(s.outputs); reader.Len() > 0; {
 		s.records = extendSlice(s.records)
 		output, start := &s.records[len(s.records)-1], reader.Offset()
-		output.state.Decode(&reader)
+		reader.Advance(output.state.DecodeAt(reader.Position()))
 		output.encodedState, output.isOutgoing = append(output.encodedState[:0], reader.SliceFrom(start)...), false
-		output.label.Decode(&reader)
+		reader.Advance(output.label.DecodeAt(reader.Position()))
 		checkStoredValue("planned output", reader.Err())
 	}
 }

@@ -1,10 +1,12 @@
 package ledger
 
-import "github.com/tevora-clearing/tessera/internal/common/signature"
+import (
+	"github.com/tevora-clearing/tessera/signing"
+)
 
 // signatureBatch collects signatures for one call of the verifier.
 type signatureBatch struct {
-	items []signature.Item
+	items []signing.Item
 	valid []bool
 	uses  []signatureUse
 }
@@ -13,7 +15,7 @@ type signatureBatch struct {
 type signatureUse struct{ itemIndex, inputIndex, stepIndex int }
 
 // takeInvalidUses verifies and empties b.
-func (b *signatureBatch) takeInvalidUses(verifier signature.Verifier) (invalid []signatureUse) {
+func (b *signatureBatch) takeInvalidUses(verifier signing.Verifier) (invalid []signatureUse) {
 	if len(b.items) == 0 {
 		return nil
 	}

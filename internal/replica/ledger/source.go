@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -143,7 +144,7 @@ func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) mess
 			return false
 		}
 		reason = message.ReasonInputMismatch
-		return input.MatchesEncoded(&candidate.state, candidate.encodedState)
+		return wire.MatchesEncodedState(input, &candidate.state, candidate.encodedState)
 	})
 	if isFound {
 		return message.ReasonNone

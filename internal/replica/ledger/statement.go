@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -32,7 +34,7 @@ func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, 
 }
 
 func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set, urgent bool) {
-	statement.HashStates() // the Merkle proofs cover them
+	transition.HashStates(&statement) // the Merkle proofs cover them
 	items := statement.Order.Items
 	itemStates := make([][]receipt.State, len(items))
 	states := statement.States
@@ -63,9 +65,9 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set
 // indexStatement lets the archive find a received statement by its order and
 // by the receipts that it consumes or produces.
 func (l *Ledger) indexStatement(statement *preparedMessage) {
-	l.output.AddIndexKey(message.IndexKeyOfOrder(statement.OrderID))
+	l.output.AddIndexKey(indexkey.ForOrder(statement.OrderID))
 	for index := range statement.States {
-		l.output.AddIndexKey(message.IndexKeyOfReceipt(statement.States[index].ID))
+		l.output.AddIndexKey(indexkey.ForReceipt(statement.States[index].ID))
 	}
 	if statement.Kind != message.KindSettle {
 		return
@@ -73,7 +75,7 @@ func (l *Ledger) indexStatement(statement *preparedMessage) {
 	for index := range statement.Steps {
 		if step := &statement.Steps[index]; step.Item.Type != receipt.Transfer {
 			for outputIndex := range step.Outputs {
-				l.output.AddIndexKey(message.IndexKeyOfReceipt(step.Outputs[outputIndex].ID))
+				l.output.AddIndexKey(indexkey.ForReceipt(step.Outputs[outputIndex].ID))
 			}
 		}
 	}

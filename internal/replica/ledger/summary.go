@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -36,8 +37,8 @@ func (l *Ledger) handleSummary(batch *PreparedBatch, index int) {
 }
 
 func (l *Ledger) indexTransfer(orderID *receipt.OrderID, receiptID *receipt.ID) {
-	l.output.AddIndexKey(message.IndexKeyOfOrder(*orderID))
-	l.output.AddIndexKey(message.IndexKeyOfReceipt(*receiptID))
+	l.output.AddIndexKey(indexkey.ForOrder(*orderID))
+	l.output.AddIndexKey(indexkey.ForReceipt(*receiptID))
 }
 
 // registerSingleTransfer is registerStatement for the valid Export or Settle of a

@@ -137,7 +137,7 @@ func decodeSet(value []byte) label.Set {
 	var set label.Set
 	if len(value) > 0 {
 		reader := codec.NewReader(value)
-		set.Decode(&reader)
+		reader.Advance(set.DecodeAt(reader.Position()))
 		checkStoredValue("ledger set", reader.Finish())
 	}
 	return set

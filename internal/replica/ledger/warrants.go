@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -87,7 +88,7 @@ func (w *warrantTables) migrateNumber(number string) {
 	w.normalized.Put(key, nil)
 	indexKeys, _ := w.spellings.Get(key)
 	if raw != normalized && len(indexKeys) < maxWarrantSpellings*indexKeySize {
-		w.spellings.Put(key, binary.BigEndian.AppendUint64(slices.Clone(indexKeys), message.IndexKeyOfWarrantHash(raw)))
+		w.spellings.Put(key, binary.BigEndian.AppendUint64(slices.Clone(indexKeys), indexkey.ForWarrantHash(raw)))
 	}
 }
 
@@ -129,7 +130,7 @@ func (l *Ledger) ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, 
 	isLastRange = l.warrants.raw.ScanRange(start, end, func(key, _ []byte) {
 		var hash receipt.Digest
 		copy(hash[:], key)
-		indexKeys = append(indexKeys, message.IndexKeyOfWarrantHash(hash))
+		indexKeys = append(indexKeys, indexkey.ForWarrantHash(hash))
 	})
 	return indexKeys, isLastRange
 }
@@ -138,7 +139,7 @@ func (l *Ledger) ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, 
 // issued a spelling of number.
 func (l *Ledger) ListWarrantIndexKeys(number string) []uint64 {
 	hashes := hashWarrantNumber(number)
-	indexKeys := []uint64{message.IndexKeyOfWarrantHash(hashes.raw), message.IndexKeyOfWarrantHash(hashes.normalized)}
+	indexKeys := []uint64{indexkey.ForWarrantHash(hashes.raw), indexkey.ForWarrantHash(hashes.normalized)}
 	spellings, _ := l.warrants.spellings.Get(hashes.normalized[:warrantKeySize])
 	for encoded := range slices.Chunk(spellings, indexKeySize) {
 		indexKeys = append(indexKeys, binary.BigEndian.Uint64(encoded))

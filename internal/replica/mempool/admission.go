@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -24,7 +25,7 @@ var errCongested = errors.New("the destination has a backlog of this ledger's me
 // HandleSubmit records an encoded request, and keeps it. The response is its outcome or an error.
 func (p *Pool) HandleSubmit(to session.Reply, encoded []byte) {
 	if !p.congestedPeers.IsEmpty() && !to.Session.IsReplica() && to.Session.PendingBytes() > congestedWindowBytes {
-		destination, isOrder := message.PeekDestination(encoded)
+		destination, isOrder := wire.PeekDestination(encoded)
 		if isOrder && p.congestedPeers.Contains(destination) {
 			to.SendError(api.ErrorCode_OVERLOADED, errCongested)
 			return

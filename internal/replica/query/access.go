@@ -4,6 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 func (s *Service) checkRole(q request, required role) error {
@@ -26,7 +27,7 @@ func (s *Service) checkOwnerSignature(q request) error {
 		return err
 	}
 	ledgerID, now := s.loop.ID().Ledger, s.loop.WallTime()
-	item := signature.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
+	item := signing.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
 	if now <= access.Expiry && access.Expiry <= now.Add(message.MaxLifetime) && signature.Verify(s.config.Verifier, item) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
@@ -60,7 +61,7 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 	keys, warrantNumber := slices.Clone(warrantKeys), message.NormalizeWarrantNumber(parameters.Warrant)
 	isSelected := map[receipt.ID]bool{}
 	for _, id := range parameters.ReceiptIDs {
-		keys, isSelected[id] = append(keys, message.IndexKeyOfReceipt(id)), true
+		keys, isSelected[id] = append(keys, indexkey.ForReceipt(id)), true
 	}
 	for _, key := range keys {
 		found, err := store.FindHeightsSince(key, 0)
@@ -116,7 +117,7 @@ func appendMatchingEvents(store archive.Store, height uint64, matches func(*mess
 	var event, part message.Event
 	for _, encoded := range encodedEvents {
 		reader := codec.NewReader(encoded)
-		event.Decode(&reader)
+		reader.Advance(event.DecodeAt(reader.Position()))
 		if reader.Finish() != nil {
 			return 0, reader.Err()
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -16,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Consensus tells the Service whether its state is current.
@@ -55,7 +55,7 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	Store     archive.Store
 	Keyring   *proof.Keyring
-	Verifier  signature.Verifier
+	Verifier  signing.Verifier
 	GetStatus func() api.StatusResult
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
 	IsUpgradeRunning func() bool

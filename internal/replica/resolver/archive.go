@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -82,15 +84,15 @@ func (a Archive) searchBlock(s *search, height uint64) {
 	}
 }
 
-func (a Archive) newStatementSearch(substring []byte, authorLimit int, accept func(*message.Statement) bool) *search {
-	var statement message.Statement
+func (a Archive) newStatementSearch(substring []byte, authorLimit int, accept func(*transition.Statement) bool) *search {
+	var statement transition.Statement
 	return &search{substring: substring, authorLimit: authorLimit, accept: func(author label.LedgerID, encoded []byte) bool {
 		return statement.Parse(a.Keyring.Network(), author, encoded) == nil && accept(&statement)
 	}}
 }
 
 // findStatements searches the latest blockLimit blocks under indexKey.
-func (a Archive) findStatements(indexKey uint64, substring []byte, blockLimit int, accept func(*message.Statement) bool) []proof.StatementProof {
+func (a Archive) findStatements(indexKey uint64, substring []byte, blockLimit int, accept func(*transition.Statement) bool) []proof.StatementProof {
 	heights, err := a.FindHeights(indexKey)
 	if err != nil {
 		return nil
@@ -117,9 +119,9 @@ func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.St
 		order  receipt.OrderID
 	}
 	found := map[decision]bool{}
-	return a.findStatements(subject.IndexKey(), substring, blockLimit, func(statement *message.Statement) bool {
+	return a.findStatements(subject.IndexKey(), substring, blockLimit, func(statement *transition.Statement) bool {
 		key := decision{statement.Author, statement.Kind, statement.OrderID}
-		if found[key] || !subject.IsDecidedBy(statement) {
+		if found[key] || !subject.IsDecidedBy(&statement.Message) {
 			return false
 		}
 		found[key] = true
@@ -129,13 +131,13 @@ func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.St
 
 // findProducer returns the statement that request asks for, if it carries the backing of issuer.
 func (a Archive) findProducer(request *proofRequest, issuer label.LedgerID) []proof.StatementProof {
-	return a.findStatements(message.IndexKeyOfOrder(request.order), request.receipt[:], label.MaxLedgers, func(statement *message.Statement) bool {
+	return a.findStatements(indexkey.ForOrder(request.order), request.receipt[:], label.MaxLedgers, func(statement *transition.Statement) bool {
 		step := findProducingStep(statement, request.digest)
 		return step != nil && step.States[0].Backing.Contains(issuer)
 	})
 }
 
-func findProducingStep(statement *message.Statement, digest receipt.Digest) *message.Step {
+func findProducingStep(statement *transition.Statement, digest receipt.Digest) *transition.Step {
 	for index := range statement.Steps {
 		if slices.Contains(statement.Steps[index].Produced, digest) {
 			return &statement.Steps[index]

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -14,11 +16,11 @@ const maxMovesPerAuthor = 64
 
 // FindMoves returns the latest Exports and Returns of receipt id, from up to blockLimit blocks.
 func (a Archive) FindMoves(id receipt.ID, blockLimit int) ([]proof.StatementProof, error) {
-	heights, err := a.FindHeights(message.IndexKeyOfReceipt(id))
+	heights, err := a.FindHeights(indexkey.ForReceipt(id))
 	if err != nil {
 		return nil, err
 	}
-	s := a.newStatementSearch(id[:], maxMovesPerAuthor, func(statement *message.Statement) bool {
+	s := a.newStatementSearch(id[:], maxMovesPerAuthor, func(statement *transition.Statement) bool {
 		return (statement.Kind == message.KindExport || statement.Kind == message.KindReturn) && challenge.FindState(statement, id) != nil
 	})
 	slices.Sort(heights)
@@ -35,7 +37,7 @@ func (a Archive) FindMoves(id receipt.ID, blockLimit int) ([]proof.StatementProo
 func (a Archive) findArrival(gap *challenge.Gap) (arrival *proof.StatementProof, isCovered bool) {
 	// Pruning shrinks the archive during the search, and recovery extends it.
 	wasCovered := a.CoversSince(gap.FirstTime)
-	heights, err := a.FindHeightsSince(message.IndexKeyOfReceipt(gap.Receipt), int64(gap.FirstTime))
+	heights, err := a.FindHeightsSince(indexkey.ForReceipt(gap.Receipt), int64(gap.FirstTime))
 	s := a.newStatementSearch(gap.Receipt[:], 1, gap.IsArrival)
 	slices.Sort(heights)
 	for _, height := range heights {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -42,7 +42,7 @@ type ChallengeHost interface {
 // one liar on each side cannot withhold an answer. It is not safe for concurrent use.
 type Challenges struct {
 	ID            proof.ReplicaID
-	Signer        signature.Signer
+	Signer        signing.Signer
 	VerifyAuditor challenge.AuditorVerifier
 	Archive       Archive
 	Host          ChallengeHost

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -47,7 +48,7 @@ func parseMessage(encoded []byte) (request proofRequest, response *proof.Stateme
 		request.isUrgent = reader.ReadBool()
 	} else if reader.Len() > 0 {
 		response = new(proof.StatementProof)
-		response.Decode(&reader)
+		reader.Advance(response.DecodeAt(reader.Position()))
 	}
 	return request, response, reader.Finish()
 }
@@ -127,7 +128,7 @@ func (r *Resolver) serveRequest(from proof.ReplicaID, request *proofRequest) {
 // handleProducer relays a proven statement and looks for one that conflicts with it.
 func (r *Resolver) handleProducer(open *openRequest, producer *proof.StatementProof) error {
 	keyring := r.archive.Keyring
-	statement, err := producer.ParseStatement()
+	statement, err := transition.ParseStatement(producer.Network(), producer.Author(), producer.Message)
 	if err != nil {
 		return err
 	}

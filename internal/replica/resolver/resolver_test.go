@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
@@ -139,7 +140,7 @@ func (n *testNetwork) sendStatement(from, to label.LedgerID, encoded []byte) {
 
 func (n *testNetwork) parkStatement(from label.LedgerID, encoded []byte) {
 	n.sendStatement(from, issuer, encoded)
-	statement, err := message.ParseStatement(prooftest.Network, from, encoded)
+	statement, err := transition.ParseStatement(prooftest.Network, from, encoded)
 	if err != nil {
 		n.t.Fatal(err)
 	}

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // maxLagBlocksFromGenesis replaces MaxLagBlocks for a replica without a snapshot:
@@ -48,7 +48,7 @@ type LoaderConfig struct {
 	// Snapshotter continues its schedule from each installed snapshot.
 	Snapshotter *Snapshotter
 	Keyring     *proof.Keyring
-	Verifier    signature.Verifier
+	Verifier    signing.Verifier
 	// BeforeInstall and AfterInstall surround the installation of a snapshot from peers.
 	// BeforeInstall must revert any uncommitted block.
 	BeforeInstall, AfterInstall func()

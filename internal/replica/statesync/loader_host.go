@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // syncerHost implements Host.
@@ -28,7 +28,7 @@ func (h syncerHost) AddEpochChain(chain []byte) ([]byte, error) {
 }
 
 func (h syncerHost) VerifyCertificates(entries []storagetypes.Entry) error {
-	var items []signature.Item
+	var items []signing.Item
 	for _, entry := range entries {
 		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -88,12 +89,12 @@ func findWarrantNumbers(store archive.Store, indexKeys []uint64) (numbers []stri
 		if !isMissing[key] {
 			continue
 		}
-		warrants, err := archive.FindIssuingBlock(store, key, func(number string) bool { return message.IndexKeyOfWarrant(number) == key })
+		warrants, err := archive.FindIssuingBlock(store, key, func(number string) bool { return indexkey.ForWarrant(number) == key })
 		if err != nil {
 			lastErr = err
 		}
 		for _, warrant := range warrants {
-			if foundKey := message.IndexKeyOfWarrant(warrant.Number); isMissing[foundKey] {
+			if foundKey := indexkey.ForWarrant(warrant.Number); isMissing[foundKey] {
 				delete(isMissing, foundKey)
 				numbers = append(numbers, warrant.Number)
 			}

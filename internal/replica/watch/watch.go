@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -150,7 +151,7 @@ func (s *Set) resolveWatches(events *blockdata.Events) {
 }
 
 func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
-	_, id, _ := message.PeekOutcome(events.List[index])
+	_, id, _ := wire.PeekOutcome(events.List[index])
 	if w := s.byID[id]; w != nil {
 		s.endWatch(w, func(to session.Reply) {
 			events.AppendOutcome(to.Session.GetResponse(len(events.List[index])+session.EntryOverheadBytes), to.Tag, index)
@@ -159,7 +160,7 @@ func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
 }
 
 func (s *Set) respondWithAcceptance(event []byte) {
-	id, destination := message.PeekExported(event)
+	id, destination := wire.PeekExported(event)
 	if w := s.byID[id]; w != nil && destination != s.loop.ID().Ledger {
 		s.endWatch(w, func(to session.Reply) {
 			batch := to.Session.GetResponse(binary.MaxVarintLen64)

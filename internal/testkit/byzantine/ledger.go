@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -14,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // member of a dishonest ledger. All four replicas need it at every start, from
 // the ledger's creation on, each with all four signers by replica index. The
 // ledger behaves honestly until it commits a Lie.
-func MakeDishonest(config *replica.Config, host replica.Host, signers [proof.ReplicaCount]signature.Signer) replica.Host {
+func MakeDishonest(config *replica.Config, host replica.Host, signers [proof.ReplicaCount]signing.Signer) replica.Host {
 	liar := &dishonestLedger{Host: host, id: config.ID.Ledger, network: config.Genesis.Network, signers: signers}
 	config.NewExecutor = func(honest *ledger.Ledger, store *table.Store) execution.Executor {
 		liar.honest, liar.settings, liar.withheld = honest, store.NewBlobTable("lie_settings", 1), store.NewBlobTable("withheld_messages", 8)
@@ -40,7 +40,7 @@ type dishonestLedger struct {
 	ledger.Output
 	id      label.LedgerID
 	network receipt.NetworkID
-	signers [proof.ReplicaCount]signature.Signer
+	signers [proof.ReplicaCount]signing.Signer
 
 	honest   *ledger.Ledger
 	settings *table.Table
@@ -59,7 +59,7 @@ func (d *dishonestLedger) loadSettings() (settings lieSettings) {
 	if value, found := d.settings.Get([]byte{0}); found {
 		reader := codec.NewReader(value)
 		settings.decode(&reader)
-		settings.forkVictims.Decode(&reader)
+		reader.Advance(settings.forkVictims.DecodeAt(reader.Position()))
 		settings.forkHeight, settings.forkTime = reader.ReadUint64(), receipt.Timestamp(reader.ReadUint64())
 	}
 	return settings

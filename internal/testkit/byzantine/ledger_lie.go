@@ -87,7 +87,7 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 		encoded.Write(id[:])
 	}
 	reader := codec.NewReader(encoded.Bytes())
-	lie.ForkVictims.Decode(&reader)
+	reader.Advance(lie.ForkVictims.DecodeAt(reader.Position()))
 	lie.Disclose = reader.ReadBool()
 	lie.Flood = Flood{label.LedgerID(reader.ReadUint8()), label.LedgerID(reader.ReadUint8()), uint32(reader.ReadUvarint())}
 	if reader.ReadBool() {
@@ -96,7 +96,7 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 	}
 	lie.Messages = make([]Forgery, reader.ReadCount("forgery", encoded.Len()))
 	for index := range lie.Messages {
-		lie.Messages[index].To.Decode(&reader)
+		reader.Advance(lie.Messages[index].To.DecodeAt(reader.Position()))
 		lie.Messages[index].Encoded = reader.ReadBytes()
 	}
 	return lie, reader.Err() == nil
@@ -107,7 +107,7 @@ func (p *Policy) appendTo(buffer []byte) []byte {
 }
 
 func (p *Policy) decode(reader *codec.Reader) {
-	p.WithholdFrom.Decode(reader)
+	reader.Advance(p.WithholdFrom.DecodeAt(reader.Position()))
 	p.EraseLabels = reader.ReadBool()
 	p.IgnoreProbes = reader.ReadBool()
 }

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -41,7 +41,7 @@ type crawler struct {
 
 // EncodePadding returns a valid request of about 16 KiB that changes no receipt:
 // an order of signer for receipts that do not exist.
-func EncodePadding(signer signature.Signer, network receipt.NetworkID, header receipt.OrderHeader) []byte {
+func EncodePadding(signer signing.Signer, network receipt.NetworkID, header receipt.OrderHeader) []byte {
 	request := message.Request{Kind: message.RequestOrder, Order: receipt.Order{Header: header}}
 	for number := range byte(paddingInputCount) {
 		input := receipt.Input{Source: header.Destination, ID: receipt.ID{1, number}, Owner: signer.PublicKey()}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
@@ -111,7 +112,7 @@ func (o *trackedOutput) SendMessage(to label.LedgerID, encoded []byte, urgent bo
 func (o *trackedOutput) EmitEvent(encoded []byte) {
 	o.Output.EmitEvent(encoded)
 	o.slot.updateTracker(func(t *blockTracker) {
-		kind, id, _ := message.PeekOutcome(encoded)
+		kind, id, _ := wire.PeekOutcome(encoded)
 		o.hasDecision = o.hasDecision || (id == t.OrderID && (kind == message.EventSettled || kind == message.EventRefused))
 	})
 }

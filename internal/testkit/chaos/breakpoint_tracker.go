@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -37,13 +39,13 @@ type blockTracker struct {
 func (t *blockTracker) isTarget() bool { return t.ownLedger == t.Ledger }
 
 func (t *blockTracker) isAboutOrder(author label.LedgerID, encoded []byte) bool {
-	statement, err := message.ParseStatement(t.network, author, encoded)
+	statement, err := transition.ParseStatement(t.network, author, encoded)
 	return err == nil && statement.OrderID == t.OrderID
 }
 
 func (t *blockTracker) hasSelectedMessage(author label.LedgerID, messages [][]byte) bool {
 	return slices.ContainsFunc(messages, func(encoded []byte) bool {
-		return message.PeekKind(encoded) == t.Block.Message && t.isAboutOrder(author, encoded)
+		return wire.PeekKind(encoded) == t.Block.Message && t.isAboutOrder(author, encoded)
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // runReplica runs the production server on a network, disk and clock that follow the conditions file.
@@ -66,7 +67,7 @@ func runReplica(parent context.Context, configPath string) error {
 	return errors.Join(err, context.Cause(ctx))
 }
 
-func loadLedgerSigners(networkDirectory string, ledger label.LedgerID) (signers [proof.ReplicaCount]signature.Signer, err error) {
+func loadLedgerSigners(networkDirectory string, ledger label.LedgerID) (signers [proof.ReplicaCount]signing.Signer, err error) {
 	network := devnet.Network{Directory: networkDirectory}
 	for index := range signers {
 		config, err := network.LoadConfig(proof.ReplicaID{Ledger: ledger, Index: uint8(index)})

@@ -21,7 +21,7 @@ const modulePrefix = "github.com/tevora-clearing/tessera/"
 var (
 	testToolLayers = []string{
 		"cmd/tessera-chaos tools examples experiments bench internal/testkit/e2e",
-		"internal/testkit/chaos internal/testkit/prooftest",
+		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/messagetest",
 		"internal/testkit/sim",
 		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/lintrules",
 	}
@@ -47,10 +47,12 @@ var (
 		"internal/replica/ledger",
 		"internal/common/challenge",
 		"proof",
+		"internal/common/transition internal/common/indexkey internal/common/batchhash",
+		"internal/common/wire",
 		"message api internal/replica/clock",
 		"receipt",
-		"label internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
-		"internal/common/codec internal/common/hashing internal/common/identifier internal/common/quote",
+		"label internal/common/preimage internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
+		"signing internal/common/codec internal/common/hashing internal/common/identifier internal/common/quote",
 	}
 	// baseLayers may make system calls, but only to allocate memory.
 	baseLayers = []string{"internal/replica/offheap"}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -16,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // The size of one random run with dishonest ledgers.
@@ -56,7 +56,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 			host = configureReplica(node, config, host)
 		}
 		if dishonest.Contains(node.ID.Ledger) {
-			var signers [proof.ReplicaCount]signature.Signer
+			var signers [proof.ReplicaCount]signing.Signer
 			for index, member := range node.simulation.Replicas(node.ID.Ledger) {
 				signers[index] = member.Signer
 			}

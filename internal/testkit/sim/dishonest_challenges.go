@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
@@ -38,7 +39,7 @@ func newGapChallenger(network *dishonestNetwork) *gapChallenger {
 	return &gapChallenger{network: network, moves: map[receipt.ID][]proof.StatementProof{}, calls: map[string]*Call{}}
 }
 
-func (c *gapChallenger) observeMove(proven proof.StatementProof, statement *message.Statement) {
+func (c *gapChallenger) observeMove(proven proof.StatementProof, statement *transition.Statement) {
 	if statement.Kind != message.KindExport && statement.Kind != message.KindReturn {
 		return
 	}

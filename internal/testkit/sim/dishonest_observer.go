@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -62,7 +64,7 @@ func (o *channelObserver) observePacket(packet *Packet) {
 	o.latestHeaders[delivery.Sender()] = delivery.Certified
 	for batchIndex, batch := range delivery.Batches {
 		for index, encoded := range batch.Messages {
-			kind := message.PeekKind(encoded)
+			kind := wire.PeekKind(encoded)
 			if delivery.FirstSequence+uint64(batchIndex) >= observedCount && (kind.IsStatement() || kind == message.KindSettleNotice) {
 				o.observeStatement(delivery.ProveMessage(batchIndex, index))
 			}
@@ -76,7 +78,7 @@ func (o *channelObserver) observeStatement(proven proof.StatementProof) {
 	truncated.Message = proven.Message[:len(proven.Message)-1]
 	o.reportEvidence(proof.FindEvidence(keyring, truncated))
 	o.reportEvidence(proof.FindEvidence(keyring, proven))
-	statement, err := proven.ParseStatement()
+	statement, err := transition.ParseStatement(proven.Network(), proven.Author(), proven.Message)
 	if err != nil {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/message"
@@ -63,7 +64,7 @@ func (s scenario) verifyFixture(disk *memfs.FS) {
 	view := s.expectStatus(issuer, expected.Receipt, message.StatusActive)
 	s.expect(view.State.Digest() == expected.Digest, "receipt %s has the state %+v", expected.Receipt, view.State)
 	store := s.Replicas(issuer)[0].store
-	heights, err := store.FindHeights(message.IndexKeyOfReceipt(expected.Receipt))
+	heights, err := store.FindHeights(indexkey.ForReceipt(expected.Receipt))
 	s.expect(len(heights) > 0 && heights[0] == expected.IssueHeight, "the index has heights %v and error %v, expected %d first", heights, err, expected.IssueHeight)
 	for height := range expected.Height {
 		_, err := store.ReadEntry(height + 1)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -19,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // maxSpinCount is how often in a row a replica without input may ask for an immediate Advance.
@@ -39,7 +39,7 @@ type Node struct {
 	ID proof.ReplicaID
 	// Disk, Signer and Behavior take effect at the next Start.
 	Disk     *memfs.FS
-	Signer   signature.Signer
+	Signer   signing.Signer
 	Behavior byzantine.Behavior
 	// keyProof is the epoch chain that the operator installed with Signer. Neither is on Disk.
 	keyProof []byte

@@ -6,30 +6,30 @@ package symbolic
 import (
 	"crypto/sha256"
 
-	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Signer is a signature.Signer whose value is its public key.
+// Signer is a signing.Signer whose value is its public key.
 type Signer [32]byte
 
 // NewSigner returns the Signer that name identifies.
 func NewSigner(name string) Signer { return sha256.Sum256([]byte(name)) }
 
-// PublicKey implements signature.Signer.
+// PublicKey implements signing.Signer.
 func (s Signer) PublicKey() [32]byte { return s }
 
-// Sign implements signature.Signer.
+// Sign implements signing.Signer.
 func (s Signer) Sign(digest [32]byte) (signed [64]byte) {
 	copy(signed[:], s[:])
 	copy(signed[len(s):], digest[:])
 	return signed
 }
 
-// Verifier is the signature.Verifier for Signer.
+// Verifier is the signing.Verifier for Signer.
 type Verifier struct{}
 
-// VerifyBatch implements signature.Verifier.
-func (Verifier) VerifyBatch(items []signature.Item, valid []bool) {
+// VerifyBatch implements signing.Verifier.
+func (Verifier) VerifyBatch(items []signing.Item, valid []bool) {
 	for index := range items {
 		valid[index] = Signer(items[index].PublicKey).Sign(items[index].Digest) == items[index].Signature
 	}

@@ -1,11 +1,13 @@
-package message
+// Package transition derives from a channel message the digests that it consumes and
+// produces. Issuers track backing by them, and evidence is verified with them.
+package transition
 
 import (
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -16,7 +18,7 @@ var ErrInvalidStatement = errors.New("invalid statement")
 
 // Statement is a message together with what follows from it and its author.
 type Statement struct {
-	Message
+	message.Message
 	Author label.LedgerID
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
@@ -36,15 +38,13 @@ func ParseStatement(network receipt.NetworkID, author label.LedgerID, encoded []
 // and computes its OrderID and Steps. It fails if the message as a whole is
 // invalid in itself. It verifies no signature.
 func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, encoded []byte) error {
-	reader := codec.NewReader(encoded)
-	s.Decode(&reader)
-	return s.finishParse(network, author, reader.Finish())
+	return s.finishParse(network, author, s.Decode(encoded))
 }
 
 // finishParse takes the error of decoding.
 func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID, err error) error {
 	s.Author, s.Steps = author, s.Steps[:0]
-	if err == nil && (s.Kind.IsStatement() || s.Kind == KindDecline) {
+	if err == nil && (s.Kind.IsStatement() || s.Kind == message.KindDecline) {
 		s.OrderID, err = s.Order.ComputeID(network)
 		if err == nil {
 			err = s.validate()
@@ -57,26 +57,28 @@ func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID
 	return nil
 }
 
-// Decode is Message.Decode. It also sets EncodedOrder.
-func (s *Statement) Decode(reader *codec.Reader) { s.encodedOrder = s.decode(reader, true) }
+// Decode sets Message and EncodedOrder, without validating them or computing Steps.
+func (s *Statement) Decode(encoded []byte) (err error) {
+	s.encodedOrder, err = s.Unmarshal(encoded, true)
+	return err
+}
 
 // ParseTransfer is Parse, except for an Export or Settle of a single transfer whose step is
 // valid. It then reports true and leaves the hashing to hasher, so OrderID, all digests
 // and the output's Origin are undefined.
-func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *receipt.TransferHasher) (bool, error) {
-	reader := codec.NewReader(encoded)
-	s.encodedOrder, s.Author = s.decode(&reader, false), author
-	err := reader.Finish()
-	isTransfer := err == nil && (s.Kind == KindExport || s.Kind == KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
+func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *TransferHasher) (bool, error) {
+	encodedOrder, err := s.Unmarshal(encoded, false)
+	s.encodedOrder, s.Author = encodedOrder, author
+	isTransfer := err == nil && (s.Kind == message.KindExport || s.Kind == message.KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
 	if isTransfer {
 		s.buildSteps()
 	}
 	if !isTransfer || s.Steps[0].Err != nil {
-		s.HashStates()
+		HashStates(&s.Message)
 		return false, s.finishParse(network, author, err)
 	}
 	var output *receipt.State
-	if s.Kind == KindSettle {
+	if s.Kind == message.KindSettle {
 		output = &s.Steps[0].Outputs[0]
 	}
 	hasher.AddTransfer(network, &s.Order.Order, &s.States[0], output)
@@ -84,8 +86,8 @@ func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.Ledger
 }
 
 // SelectStepDigests returns the Digests of a statement that ParseTransfer has accepted.
-func SelectStepDigests(kind Kind, digests *receipt.TransferDigests) (consumed, produced receipt.Digest) {
-	if kind == KindSettle {
+func SelectStepDigests(kind message.Kind, digests *TransferDigests) (consumed, produced receipt.Digest) {
+	if kind == message.KindSettle {
 		return digests.Transit, digests.Output
 	}
 	return digests.Input, digests.Transit
@@ -97,8 +99,7 @@ func (s *Statement) Digests() []receipt.Digest { return s.digests }
 // Reload repeats a Parse that succeeded, given its OrderID and Digests, without
 // hashing or validating again. The inputs that have a state get a zero Digest.
 func (s *Statement) Reload(author label.LedgerID, encoded []byte, orderID receipt.OrderID, digests []receipt.Digest) {
-	reader := codec.NewReader(encoded)
-	s.encodedOrder = s.decode(&reader, false)
+	s.encodedOrder, _ = s.Unmarshal(encoded, false) // Parse accepted the same bytes.
 	s.Author, s.OrderID = author, orderID
 	s.buildSteps()
 	copy(s.digests, digests)
@@ -112,17 +113,17 @@ func (s *Statement) validate() error {
 	if err := s.Order.Validate(label.MaxLedgers); err != nil {
 		return err
 	}
-	if s.Kind == KindDecline {
+	if s.Kind == message.KindDecline {
 		if !s.Order.Sources().Contains(s.Author) {
 			return errors.New("the author is not a source of the order")
 		}
 		return nil
 	}
-	isFromDestination := s.Kind == KindSettle || s.Kind == KindReturn
+	isFromDestination := s.Kind == message.KindSettle || s.Kind == message.KindReturn
 	if destination := s.Order.Header.Destination; isFromDestination && destination != s.Author {
 		return fmt.Errorf("the order's destination is ledger %d", destination)
 	}
-	if len(s.States) == 0 || (s.Kind == KindSettle && len(s.States) != s.Order.InputCount()) {
+	if len(s.States) == 0 || (s.Kind == message.KindSettle && len(s.States) != s.Order.InputCount()) {
 		return fmt.Errorf("%d states for %d inputs", len(s.States), s.Order.InputCount())
 	}
 	for index := range s.States {
@@ -136,3 +137,18 @@ func (s *Statement) validate() error {
 	}
 	return nil
 }
+
+
+// HashStates sets the zero Digest that decoding without hashing leaves in each input that has a state.
+func HashStates(decoded *message.Message) {
+	states := decoded.States
+	for _, input := range decoded.Order.Order.Inputs {
+		if len(states) > 0 && states[0].ID == input.ID {
+			if input.Digest == (receipt.Digest{}) {
+				input.Digest = states[0].Digest()
+			}
+			states = states[1:]
+		}
+	}
+}
+

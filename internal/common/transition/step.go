@@ -1,4 +1,4 @@
-package message
+package transition
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -39,7 +40,7 @@ func (s *Statement) ComputeSteps() {
 		s.hashInputs(&s.Steps[index])
 	}
 	s.restoreStates()
-	if s.Kind != KindSettle && s.Kind != KindRestore {
+	if s.Kind != message.KindSettle && s.Kind != message.KindRestore {
 		return
 	}
 	for index := range s.Steps {
@@ -56,11 +57,11 @@ func (s *Statement) hashInputs(step *Step) {
 		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
 		stateDigest := step.Item.Inputs[position.Index].Digest
 		switch transit := receipt.TransitDigest(stateDigest, s.OrderID, position); s.Kind {
-		case KindExport:
+		case message.KindExport:
 			step.Consumed[index], step.Produced[index] = stateDigest, transit
-		case KindReturn:
+		case message.KindReturn:
 			step.Consumed[index], step.Produced[index] = transit, receipt.ReturnedDigest(transit)
-		case KindRestore:
+		case message.KindRestore:
 			step.Consumed[index] = receipt.ReturnedDigest(transit)
 		default:
 			step.Consumed[index] = transit
@@ -102,13 +103,13 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 	first := &states[0]
 	step.States, step.Outputs, step.Holder = states[:1], states[:1], first.Controller
 	switch s.Kind {
-	case KindExport:
+	case message.KindExport:
 		step.Holder = s.Order.Header.Destination
-		step.SignatureIndex = FindSignature(s.Signatures, &first.Owner)
+		step.SignatureIndex = message.FindSignature(s.Signatures, &first.Owner)
 		if step.SignatureIndex < 0 {
 			step.Err = fmt.Errorf("%w: Export of receipt %v lacks its owner's signature", ErrInvalidStatement, first.ID)
 		}
-	case KindSettle:
+	case message.KindSettle:
 		start := len(s.outputs)
 		step.States, step.Holder = states[:len(step.Item.Inputs)], s.Author
 		s.outputs, step.Err = receipt.ApplyDecodedItem(s.outputs, s.OrderID, &s.Order.Header, step.Position.Item, step.Item, step.States)
@@ -116,7 +117,7 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 		if step.Err != nil {
 			step.Err = fmt.Errorf("%w: Settle of item %d: %w", ErrInvalidStatement, step.Position.Item, step.Err)
 		}
-	case KindRestore:
+	case message.KindRestore:
 		if first.Version == math.MaxUint64 {
 			step.Outputs, step.Err = nil, fmt.Errorf("%w: Restore overflows the version of receipt %v", ErrInvalidStatement, first.ID)
 		}
@@ -126,7 +127,7 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 
 // restoreStates computes the outputs of a Restore, which depend on its consumed digests.
 func (s *Statement) restoreStates() {
-	for index := 0; s.Kind == KindRestore && index < len(s.Steps); index++ {
+	for index := 0; s.Kind == message.KindRestore && index < len(s.Steps); index++ {
 		// The restored state shares its backing, so it must stay out of the reused s.outputs.
 		if step := &s.Steps[index]; step.Err == nil {
 			step.Outputs = []receipt.State{receipt.RestoreState(&step.States[0], step.Consumed[0])}

@@ -1,8 +1,9 @@
-package message
+package wire
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -15,27 +16,27 @@ func PeekExported(encoded []byte) (id receipt.OrderID, destination label.LedgerI
 // PeekDestination returns the destination of an encoded Request that starts as an order does.
 func PeekDestination(encoded []byte) (destination label.LedgerID, isOrder bool) {
 	reader := codec.NewReader(encoded)
-	if RequestKind(reader.ReadUint8()) != RequestOrder {
+	if message.RequestKind(reader.ReadUint8()) != message.RequestOrder {
 		return 0, false
 	}
 	var header receipt.OrderHeader
-	header.Decode(&reader)
+	reader.Advance(header.DecodeAt(reader.Position()))
 	return header.Destination, reader.Err() == nil
 }
 
 // PeekOutcome returns the kind and request ID of an encoded outcome event
 // without decoding the rest. It reports false for a history event.
-func PeekOutcome(encoded []byte) (kind EventKind, id receipt.OrderID, isOutcome bool) {
-	if len(encoded) <= len(id) || !EventKind(encoded[0]).IsOutcome() {
+func PeekOutcome(encoded []byte) (kind message.EventKind, id receipt.OrderID, isOutcome bool) {
+	if len(encoded) <= len(id) || !message.EventKind(encoded[0]).IsOutcome() {
 		return 0, id, false
 	}
-	return EventKind(encoded[0]), receipt.OrderID(encoded[1:]), true
+	return message.EventKind(encoded[0]), receipt.OrderID(encoded[1:]), true
 }
 
 // PeekKind returns the kind of an encoded message, or 0 if encoded is empty.
-func PeekKind(encoded []byte) Kind {
+func PeekKind(encoded []byte) message.Kind {
 	if len(encoded) == 0 {
 		return 0
 	}
-	return Kind(encoded[0])
+	return message.Kind(encoded[0])
 }

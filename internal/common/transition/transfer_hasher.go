@@ -1,16 +1,19 @@
-package receipt
+package transition
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // TransferDigests are the hashes of an order with a single transfer.
 type TransferDigests struct {
-	OrderID OrderID
+	OrderID receipt.OrderID
 	// Output is zero unless AddTransfer got an output state.
-	Input, Transit, Output Digest
+	Input, Transit, Output receipt.Digest
 }
 
 // TransferHasher computes the digests of many single transfers together. Each digest of
@@ -23,21 +26,22 @@ type TransferHasher struct {
 }
 
 type pendingTransfer struct {
-	deadline            Timestamp
+	deadline            receipt.Timestamp
 	hasInput, hasOutput bool
 }
 
 // AddTransfer copies an order for which IsSingleTransfer is true. Unless it is nil, input
 // replaces the Digest of the order's input, and output gets the order's Origin.
-func (h *TransferHasher) AddTransfer(network NetworkID, order *Order, input, output *State) {
+func (h *TransferHasher) AddTransfer(network receipt.NetworkID, order *receipt.Order, input, output *receipt.State) {
 	h.transfers = append(h.transfers, pendingTransfer{order.Header.Deadline, input != nil, output != nil})
 	if input != nil {
-		h.inputs.addInput(input.appendHashInput(h.inputs.buffer))
+		h.inputs.addInput(input.AppendTo(append(h.inputs.buffer, preimage.StateTag...)))
 	}
-	h.items.addInput(order.Items[0].appendHashInput(h.items.buffer))
-	h.headers.addInput(order.Header.appendHashInput(h.headers.buffer, &network, 1, &merkle.Hash{}))
+	h.items.addInput(order.Items[0].AppendTo(append(h.items.buffer, preimage.ItemTag...)))
+	header := order.Header.AppendTo(preimage.AppendOrderPrefix(h.headers.buffer, network[:]))
+	h.headers.addInput(preimage.AppendOrderSuffix(header, 1, &merkle.Hash{}))
 	if output != nil {
-		h.outputs.addInput(output.appendHashInput(h.outputs.buffer))
+		h.outputs.addInput(output.AppendTo(append(h.outputs.buffer, preimage.StateTag...)))
 	}
 }
 
@@ -48,11 +52,11 @@ func (h *TransferHasher) ComputeDigests() []TransferDigests {
 	digests := h.inputs.computeDigests()
 	for index, transfer := range h.transfers {
 		// An encoded item ends with its input's Digest and Owner.
-		inputDigest := (*Digest)(h.items.getSuffix(index, len(Digest{})+len(PublicKey{})))
+		inputDigest := (*receipt.Digest)(h.items.getSuffix(index, len(receipt.Digest{})+len(receipt.PublicKey{})))
 		if transfer.hasInput {
 			*inputDigest, digests = digests[0], digests[1:]
 		}
-		h.results[index].Input, h.results[index].Output = *inputDigest, Digest{}
+		h.results[index].Input, h.results[index].Output = *inputDigest, receipt.Digest{}
 	}
 	for index, root := range h.items.computeDigests() {
 		*(*merkle.Hash)(h.headers.getSuffix(index, len(root))) = root
@@ -60,10 +64,10 @@ func (h *TransferHasher) ComputeDigests() []TransferDigests {
 	outputIndex := 0
 	for index, hash := range h.headers.computeDigests() {
 		result := &h.results[index]
-		result.OrderID = NewOrderID(h.transfers[index].deadline, hash)
-		h.transits.addInput(appendTransitInput(h.transits.buffer, &result.Input, &result.OrderID, Position{}))
+		result.OrderID = receipt.NewOrderID(h.transfers[index].deadline, hash)
+		h.transits.addInput(preimage.AppendPosition(preimage.AppendTransitPrefix(h.transits.buffer, result.Input[:], result.OrderID[:]), 0, 0))
 		if h.transfers[index].hasOutput {
-			SetEncodedOrigin(h.outputs.inputs[outputIndex], result.OrderID.Origin())
+			wire.SetEncodedOrigin(h.outputs.inputs[outputIndex], result.OrderID.Origin())
 			outputIndex++
 		}
 	}

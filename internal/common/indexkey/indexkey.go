@@ -1,0 +1,40 @@
+// Package indexkey derives the keys of the archive index, which select candidate
+// blocks. Keys can collide, so a reader filters the blocks' contents.
+package indexkey
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// No query uses these two. They are still written, because replicas of different
+// releases compare archive entries by a digest that covers the index keys.
+const (
+	// KeyChanges marks the blocks with an EventKeysChanged.
+	KeyChanges uint64 = 0x9e3779b97f4a7c15
+	// Faults marks the blocks with an EventLedgerFaulty.
+	Faults uint64 = 0xbf58476d1ce4e5b9
+)
+
+// ForOrder returns the archive index key of an order or request ID. It
+// marks the blocks that have an event with that ID or that applied a
+// statement of that order from another ledger.
+func ForOrder(id receipt.OrderID) uint64 { return binary.BigEndian.Uint64(id[24:]) }
+
+// ForReceipt returns the archive index key of a receipt ID. It marks
+// the blocks with an event that changed the receipt and, at its issuers, those
+// that received a statement that consumes or produces it.
+func ForReceipt(id receipt.ID) uint64 {
+	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(id[8:])
+}
+
+// ForWarrant returns the archive index key of the block that issued a
+// warrant number. From rules version 2 on, blocks have the key of the normalized number.
+func ForWarrant(number string) uint64 {
+	return ForWarrantHash(message.HashWarrantNumber(number))
+}
+
+// ForWarrantHash is ForWarrant for a result of HashWarrantNumber.
+func ForWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }

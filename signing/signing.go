@@ -1,0 +1,25 @@
+// Package signing declares how Tessera signs and verifies 32-byte digests with
+// Ed25519, so that a program can supply its own implementation, such as a key in
+// a hardware module.
+package signing
+
+// Item is one signature to verify.
+type Item struct {
+	PublicKey [32]byte
+	Digest    [32]byte
+	Signature [64]byte
+}
+
+// Verifier checks signatures synchronously, by the rules of ZIP-215, which the
+// replicas use too. It is safe for concurrent use.
+type Verifier interface {
+	// VerifyBatch sets valid[i] to whether items[i] is valid.
+	// len(valid) must be at least len(items).
+	VerifyBatch(items []Item, valid []bool)
+}
+
+// Signer signs digests with one key. It is safe for concurrent use.
+type Signer interface {
+	PublicKey() [32]byte
+	Sign(digest [32]byte) [64]byte
+}
