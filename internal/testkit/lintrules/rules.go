@@ -12,6 +12,8 @@ func rejectStatementInHeader(m dsl.Matcher) {
 		`if $statement; $_ { $*_ } else { $*_ }`,
 		`if $statement; $_ { $*_ } else if $*_ { $*_ }`,
 		`if $statement; $_ { $*_ } else if $*_ { $*_ } else { $*_ }`,
+		`if $statement; $_ { $*_ } else if $*_ { $*_ } else if $*_ { $*_ }`,
+		`if $statement; $_ { $*_ } else if $*_ { $*_ } else if $*_ { $*_ } else { $*_ }`,
 		`switch $statement; { $*_ }`,
 		`switch $statement; $_ { $*_ }`,
 	).
