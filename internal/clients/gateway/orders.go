@@ -53,8 +53,8 @@ func (g *gateway) buildOnce(request *http.Request, newOperation func() wallet.Op
 		return nil, wallet.NewInputError("body: %w", err)
 	}
 	signed, err := g.requests.loadOrBuild(keys[0], fingerprint, build)
-	if err != nil {
-		return nil, err
+	if err != nil || len(current.limits.Keys) == 0 {
+		return signed, err
 	}
 	// Another token may have bound the key.
 	return signed, current.limits.checkKeys(signed.ListSigners(g.client.Manifest())...)
