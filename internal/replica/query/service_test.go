@@ -1,0 +1,119 @@
+package query
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// fakeReplica is the consensus, engine and archive of a Service.
+type fakeReplica struct {
+	archive.Store
+	committedHeight, votedHeight uint64
+	readErr                      error
+}
+
+func (*fakeReplica) CanServeReads() bool                        { return true }
+func (*fakeReplica) CheckReady() error                          { return nil }
+func (*fakeReplica) HasUncommittedBlock() bool                  { return false }
+func (r *fakeReplica) LastVotedHeight() uint64                  { return r.votedHeight }
+func (r *fakeReplica) CommittedHeight() uint64                  { return r.committedHeight }
+func (r *fakeReplica) ReadCommit(uint64) (_, _ []byte, _ error) { return nil, nil, r.readErr }
+
+func newTestService(replica *fakeReplica) (*Service, *looptest.Host) {
+	host := looptest.NewHost()
+	return New(host.Loop, Config{Consensus: replica, Engine: replica, Store: replica, Keyring: prooftest.NewKeyring(2)}), host
+}
+
+func queryFirstEvents(t *testing.T, service *Service, key byte) *looptest.Client {
+	body, err := json.Marshal(auditquery.HeightRange{Through: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := looptest.NewClient(session.Client{Role: session.RoleAuditor, Key: receipt.PublicKey{key}}, 1<<20)
+	service.HandleQuery(client.Reply, auditquery.QueryEvents, body)
+	return client
+}
+
+func TestListingQueriesNeedARoleAtThisLedger(t *testing.T) {
+	service, _ := newTestService(new(fakeReplica))
+	for _, kind := range []string{
+		api.QueryHoldings, api.QueryFeed, api.QueryBacklog, api.QueryIssuance, api.QueryWarrantMigration,
+		auditquery.QueryTotals, auditquery.QueryReceipts, auditquery.QueryDecisions, auditquery.QuerySettlements,
+		auditquery.QueryMoves, auditquery.QueryAnswer, auditquery.QueryClaims, auditquery.QueryEvents,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			for _, identity := range []session.Client{{Role: session.RoleParticipant}, {Role: session.RoleOperator, Ledger: 1}} {
+				client := looptest.NewClient(identity, 1<<20)
+				service.HandleQuery(client.Reply, kind, []byte("{}"))
+				client.ExpectError(t, api.ErrorCode_PERMISSION_DENIED)
+			}
+		})
+	}
+}
+
+func TestUnknownKindAndMalformedBodyAreInvalid(t *testing.T) {
+	service, _ := newTestService(new(fakeReplica))
+	client := looptest.NewClient(session.Client{}, 1<<20)
+	for _, kind := range []string{"unknown", api.QueryKeys, api.QueryHoldings, api.QueryRequest, api.QueryRegistration} {
+		service.HandleQuery(client.Reply, kind, []byte("{"))
+		client.ExpectError(t, api.ErrorCode_INVALID)
+	}
+}
+
+func TestStateQueryWaitsForTheLastVoteDespiteAClockStep(t *testing.T) {
+	replica, client := &fakeReplica{votedHeight: 1}, looptest.NewClient(session.Client{}, 1<<20)
+	service, host := newTestService(replica)
+	service.HandleQuery(client.Reply, api.QueryHeight, nil)
+	host.StepWallClock(time.Hour)
+	service.Sweep()
+	service.ServeDeferred()
+	replica.committedHeight, replica.votedHeight = 1, 2
+	service.ServeDeferred()
+	batch := client.TakeResponse()
+	if len(batch.Queries) != 1 || string(batch.Queries[0].Body) != "1" {
+		t.Errorf("response is {%v}, expected height 1", batch)
+	}
+
+	service.HandleQuery(client.Reply, api.QueryHeight, nil)
+	host.AdvanceTime(readTimeout)
+	service.Sweep()
+	client.ExpectError(t, api.ErrorCode_UNAVAILABLE)
+}
+
+func TestOnlyPrunedBlocksAreReportedAsPruned(t *testing.T) {
+	for cause, expected := range map[error]api.ErrorCode{
+		storagetypes.ErrPruned:  api.ErrorCode_PRUNED,
+		storagetypes.ErrCorrupt: api.ErrorCode_UNAVAILABLE,
+		io.ErrUnexpectedEOF:     api.ErrorCode_UNAVAILABLE,
+	} {
+		service, host := newTestService(&fakeReplica{committedHeight: 1, readErr: fmt.Errorf("height 1: %w", cause)})
+		client := queryFirstEvents(t, service, 1)
+		host.FinishTasks()
+		client.ExpectError(t, expected)
+	}
+}
+
+func TestArchiveQueryLimitIsPerCertificate(t *testing.T) {
+	service, host := newTestService(&fakeReplica{committedHeight: 1})
+	for range maxArchiveQueries {
+		queryFirstEvents(t, service, 1).Sessions.CloseSession(0)
+	}
+	queryFirstEvents(t, service, 1).ExpectError(t, api.ErrorCode_OVERLOADED)
+	queryFirstEvents(t, service, 2)
+	taskCount := host.FinishTasks()
+	if taskCount != maxClientArchiveQueries+1 || len(service.limiter.counts) != 0 {
+		t.Errorf("%d queries ran and %d certificates remain, expected %d and 0", taskCount, len(service.limiter.counts), maxClientArchiveQueries+1)
+	}
+}

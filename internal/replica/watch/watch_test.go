@@ -1,0 +1,72 @@
+package watch
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// fakeState has committed height 5, and has decided every request at decisionHeight unless that is 0.
+type fakeState struct {
+	archive.Store
+	blockTime      receipt.Timestamp
+	decisionHeight uint64
+	readErr        error
+}
+
+func (*fakeState) CommittedHeight() uint64                    { return 5 }
+func (s *fakeState) CommittedTime() receipt.Timestamp         { return s.blockTime }
+func (s *fakeState) ExecutedTime() receipt.Timestamp          { return s.blockTime }
+func (*fakeState) PrefetchDecision(*receipt.OrderID)          {}
+func (s *fakeState) ReadCommit(uint64) (_, _ []byte, _ error) { return nil, nil, s.readErr }
+
+func (s *fakeState) FindDecision(receipt.OrderID) (uint64, ledger.DecisionState) {
+	if s.decisionHeight == 0 {
+		return 0, ledger.DecisionNone
+	}
+	return s.decisionHeight, ledger.DecisionSettled
+}
+
+// startWatch watches the zero ID, whose deadline is 0.
+func startWatch(state *fakeState) (*Set, *looptest.Host, *looptest.Client) {
+	host, client := looptest.NewHost(), looptest.NewClient(session.Client{}, 1<<20)
+	set := NewSet(host.Loop, state, state, state)
+	set.HandleWatches(client.Reply.Session, []*api.Watch{{OrderId: make([]byte, len(receipt.OrderID{}))}})
+	return set, host, client
+}
+
+func TestWatchExpiresOnlyByBlockTime(t *testing.T) {
+	var state fakeState
+	set, _, client := startWatch(&state)
+	needsBlock := set.Sweep()
+	response := client.TakeResponse()
+	if !needsBlock || len(response.NotFound) != 0 {
+		t.Fatalf("needsBlock is %t with response {%v}, expected true with none", needsBlock, response)
+	}
+	state.blockTime++
+	set.Sweep()
+	response = client.TakeResponse()
+	if len(response.NotFound) != 1 || !response.NotFound[0].Covered || client.Sessions.PendingBytes() != 0 {
+		t.Errorf("response is {%v} with %d pending bytes, expected a covered NotFound with 0", response, client.Sessions.PendingBytes())
+	}
+}
+
+func TestUnreadableDecisionIsNotReportedAsExpired(t *testing.T) {
+	lookUpDecision := func(readErr error) *looptest.Client {
+		set, host, client := startWatch(&fakeState{decisionHeight: 3, readErr: readErr})
+		set.StartLookups()
+		host.FinishTasks()
+		return client
+	}
+	lookUpDecision(storagetypes.ErrCorrupt).ExpectError(t, api.ErrorCode_UNAVAILABLE)
+	response := lookUpDecision(storagetypes.ErrPruned).TakeResponse()
+	if len(response.NotFound) != 1 || response.NotFound[0].Covered {
+		t.Errorf("response is {%v}, expected a NotFound that is not covered", response)
+	}
+}
