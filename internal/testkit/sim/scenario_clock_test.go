@@ -8,6 +8,12 @@ import (
 func TestRetransmissionAfterClockCorrection(t *testing.T) {
 	runScenario(t, DefaultOptions(1), func(s scenario) {
 		state := s.issueToSource()
+		s.RunFor(2 * time.Second)
+		// Pending input could cause a view change, which retransmits without a timer.
+		healInput := s.DropPackets(func(p *Packet) bool {
+			return p.From != nil && p.To != nil && p.From.ID.Ledger != source && p.To.ID.Ledger == source
+		})
+		defer healInput()
 		heal := s.DropPackets(func(p *Packet) bool {
 			return p.From != nil && p.To != nil && p.From.ID.Ledger == source && p.To.ID.Ledger == destination
 		})
