@@ -84,7 +84,8 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 			return round.startTime.Add(b.timeout)
 		}
 		b.finishRound()
-		if b.failureCount++; b.hasTriedAllPeers() {
+		b.failureCount++
+		if b.hasTriedAllPeers() {
 			b.timeout = min(2*b.timeout, maxRequestTimeout)
 		}
 	}
@@ -127,7 +128,8 @@ func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration tim
 	var err error
 	b.isBusy = true
 	b.host.RunInBackground(func() { err = b.host.VerifyCertificates(entries) }, func(clock.Instant) {
-		if b.isBusy = false; err != nil {
+		b.isBusy = false
+		if err != nil {
 			b.round.entries = nil
 		} else {
 			b.failureCount, b.timeout = 0, min(max(4*roundDuration, minRequestTimeout), maxRequestTimeout)

@@ -130,7 +130,8 @@ func (n *node) advanceSyncer() {
 		minHeight = 1
 	}
 	next, err := n.syncer.Advance(n.now, minHeight)
-	if n.err = err; next != clock.Never && next != n.timer {
+	n.err = err
+	if next != clock.Never && next != n.timer {
 		n.timer = next
 		n.scheduleEvent(next.Sub(n.now), n.advanceSyncer)
 	}

@@ -89,7 +89,8 @@ func (f *fetcher) pollPeers() {
 	}
 	// A description contains a block, so it is requested at polls 1, 2, 4, 8, 16, 32, 48...
 	if d := f.download; d != nil && d.snapshot == nil {
-		if d.pollCount++; d.pollCount&(d.pollCount-1) == 0 || d.pollCount%16 == 0 {
+		d.pollCount++
+		if d.pollCount&(d.pollCount-1) == 0 || d.pollCount%16 == 0 {
 			for peer := range f.iteratePeers {
 				f.host.Send(peer, &Message{Kind: KindDescriptionRequest, Height: height})
 			}

@@ -41,7 +41,8 @@ func (h syncerHost) VerifyCertificates(entries []storagetypes.Entry) error {
 		if certified.Header.Ledger != h.loop.ID().Ledger || certified.Header.Height != entry.Height || certified.Header.InputsDigest != block.Hash() {
 			return fmt.Errorf("%w: it is not for the block at height %d", proof.ErrInvalidCertificate, entry.Height)
 		}
-		if items, err = h.config.Keyring.AppendCertificateItems(items, &certified); err != nil {
+		items, err = h.config.Keyring.AppendCertificateItems(items, &certified)
+		if err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,8 @@ func (s *Syncer) handleRequest(now clock.Instant, from uint8, request *Message) 
 	reader := peer.findReader(request.Height)
 	var response *Message
 	s.host.RunInBackground(func() { response = s.readResponse(request, reader) }, func(clock.Instant) {
-		if peer.readCount--; response != nil {
+		peer.readCount--
+		if response != nil {
 			s.host.Send(from, response)
 		}
 	})
@@ -111,7 +112,8 @@ func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotRead
 		response.Snapshot = reader.Snapshot()
 	default:
 		var err error
-		if response.Data, err = reader.ReadChunk(int(request.Index)); err != nil {
+		response.Data, err = reader.ReadChunk(int(request.Index))
+		if err != nil {
 			return nil
 		}
 	}

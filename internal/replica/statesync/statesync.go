@@ -119,7 +119,8 @@ func (s *Syncer) Progress() (height uint64, storedChunks, totalChunks int) {
 func (s *Syncer) Close() { s.expireLeases(clock.Never) }
 
 func (s *Syncer) selectNextPeer(index uint8) uint8 {
-	if index = (index + 1) % proof.ReplicaCount; index == s.ownIndex {
+	index = (index + 1) % proof.ReplicaCount
+	if index == s.ownIndex {
 		return s.selectNextPeer(index)
 	}
 	return index
@@ -140,7 +141,8 @@ func (s *Syncer) writeInBackground(isBusy *bool, write func() error, done func(n
 	var err error
 	*isBusy = true
 	s.host.RunInBackground(func() { err = write() }, func(now clock.Instant) {
-		if *isBusy = false; err != nil {
+		*isBusy = false
+		if err != nil {
 			s.err = err
 		} else {
 			done(now)
