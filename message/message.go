@@ -24,7 +24,8 @@ const (
 	KindReturn
 	// KindRestore goes from a source to the issuers: Order, States.
 	KindRestore
-	// KindSettleNotice is the Settle that a source gets unless it is also an issuer: OrderID.
+	// KindSettleNotice replaces the Settle for a source that is not an issuer, and for an
+	// issuer that has confirmed all its inputs with KindConfirmExport: OrderID.
 	KindSettleNotice
 	// KindDecline goes from a source to the destination: Order, Reason and, if Reason.NamesIssuer, Issuer.
 	KindDecline
@@ -43,12 +44,15 @@ const (
 	KindProbeReply
 	// KindAnnouncement precedes a channel's other messages, and follows each change of the sender's RulesVersion or Policy.
 	KindAnnouncement
+	// KindConfirmExport goes from an issuer to a destination, in place of the Confirms for the
+	// InputCount inputs of OrderID that are from Source and carry the issuer's backing.
+	KindConfirmExport
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
-	"Announcement",
+	"Announcement", "ConfirmExport",
 }
 
 // String returns the name of k, such as "Export".
@@ -83,6 +87,8 @@ type Message struct {
 	FaultKind  RequestKind
 	Payload    []byte
 	Height     uint64
+	Source     label.LedgerID
+	InputCount int
 
 	RulesVersion uint8
 	Policy       Policy
@@ -117,6 +123,8 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		}
 	case KindConfirm, KindDispute:
 		buffer = append(append(append(buffer, m.OrderID[:]...), m.ReceiptID[:]...), m.Transit[:]...)
+	case KindConfirmExport:
+		buffer = codec.AppendCount(append(append(buffer, m.OrderID[:]...), byte(m.Source)), m.InputCount)
 	case KindFault:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
 	case KindProbe, KindProbeReply:
@@ -165,6 +173,10 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 		reader.ReadInto(m.OrderID[:])
 		reader.ReadInto(m.ReceiptID[:])
 		reader.ReadInto(m.Transit[:])
+	case KindConfirmExport:
+		reader.ReadInto(m.OrderID[:])
+		m.Source = label.LedgerID(reader.ReadUint8())
+		m.InputCount = int(reader.ReadBounded("input count", receipt.MaxInputs))
 	case KindFault:
 		m.Accused, m.FaultKind = label.LedgerID(reader.ReadUint8()), RequestKind(reader.ReadUint8())
 		if m.FaultKind != RequestEvidence && m.FaultKind != RequestDeclareFaulty {

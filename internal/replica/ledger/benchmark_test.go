@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 var (
 	benchmarkReceiptCount = flag.Int("receipts", 1_000_000, "number of receipts of BenchmarkWorkload, at least 1000000")
 	benchmarkLedgerCount  = flag.Int("ledgers", 40, "number of ledgers of BenchmarkWorkload")
+	benchmarkRulesVersion = flag.Uint("rules", uint(ledger.LatestRulesVersion), "rules version of BenchmarkWorkload")
+	isBenchmarkFast       = flag.Bool("fast", false, "run BenchmarkWorkload without require_confirmed")
 )
 
 const (
@@ -54,10 +57,22 @@ func readThreadTime(b *testing.B) time.Duration {
 // BenchmarkWorkload measures the CPU time of execution per transfer, on one replica
 // of each ledger and on the busiest one alone. Each block starts with cold private
 // caches. In a CPU profile, the measured samples have a label such as ledger=L0.
+// The figures of a basket count it as one transfer, and those of a merge include one.
 func BenchmarkWorkload(b *testing.B) {
+	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, benchmarkRoundSize) })
+	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, benchmarkRoundSize) })
+	b.Run("baskets", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 10}, benchmarkRoundSize/4) })
+	b.Run("merges", func(b *testing.B) {
+		runWorkloadBenchmark(b, workloadMix{transferItemCount: 1, mergePeriod: 1}, benchmarkRoundSize/50)
+	})
+}
+
+func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	w := newWorkload(b, make([]proof.Policies, *benchmarkLedgerCount))
+	w := newWorkload(b, slices.Repeat([]proof.Policies{{RequireConfirmed: !*isBenchmarkFast}}, *benchmarkLedgerCount))
+	w.mix, w.rulesVersion = mix, uint8(*benchmarkRulesVersion)
+	var outputBytes, messageCount int
 	var output bufferedOutput
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
@@ -77,6 +92,7 @@ func BenchmarkWorkload(b *testing.B) {
 		if id == 0 {
 			busiestTime += elapsed
 		}
+		outputBytes, messageCount = outputBytes+len(output.data), messageCount+len(output.messages)
 		for _, sent := range output.messages {
 			w.receiveMessage(id, sent.to, bytes.Clone(sent.encoded))
 		}
@@ -88,16 +104,19 @@ func BenchmarkWorkload(b *testing.B) {
 	}
 	w.issueReceipts(*benchmarkReceiptCount)
 	for range (workloadLifetime + time.Second) / roundInterval {
-		w.runRound(benchmarkRoundSize)
+		w.runRound(roundSize)
 	}
 	totalTime, busiestTime, prepareTime, evictionBuffer = 0, 0, 0, make([]byte, evictionBytes)
+	outputBytes, messageCount, w.requestBytes = 0, 0, 0
 	for b.Loop() {
-		w.runRound(benchmarkRoundSize)
+		w.runRound(roundSize)
 	}
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(totalTime)/float64(b.N*benchmarkRoundSize), "ns/transfer")
-	b.ReportMetric(float64(busiestTime)/float64(b.N*benchmarkRoundSize), "busiest-ns/transfer")
-	b.ReportMetric(float64(prepareTime)/float64(b.N*benchmarkRoundSize), "prepare-ns/transfer")
+	b.ReportMetric(float64(totalTime)/float64(b.N*roundSize), "ns/transfer")
+	b.ReportMetric(float64(busiestTime)/float64(b.N*roundSize), "busiest-ns/transfer")
+	b.ReportMetric(float64(prepareTime)/float64(b.N*roundSize), "prepare-ns/transfer")
+	b.ReportMetric(float64(outputBytes+w.requestBytes)/float64(b.N*roundSize), "bytes/transfer")
+	b.ReportMetric(float64(messageCount)/float64(b.N*roundSize), "messages/transfer")
 	evictionBuffer = nil
 	w.checkFinalStates()
 }

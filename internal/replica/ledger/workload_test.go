@@ -34,18 +34,32 @@ type workload struct {
 	*network
 	random      *rand.Rand
 	ledgerRanks *rand.Zipf
-	round       int
-	states      []receipt.State
+	mix         workloadMix
+	// rulesVersion is that of the next blocks.
+	rulesVersion uint8
+	round        int
+	states       []receipt.State
 	// freeRounds holds, for each of states, the first round in which an order may use it.
 	freeRounds []int
 	merges     []workloadMerge
 	requests   [][][]byte   // by ledger
 	inboxes    [][][][]byte // by receiver and sender
+	// requestBytes is the total size of the executed requests.
+	requestBytes int
 	// prepareBlock runs the stateless stage of a block.
 	prepareBlock func(prepare func())
 	// runBlock executes a block, and passes its messages to receiveMessage.
 	runBlock func(id label.LedgerID, execute func(ledger.Output) [32]byte)
 }
+
+// workloadMix says how many transfers there are per basket and per merge. A period of 0 means none.
+type workloadMix struct {
+	// transferItemCount is the number of receipts in each transfer. They come from one source.
+	transferItemCount         int
+	basketPeriod, mergePeriod int
+}
+
+var standardMix = workloadMix{transferItemCount: 1, basketPeriod: 1000, mergePeriod: 200}
 
 // workloadMerge is a merged receipt, at indexes[0], that is transferred three times and then split.
 type workloadMerge struct {
@@ -57,7 +71,7 @@ func newWorkload(t testing.TB, policies []proof.Policies) *workload {
 	random := rand.New(rand.NewPCG(1, 2))
 	w := &workload{
 		network: newNetwork(t, policies, label.Set{}, 0), random: random, ledgerRanks: rand.NewZipf(random, 1.1, 1, uint64(len(policies)-1)),
-		requests: make([][][]byte, len(policies)), prepareBlock: func(prepare func()) { prepare() },
+		mix: standardMix, requests: make([][][]byte, len(policies)), prepareBlock: func(prepare func()) { prepare() },
 	}
 	for range policies {
 		w.inboxes = append(w.inboxes, make([][][]byte, len(policies)))
@@ -105,6 +119,20 @@ func (w *workload) reserveReceipts(count, roundCount int) (indexes []int) {
 	}
 	return indexes
 }
+
+// reserveAtSameSource returns first and count-1 idle receipts that have its controller.
+func (w *workload) reserveAtSameSource(first, count int) []int {
+	indexes := []int{first}
+	for len(indexes) < count {
+		index := w.random.IntN(len(w.states))
+		if w.freeRounds[index] <= w.round && w.states[index].Controller == w.states[first].Controller {
+			w.freeRounds[index], indexes = w.round+settlementRounds, append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (w *workload) drawOneIn(period int) bool { return period > 0 && w.random.IntN(period) == 0 }
 
 func (w *workload) getStates(indexes []int) (states []receipt.State) {
 	for _, index := range indexes {
@@ -157,11 +185,12 @@ func (w *workload) submitSplit(indexes []int) {
 func (w *workload) submitOrders(transferCount int) {
 	const hotStride, splitAge = 50, 4 * settlementRounds
 	for range transferCount {
-		w.submitTransfers(w.reserveReceipt(drawElement(w.random, hotStride, hotStride, hotStride, 1), settlementRounds))
-		if w.random.IntN(1000) == 0 {
+		first := w.reserveReceipt(drawElement(w.random, hotStride, hotStride, hotStride, 1), settlementRounds)
+		w.submitTransfers(w.reserveAtSameSource(first, w.mix.transferItemCount)...)
+		if w.drawOneIn(w.mix.basketPeriod) {
 			w.submitTransfers(w.reserveReceipts(basketItemCount, settlementRounds)...)
 		}
-		if w.random.IntN(200) == 0 {
+		if w.drawOneIn(w.mix.mergePeriod) {
 			indexes := w.reserveReceipts(mergeInputCount, splitAge+settlementRounds)
 			w.submitOrder([]receipt.Item{receipt.NewMerge(w.getStates(indexes), w.drawOwner())}, indexes, indexes[:1])
 			w.merges = append(w.merges, workloadMerge{indexes, w.round})
@@ -198,6 +227,9 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	}
 	var requests []ledger.PreparedRequest
 	encodedRequests := packInputs(w.requests[id])
+	for _, encoded := range encodedRequests {
+		w.requestBytes += len(encoded)
+	}
 	w.prepareBlock(func() {
 		requests = target.PrepareRequests(encodedRequests, true)
 		target.PrepareBatches(batches)
@@ -207,7 +239,7 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	target.height++
 	w.runBlock(id, func(output ledger.Output) [32]byte {
 		target.store.Begin()
-		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now}, requests, batches, output)
+		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: w.rulesVersion}, requests, batches, output)
 		digest, err := target.store.WriteDigest()
 		w.requireNoError(err)
 		w.requireNoError(target.store.Commit())
