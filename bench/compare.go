@@ -26,8 +26,8 @@ const (
 
 	maxP99Milliseconds = 1000
 	// A trial has a growing backlog if its second half achieves less than this share of its rate.
-	minRateShare = 0.95
-	minRate      = 100
+	minRateFraction = 0.95
+	minRate         = 100
 	// rateResolution is the final distance between the passing and the failing rate.
 	rateResolution = 0.1
 )
@@ -67,7 +67,7 @@ func (r *report) checkCriteria(workload workload.Parameters, expectedDigest stri
 		return fmt.Errorf("final digest is %q, expected %q", r.FinalDigest, expectedDigest)
 	case r.TransferLatency.P99 > maxP99Milliseconds:
 		return fmt.Errorf("p99 exceeds %d ms", maxP99Milliseconds)
-	case r.computeFinalRate(workload.Seconds) < minRateShare*float64(workload.Rate):
+	case r.computeFinalRate(workload.Seconds) < minRateFraction*float64(workload.Rate):
 		return errors.New("the backlog grows")
 	}
 	return nil

@@ -76,7 +76,8 @@ func (c *Client) waitForFirstReports() {
 			if !isReached {
 				continue
 			}
-			// One of two ledgers is not the controller.
+			// Once two ledgers have reported, every controller has a report from a ledger other than
+			// itself, so the wait for the rest can be short.
 			reachedCount++
 			if reachedCount == 2 {
 				timeout = time.After(activeGracePeriod)

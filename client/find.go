@@ -227,7 +227,8 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 	for _, found := range copies {
 		ledgers.Add(found.Ledger)
 		if c.faults.getProvenFaults().Contains(found.Ledger) {
-			continue // It could change its copy forever.
+			// A faulty ledger could change its copy before every read, so that the search would never end.
+			continue
 		}
 		views, err := c.readRecords(ctx, found.Ledger, found.ComputeKey())
 		if err != nil {

@@ -170,7 +170,8 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 func (s *session) sendQueuedReads() {
 	queued := s.queuedReads
 	s.queuedReads = make([]readEntry, 0, min(len(queued)*5/4, message.MaxReceiptIDs))
-	// A batch fits one request, in case it has to be ordered.
+	// If the replicas disagree, the batch becomes one Read request in a block, so it must stay
+	// within MaxReceiptIDs.
 	for entries := range slices.Chunk(queued, message.MaxReceiptIDs) {
 		ids := make([]byte, 0, len(entries)*len(receipt.ID{}))
 		for index := range entries {
@@ -259,7 +260,8 @@ func (s *session) resolveReads(batch *readBatch) bool {
 
 // findQuorum returns the answer at index that a quorum gave, and that quorum.
 func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) {
-	// Every quorum contains one of the first f+1 replicas.
+	// A quorum omits at most f replicas, so it contains one of the first f+1, and only their
+	// answers are candidates.
 	for _, candidate := range b.answers[:proof.MaxFaultyReplicas+1] {
 		agreeing = 0
 		for replicaIndex, answer := range b.answers {

@@ -125,7 +125,7 @@ func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.Ledg
 		if parsed.Accused() != accused {
 			return fmt.Errorf("%w: it accuses ledger %d, expected %d", proof.ErrInvalidEvidence, parsed.Accused(), accused)
 		}
-		_, err = parsed.Explain(c.keyring)
+		_, err = parsed.VerifyAndDescribe(c.keyring)
 		if err == nil {
 			accusation, committedAt = parsed, fault.Time
 		}

@@ -17,8 +17,8 @@ type Accusation interface {
 	// RequestKind returns the kind of the request whose payload is the encoding.
 	RequestKind() message.RequestKind
 	AppendTo(buffer []byte) []byte
-	// Explain verifies the accusation and describes it for people.
-	Explain(keyring *Keyring) (string, error)
+	// VerifyAndDescribe verifies the accusation and describes it for people.
+	VerifyAndDescribe(keyring *Keyring) (string, error)
 }
 
 // ParseAccusation decodes the payload of an Evidence or DeclareFaulty request.

@@ -54,8 +54,8 @@ func (d *Declaration) Verify(keyring *Keyring) error {
 	return nil
 }
 
-// Explain verifies d and says, for people, who declared what.
-func (d *Declaration) Explain(keyring *Keyring) (string, error) {
+// VerifyAndDescribe verifies d and says, for people, who declared what.
+func (d *Declaration) VerifyAndDescribe(keyring *Keyring) (string, error) {
 	if err := d.Verify(keyring); err != nil {
 		return "", err
 	}

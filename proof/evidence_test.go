@@ -60,14 +60,14 @@ func explainPayload(keyring *proof.Keyring, kind message.RequestKind, payload []
 	if err != nil {
 		return "", err
 	}
-	return accusation.Explain(keyring)
+	return accusation.VerifyAndDescribe(keyring)
 }
 
 func TestEvidenceFileVerifiesFromManifest(t *testing.T) {
 	for phrase, accusation := range listAccusations() {
 		parsed, err := proof.ParseEvidenceFile(proof.EncodeEvidenceFile(accusation))
 		expectError(t, err, nil, "")
-		description, err := parsed.Explain(prooftest.NewKeyring(3))
+		description, err := parsed.VerifyAndDescribe(prooftest.NewKeyring(3))
 		if err != nil || parsed.Accused() != 1 || !strings.Contains(description, phrase) || !strings.Contains(description, "Operator 1") {
 			t.Errorf("description is %q and error is %v, expected %q", description, err, phrase)
 		}
@@ -159,7 +159,7 @@ func TestVersion1EvidenceFile(t *testing.T) {
 	expectError(t, err, nil, "")
 	accusation, err := proof.ParseEvidenceFile(evidenceFile)
 	expectError(t, err, nil, "")
-	if description, err := accusation.Explain(keyring); !strings.Contains(description, "(ledger 1) exported version 1 of receipt") {
+	if description, err := accusation.VerifyAndDescribe(keyring); !strings.Contains(description, "(ledger 1) exported version 1 of receipt") {
 		t.Fatalf("description is %q and error is %v, expected a double export by ledger 1", description, err)
 	}
 }

@@ -17,12 +17,12 @@ import (
 // Verify checks that e proves the accused ledger dishonest. It uses only the
 // manifest and the verifier of keyring, never the epochs that it has learned.
 func (e *Evidence) Verify(keyring *Keyring) error {
-	_, err := e.Explain(keyring)
+	_, err := e.VerifyAndDescribe(keyring)
 	return err
 }
 
-// Explain verifies e and says, for people, who signed which conflicting statements.
-func (e *Evidence) Explain(keyring *Keyring) (string, error) {
+// VerifyAndDescribe verifies e and says, for people, who signed which conflicting statements.
+func (e *Evidence) VerifyAndDescribe(keyring *Keyring) (string, error) {
 	var contradiction string
 	err := e.verifyProofs(keyring)
 	if err == nil {
@@ -124,7 +124,8 @@ func findDoubleExport(first, second *transition.Statement) (string, error) {
 	if first.OrderID == second.OrderID {
 		return "", fmt.Errorf("both Exports belong to order %s", first.OrderID)
 	}
-	// An honest ledger can export one version of a real receipt and of a forgery under its ID.
+	// An equal ID and version is not enough, because an honest ledger can export one version of a
+	// real receipt and of a forgery under its ID. The variants must be equal too.
 	exported := make(map[receipt.ID]*receipt.State, len(first.States))
 	for index := range first.States {
 		exported[first.States[index].ID] = &first.States[index]
@@ -169,7 +170,8 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 	if err != nil {
 		return err
 	}
-	// An honest source verifies only the signatures of its own inputs' owners.
+	// Only the signatures that the steps use are checked. An honest source verifies no others, so
+	// an invalid one among those is no evidence against it.
 	var items []signing.Item
 	isListed := make([]bool, len(statement.Signatures))
 	for _, step := range statement.Steps {

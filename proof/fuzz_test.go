@@ -32,7 +32,7 @@ func FuzzParseBinary(f *testing.F) {
 		for _, kind := range []message.RequestKind{message.RequestEvidence, message.RequestDeclareFaulty} {
 			if accusation, err := proof.ParseAccusation(kind, encoded); err == nil {
 				expectCanonical(t, accusation, encoded)
-				_, _ = accusation.Explain(keyring)
+				_, _ = accusation.VerifyAndDescribe(keyring)
 			}
 		}
 		if delivery, err := proof.ParseDelivery(encoded); err == nil {

@@ -54,9 +54,9 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	result, now := a.engine.Uncommitted(), a.loop.Now()
 	inputs, events := result.Inputs, result.Events
 	a.pool.MarkCommitted(inputs.Requests)
-	progress.ShareCount = a.monitor.RecordBlock(now, inputs.Deliveries)
+	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
 	events.SetCertifiedHeader(certified)
-	a.queries.CacheClaims(block.Height, inputs.Deliveries, inputs.Batches)
+	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)
 	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, result.ListIndexKeys())
 	a.engine.CommitBlock()
 	if a.loop.Err() != nil {

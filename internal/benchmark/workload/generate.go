@@ -21,7 +21,7 @@ const (
 	ledgerExponent       = 1.1
 	ownerExponent        = 1.2
 	hotReceiptDivisor    = 50 // 2% of the receipts are hot
-	hotOperationShare    = 0.75
+	hotOperationFraction = 0.75
 	transfersPerRead     = 2
 	transfersPerMerge    = 200
 	mergeInputCount      = 10
@@ -251,7 +251,7 @@ func (g *generator) drawLedgerExcept(excluded ...int) int {
 // ledgers is then symmetric, so that no ledger's pool drains during a run.
 func (g *generator) drawMove() (pool receiptPool, source, index, destination int) {
 	pool = g.cold
-	if g.random.Float64() < hotOperationShare {
+	if g.random.Float64() < hotOperationFraction {
 		pool = g.hot
 	}
 	for source == destination || len(pool[source]) == 0 {

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxQueuedSuspects bounds the claims of one author that wait for an investigation.
+	// maxQueuedSuspects bounds the observations of one author that wait for an investigation.
 	maxQueuedSuspects = 64
 	// manifestInterval is the period at which the auditor looks for admitted ledgers.
 	manifestInterval = 5 * time.Second
@@ -58,8 +58,8 @@ type auditor struct {
 	reportedEvictionCount uint64
 	// suspects has one queue per author, so that one ledger's flood hides no other's conflict.
 	// Those of the backfill wait in oldSuspects until that queue is empty.
-	// conflicts precedes both, and holds the claims of class claimConflicting.
-	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditquery.Claim
+	// conflicts precedes both, and holds the observations of class observationConflicting.
+	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditquery.Observation
 	hasOverflowed                    [label.MaxLedgers]atomic.Bool
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
@@ -68,8 +68,8 @@ type auditor struct {
 	// backfillDeadlines is, by ledger, when its backfill counts as stalled, in Unix nanoseconds. It is 0 after its end.
 	backfillDeadlines [label.MaxLedgers]atomic.Int64
 
-	claimCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
-	brokenPathCount, challengeCount, prunedGapCount                                 prometheus.Counter
+	observationCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
+	brokenPathCount, challengeCount, prunedGapCount                                       prometheus.Counter
 
 	scanPassCount      *prometheus.CounterVec
 	backfillBlockCount prometheus.Gauge
@@ -87,15 +87,15 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
 		challenger: &challenger{client: connection, logger: logger},
 		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
-		claimCount:      newCounter("claims_total", "Exports and order outcomes checked."),
-		suspectCount:    newCounter("suspects_total", "Claims that may conflict with an earlier one."),
-		droppedCount:    newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
-		evidenceCount:   newCounter("evidence_total", "Ledgers proven dishonest."),
-		alarmCount:      newCounter("alarms_total", "Receipts found live twice without evidence."),
-		evictedCount:    newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
-		brokenPathCount: newCounter("broken_paths_total", "Investigations of a receipt that a ledger exported without a known arrival."),
-		challengeCount:  newCounter("challenges_total", "Version gaps that their exporter did not answer."),
-		prunedGapCount:  newCounter("pruned_gaps_total", "Version gaps whose exporter says that it has pruned the arrival."),
+		observationCount: newCounter("claims_total", "Exports and order outcomes checked."),
+		suspectCount:     newCounter("suspects_total", "Observations that may conflict with an earlier one."),
+		droppedCount:     newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
+		evidenceCount:    newCounter("evidence_total", "Ledgers proven dishonest."),
+		alarmCount:       newCounter("alarms_total", "Receipts found live twice without evidence."),
+		evictedCount:     newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
+		brokenPathCount:  newCounter("broken_paths_total", "Investigations of a receipt that a ledger exported without a known arrival."),
+		challengeCount:   newCounter("challenges_total", "Version gaps that their exporter did not answer."),
+		prunedGapCount:   newCounter("pruned_gaps_total", "Version gaps whose exporter says that it has pruned the arrival."),
 		scanPassCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "scan_passes_total", Help: "Complete scans of the ledger's live receipts.",
 		}, []string{"ledger"}),
@@ -104,9 +104,9 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		}),
 	}
 	for author := range a.suspects {
-		a.conflicts[author] = make(chan auditquery.Claim, maxQueuedSuspects)
-		a.suspects[author] = make(chan auditquery.Claim, maxQueuedSuspects)
-		a.oldSuspects[author] = make(chan auditquery.Claim, maxQueuedSuspects)
+		a.conflicts[author] = make(chan auditquery.Observation, maxQueuedSuspects)
+		a.suspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)
+		a.oldSuspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)
 	}
 	return a
 }
@@ -168,17 +168,17 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 	}
 	counts, suspects, err := a.tracker.addBlock(receiver, block, isOld)
 	if err != nil {
-		a.logger.Error("two replicas sent the same malformed claims", "ledger", receiver, "height", height, "error", err)
+		a.logger.Error("two replicas sent the same malformed observations", "ledger", receiver, "height", height, "error", err)
 	}
-	a.claimCount.Add(float64(counts.claimCount))
+	a.observationCount.Add(float64(counts.observationCount))
 	a.suspectCount.Add(float64(len(suspects)))
 	for _, suspect := range suspects {
 		queue := queues[suspect.Author]
-		if suspect.class == claimConflicting {
+		if suspect.class == observationConflicting {
 			queue = a.conflicts[suspect.Author]
 		}
 		select {
-		case queue <- suspect.Claim:
+		case queue <- suspect.Observation:
 		default:
 			a.droppedCount.Inc()
 			if !a.hasOverflowed[suspect.Author].Swap(true) {

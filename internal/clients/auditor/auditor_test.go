@@ -15,18 +15,18 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-func encodeClaims(t testing.TB, author label.LedgerID, sequence uint64, encoded []byte) []byte {
+func encodeObservations(t testing.TB, author label.LedgerID, sequence uint64, encoded []byte) []byte {
 	t.Helper()
 	statement, err := transition.ParseStatement(prooftest.Network, author, encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var writer auditquery.ClaimWriter
+	var writer auditquery.ObservationWriter
 	var exported message.ReceiptVersion
 	if statement.Kind == message.KindExport {
 		exported = message.ReceiptVersion{ID: statement.States[0].ID, Version: statement.States[0].Version}
 	}
-	writer.AddClaim(statement.Kind, &statement.OrderID, exported)
+	writer.AddObservation(statement.Kind, &statement.OrderID, exported)
 	writer.FinishBatch(author, sequence)
 	return writer.Block
 }
@@ -35,7 +35,7 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 	tracker := newTracker(100)
 	expectSuspects := func(expected int, author, receiver label.LedgerID, sequence int, encoded []byte) {
 		t.Helper()
-		if _, suspects, err := tracker.addBlock(receiver, encodeClaims(t, author, uint64(sequence), encoded), false); err != nil || len(suspects) != expected {
+		if _, suspects, err := tracker.addBlock(receiver, encodeObservations(t, author, uint64(sequence), encoded), false); err != nil || len(suspects) != expected {
 			t.Fatalf("suspects are %v and error is %v, expected %d suspects", suspects, err, expected)
 		}
 	}
@@ -63,11 +63,11 @@ func TestTrackerSuspectsOnlyConflicts(t *testing.T) {
 func TestLaggingFeedIsNotSuspect(t *testing.T) {
 	versions := newTracker(10).exports
 	for _, offset := range rand.New(rand.NewPCG(1, 2)).Perm(500) {
-		if versions.addVersion(1, uint64(1000+offset), 0, false) != claimNew {
+		if versions.addVersion(1, uint64(1000+offset), 0, false) != observationNew {
 			t.Fatalf("the first export of version %d is suspect", 1000+offset)
 		}
 	}
-	if versions.addVersion(1, 1001, 0, false) == claimNew {
+	if versions.addVersion(1, 1001, 0, false) == observationNew {
 		t.Fatal("the second export of an old version is not suspect")
 	}
 }
@@ -77,7 +77,7 @@ func TestEvictedChunkHidesNoSecondExport(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 5000 {
 		version := random.Uint64N(100 * chunkSize)
-		if versions.addVersion(1, version, 0, random.IntN(2) == 0) == claimNew && isExported[version] {
+		if versions.addVersion(1, version, 0, random.IntN(2) == 0) == observationNew && isExported[version] {
 			t.Fatalf("the second export of version %d is not suspect", version)
 		}
 		isExported[version] = true
@@ -86,8 +86,8 @@ func TestEvictedChunkHidesNoSecondExport(t *testing.T) {
 
 func TestInventedVersionDoesNotHideSecondExport(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, 1<<60)...), false)
-	if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, 7), false); len(suspects) != 1 {
+	_, _, _ = tracker.addBlock(1, append(encodeExportObservation(0, 1, 7), encodeExportObservation(1, 1, 1<<60)...), false)
+	if _, suspects, _ := tracker.addBlock(2, encodeExportObservation(0, 1, 7), false); len(suspects) != 1 {
 		t.Fatal("an invented version hides a second export")
 	}
 }
@@ -102,15 +102,15 @@ func TestRecentMapIsBounded(t *testing.T) {
 	}
 }
 
-func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
+func TestLyingReplicaNeitherHidesNorInventsObservations(t *testing.T) {
 	state := prooftest.NewState(0, 1)
 	export := prooftest.NewTransfer(state, 1).Export
-	blocks := [][]byte{encodeClaims(t, 0, 0, export), encodeClaims(t, 0, 1, export)}
+	blocks := [][]byte{encodeObservations(t, 0, 0, export), encodeObservations(t, 0, 1, export)}
 	honest := auditquery.Page{Height: 2, Items: blocks}
 	for name, lie := range map[string]auditquery.Page{
-		"hidden_claim":   {Height: 2, Items: [][]byte{blocks[0], nil}},
-		"hidden_block":   {Height: 1, Items: blocks[:1]},
-		"invented_claim": {Height: 2, Items: [][]byte{blocks[0], encodeClaims(t, 0, 7, export)}},
+		"hidden_observation":   {Height: 2, Items: [][]byte{blocks[0], nil}},
+		"hidden_block":         {Height: 1, Items: blocks[:1]},
+		"invented_observation": {Height: 2, Items: [][]byte{blocks[0], encodeObservations(t, 0, 7, export)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			factory := promauto.With(nil)
@@ -131,26 +131,26 @@ func TestLyingReplicaNeitherHidesNorInventsClaims(t *testing.T) {
 	}
 }
 
-func FuzzParseClaims(f *testing.F) {
+func FuzzParseObservations(f *testing.F) {
 	transfer := prooftest.NewTransfer(prooftest.NewState(0, 1), 1)
-	f.Add((&auditquery.Page{Items: [][]byte{encodeClaims(f, 0, 0, transfer.Export), encodeClaims(f, 1, 0, transfer.Return)}}).Encode())
+	f.Add((&auditquery.Page{Items: [][]byte{encodeObservations(f, 0, 0, transfer.Export), encodeObservations(f, 1, 0, transfer.Return)}}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		page, _ := auditquery.ParsePage(encoded)
 		for _, block := range page.Items {
-			if counts, suspects, _ := newTracker(4).addBlock(0, block, false); len(suspects) > counts.claimCount {
-				t.Fatalf("%d claims have %d suspects", counts.claimCount, len(suspects))
+			if counts, suspects, _ := newTracker(4).addBlock(0, block, false); len(suspects) > counts.observationCount {
+				t.Fatalf("%d observations have %d suspects", counts.observationCount, len(suspects))
 			}
 		}
 	})
 }
 
-// The versions of same-ledger transfers are in no claim, so a liar can leave gaps.
+// The versions of same-ledger transfers are in no observation, so a liar can leave gaps.
 func TestGapDoesNotHideOldSecondExport(t *testing.T) {
 	for _, latestVersion := range []uint64{9, 7 + 64, 1000} {
 		tracker := newTracker(10)
-		_, _, _ = tracker.addBlock(1, append(encodeExportClaim(0, 1, 7), encodeExportClaim(1, 1, latestVersion)...), false)
+		_, _, _ = tracker.addBlock(1, append(encodeExportObservation(0, 1, 7), encodeExportObservation(1, 1, latestVersion)...), false)
 		for version, expectedCount := range map[uint64]int{6: 0, 7: 1, 8: 0} {
-			if _, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 1, version), false); len(suspects) != expectedCount {
+			if _, suspects, _ := tracker.addBlock(2, encodeExportObservation(0, 1, version), false); len(suspects) != expectedCount {
 				t.Errorf("after versions 7 and %d, version %d has %d suspects, expected %d", latestVersion, version, len(suspects), expectedCount)
 			}
 		}

@@ -72,7 +72,7 @@ func (a *auditor) hasAdvancingBackfill(now time.Time) bool {
 // readNextRange makes one query, and waits until the next one is due.
 func (b *backfill) readNextRange(ctx context.Context) {
 	startTime, previousCount := time.Now(), b.countRemainingBlocks()
-	pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, auditquery.QueryClaims, b.getNextRange())
+	pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, auditquery.QueryObservations, b.getNextRange())
 	delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
 	startTime = time.Now()
 	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, true)

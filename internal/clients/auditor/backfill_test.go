@@ -14,9 +14,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func encodeExportClaim(sequence uint64, id byte, version uint64) []byte {
-	var writer auditquery.ClaimWriter
-	writer.AddClaim(message.KindExport, nil, message.ReceiptVersion{ID: receipt.ID{id}, Version: version})
+func encodeExportObservation(sequence uint64, id byte, version uint64) []byte {
+	var writer auditquery.ObservationWriter
+	writer.AddObservation(message.KindExport, nil, message.ReceiptVersion{ID: receipt.ID{id}, Version: version})
 	writer.FinishBatch(0, sequence)
 	return writer.Block
 }
@@ -24,12 +24,12 @@ func encodeExportClaim(sequence uint64, id byte, version uint64) []byte {
 func TestBackfillReachesFirstArchivedBlock(t *testing.T) {
 	const prunedHeight, height, liar, duration = 100, 2000, 1, 10 * time.Millisecond
 	archive := make([][]byte, height)
-	archive[prunedHeight], archive[height-1] = encodeExportClaim(0, 1, 0), encodeExportClaim(1, 1, 0)
+	archive[prunedHeight], archive[height-1] = encodeExportObservation(0, 1, 0), encodeExportObservation(1, 1, 0)
 	for name, falsifyAnswer := range map[string]func(blocks [][]byte) ([][]byte, error){
-		"honest":        func(blocks [][]byte) ([][]byte, error) { return blocks, nil },
-		"hidden_claims": func(blocks [][]byte) ([][]byte, error) { return make([][]byte, len(blocks)), nil },
-		"short_page":    func(blocks [][]byte) ([][]byte, error) { return blocks[1:], nil },
-		"false_pruning": func([][]byte) ([][]byte, error) { return nil, client.ErrPruned },
+		"honest":              func(blocks [][]byte) ([][]byte, error) { return blocks, nil },
+		"hidden_observations": func(blocks [][]byte) ([][]byte, error) { return make([][]byte, len(blocks)), nil },
+		"short_page":          func(blocks [][]byte) ([][]byte, error) { return blocks[1:], nil },
+		"false_pruning":       func([][]byte) ([][]byte, error) { return nil, client.ErrPruned },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBackfill(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), promauto.With(nil)), 1, height)
@@ -56,13 +56,13 @@ func TestBackfillReachesFirstArchivedBlock(t *testing.T) {
 	}
 }
 
-func TestOldClaimsDoNotEvictRecentClaims(t *testing.T) {
+func TestOldObservationsDoNotEvictRecentObservations(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, encodeExportClaim(1000, 255, 0), false)
+	_, _, _ = tracker.addBlock(1, encodeExportObservation(1000, 255, 0), false)
 	for id := range byte(100) {
-		_, _, _ = tracker.addBlock(1, encodeExportClaim(uint64(id), id, 0), true)
+		_, _, _ = tracker.addBlock(1, encodeExportObservation(uint64(id), id, 0), true)
 	}
-	_, suspects, _ := tracker.addBlock(2, encodeExportClaim(0, 255, 0), true)
+	_, suspects, _ := tracker.addBlock(2, encodeExportObservation(0, 255, 0), true)
 	if entryCount := len(tracker.exports.receipts.current) + len(tracker.exports.receipts.previous); len(suspects) != 1 || entryCount > 10 {
 		t.Fatalf("tracker has %d suspects and %d entries, expected 1 and at most 10", len(suspects), entryCount)
 	}
@@ -70,8 +70,8 @@ func TestOldClaimsDoNotEvictRecentClaims(t *testing.T) {
 
 func TestVersionGapInBackfillIsNotSuspect(t *testing.T) {
 	tracker := newTracker(10)
-	_, _, _ = tracker.addBlock(1, encodeExportClaim(1, 1, 8192), false)
-	if _, suspects, err := tracker.addBlock(2, encodeExportClaim(0, 1, 0), true); len(suspects) != 0 || err != nil {
+	_, _, _ = tracker.addBlock(1, encodeExportObservation(1, 1, 8192), false)
+	if _, suspects, err := tracker.addBlock(2, encodeExportObservation(0, 1, 0), true); len(suspects) != 0 || err != nil {
 		t.Fatalf("suspects are %v and error is %v, expected none", suspects, err)
 	}
 }

@@ -24,15 +24,15 @@ func (r exportRoute) conflictsWith(other exportRoute) bool {
 	return r != other && r>>ledgerBits == other>>ledgerBits
 }
 
-// claimClass says how a claim relates to the earlier ones.
-type claimClass uint8
+// observationClass says how an observation relates to the earlier ones.
+type observationClass uint8
 
 const (
-	claimNew claimClass = iota
-	// claimSuspect may conflict. A ledger can send any number of these without leaving evidence.
-	claimSuspect
-	// claimConflicting is evidence against its author, barring a hash collision.
-	claimConflicting
+	observationNew observationClass = iota
+	// observationSuspect may conflict. A ledger can send any number of these without leaving evidence.
+	observationSuspect
+	// observationConflicting is evidence against its author, barring a hash collision.
+	observationConflicting
 )
 
 // exportedVersions is a set of receipt versions, at one bit each. When it has
@@ -44,7 +44,7 @@ type exportedVersions struct {
 
 // addVersion reports whether version of the receipt may have been added before.
 // receiptKey must be unpredictable. isOld is as for recentMap.setValue.
-func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRoute, isOld bool) claimClass {
+func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRoute, isOld bool) observationClass {
 	chunk, bit := version/chunkSize, uint64(1)<<(version%chunkSize)
 	known, found := e.receipts.getValue(receiptKey)
 	if !found {
@@ -66,11 +66,11 @@ func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRo
 		e.chunks.setValue(key, bitmap|bit, isOld)
 		known.lowestChunk = min(known.lowestChunk, chunk)
 	}
-	class := claimSuspect
+	class := observationSuspect
 	if bitmap&bit == 0 {
-		class, known.lastRoute = claimNew, route
+		class, known.lastRoute = observationNew, route
 	} else if route.conflictsWith(known.firstRoute) || route.conflictsWith(known.lastRoute) {
-		class = claimConflicting
+		class = observationConflicting
 	}
 	e.receipts.setValue(receiptKey, known, isOld)
 	return class

@@ -28,8 +28,8 @@ const (
 	maxHeightDifference = 8
 )
 
-// follower reads one ledger's claims. It accepts a block when two replicas give
-// equal claims for it, so a lying replica can neither hide nor invent one.
+// follower reads one ledger's observations. It accepts a block when two replicas give
+// equal observations for it, so a lying replica can neither hide nor invent one.
 type follower struct {
 	*auditor
 	ledger       label.LedgerID
@@ -59,7 +59,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 	isBackfillStarted := false
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.QueryClaims, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
+		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.QueryObservations, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
 		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
 		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
 			if f.refusingCount.Add(1) == int64(len(f.client.Manifest().Ledgers)) {

@@ -18,38 +18,38 @@ const (
 	maxInvestigationAttempts = 3
 )
 
-// investigateAuthor examines the suspect claims of author until it is proven dishonest.
+// investigateAuthor examines the suspect observations of author until it is proven dishonest.
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
 	var evidence *proof.Evidence
-	for claim := a.takeSuspect(ctx, author); ctx.Err() == nil; claim = a.takeSuspect(ctx, author) {
+	for observation := a.takeSuspect(ctx, author); ctx.Err() == nil; observation = a.takeSuspect(ctx, author) {
 		if evidence == nil {
-			evidence = a.investigateClaim(ctx, claim)
+			evidence = a.investigateObservation(ctx, observation)
 		}
 	}
 }
 
-// takeSuspect waits for the queued claim of author that has the highest priority, or until ctx ends.
-func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (claim auditquery.Claim) {
-	for _, queue := range []chan auditquery.Claim{a.conflicts[author], a.suspects[author]} {
+// takeSuspect waits for the queued observation of author that has the highest priority, or until ctx ends.
+func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (observation auditquery.Observation) {
+	for _, queue := range []chan auditquery.Observation{a.conflicts[author], a.suspects[author]} {
 		if len(queue) > 0 {
 			return <-queue
 		}
 	}
 	select {
 	case <-ctx.Done():
-	case claim = <-a.conflicts[author]:
-	case claim = <-a.suspects[author]:
-	case claim = <-a.oldSuspects[author]:
+	case observation = <-a.conflicts[author]:
+	case observation = <-a.suspects[author]:
+	case observation = <-a.oldSuspects[author]:
 	}
-	return claim
+	return observation
 }
 
-func (a *auditor) investigateClaim(ctx context.Context, claim auditquery.Claim) *proof.Evidence {
+func (a *auditor) investigateObservation(ctx context.Context, observation auditquery.Observation) *proof.Evidence {
 	for range maxInvestigationAttempts {
-		evidence, isComplete := a.collectEvidence(ctx, claim.Subject)
+		evidence, isComplete := a.collectEvidence(ctx, observation.Subject)
 		if evidence != nil {
 			a.reportEvidence(ctx, evidence)
-			if evidence.Accused() == claim.Author {
+			if evidence.Accused() == observation.Author {
 				return evidence
 			}
 		}
@@ -58,8 +58,8 @@ func (a *auditor) investigateClaim(ctx context.Context, claim auditquery.Claim) 
 			break
 		}
 	}
-	if !claim.Subject.IsOrder() {
-		a.checkLiveCopies(ctx, claim.Subject.Receipt)
+	if !observation.Subject.IsOrder() {
+		a.checkLiveCopies(ctx, observation.Subject.Receipt)
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (e
 func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) (isFirst bool) {
 	isFirst = a.submitter.submitEvidence(ctx, evidence)
 	if isFirst {
-		description, _ := evidence.Explain(a.client.Keyring())
+		description, _ := evidence.VerifyAndDescribe(a.client.Keyring())
 		a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
 		a.evidenceCount.Inc()
 	}

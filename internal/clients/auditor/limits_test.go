@@ -17,12 +17,12 @@ func TestDoubleExportPrecedesSuspectFlood(t *testing.T) {
 		var log strings.Builder
 		a := newAuditor(nil, DefaultOptions(), slog.New(slog.NewTextHandler(&log, nil)), promauto.With(nil))
 		for version := range uint64(3) {
-			a.auditBlock(1, 1, encodeExportClaim(version, 1, version), false)
+			a.auditBlock(1, 1, encodeExportObservation(version, 1, version), false)
 		}
 		for sequence := range uint64(10 * maxQueuedSuspects) {
-			a.auditBlock(1, 2, encodeExportClaim(sequence, 2, 0), false)
+			a.auditBlock(1, 2, encodeExportObservation(sequence, 2, 0), false)
 		}
-		a.auditBlock(2, 1, encodeExportClaim(0, 1, spentVersion), false)
+		a.auditBlock(2, 1, encodeExportObservation(0, 1, spentVersion), false)
 		if actual, expected := a.takeSuspect(t.Context(), 0).Subject.Receipt, (receipt.ID{1}); actual != expected {
 			t.Errorf("version %d: the first suspect is %v, expected %v", spentVersion, actual, expected)
 		}
@@ -49,7 +49,7 @@ func TestEvictionIsReported(t *testing.T) {
 	registry.MustRegister(a.evictedCount)
 	moveReceipts := func(receiptCount byte, version uint64) (evictedCount float64) {
 		for id := range receiptCount {
-			a.auditBlock(1, version, encodeExportClaim(version, id, version), false)
+			a.auditBlock(1, version, encodeExportObservation(version, id, version), false)
 			a.locations.addLocation(receipt.ID{id}, 1, version+1)
 		}
 		a.reportEvictions()

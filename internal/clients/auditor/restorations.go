@@ -19,7 +19,7 @@ type restoration struct {
 	destination label.LedgerID
 }
 
-// addRestorations adds the moves back to ledger in its blocks at heights. The claim of a Return names
+// addRestorations adds the moves back to ledger in its blocks at heights. The observation of a Return names
 // only the order, so they come from the events. A block that stays unread costs an investigation.
 func (a *auditor) addRestorations(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights []uint64, isOld bool) {
 	for _, height := range heights {

@@ -24,7 +24,7 @@ const (
 )
 
 // scanner reads one ledger's live receipts in repeated passes, to find IDs that
-// are live twice. It uses no claims and has no queue, so neither the version of
+// are live twice. It uses no observations and has no queue, so neither the version of
 // a copy nor a flood of suspects hides that copy.
 type scanner struct {
 	*auditor

@@ -16,10 +16,10 @@ const (
 	maxTrackedBatches = 1 << 19
 )
 
-// suspect is a claim whose class is not claimNew.
+// suspect is an observation whose class is not observationNew.
 type suspect struct {
-	auditquery.Claim
-	class claimClass
+	auditquery.Observation
+	class observationClass
 }
 
 // tracker finds the claims that may conflict with an earlier one. It is safe for concurrent use.
@@ -33,8 +33,8 @@ type tracker struct {
 	paths    *pathTracker
 }
 
-// blockCounts holds the number of new claims of a block, and of the Returns among them.
-type blockCounts struct{ claimCount, returnCount int }
+// blockCounts holds the number of new observations of a block, and of the Returns among them.
+type blockCounts struct{ observationCount, returnCount int }
 
 func newTracker(maxReceipts int) *tracker {
 	return &tracker{
@@ -44,7 +44,7 @@ func newTracker(maxReceipts int) *tracker {
 	}
 }
 
-// addBlock adds the claims of one block of receiver, and returns those that may conflict. isOld marks a block of the backfill.
+// addBlock adds the observations of one block of receiver, and returns those that may conflict. isOld marks a block of the backfill.
 func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (counts blockCounts, suspects []suspect, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -52,17 +52,17 @@ func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (c
 		return t.batches.addKey(maphash.Bytes(t.seed, encoded) + uint64(receiver))
 	}
 	now := time.Now()
-	err = auditquery.VisitClaims(block, isNewBatch, func(claim auditquery.Claim) {
-		counts.claimCount++
-		switch claim.Kind {
+	err = auditquery.VisitObservations(block, isNewBatch, func(observation auditquery.Observation) {
+		counts.observationCount++
+		switch observation.Kind {
 		case message.KindExport:
-			t.paths.addMove(claim.Subject.Receipt, newMove(claim.Subject.Version, false, claim.Author, receiver), isOld, now)
+			t.paths.addMove(observation.Subject.Receipt, newMove(observation.Subject.Version, false, observation.Author, receiver), isOld, now)
 		case message.KindReturn:
 			counts.returnCount++
 		default:
 		}
-		if class := t.addClaim(receiver, &claim, isOld); class != claimNew {
-			suspects = append(suspects, suspect{claim, class})
+		if class := t.addObservation(receiver, &observation, isOld); class != observationNew {
+			suspects = append(suspects, suspect{observation, class})
 		}
 	})
 	return counts, suspects, err
@@ -74,17 +74,17 @@ func (t *tracker) countEvictedReceipts() uint64 {
 	return t.exports.receipts.evictedCount
 }
 
-func (t *tracker) addClaim(receiver label.LedgerID, claim *auditquery.Claim, isOld bool) claimClass {
-	if claim.Kind == message.KindExport {
-		key := maphash.Bytes(t.seed, claim.Subject.Receipt[:])
-		hash := maphash.Comparable(t.seed, [...]uint64{key, claim.Subject.Version, uint64(claim.Author)})
-		return t.exports.addVersion(key, claim.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
+func (t *tracker) addObservation(receiver label.LedgerID, observation *auditquery.Observation, isOld bool) observationClass {
+	if observation.Kind == message.KindExport {
+		key := maphash.Bytes(t.seed, observation.Subject.Receipt[:])
+		hash := maphash.Comparable(t.seed, [...]uint64{key, observation.Subject.Version, uint64(observation.Author)})
+		return t.exports.addVersion(key, observation.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
 	}
-	key := maphash.Bytes(t.seed, claim.Subject.Order[:]) + uint64(claim.Author)
+	key := maphash.Bytes(t.seed, observation.Subject.Order[:]) + uint64(observation.Author)
 	previous, found := t.outcomes.getValue(key)
-	t.outcomes.setValue(key, claim.Kind, isOld)
-	if found && previous != claim.Kind {
-		return claimSuspect
+	t.outcomes.setValue(key, observation.Kind, isOld)
+	if found && previous != observation.Kind {
+		return observationSuspect
 	}
-	return claimNew
+	return observationNew
 }

@@ -30,7 +30,7 @@ type Incident struct {
 
 // VerifyAccusation returns the Incident that accusation proves. It needs no network.
 func VerifyAccusation(keyring *proof.Keyring, accusation proof.Accusation) (Incident, error) {
-	description, err := accusation.Explain(keyring)
+	description, err := accusation.VerifyAndDescribe(keyring)
 	return Incident{Accused: accusation.Accused(), Kind: accusation.KindName(), Description: description, Accusation: accusation}, err
 }
 

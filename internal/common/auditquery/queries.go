@@ -18,8 +18,8 @@ const (
 	QueryFaults = "audit/faults"
 	// QueryFault takes a label.LedgerID. The answer is a JSON Fault.
 	QueryFault = "audit/fault"
-	// QueryClaims takes a HeightRange. The answer is a Page with the claims of each block.
-	QueryClaims = "audit/claims"
+	// QueryObservations takes a HeightRange. The answer is a Page with the observations of each block.
+	QueryObservations = "audit/claims"
 	// QueryEvents takes a HeightRange. The answer is a Page with the length-prefixed events of each block.
 	QueryEvents = "audit/events"
 	// QueryDecisions takes a proof.Subject. The answer is a proof.Relay of the received statements that decide it.

@@ -107,7 +107,9 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 		} else {
 			e.updateSendTimer(now, peer, sender)
 			if isNewView {
-				sender.sendTime = now // The certificate tells the peer who leads.
+				// A new leader sends at once, because the peer learns from the view of the delivery's
+				// certificate which replica to send to.
+				sender.sendTime = now
 			}
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())
@@ -119,14 +121,16 @@ func (e *Endpoint) updateRetransmitTimer(now clock.Instant, peer *peerState, sen
 		sender.rewindTo(peer)
 	}
 	if peer.acknowledgedCount >= sender.expectedCount {
-		// If the peer has more than was retransmitted, another route works.
+		// An acknowledgement of exactly the retransmitted batches suggests that only retransmissions
+		// arrive, so the fallback continues. A higher one shows that another route works.
 		if sender.attemptCount > 0 && peer.acknowledgedCount == sender.expectedCount {
 			sender.fallbackEnd = now.Add(fallbackTimeouts * e.options.RetransmitTimeout)
 		}
 		if sender.attemptCount > 0 {
 			sender.rewindTo(peer)
 		}
-		// After several attempts, the time measures an outage and not a backlog.
+		// latency ignores a delivery that took several attempts: its time measures an outage, and
+		// would delay the retransmissions after the link has recovered.
 		if sender.retransmitTime != clock.Never && sender.attemptCount <= 1 {
 			sender.latency = max(sender.latency*3/4, now.Sub(sender.timerStart)>>sender.attemptCount)
 		}

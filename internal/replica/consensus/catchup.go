@@ -55,7 +55,8 @@ func (c *Core) InstallSnapshot(now clock.Reading, certified proof.CertifiedHeade
 	c.setCommitted(&certified)
 	c.advanceMark()
 	c.updateKeys()
-	// The block with the previous nonce may be inside the snapshot.
+	// Recovery ends when the replica commits a block with its nonce. That block may be inside the
+	// snapshot, where the replica would never see it, so it needs a new nonce.
 	c.start.nonce = c.drawNonce()
 }
 
@@ -89,7 +90,7 @@ func (c *Core) maybeFetchBlocks() {
 	for index := range uint8(proof.ReplicaCount) {
 		if c.peers[index].transfer.isFetchInFlight {
 			unavailable |= 1 << index
-			c.sendProbe(index)
+			c.sendPing(index)
 		}
 	}
 	f.height, f.retryAt = height, c.timers.elapsed+c.getResendInterval()+estimateTransferTime(f.responseBytes)
@@ -131,7 +132,8 @@ func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 	}
 	if f.isPending && f.peer == from {
 		f.isPending = false
-		// After a whole rotation of failures, requests wait for the timer.
+		// The next peer is asked at once. When all have failed, the next request waits for the timer,
+		// or the replica would send requests as fast as the peers reject them.
 		if f.failureCount < proof.ReplicaCount-1 {
 			f.retryAt = 0
 		}
@@ -149,7 +151,8 @@ func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
 	if responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights {
 		f.failed |= 1 << from // Short responses would let a liar slow the catch-up.
 	}
-	// The leader's thread and its link to this replica are busy with the new blocks.
+	// Marking the leader as failed selects a follower first, because the leader's thread and its
+	// link to this replica are busy with the new blocks.
 	f.failed |= 1 << c.Leader()
 	c.maybeFetchBlocks()
 }
@@ -165,7 +168,8 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 	for height := request.Height; !response.Pruned && len(response.Blocks) < maxBufferedHeights; height++ {
 		fetched, found := c.readBlock(height)
 		if !found {
-			// A damaged block is as unavailable as a pruned one.
+			// A damaged block is reported as pruned too, because in both cases the requester must get it
+			// from another peer or install a snapshot.
 			response.Pruned = size == 0 && height <= c.CommittedHeight()
 			break
 		}

@@ -157,22 +157,22 @@ func (n *node) Send(to uint8, frame []byte) {
 
 // checkSignature fails if an honest node signs twice in one round.
 func (n *node) checkSignature(message Message) {
-	var share Share
+	var signed RoundSignature
 	switch message := message.(type) {
 	case *Prepare:
-		share = message.Share
+		signed = message.RoundSignature
 	case *Vote:
-		share = message.Share
+		signed = message.RoundSignature
 	case *Proposal:
-		share = Share{message.View, message.Block.Height, newReplicaSigner(n.index).Sign(message.Block.Hash())}
+		signed = RoundSignature{message.View, message.Block.Height, newReplicaSigner(n.index).Sign(message.Block.Hash())}
 	default:
 		return
 	}
-	position := signaturePosition{message.kind(), n.index, share.View, share.Height}
-	if known, found := n.cluster.signatures[position]; found && known != share.Signature {
-		n.cluster.t.Fatalf("replica %d signed two %T messages in view %d at height %d", n.index, message, share.View, share.Height)
+	position := signaturePosition{message.kind(), n.index, signed.View, signed.Height}
+	if known, found := n.cluster.signatures[position]; found && known != signed.Signature {
+		n.cluster.t.Fatalf("replica %d signed two %T messages in view %d at height %d", n.index, message, signed.View, signed.Height)
 	}
-	n.cluster.signatures[position] = share.Signature
+	n.cluster.signatures[position] = signed.Signature
 }
 
 func (e envelope) deliver() {

@@ -142,11 +142,11 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	case *Proposal:
 		c.handleProposal(from, message)
 	case *Prepare:
-		c.handleShare(from, &message.Share, &c.round.prepares)
+		c.handleRoundSignature(from, &message.RoundSignature, &c.round.prepares)
 	case *Lock:
 		c.handleLock(from, message)
 	case *Vote:
-		c.handleShare(from, &message.Share, &c.round.votes)
+		c.handleRoundSignature(from, &message.RoundSignature, &c.round.votes)
 	case *Commit:
 		c.observeCertificate(&message.CertifiedHeader)
 	case *Report:

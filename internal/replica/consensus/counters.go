@@ -25,8 +25,8 @@ type Counters struct {
 	RestartTimeouts uint64
 	// JoinedTimeouts followed the timeouts of two peers.
 	JoinedTimeouts uint64
-	// LeaderResignations are timeouts sent because the leader timed out or is recovering.
-	LeaderResignations uint64
+	// LeaderUnavailableTimeouts are timeouts sent because the leader timed out or is recovering.
+	LeaderUnavailableTimeouts uint64
 	// LeaderDisconnects are timeouts sent because the leader closed its connection.
 	LeaderDisconnects         uint64
 	ViewsEnteredByTimeouts    uint64

@@ -80,7 +80,7 @@ type pendingInput struct {
 	since clock.Instant
 }
 
-// backlogInputCount pending inputs are a backlog, and each is one share.
+// backlogInputCount pending inputs are a backlog, and each is one quota.
 const backlogInputCount = 3
 
 // listApplication implements Application. A payload is a list of input names.
@@ -151,7 +151,7 @@ func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHe
 	names, pendingCount := strings.Fields(string(block.Payload)), len(a.pending)
 	a.pending = slices.DeleteFunc(a.pending, func(input pendingInput) bool { return slices.Contains(names, input.name) })
 	a.onCommit(certified)
-	return Progress{ShareCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
+	return Progress{QuotaCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
 }
 
 func (a *listApplication) OldestPendingTime() (clock.Instant, bool) {

@@ -12,11 +12,11 @@ import (
 
 // joinState holds the peers' answers to a replica with a new disk.
 type joinState struct {
-	// recorders claim that the replica has joined before.
-	recorders proof.SignerSet
-	// deniers have no such record, as of a time after this start.
-	// intactDeniers are those among them that are not recovering.
-	deniers, intactDeniers proof.SignerSet
+	// peersWithRecord report that the replica has joined before.
+	peersWithRecord proof.SignerSet
+	// peersWithoutRecord have no such record, as of a time after this start.
+	// intactPeersWithoutRecord are those among them that are not recovering.
+	peersWithoutRecord, intactPeersWithoutRecord proof.SignerSet
 }
 
 // recordJoin syncs that the sender of status has joined, before any reply says so.
@@ -36,28 +36,28 @@ func (c *Core) recordStartAnswer(from uint8, status *Status) {
 			c.start.responders |= 1 << from
 		}
 	case isRecorded:
-		join.recorders |= 1 << from
-		if join.recorders.Len() >= weakQuorumSize {
+		join.peersWithRecord |= 1 << from
+		if join.peersWithRecord.Len() >= weakQuorumSize {
 			c.beginRecovery()
 		}
 	case isFresh:
-		join.deniers |= 1 << from
+		join.peersWithoutRecord |= 1 << from
 		if !status.Recovering {
-			join.intactDeniers |= 1 << from
+			join.intactPeersWithoutRecord |= 1 << from
 		}
 	}
 }
 
 // maybeJoin ends the Unused state once the answers show that no earlier disk has
-// signed. Of two recorders one may lie, so that takes all three peers. Two are
-// enough before the first certificate, or a silent liar could stop a new ledger.
+// signed. Two peers would have the record and one of them may lie, so that takes all three
+// peers. Two are enough before the first certificate, or a silent liar could stop a new ledger.
 func (c *Core) maybeJoin() {
 	join := &c.start.join
-	if !c.state.Unused || c.isBehind() || join.intactDeniers.Len() < proof.QuorumSize-1 {
+	if !c.state.Unused || c.isBehind() || join.intactPeersWithoutRecord.Len() < proof.QuorumSize-1 {
 		return
 	}
 	if c.highest != nil {
-		if join.deniers.Len() < proof.ReplicaCount-1 {
+		if join.peersWithoutRecord.Len() < proof.ReplicaCount-1 {
 			return
 		}
 		c.counters.LateJoins++
@@ -75,7 +75,7 @@ func (c *Core) markJoined() {
 // needsNonce also holds for a new disk that one peer can block, by a record or by
 // silence. A block with the nonce lets the replica join without that peer's denial.
 func (c *Core) needsNonce() bool {
-	return c.IsRecovering() || c.state.Unused && (c.start.join.recorders != 0 || c.highest != nil)
+	return c.IsRecovering() || c.state.Unused && (c.start.join.peersWithRecord != 0 || c.highest != nil)
 }
 
 func (c *Core) describeJoin() string {
@@ -83,5 +83,5 @@ func (c *Core) describeJoin() string {
 	if c.highest != nil {
 		expectedCount = proof.ReplicaCount - 1
 	}
-	return fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.deniers.Len(), expectedCount)
+	return fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.peersWithoutRecord.Len(), expectedCount)
 }

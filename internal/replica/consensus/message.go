@@ -107,28 +107,28 @@ func (p *Proposal) Decode(reader *codec.Reader) {
 	p.Block.Decode(reader)
 }
 
-// Share is one replica's signature in one round.
-type Share struct {
+// RoundSignature is one replica's signature in one round.
+type RoundSignature struct {
 	View, Height uint64
 	Signature    [64]byte
 }
 
 // AppendTo appends the canonical encoding of s.
-func (s *Share) AppendTo(buffer []byte) []byte {
+func (s *RoundSignature) AppendTo(buffer []byte) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, s.View), s.Height), s.Signature[:]...)
 }
 
 // Decode reads s from reader.
-func (s *Share) Decode(reader *codec.Reader) {
+func (s *RoundSignature) Decode(reader *codec.Reader) {
 	s.View, s.Height = reader.ReadUvarint(), reader.ReadUvarint()
 	reader.ReadInto(s.Signature[:])
 }
 
 // Prepare is a follower's signature on Domain.PrepareDigest.
-type Prepare struct{ Share }
+type Prepare struct{ RoundSignature }
 
 // Vote is a follower's signature on proof.VoteDigest.
-type Vote struct{ Share }
+type Vote struct{ RoundSignature }
 
 // Commit announces a certificate.
 type Commit struct{ proof.CertifiedHeader }

@@ -23,10 +23,10 @@ const (
 // Progress is what a committed block did for the inputs that a follower has
 // forwarded to the leader.
 type Progress struct {
-	// ShareCount is how much of the backlog the block has committed, as a
+	// QuotaCount is how much of the backlog the block has committed, as a
 	// multiple of what an honest leader puts into every block.
-	ShareCount float64
-	// HasBacklog is set if several shares are still pending.
+	QuotaCount float64
+	// HasBacklog is set if several quotas are still pending.
 	HasBacklog bool
 }
 
@@ -56,7 +56,7 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 		// The block may predate the backlog. The excess stays, since a leader can leave a follower behind.
 	default:
 		allowance := blockAllowance + estimateTransferTime(min(len(block.Payload), maxAllowedPayloadBytes)) + workMultiple*t.workTime
-		p.excess = max(p.excess+interval-time.Duration(float64(allowance<<p.backoffCount)*progress.ShareCount), 0)
+		p.excess = max(p.excess+interval-time.Duration(float64(allowance<<p.backoffCount)*progress.QuotaCount), 0)
 		p.backoffEnd = t.elapsed + paceBackoffDuration
 	}
 	p.hasBacklog, t.workTime = progress.HasBacklog, 0

@@ -27,7 +27,7 @@ func TestPaddedBlocksDoNotPostponeCensorshipTimeout(t *testing.T) {
 	}
 }
 
-// TestBacklogPace lets every leader commit one share of a backlog per interval.
+// TestBacklogPace lets every leader commit one quota of a backlog per interval.
 func TestBacklogPace(t *testing.T) {
 	const inputCount = 100
 	for _, test := range []struct {

@@ -36,7 +36,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"replica_data_rollback", "restart.go", "return c.lock == nil || height > c.lock.Height || view > c.lock.View()", "return false"},
 		{"two_lost_replicas", "state.go", "second.Lock.outranks(first.Lock)", "false"},
 		{"join_record_is_synced", "join.go", "c.state.Unjoined &^= 1 << from", "c.state.Unjoined &^= 1 << from; return"},
-		{"recreated_disk_with_liar", "join.go", "join.deniers.Len() < proof.ReplicaCount-1", "false"},
+		{"recreated_disk_with_liar", "join.go", "join.peersWithoutRecord.Len() < proof.ReplicaCount-1", "false"},
 		{"late_first_start", "commit.go", "\tif c.hasForgottenVote(certified) {", "\tif c.state.Unused || c.hasForgottenVote(certified) {"},
 		{"view_change_backoff", "config.go", "8*time.Second", "8*time.Hour"},
 		{"silent_state_divergence", "commit.go", "if c.executedHeader != certified.Header {", "if false {"},

@@ -23,49 +23,49 @@ func (s *collector) add(index uint8, signed [64]byte) {
 	}
 }
 
-func (c *Core) hasSigned(shares *collector) bool { return shares.received.Contains(c.index) }
+func (c *Core) hasSigned(collected *collector) bool { return collected.received.Contains(c.index) }
 
-func (c *Core) signShare(shares *collector, digest proof.Hash) {
-	shares.digest = digest
-	shares.add(c.index, c.signer.Sign(digest))
-	shares.checked |= 1 << c.index
-	shares.valid |= 1 << c.index
+func (c *Core) addOwnSignature(collected *collector, digest proof.Hash) {
+	collected.digest = digest
+	collected.add(c.index, c.signer.Sign(digest))
+	collected.checked |= 1 << c.index
+	collected.valid |= 1 << c.index
 }
 
-func (c *Core) getOwnShare(shares *collector) Share {
-	return Share{View: c.state.View, Height: c.getNextHeight(), Signature: shares.signatures[c.index]}
+func (c *Core) getOwnSignature(collected *collector) RoundSignature {
+	return RoundSignature{View: c.state.View, Height: c.getNextHeight(), Signature: collected.signatures[c.index]}
 }
 
-func (c *Core) handleShare(from uint8, share *Share, shares *collector) {
-	if c.IsLeader() && share.View == c.state.View && share.Height == c.getNextHeight() {
-		shares.add(from, share.Signature)
+func (c *Core) handleRoundSignature(from uint8, signed *RoundSignature, collected *collector) {
+	if c.IsLeader() && signed.View == c.state.View && signed.Height == c.getNextHeight() {
+		collected.add(from, signed.Signature)
 	}
 }
 
 // collectQuorum returns a quorum that includes the replica's own signature. It
 // verifies nothing until one is possible, and then only as many as it needs.
-func (c *Core) collectQuorum(shares *collector) (quorum proof.Certificate, found bool) {
-	if !c.hasSigned(shares) {
+func (c *Core) collectQuorum(collected *collector) (quorum proof.Certificate, found bool) {
+	if !c.hasSigned(collected) {
 		return quorum, false
 	}
-	for shares.valid.Len() < proof.QuorumSize {
-		unchecked, missingCount := shares.received&^shares.checked, proof.QuorumSize-shares.valid.Len()
+	for collected.valid.Len() < proof.QuorumSize {
+		unchecked, missingCount := collected.received&^collected.checked, proof.QuorumSize-collected.valid.Len()
 		if unchecked.Len() < missingCount {
 			return quorum, false
 		}
 		items, signers := make([]signing.Item, 0, missingCount), make([]uint8, 0, proof.QuorumSize)
 		for index := uint8(0); len(items) < missingCount; index++ {
 			if unchecked.Contains(index) {
-				items = append(items, signing.Item{PublicKey: c.keys[index], Digest: shares.digest, Signature: shares.signatures[index]})
+				items = append(items, signing.Item{PublicKey: c.keys[index], Digest: collected.digest, Signature: collected.signatures[index]})
 				signers = append(signers, index)
 			}
 		}
 		valid := make([]bool, len(items))
 		c.keyring.Verifier().VerifyBatch(items, valid)
 		for position, index := range signers {
-			shares.checked |= 1 << index
+			collected.checked |= 1 << index
 			if valid[position] {
-				shares.valid |= 1 << index
+				collected.valid |= 1 << index
 			} else {
 				c.counters.InvalidSignatures++
 			}
@@ -73,8 +73,8 @@ func (c *Core) collectQuorum(shares *collector) (quorum proof.Certificate, found
 	}
 	quorum.View = c.state.View
 	for index := range uint8(proof.ReplicaCount) {
-		if shares.valid.Contains(index) {
-			quorum.AddSignature(index, shares.signatures[index])
+		if collected.valid.Contains(index) {
+			quorum.AddSignature(index, collected.signatures[index])
 		}
 	}
 	return quorum, true

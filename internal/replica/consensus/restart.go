@@ -98,7 +98,9 @@ func (c *Core) finishRecovery() {
 	c.counters.RecoveriesCompleted++
 	c.state.Recovering, c.start.diskErr, c.start.adoption = false, nil, adoptionState{}
 	c.markJoined()
-	// The signers are the three peers, unless a second process has used this replica's key.
+	// A replica signs only after it has joined, so the certificate restores the join records that
+	// the disk lost. Its signers are the three peers, unless a second process has used this
+	// replica's key.
 	c.state.Unjoined &^= c.committed.Certificate.Signers
 	c.enterView(max(c.state.View, c.committed.Certificate.View))
 	c.broadcastStatus()

@@ -99,7 +99,7 @@ func (c *Core) handleProposal(from uint8, proposal *Proposal) {
 	case height < c.getNextHeight():
 		c.sendMessage(from, c.buildStatus())
 	case height == c.getNextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
-		c.sendMessage(from, &Prepare{c.getOwnShare(&c.round.prepares)})
+		c.sendMessage(from, &Prepare{c.getOwnSignature(&c.round.prepares)})
 	default:
 		c.buffer.addBlock(height-c.getNextHeight(), from, proposal.Block)
 		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
@@ -133,7 +133,9 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 		return err
 	}
 	if isRequired {
-		return nil // An honest replica checked the block before it was locked.
+		// The lock has prepares of honest replicas, which checked the block. Its time may be outside
+		// ClockTolerance by now, and no other block can be proposed.
+		return nil
 	}
 	if c.needsLockedBlock() {
 		return fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
@@ -175,8 +177,8 @@ func (c *Core) syncParent() {
 // prepareBlock sends the prepare first, so that execution overlaps the round trip.
 // A large block is executed in acceptLock instead.
 func (c *Core) prepareBlock(block *Block) {
-	c.signShare(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
-	c.sendMessage(c.Leader(), &Prepare{c.getOwnShare(&c.round.prepares)})
+	c.addOwnSignature(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
+	c.sendMessage(c.Leader(), &Prepare{c.getOwnSignature(&c.round.prepares)})
 	if !c.isLarge(block) {
 		c.executeBlock(block)
 	}
@@ -204,7 +206,7 @@ func (c *Core) handleLock(from uint8, lock *Lock) {
 	switch {
 	case from != proof.LeaderIndex(lock.View()) || lock.Height < c.getNextHeight():
 	case c.isOfCurrentRound(lock) && c.hasSigned(&c.round.votes):
-		c.sendMessage(from, &Vote{c.getOwnShare(&c.round.votes)})
+		c.sendMessage(from, &Vote{c.getOwnSignature(&c.round.votes)})
 	case sender.lock == nil || lock.Height > sender.lock.Height || lock.View() > sender.lock.View():
 		sender.lock = lock
 	}
@@ -229,7 +231,8 @@ func (c *Core) acceptLock(lock *Lock, block *Block) {
 		c.syncLock(lock, block)
 		return
 	}
-	// Both only read block, which has cached its hash and its encoding.
+	// The two tasks do not race, because block has cached its hash and its encoding, so both only
+	// read it.
 	c.application.RunParallel(func() { c.executedHeader = c.application.ExecuteBlock(block) }, func() { c.syncLock(lock, block) })
 	c.executed = block
 }
@@ -249,8 +252,8 @@ func (c *Core) maybeVote() {
 		c.counters.VotesWithoutPrepare++
 	}
 	c.executeBlock(c.lockedBlock)
-	c.signShare(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
-	c.sendMessage(c.Leader(), &Vote{c.getOwnShare(&c.round.votes)})
+	c.addOwnSignature(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
+	c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(&c.round.votes)})
 }
 
 func (c *Core) maybeCertify() bool {

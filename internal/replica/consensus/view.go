@@ -63,7 +63,7 @@ func (c *Core) findTimeoutCause() *uint64 {
 		return &c.counters.RestartTimeouts
 	case leader.requestedView > c.state.View || leader.isRecovering:
 		// A leader can force a view change by silence, so its claim is enough.
-		return &c.counters.LeaderResignations
+		return &c.counters.LeaderUnavailableTimeouts
 	case leader.isDisconnected:
 		leader.isDisconnected = false
 		return &c.counters.LeaderDisconnects

@@ -220,7 +220,7 @@ func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Faul
 	}
 	accusation, err := proof.ParseAccusation(fault.Kind, slices.Clone(fault.Payload))
 	if err == nil {
-		_, err = accusation.Explain(d.config.Keyring)
+		_, err = accusation.VerifyAndDescribe(d.config.Keyring)
 	}
 	if err == nil && accusation.Accused() == fault.Accused {
 		d.submitAccusation(accusation)

@@ -40,12 +40,12 @@ type Host interface {
 type Options struct {
 	// Interval is the time between two comparisons of a pair of ledgers.
 	Interval time.Duration
-	// ProbeTimeout is how long a replica waits for other ledgers after a start or a clock step.
-	ProbeTimeout time.Duration
+	// PollTimeout is how long a replica waits for other ledgers after a start or a clock step.
+	PollTimeout time.Duration
 }
 
 // DefaultOptions returns the production settings.
-func DefaultOptions() Options { return Options{Interval: time.Second, ProbeTimeout: 2 * time.Second} }
+func DefaultOptions() Options { return Options{Interval: time.Second, PollTimeout: 2 * time.Second} }
 
 // peer is the state of the exchange with one replica.
 type peer struct {
@@ -57,7 +57,7 @@ type peer struct {
 	version, manifestVersion             uint64
 	epochs                               []uint64
 	// hasAnswered is set once it has acknowledged a summary of this process. Until then
-	// each one is a probe, so the answer has its latest certificate of this ledger.
+	// each one is a poll, so the answer has its latest certificate of this ledger.
 	hasAnswered bool
 	// heads holds its heads by ledger. Those in unchecked have not matched this replica's chain.
 	heads       []head
@@ -87,7 +87,7 @@ type Node struct {
 	readiness
 }
 
-// NewNode returns the Node of a starting replica. The first Advance probes all peers.
+// NewNode returns the Node of a starting replica. The first Advance polls all peers.
 func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now clock.Reading) *Node {
 	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now.Wall), startVersion: uint64(now.Wall)}
 	for index := range uint8(proof.ReplicaCount) {
@@ -141,8 +141,8 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 		}
 		isScheduled := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
 		n.checkHeads(peer, isScheduled)
-		if isProbe := n.needsProbe(peer); isProbe || (isScheduled && (peer.isAcknowledgementPending || n.hasUpdatesFor(peer))) {
-			n.sendSummary(peer, isProbe, nil)
+		if isPoll := n.needsPoll(peer); isPoll || (isScheduled && (peer.isAcknowledgementPending || n.hasUpdatesFor(peer))) {
+			n.sendSummary(peer, isPoll, nil)
 		}
 	}
 	return n.nextRound
@@ -174,10 +174,10 @@ func (n *Node) encodeMissingEpochs(peer *peer) (chain []byte) {
 }
 
 // sendSummary sends peer what it has not acknowledged, and segment unless it is nil.
-func (n *Node) sendSummary(peer *peer, isProbe bool, segment *Segment) {
+func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	manifest := n.keyring.Manifest()
 	outgoing := summary{
-		isProbe: isProbe || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
+		isPoll: isPoll || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
 		isClockTrusted: n.isClockTrusted(),
 	}
@@ -220,7 +220,7 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 	peer.hasAnswered = peer.hasAnswered || received.acknowledged >= n.startVersion && received.acknowledged <= n.version
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
 	peer.acknowledged = received.acknowledged
-	if received.isProbe || received.acknowledged > n.version {
+	if received.isPoll || received.acknowledged > n.version {
 		peer.acknowledged = 0
 	}
 	if received.segment != nil {
@@ -232,7 +232,7 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 	} else {
 		n.recordReplicaTime(from.Index, received)
 	}
-	if received.isProbe {
+	if received.isPoll {
 		n.sendSummary(peer, false, nil)
 	}
 	return err

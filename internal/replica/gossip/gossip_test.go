@@ -54,7 +54,7 @@ func (r *testReplica) SendGossip(to proof.ReplicaID, encoded []byte) {
 }
 
 func (r *testReplica) SubmitAccusation(accusation proof.Accusation) {
-	if _, err := accusation.Explain(prooftest.NewKeyring(4)); err != nil {
+	if _, err := accusation.VerifyAndDescribe(prooftest.NewKeyring(4)); err != nil {
 		r.network.t.Fatal(err)
 	}
 	r.accusations = append(r.accusations, accusation)
@@ -214,7 +214,7 @@ func TestRestartedLedgerLearnsItsCertificate(t *testing.T) {
 		}
 	}
 	network.expectReadiness(0, ErrWaitingForLedgers)
-	network.runFor(DefaultOptions().ProbeTimeout)
+	network.runFor(DefaultOptions().PollTimeout)
 	network.expectReadiness(0, nil)
 }
 

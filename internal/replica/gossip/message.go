@@ -18,8 +18,8 @@ type head struct {
 
 // summary is the only gossip message.
 type summary struct {
-	// isProbe asks for an immediate reply with all heads.
-	isProbe bool
+	// isPoll asks for an immediate reply with all heads.
+	isPoll bool
 	// needsAcknowledgement is false if the summary only acknowledges, so that exchanges end.
 	needsAcknowledgement bool
 	// isClockTrusted is true if the sender has no reason to doubt time.
@@ -41,7 +41,7 @@ type summary struct {
 }
 
 func (s *summary) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, s.isProbe), s.needsAcknowledgement), s.isClockTrusted)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, s.isPoll), s.needsAcknowledgement), s.isClockTrusted)
 	for _, value := range []uint64{uint64(s.time), s.version, s.acknowledged, s.manifestVersion, uint64(len(s.epochs))} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -63,7 +63,7 @@ func (s *summary) appendTo(buffer []byte) []byte {
 func parseSummary(encoded []byte) (*summary, error) {
 	reader := codec.NewReader(encoded)
 	s := &summary{
-		isProbe: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), isClockTrusted: reader.ReadBool(),
+		isPoll: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), isClockTrusted: reader.ReadBool(),
 		time:    receipt.Timestamp(reader.ReadUvarint()),
 		version: reader.ReadUvarint(), acknowledged: reader.ReadUvarint(), manifestVersion: reader.ReadUvarint(),
 	}

@@ -29,9 +29,9 @@ var (
 
 // readiness records what other ledgers have said about this replica's past and clock.
 type readiness struct {
-	// Until probeEnd, the replica waits for silentLedgers, which have not replied
+	// Until pollEnd, the replica waits for silentLedgers, which have not replied
 	// since its start, and for one ledger whose clock is not far behind its own.
-	probeEnd      clock.Instant
+	pollEnd       clock.Instant
 	silentLedgers label.Set
 	// agreedUntil and aheadUntil end the validity of the last time from another
 	// ledger that was within maxClockLead, and of the last that was behind by clockLead.
@@ -50,13 +50,13 @@ func (n *Node) setTime(now clock.Reading) {
 	elapsed := now.Wall.Sub(n.wallTime)
 	switch {
 	case n.now == 0:
-		// The time given to NewNode precedes the replay of the log, which can outlast ProbeTimeout.
-		n.probeEnd = now.Monotonic.Add(n.options.ProbeTimeout)
+		// The time given to NewNode precedes the replay of the log, which can outlast PollTimeout.
+		n.pollEnd = now.Monotonic.Add(n.options.PollTimeout)
 	case elapsed > maxClockLead:
 		n.readiness = readiness{isClockSuspect: true}
 		n.nextRound = now.Monotonic
 	case elapsed < -n.options.Interval:
-		n.readiness = readiness{probeEnd: n.probeEnd, silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead}
+		n.readiness = readiness{pollEnd: n.pollEnd, silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead}
 		n.nextRound = now.Monotonic
 	}
 	n.now, n.wallTime = now.Monotonic, now.Wall
@@ -99,7 +99,7 @@ func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) 
 func (n *Node) isClockAhead() bool { return n.now >= n.agreedUntil && n.now < n.aheadUntil }
 
 func (n *Node) isClockTrusted() bool {
-	return !n.isClockSuspect && !n.isClockAhead() && n.now >= n.probeEnd
+	return !n.isClockSuspect && !n.isClockAhead() && n.now >= n.pollEnd
 }
 
 // recordReplicaTime lets f+1 replicas of this ledger confirm the clock, because
@@ -120,14 +120,14 @@ func (n *Node) recordReplicaTime(index uint8, received *summary) {
 	}
 }
 
-// needsProbe renews an agreement two rounds before it ends, so that a ledger
+// needsPoll renews an agreement two rounds before it ends, so that a ledger
 // whose clock is behind does not interrupt this one.
-func (n *Node) needsProbe(peer *peer) bool {
+func (n *Node) needsPoll(peer *peer) bool {
 	if peer.id.Ledger == n.id.Ledger {
 		return n.isClockSuspect
 	}
-	needsClockSample := n.isClockSuspect || n.now < max(n.probeEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
-	return needsClockSample || (n.now < n.probeEnd && n.silentLedgers.Contains(peer.id.Ledger))
+	needsClockSample := n.isClockSuspect || n.now < max(n.pollEnd, n.aheadUntil) && n.now.Add(2*n.options.Interval) >= n.agreedUntil
+	return needsClockSample || (n.now < n.pollEnd && n.silentLedgers.Contains(peer.id.Ledger))
 }
 
 // CheckReady returns why the replica must not prepare a new block now. Block
@@ -140,9 +140,9 @@ func (n *Node) CheckReady(now clock.Reading) error {
 	case len(n.chains) == 1:
 	case n.isClockAhead():
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
-	case n.now < n.probeEnd && !n.silentLedgers.IsEmpty():
+	case n.now < n.pollEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
-	case n.isClockSuspect || n.now < n.probeEnd && n.now >= n.agreedUntil:
+	case n.isClockSuspect || n.now < n.pollEnd && n.now >= n.agreedUntil:
 		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead; if it is right, run 'tessera replica confirm-clock'",
 			ErrWaitingForLedgers, maxClockLead)
 	}

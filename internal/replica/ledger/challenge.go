@@ -125,7 +125,8 @@ func (l *Ledger) scheduleChallengeCheck(open *OpenChallenge) {
 	mayAnnounce := l.getProbeState(exporter).repliedHeight < open.openedHeight && !l.block.Unresponsive.Contains(exporter)
 	if mayAnnounce || l.canAnswerChallenge(exporter) {
 		l.maybeSendProbe(exporter, l.block.Height)
-		// The queue rounds the due time up.
+		// The queue rounds the due time up to deadlineResolution, so the full interval would make each
+		// check one step late.
 		delay = challengeCheckInterval - deadlineResolution/2
 	}
 	l.deadlines.addTimer(l.block.Time.Add(delay), timerChallengeCheck, append(binary.BigEndian.AppendUint64(nil, open.openedHeight), open.makeKey()...))

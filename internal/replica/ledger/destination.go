@@ -109,7 +109,9 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 
 func (l *Ledger) handleDecline(decline *preparedMessage) {
 	if l.rulesVersion < rulesVersion2 && decline.Reason != decline.Reason.MapToVersion1() {
-		return // malformed under those rules
+		// A binary with those rules cannot decode this reason and drops the message, so this one must
+		// too, or the replicas would diverge.
+		return
 	}
 	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
 		waiting, _ := l.getWaitingOrder(decline.OrderID)

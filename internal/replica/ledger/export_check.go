@@ -21,7 +21,8 @@ func (s *exportSummary) summarizeExport(export *preparedMessage) {
 	s.orderID = export.OrderID
 	s.header = export.Order.Header
 	s.author, s.sources, s.highestVersion = export.Author, export.sources, 0
-	// The source and the issuers count whether or not the sender put them in a label.
+	// A dishonest source could omit itself or an issuer from the labels to pass the trust check,
+	// so they are added here.
 	s.ledgers = export.issuers.Union(label.NewSet(export.Author, s.header.Destination))
 	s.removed, s.disputedBy = label.Set{}, label.Set{}
 	for index := range export.States {

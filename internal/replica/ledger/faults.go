@@ -68,7 +68,7 @@ func (l *Ledger) extractVerifiedPayload(forwarded *preparedMessage) []byte {
 	if err != nil || accusation.Accused() != forwarded.Accused {
 		return nil
 	}
-	if _, err := accusation.Explain(proof.NewKeyring(l.manifest, l.verifier)); err != nil {
+	if _, err := accusation.VerifyAndDescribe(proof.NewKeyring(l.manifest, l.verifier)); err != nil {
 		return nil
 	}
 	return proof.EncodeAccusation(accusation)

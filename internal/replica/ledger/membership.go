@@ -40,7 +40,8 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 	if l.hasChangedPolicy() {
 		l.sendAnnouncements(l.knownLedgers.Subtract(previousLedgers))
 	}
-	// A ledger admitted after an incident must also see its taint.
+	// A new ledger has missed the earlier Fault messages. Without them it would take tainted
+	// receipts for clean ones.
 	for accused := range l.faulty.All() {
 		fault, _ := l.FindFault(accused)
 		l.forwardFault(&fault, l.knownLedgers.Subtract(previousLedgers))

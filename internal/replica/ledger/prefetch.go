@@ -29,7 +29,8 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 		count, position.index = count+1, position.index+1
 	}
 	l.store.FinishPrefetches()
-	// Only the open exports name these receipts.
+	// The IDs of these receipts are stored in the open exports, so they can be prefetched only now
+	// that those are loaded.
 	for _, orderID := range settledOrders {
 		l.prefetchExportedReceipts(orderID)
 	}

@@ -83,7 +83,9 @@ var (
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
 		arena.summaries, arena.digests = arena.summaries[:0], arena.digests[:0]
-		clear(arena.exports) // they refer to the block's payload
+		// The exports alias the block's payload, which the reused arena would keep from being
+		// collected.
+		clear(arena.exports)
 		arena.exports = arena.exports[:0]
 		arena.planMemory.reset()
 		arena.fill, arena.fillOnce = nil, sync.Once{}
@@ -193,10 +195,10 @@ func (b *PreparedBatch) reloadStatement(index int, statement *transition.Stateme
 	}
 }
 
-// VisitClaims calls visit for what an auditor compares in a prepared batch: each
+// VisitObservations calls visit for what an auditor compares in a prepared batch: each
 // state of an Export to this destination, with its version; each Settle to this
 // source, as KindSettle; and each Return. It rarely has to decode a message.
-func (b *PreparedBatch) VisitClaims(visit func(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion)) {
+func (b *PreparedBatch) VisitObservations(visit func(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion)) {
 	for index := range b.Encoded {
 		summary := b.getSummary(index)
 		if summary.isMalformed {

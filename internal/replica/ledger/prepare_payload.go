@@ -45,7 +45,7 @@ func (p *preparer) openAccusation(kind message.RequestKind, payload []byte, veri
 	if usedSize := len(proof.EncodeAccusation(accusation)); usedSize != len(payload) {
 		return 0, fmt.Errorf("%w: payload has %d bytes, of which verification needs only %d", proof.ErrInvalidEvidence, len(payload), usedSize)
 	}
-	_, err = accusation.Explain(p.keyring)
+	_, err = accusation.VerifyAndDescribe(p.keyring)
 	return accusation.Accused(), err
 }
 

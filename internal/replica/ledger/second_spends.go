@@ -38,7 +38,9 @@ func (f *secondSpendFilter) recordExport(input *message.ReceiptVersion, registry
 		f.exports = make([]exportSlot, exportSlotsPerDigest)
 	}
 	for len(f.exports) < min(maxExportSlots, exportSlotsPerDigest*registrySize) {
-		f.exports = slices.Concat(f.exports, f.exports) // An entry's new index is in one of the halves.
+		// Doubling adds one bit to the index, so an entry's new index is in one of the two halves.
+		// Copying it to both avoids rehashing.
+		f.exports = slices.Concat(f.exports, f.exports)
 	}
 	slot, value := f.findSlot(input)
 	*slot = value

@@ -84,7 +84,8 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		if input.Source == l.id && l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed() {
 			pendingIssuers = label.Set{}
 		}
-		// This ledger's own confirmation is the transit digest in its registry.
+		// This ledger waits for no Confirm from itself: as an issuer, it can look the transit digest
+		// up in its own registry.
 		pendingIssuers.Remove(l.id)
 		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
 			waiting.addMissingIssuers(label.NewSet(l.id))

@@ -133,7 +133,8 @@ func joinLabels(exports []heldExport, inputs []exportedInput, destination label.
 		if index > 0 {
 			joined.Join(&export.Labels[input.stateIndex])
 		}
-		// The issuers and the source count whether or not the sender put them in its label.
+		// A dishonest source could omit itself or an issuer from the label to hide a later taint, so
+		// they are added here.
 		state := &export.States[input.stateIndex]
 		joined.AddLedgers(state.Backing.Issuers())
 		joined.AddEdge(state.Controller, destination)

@@ -179,7 +179,8 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, caus
 		}
 	}
 	l.decideRequest(&orderID, DecisionRejected, cause.reason)
-	// After a Decline to itself, the refusal is this ledger's one outcome event.
+	// A ledger emits one outcome event per order. If it has sent a Decline to itself, its
+	// destination role emits the refusal, so the source role emits nothing.
 	if !hasOtherSources || destination != l.id {
 		l.emitEvent(cause.makeEvent(message.EventRejected, orderID))
 	}
@@ -191,7 +192,8 @@ func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderI
 	if inputs == nil {
 		return
 	}
-	// The destination role has already replaced the inputs of a same-ledger order.
+	// A same-ledger order needs no tombstones here: the destination role has already replaced its
+	// inputs, and a tombstone would hide an output with the same ID.
 	for ; destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
 		l.storeTombstone(inputs[:idSize], inputs[idSize:openInputSize])
 	}

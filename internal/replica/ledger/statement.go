@@ -34,7 +34,8 @@ func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, 
 }
 
 func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set, urgent bool) {
-	transition.HashStates(&statement) // the Merkle proofs cover them
+	// The Merkle proofs of the parts cover the input digests, which decoding may have left zero.
+	transition.HashStates(&statement)
 	items := statement.Order.Items
 	itemStates := make([][]receipt.State, len(items))
 	states := statement.States

@@ -6,31 +6,31 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// BacklogShareCount shares of pending input are a backlog. A share is the part of a block
+// BacklogQuotaCount quotas of pending input are a backlog. A quota is the part of a block
 // that the leader owes to one follower's requests.
-const BacklogShareCount = 2
+const BacklogQuotaCount = 2
 
 const (
 	// lightClientBytes is the most that a certificate may have pending for its
 	// requests to overtake a backlog.
 	lightClientBytes = 256 << 10
-	// followerShareCost is the part of every block that the leader gives to the
+	// followerQuotaCost is the part of every block that the leader gives to the
 	// oldest requests that one follower has forwarded.
-	followerShareCost = forwardWindowBytes / BacklogShareCount
-	// sharesPerBlock leaves one share besides those of the followers.
-	sharesPerBlock = proof.ReplicaCount
+	followerQuotaCost = forwardWindowBytes / BacklogQuotaCount
+	// quotasPerBlock leaves one quota besides those of the followers.
+	quotasPerBlock = proof.ReplicaCount
 )
 
-// computeShareCost returns the size of the request, or more if a block's limit on
-// the count or the weight would otherwise hold fewer than sharesPerBlock shares.
-func (request *pooledRequest) computeShareCost() int {
-	const blockCost = sharesPerBlock * followerShareCost
+// computeQuotaCost returns the size of the request, or more if a block's limit on
+// the count or the weight would otherwise hold fewer than quotasPerBlock quotas.
+func (request *pooledRequest) computeQuotaCost() int {
+	const blockCost = quotasPerBlock * followerQuotaCost
 	return max(len(request.Encoded), blockCost/blockdata.MaxRequests, blockdata.WeighRequest(&request.PreparedRequest)*blockCost/blockdata.MaxRequestWeight)
 }
 
-// selectShare returns the first requests that fit in one follower's share.
-func selectShare(requests []*pooledRequest) []*pooledRequest {
-	return selectPrefix(requests, followerShareCost, (*pooledRequest).computeShareCost)
+// selectQuota returns the first requests that fit in one follower's quota.
+func selectQuota(requests []*pooledRequest) []*pooledRequest {
+	return selectPrefix(requests, followerQuotaCost, (*pooledRequest).computeQuotaCost)
 }
 
 // selection marks the requests of one block.
@@ -51,7 +51,7 @@ func (s *selection) addRequest(request *pooledRequest) bool {
 
 // SelectRequests returns the requests for the next block, in order of arrival.
 // They stay in the pool until a block with them commits. With a backlog, the
-// followers' shares come first, so that no honest leader looks like a censor, and
+// followers' quotas come first, so that no honest leader looks like a censor, and
 // then light clients, so that a client over the sustainable rate delays only itself.
 func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, byteCount int) {
 	if len(p.queue) == 0 {
@@ -59,10 +59,10 @@ func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, 
 	}
 	selected := selection{maxBytes: maxBytes}
 	selected.addRequest(p.queue[0])
-	// One request can exceed a share, so the followers take turns to be first.
+	// One request can exceed a quota, so the followers take turns to be first.
 	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
 	for offset := range p.forwarded {
-		for _, request := range selectShare(p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount]) {
+		for _, request := range selectQuota(p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount]) {
 			selected.addRequest(request)
 		}
 	}
@@ -105,13 +105,13 @@ func (p *Pool) HasBacklog() bool {
 	return !p.config.Consensus.IsLeader() && len(p.getForwardWindow()) < len(p.queue)
 }
 
-// CountCommittedShares returns how many shares of this replica's forwarded requests MarkCommitted has marked.
-func (p *Pool) CountCommittedShares() float64 {
+// CountCommittedQuotas returns how many quotas of this replica's forwarded requests MarkCommitted has marked.
+func (p *Pool) CountCommittedQuotas() float64 {
 	cost := 0
 	for _, request := range p.getForwardWindow() {
 		if request.isCommitted {
-			cost += request.computeShareCost()
+			cost += request.computeQuotaCost()
 		}
 	}
-	return float64(cost) / followerShareCost
+	return float64(cost) / followerQuotaCost
 }

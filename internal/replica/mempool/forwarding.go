@@ -88,7 +88,7 @@ func (p *Pool) forwardRequests() {
 	}
 	p.fillWindow(p.loop.ID().Index)
 	window := selectPrefix(p.getForwardWindow(), p.config.Consensus.CongestionWindow(), (*pooledRequest).getSize)
-	for _, request := range selectShare(window) {
+	for _, request := range selectQuota(window) {
 		if !request.isTimed {
 			request.isTimed, request.pendingSince = true, p.loop.Now()
 		}

@@ -73,7 +73,7 @@ type arrival struct {
 type pooledRequest struct {
 	ledger.PreparedRequest
 	// pendingSince is when the request arrived or, on a follower, entered
-	// the share that the leader must put into a block, which sets isTimed.
+	// the quota that the leader must put into a block, which sets isTimed.
 	pendingSince clock.Instant
 	// forwardedAt is when the request last went to the current leader, or 0.
 	forwardedAt clock.Instant

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// deliveryShareBytes of new channel messages count as one share.
-	deliveryShareBytes = blockdata.MaxDeliveryBytes / 4
+	// deliveryQuotaBytes of new channel messages count as one quota.
+	deliveryQuotaBytes = blockdata.MaxDeliveryBytes / 4
 	// channelTurnDuration is how long the turn of a channel with a full delivery
 	// postpones the censorship timeout of the channels that wait for theirs.
 	channelTurnDuration = 125 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 type Requests interface {
 	OldestPendingTime() clock.Instant
 	HasBacklog() bool
-	CountCommittedShares() float64
+	CountCommittedQuotas() float64
 }
 
 // Deliveries are the pending deliveries, as channel.Endpoint holds them.
@@ -83,19 +83,19 @@ func (m *Monitor) OldestPendingTime() clock.Instant {
 	return min(since, m.config.Requests.OldestPendingTime())
 }
 
-// RecordBlock returns consensus.Progress.ShareCount for a block that is about to be committed.
+// RecordBlock returns consensus.Progress.QuotaCount for a block that is about to be committed.
 func (m *Monitor) RecordBlock(now clock.Instant, deliveries []*proof.Delivery) float64 {
-	shareCount := float64(mempool.BacklogShareCount)
+	quotaCount := float64(mempool.BacklogQuotaCount)
 	if m.config.Requests.HasBacklog() {
-		shareCount = min(shareCount, m.config.Requests.CountCommittedShares())
+		quotaCount = min(quotaCount, m.config.Requests.CountCommittedQuotas())
 	}
 	if m.isTimingDeliveries() {
 		newBytes := m.recordChannelTurns(now, deliveries)
 		if m.hasDeliveryBacklog() {
-			shareCount = min(shareCount, float64(newBytes)/deliveryShareBytes)
+			quotaCount = min(quotaCount, float64(newBytes)/deliveryQuotaBytes)
 		}
 	}
-	return shareCount
+	return quotaCount
 }
 
 // HasBacklog reports whether a follower holds enough input to expect full blocks.
@@ -127,5 +127,5 @@ func (m *Monitor) hasDeliveryBacklog() bool {
 	for _, size := range m.config.Deliveries.MeasureNewMessages(m.config.Deliveries.SelectDeliveries(blockdata.MaxDeliveryBytes)) {
 		pendingBytes += size
 	}
-	return pendingBytes >= mempool.BacklogShareCount*deliveryShareBytes
+	return pendingBytes >= mempool.BacklogQuotaCount*deliveryQuotaBytes
 }

@@ -12,26 +12,26 @@ import (
 )
 
 const (
-	// claimCacheBlocks bounds the claimCache, which is filled for claimCacheLifetime after a query.
-	claimCacheBlocks   = 128
-	claimCacheLifetime = 5 * time.Second
+	// observationCacheBlocks bounds the observationCache, which is filled for observationCacheLifetime after a query.
+	observationCacheBlocks   = 128
+	observationCacheLifetime = 5 * time.Second
 )
 
-// claimCache holds the claims of the blocks up to lastHeight. Execution has
+// observationCache holds the observations of the blocks up to lastHeight. Execution has
 // decoded their statements anyway, so an auditor that keeps up causes no
 // archive reads and no hashing.
-type claimCache struct {
+type observationCache struct {
 	blocks     [][]byte
 	lastHeight uint64
 	queriedAt  clock.Instant
-	writer     auditquery.ClaimWriter
+	writer     auditquery.ObservationWriter
 }
 
-// CacheClaims records the claims of the executed block at height while an auditor
+// CacheObservations records the observations of the executed block at height while an auditor
 // follows the ledger. batches holds every batch of deliveries, in order.
-func (s *Service) CacheClaims(height uint64, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) {
-	cache := &s.claims
-	isUnused := s.loop.Now().Sub(cache.queriedAt) > claimCacheLifetime
+func (s *Service) CacheObservations(height uint64, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) {
+	cache := &s.observations
+	isUnused := s.loop.Now().Sub(cache.queriedAt) > observationCacheLifetime
 	if isUnused || height != cache.lastHeight+1 {
 		cache.blocks = nil
 	}
@@ -39,24 +39,24 @@ func (s *Service) CacheClaims(height uint64, deliveries []*proof.Delivery, batch
 	if isUnused {
 		return
 	}
-	block := encodeClaims(&cache.writer, deliveries, batches)
-	cache.blocks = append(cache.blocks[max(0, len(cache.blocks)+1-claimCacheBlocks):], slices.Clone(block))
+	block := encodeObservations(&cache.writer, deliveries, batches)
+	cache.blocks = append(cache.blocks[max(0, len(cache.blocks)+1-observationCacheBlocks):], slices.Clone(block))
 }
 
-// encodeClaims reuses the memory of writer. batches holds every batch of deliveries, in order.
-func encodeClaims(writer *auditquery.ClaimWriter, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) []byte {
+// encodeObservations reuses the memory of writer. batches holds every batch of deliveries, in order.
+func encodeObservations(writer *auditquery.ObservationWriter, deliveries []*proof.Delivery, batches []ledger.PreparedBatch) []byte {
 	writer.Block = writer.Block[:0]
 	for _, delivery := range deliveries {
 		for sequence := delivery.FirstSequence; sequence < delivery.EndSequence(); sequence, batches = sequence+1, batches[1:] {
-			batches[0].VisitClaims(writer.AddClaim)
+			batches[0].VisitObservations(writer.AddObservation)
 			writer.FinishBatch(delivery.Sender(), sequence)
 		}
 	}
 	return writer.Block
 }
 
-// readClaims is safe on any thread.
-func (s *Service) readClaims(height uint64) ([]byte, error) {
+// readObservations is safe on any thread.
+func (s *Service) readObservations(height uint64) ([]byte, error) {
 	deliveries, err := archive.ReadDeliveries(s.config.Store, height)
 	var batches []ledger.PreparedBatch
 	for _, delivery := range deliveries {
@@ -65,7 +65,7 @@ func (s *Service) readClaims(height uint64) ([]byte, error) {
 		}
 	}
 	s.config.Ledger.PrepareBatches(batches)
-	return encodeClaims(new(auditquery.ClaimWriter), deliveries, batches), err
+	return encodeObservations(new(auditquery.ObservationWriter), deliveries, batches), err
 }
 
 // clampHeights returns the committed part of heights, within one page.
@@ -91,13 +91,13 @@ func newPageResponse(pageHeight uint64, heights auditquery.HeightRange, readItem
 	}}
 }
 
-func (s *Service) handleClaims(_ request, heights auditquery.HeightRange) (response, error) {
+func (s *Service) handleObservations(_ request, heights auditquery.HeightRange) (response, error) {
 	heights = s.clampHeights(heights)
-	cache, committedHeight := &s.claims, s.config.Engine.CommittedHeight()
+	cache, committedHeight := &s.observations, s.config.Engine.CommittedHeight()
 	cache.queriedAt = s.loop.Now()
 	beforeCache := cache.lastHeight - uint64(len(cache.blocks))
 	if heights.After < heights.Through && (heights.After < beforeCache || heights.Through > cache.lastHeight) {
-		return newPageResponse(committedHeight, heights, s.readClaims), nil
+		return newPageResponse(committedHeight, heights, s.readObservations), nil
 	}
 	result := newPageResponse(committedHeight, heights, func(height uint64) ([]byte, error) { return cache.blocks[height-beforeCache-1], nil })
 	result.isCached = true

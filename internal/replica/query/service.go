@@ -68,7 +68,7 @@ type Service struct {
 
 	deferred     []deferredRead
 	limiter      archiveLimiter
-	claims       claimCache
+	observations observationCache
 	receiptsRead uint64
 }
 

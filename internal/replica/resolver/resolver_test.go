@@ -162,7 +162,7 @@ func (n *testNetwork) expectEvidence(expectedKind string) {
 	n.t.Helper()
 	actualKind := ""
 	for _, accusation := range n.accusations {
-		if _, err := accusation.Explain(n.replicas[issuer].archive.Keyring); err != nil || accusation.Accused() != liar {
+		if _, err := accusation.VerifyAndDescribe(n.replicas[issuer].archive.Keyring); err != nil || accusation.Accused() != liar {
 			n.t.Fatalf("evidence accuses ledger %d, with error %v", accusation.Accused(), err)
 		}
 		actualKind = accusation.KindName()

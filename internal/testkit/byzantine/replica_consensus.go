@@ -38,9 +38,9 @@ func (r *Replica) getDomain() consensus.Domain {
 	return consensus.Domain{Network: r.config.Keyring.Network(), Ledger: r.config.ID.Ledger}
 }
 
-func (r *Replica) signPrepare(view uint64, block *consensus.Block) consensus.Share {
+func (r *Replica) signPrepare(view uint64, block *consensus.Block) consensus.RoundSignature {
 	signed := r.config.Signer.Sign(r.getDomain().PrepareDigest(view, block.Height, block.Hash()))
-	return consensus.Share{View: view, Height: block.Height, Signature: signed}
+	return consensus.RoundSignature{View: view, Height: block.Height, Signature: signed}
 }
 
 // observeConsensus prepares every proposal, and locks the variant block.
@@ -49,7 +49,7 @@ func (r *Replica) observeConsensus(from proof.ReplicaID, message consensus.Messa
 	case *consensus.Proposal:
 		if r.behavior.has(Equivocate) {
 			r.variant.oldPayloads[r.random.IntN(oldPayloadCount)] = message.Block.Payload
-			r.host.Send(from, encodeConsensusFrame(&consensus.Prepare{Share: r.signPrepare(message.View, message.Block)}))
+			r.host.Send(from, encodeConsensusFrame(&consensus.Prepare{RoundSignature: r.signPrepare(message.View, message.Block)}))
 		}
 	case *consensus.Prepare:
 		lock := &r.variant.lock

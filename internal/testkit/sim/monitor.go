@@ -130,14 +130,14 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	if err != nil {
 		s.Failf("replica %s sent a malformed message: %v", node, err)
 	}
-	var share consensus.Share
+	var signed consensus.RoundSignature
 	switch sent := sent.(type) {
 	case *consensus.Prepare:
-		share = sent.Share
+		signed = sent.RoundSignature
 	case *consensus.Vote:
-		share = sent.Share
+		signed = sent.RoundSignature
 	case *consensus.Proposal:
-		share = consensus.Share{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
+		signed = consensus.RoundSignature{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
 		status, isStatus := sent.(*consensus.Status)
 		if isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
@@ -148,9 +148,9 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	if node.HasLostData && node.Status().Recovering {
 		s.Failf("replica %s signed a %T message while it is recovering", node, sent)
 	}
-	position := signaturePosition{node.ID, frame[1], share.View, share.Height}
-	if known, found := s.signatures[position]; found && known != share.Signature {
-		s.Failf("replica %s signed conflicting %T messages in view %d at height %d", node, sent, share.View, share.Height)
+	position := signaturePosition{node.ID, frame[1], signed.View, signed.Height}
+	if known, found := s.signatures[position]; found && known != signed.Signature {
+		s.Failf("replica %s signed conflicting %T messages in view %d at height %d", node, sent, signed.View, signed.Height)
 	}
-	s.signatures[position] = share.Signature
+	s.signatures[position] = signed.Signature
 }

@@ -6,26 +6,26 @@ const largeFrameBytes = 64 << 10
 
 // transferState tracks the large frames between the replica and one peer. A timer
 // cannot tell a lost frame from a slow one, and a second copy would delay the votes
-// behind it. A connection keeps its order, so the reply to a later probe can.
+// behind it. A connection keeps its order, so the reply to a later ping can.
 type transferState struct {
-	// isProposalInFlight and isFetchInFlight block a repeat until the probe's reply.
+	// isProposalInFlight and isFetchInFlight block a repeat until the ping's reply.
 	isProposalInFlight, isFetchInFlight bool
-	// probe is the Status.Challenge that follows them. It is even, unlike that of a start.
-	probe uint64
+	// ping is the Status.Challenge that follows them. It is even, unlike that of a start.
+	ping uint64
 }
 
-// renewProbe makes the replies to earlier probes obsolete.
-func (t *transferState) renewProbe() { t.probe += 2 }
+// renewPing makes the replies to earlier pings obsolete.
+func (t *transferState) renewPing() { t.ping += 2 }
 
 func (t *transferState) recordResponse(response uint64) {
-	if response == t.probe {
+	if response == t.ping {
 		t.isProposalInFlight, t.isFetchInFlight = false, false
 	}
 }
 
-func (c *Core) sendProbe(to uint8) {
+func (c *Core) sendPing(to uint8) {
 	status := c.buildStatus()
-	status.Challenge = c.peers[to].transfer.probe
+	status.Challenge = c.peers[to].transfer.ping
 	c.sendMessage(to, status)
 }
 
@@ -33,29 +33,29 @@ func (c *Core) sendProposal(to uint8) {
 	transfer := &c.peers[to].transfer
 	transfer.isProposalInFlight = len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)
 	if transfer.isProposalInFlight {
-		transfer.renewProbe()
+		transfer.renewPing()
 	}
 	c.sendFrame(to, c.round.proposalFrame)
 }
 
-// resendProposal sends a probe instead while the last copy may be in flight.
+// resendProposal sends a ping instead while the last copy may be in flight.
 func (c *Core) resendProposal(to uint8) {
 	if c.peers[to].transfer.isProposalInFlight {
-		c.sendProbe(to)
+		c.sendPing(to)
 		return
 	}
 	c.counters.Resends++
 	c.sendProposal(to)
 }
 
-// requestBlocks sends a probe instead while the last response may be in flight.
+// requestBlocks sends a ping instead while the last response may be in flight.
 func (c *Core) requestBlocks(from uint8, height uint64) {
 	transfer := &c.peers[from].transfer
 	if transfer.isFetchInFlight {
-		c.sendProbe(from)
+		c.sendPing(from)
 		return
 	}
 	transfer.isFetchInFlight = true
-	transfer.renewProbe()
+	transfer.renewPing()
 	c.sendMessage(from, &FetchRequest{Height: height})
 }
