@@ -2,19 +2,20 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// falseClaimDelay limits how often a lying replica can make the client ask for evidence.
-const falseClaimDelay = time.Second
+// falseReportDelay limits how often a lying replica can make the client ask for evidence.
+const falseReportDelay = time.Second
 
 // faultMonitor holds the ledgers against which the client has verified evidence,
 // because a faulty controller can omit its own taint from a read. Replicas report
@@ -46,13 +47,6 @@ func (m *faultMonitor) addProvenFault(accused label.LedgerID) {
 		if m.proven.CompareAndSwap(previous, new(m.getProvenFaults().Union(label.NewSet(accused)))) {
 			return
 		}
-	}
-}
-
-// addTaint adds to view.TaintedBy the proven faults that its label names.
-func (m *faultMonitor) addTaint(view *message.ReceiptView) {
-	if proven := m.proven.Load(); proven != nil {
-		view.TaintedBy = view.TaintedBy.Union(view.Label.Ledgers().Intersect(*proven))
 	}
 }
 
@@ -95,50 +89,13 @@ func (m *faultMonitor) isInitialized() bool {
 	}
 }
 
-// waitForTaint returns once the proven faults cover the first reports and, for each
-// of controllers, a recent one of another ledger.
-func (c *Client) waitForTaint(ctx context.Context, controllers label.Set) error {
-	select {
-	case <-c.faults.initialized:
-	case <-ctx.Done():
-	}
-	if !c.faults.isInitialized() {
-		return fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, ctx.Err())
-	}
-	for controller := range controllers.All() {
-		if err := c.waitForReport(ctx, controller); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// completeTaint adds the proven faults to the views of call, and ends it.
-func (c *Client) completeTaint(call *readCall) {
-	var unverified label.Set
-	if call.verifiesTaint && !c.hasRecentReport(call.ledger) &&
-		slices.ContainsFunc(call.views, func(view message.ReceiptView) bool { return view.Status.IsLive() }) {
-		unverified.Add(call.ledger)
-	}
-	if unverified.IsEmpty() && c.faults.isInitialized() {
-		c.finishRead(call, nil)
-	} else {
-		go func(controllers label.Set) { c.finishRead(call, c.waitForTaint(call.ctx, controllers)) }(unverified)
-	}
-}
-
-func (c *Client) finishRead(call *readCall, err error) {
-	for index := range call.views {
-		c.faults.addTaint(&call.views[index])
-	}
-	call.runCallback(call.views, err)
-}
-
 // faultReports is what the replicas of one ledger claim to have evidence for.
 type faultReports struct {
-	// unverified holds the ledgers that the replicas in claimants accuse.
+	// latest is the last report of each replica.
+	latest [proof.ReplicaCount]label.Set
+	// unverified holds the ledgers that the replicas in reporters accuse.
 	unverified  label.Set
-	claimants   replicaSet
+	reporters   replicaSet
 	isVerifying bool
 	retryAt     time.Duration
 	// verified holds the replicas of which a report has been checked.
@@ -152,21 +109,22 @@ type faultReports struct {
 
 // handleFaultReport processes the faulty_ledgers of a response batch.
 func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
-	var claimed label.Set
+	var reported label.Set
 	for _, ledger := range faultyLedgers {
-		claimed.Add(label.LedgerID(ledger))
+		reported.Add(label.LedgerID(ledger))
 	}
 	reports := &s.faultReports
-	claimed = claimed.Subtract(s.client.faults.getProvenFaults())
-	if claimed.IsEmpty() {
+	reports.latest[replica.id.Index] = reported
+	reported = reported.Subtract(s.client.faults.getProvenFaults())
+	if reported.IsEmpty() {
 		reports.verified.add(replica)
 		s.recordReports(1 << replica.id.Index)
 		s.maybeSendFirstReport()
 		return
 	}
-	known := claimed.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
-	reports.unverified, s.needsRefresh = reports.unverified.Union(known), s.needsRefresh || known != claimed
-	reports.claimants.add(replica)
+	known := reported.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
+	reports.unverified, s.needsRefresh = reports.unverified.Union(known), s.needsRefresh || known != reported
+	reports.reporters.add(replica)
 	if !reports.isVerifying {
 		reports.isVerifying = true
 		go s.verifyFaultReports()
@@ -191,29 +149,64 @@ func (s *session) maybeSendFirstReport() {
 	}
 }
 
-// verifyFaultReports fetches the evidence for each claim until none is left. It takes the lock.
+// verifyFaultReports fetches the evidence for each report until none is left. It takes the lock.
 func (s *session) verifyFaultReports() {
 	s.lock()
 	defer s.unlock()
 	reports := &s.faultReports
-	for reports.claimants != 0 {
-		claimed, claimants, delay := reports.unverified, reports.claimants, reports.retryAt-s.now
-		reports.unverified, reports.claimants = label.Set{}, 0
+	for reports.reporters != 0 {
+		reported, reporters, delay := reports.unverified, reports.reporters, reports.retryAt-s.now
+		reports.unverified, reports.reporters = label.Set{}, 0
 		s.unlock()
 		time.Sleep(delay)
 		ctx, cancel := context.WithTimeout(s.client.ctx, taintTimeout)
-		isProven := s.client.verifyClaims(ctx, s.ledger, claimed)
+		isProven := s.client.verifyAccusations(ctx, s.ledger, reported)
 		hasTimedOut := ctx.Err() != nil
 		cancel()
 		s.lock()
 		if !isProven {
-			reports.retryAt = s.now + falseClaimDelay
+			reports.retryAt = s.now + falseReportDelay
 		}
 		if !hasTimedOut {
-			s.recordReports(claimants)
+			s.recordReports(reporters)
 		}
-		reports.verified |= claimants
+		reports.verified |= reporters
 		s.maybeSendFirstReport()
 	}
 	reports.isVerifying = false
+}
+
+// verifyAccusations fetches from ledger the evidence that the client lacks against
+// reported, and reports whether all of reported is proven.
+func (c *Client) verifyAccusations(ctx context.Context, ledger label.LedgerID, reported label.Set) bool {
+	for accused := range reported.Subtract(c.faults.getProvenFaults()).All() {
+		if _, _, err := c.FetchAccusation(ctx, ledger, accused); err == nil {
+			c.faults.addProvenFault(accused)
+		}
+	}
+	return reported.IsSubsetOf(c.faults.getProvenFaults())
+}
+
+// FetchAccusation returns the verified evidence or declaration that ledger holds
+// against accused, and one replica's claim of when ledger committed it.
+func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.LedgerID) (accusation proof.Accusation, committedAt receipt.Timestamp, err error) {
+	err = c.Query(ctx, ledger, auditquery.QueryFault, encodeQuery(accused), func(answer []byte) error {
+		var fault auditquery.Fault
+		if err := json.Unmarshal(answer, &fault); err != nil {
+			return err
+		}
+		parsed, err := proof.ParseAccusation(fault.Kind, fault.Payload)
+		if err != nil {
+			return err
+		}
+		if parsed.Accused() != accused {
+			return fmt.Errorf("%w: it accuses ledger %d, expected %d", proof.ErrInvalidEvidence, parsed.Accused(), accused)
+		}
+		_, err = parsed.VerifyAndDescribe(c.keyring)
+		if err == nil {
+			accusation, committedAt = parsed, fault.Time
+		}
+		return err
+	})
+	return accusation, committedAt, err
 }

@@ -15,8 +15,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"event of any order", "tracker.go", "outcome.OrderID != t.id", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
 		{"expiry from one replica", "tracker.go", "t.expired.count() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
 		{"any rejection is final", "submit.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
-		{"controller's taint only", "faults.go", "c.faults.addTaint(&call.views[index])", "_ = index", "TestFirstReadHasTaint", "tainted by {}"},
-		{"unverified fault report", "taint.go", "ledger, accused); err == nil", "ledger, accused); err == nil || true", "TestFirstReadHasTaint", "isForged is true"},
+		{"controller's taint only", "taint.go", "c.faults.addTaint(&call.views[index])", "_ = index", "TestFirstReadHasTaint", "tainted by {}"},
+		{"unverified fault report", "faults.go", "ledger, accused); err == nil", "ledger, accused); err == nil || true", "TestFirstReadHasTaint", "isForged is true"},
 		{"clean proof of a faulty ledger", "proof.go", "case views[0].TaintedBy", "case false && views[0].TaintedBy", "TestFaultyControllerCannotExport", "error is <nil>"},
 		{"read from two replicas", "read.go", "agreeing.count() >= proof.QuorumSize", "agreeing.count() >= 2", "TestReadNeeds/two_against", "error is <nil>"},
 	} {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -124,4 +125,37 @@ func (s *session) runReportRound(round *reportRound) {
 	} else {
 		round.failedAt = s.now
 	}
+}
+
+// renewAllReports calls renewReports for each ledger.
+func (c *Client) renewAllReports(ctx context.Context, suspects label.Set) <-chan ledgerResponse[struct{}] {
+	return callAllLedgers(c, func(ledger label.LedgerID) (struct{}, error) {
+		return struct{}{}, c.getSession(ledger).renewReports(ctx, suspects)
+	})
+}
+
+// renewReports returns once the proven faults cover what a quorum of the replicas
+// reports about suspects after this call. It takes the lock.
+func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
+	// The query only causes responses, each of which passes through handleFaultReport.
+	var answered replicaSet
+	err := s.client.collectAnswers(ctx, s.ledger, auditquery.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, _ []byte) error {
+		answered |= 1 << replicaIndex
+		if answered.count() < proof.QuorumSize {
+			return errTooFewAnswers
+		}
+		return nil
+	})
+	// One replica's report suffices, because the evidence is verified. The call does not
+	// wait for verifyFaultReports to do that, since a lying replica can delay it.
+	var reported label.Set
+	s.lock()
+	for _, accused := range s.faultReports.latest {
+		reported = reported.Union(accused)
+	}
+	s.unlock()
+	if !s.client.verifyAccusations(ctx, s.ledger, reported.Intersect(suspects)) && ctx.Err() != nil {
+		return newTimeoutError(ctx, s.ledger, nil)
+	}
+	return err
 }

@@ -2,15 +2,19 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/message"
 )
+
+// A faulty controller can omit its own taint from a read, so the client completes it.
+// Every response of a replica reports the ledgers that it knows to be faulty. The client
+// fetches and verifies the evidence, keeps the proven faults in its faultMonitor, and adds
+// them to each view. Calls differ only in how recent the reports must be: a read takes
+// those within reportLifetime, and AddTaint renews them all.
 
 // taintTimeout is how long AddTaint waits for a ledger other than the controller.
 const taintTimeout = 5 * time.Second
@@ -40,7 +44,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 	}
 	ctx, cancel := context.WithTimeout(ctx, taintTimeout)
 	defer cancel()
-	responses := callAllLedgers(c, func(ledger label.LedgerID) (label.Set, error) { return c.listProvenFaults(ctx, ledger, suspects) })
+	responses := c.renewAllReports(ctx, suspects)
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
 		select {
@@ -48,8 +52,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 			return nil
 		case response := <-responses:
 			for index := range records {
-				record := &records[index]
-				record.TaintedBy = record.TaintedBy.Union(record.Label.Ledgers().Intersect(response.value))
+				c.faults.addTaint(&records[index].ReceiptView)
 			}
 			reachable = reachable.Subtract(label.NewSet(response.ledger))
 			if response.err == nil {
@@ -70,66 +73,55 @@ func (c *Client) ListFaultyLedgers(ctx context.Context) label.Set {
 	ctx, cancel := context.WithTimeout(ctx, taintTimeout)
 	defer cancel()
 	suspects := label.NewRangeSet(c.keyring.LedgerCount())
-	responses := callAllLedgers(c, func(ledger label.LedgerID) (label.Set, error) { return c.listProvenFaults(ctx, ledger, suspects) })
+	responses := c.renewAllReports(ctx, suspects)
 	for range cap(responses) {
 		<-responses
 	}
 	return c.faults.getProvenFaults()
 }
 
-// listProvenFaults returns the suspects against which ledger or the client has valid evidence.
-// One replica's claim suffices, because the evidence is verified.
-func (c *Client) listProvenFaults(ctx context.Context, ledger label.LedgerID, suspects label.Set) (proven label.Set, err error) {
-	var claimed label.Set
-	var answered replicaSet
-	err = c.collectAnswers(ctx, ledger, auditquery.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
-		var faulty label.Set
-		if err := json.Unmarshal(answer, &faulty); err != nil {
-			return err
-		}
-		claimed, answered = claimed.Union(faulty), answered|1<<replicaIndex
-		if answered.count() < proof.QuorumSize {
-			return errTooFewAnswers
-		}
-		return nil
-	})
-	if !c.verifyClaims(ctx, ledger, claimed.Intersect(suspects)) && ctx.Err() != nil {
-		err = newTimeoutError(ctx, ledger, nil)
+// addTaint adds to view.TaintedBy the proven faults that its label names.
+func (m *faultMonitor) addTaint(view *message.ReceiptView) {
+	if proven := m.proven.Load(); proven != nil {
+		view.TaintedBy = view.TaintedBy.Union(view.Label.Ledgers().Intersect(*proven))
 	}
-	return c.faults.getProvenFaults().Intersect(suspects), err
 }
 
-// verifyClaims fetches from ledger the evidence that the client lacks against
-// claimed, and reports whether all of claimed is proven.
-func (c *Client) verifyClaims(ctx context.Context, ledger label.LedgerID, claimed label.Set) bool {
-	for accused := range claimed.Subtract(c.faults.getProvenFaults()).All() {
-		if _, _, err := c.FetchAccusation(ctx, ledger, accused); err == nil {
-			c.faults.addProvenFault(accused)
+// waitForTaint returns once the proven faults cover the first reports and, for each
+// of controllers, a recent one of another ledger.
+func (c *Client) waitForTaint(ctx context.Context, controllers label.Set) error {
+	select {
+	case <-c.faults.initialized:
+	case <-ctx.Done():
+	}
+	if !c.faults.isInitialized() {
+		return fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, ctx.Err())
+	}
+	for controller := range controllers.All() {
+		if err := c.waitForReport(ctx, controller); err != nil {
+			return err
 		}
 	}
-	return claimed.IsSubsetOf(c.faults.getProvenFaults())
+	return nil
 }
 
-// FetchAccusation returns the verified evidence or declaration that ledger holds
-// against accused, and one replica's claim of when ledger committed it.
-func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.LedgerID) (accusation proof.Accusation, committedAt receipt.Timestamp, err error) {
-	err = c.Query(ctx, ledger, auditquery.QueryFault, encodeQuery(accused), func(answer []byte) error {
-		var fault auditquery.Fault
-		if err := json.Unmarshal(answer, &fault); err != nil {
-			return err
-		}
-		parsed, err := proof.ParseAccusation(fault.Kind, fault.Payload)
-		if err != nil {
-			return err
-		}
-		if parsed.Accused() != accused {
-			return fmt.Errorf("%w: it accuses ledger %d, expected %d", proof.ErrInvalidEvidence, parsed.Accused(), accused)
-		}
-		_, err = parsed.VerifyAndDescribe(c.keyring)
-		if err == nil {
-			accusation, committedAt = parsed, fault.Time
-		}
-		return err
-	})
-	return accusation, committedAt, err
+// completeTaint adds the proven faults to the views of call, and ends it.
+func (c *Client) completeTaint(call *readCall) {
+	var unverified label.Set
+	if call.verifiesTaint && !c.hasRecentReport(call.ledger) &&
+		slices.ContainsFunc(call.views, func(view message.ReceiptView) bool { return view.Status.IsLive() }) {
+		unverified.Add(call.ledger)
+	}
+	if unverified.IsEmpty() && c.faults.isInitialized() {
+		c.finishRead(call, nil)
+	} else {
+		go func(controllers label.Set) { c.finishRead(call, c.waitForTaint(call.ctx, controllers)) }(unverified)
+	}
+}
+
+func (c *Client) finishRead(call *readCall, err error) {
+	for index := range call.views {
+		c.faults.addTaint(&call.views[index])
+	}
+	call.runCallback(call.views, err)
 }

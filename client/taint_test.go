@@ -34,6 +34,12 @@ func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
 				declaration.Sign(network.owner)
 			}
 			network.setScript(fakeScript{
+				exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
+					if replica.Ledger == test.witness && replica.Ledger != test.controller {
+						response.FaultyLedgers = []byte{byte(test.controller)}
+					}
+					return nil
+				},
 				query: func(replica proof.ReplicaID, query *api.Query) []byte {
 					switch {
 					case replica.Ledger == test.controller:
