@@ -86,7 +86,7 @@ func loadKeyProof(keyring *proof.Keyring, path string) error {
 
 // checkKeyProof warns unless the manifest or the key proof leads to the replica's key. It must
 // precede keyringFile.load, because the data directory's copy of the proof can be lost.
-// It is no error, since the peers normally supply the proof, and the first release wrote none.
+// It is no error, since the peers normally supply the proof.
 func (s *server) checkKeyProof(keyPath string) {
 	key := identity.GetPublicKey(s.identity.Key)
 	if expected, _ := s.identity.Keyring.CurrentKey(s.identity.ID); key != expected {
