@@ -58,7 +58,7 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: "overdue challenges of honest ledgers",
 			Old: "statement.OrderID == g.FirstOrder", New: "false",
 		},
-		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && version == state.Version", ExpectedOutput: framed},
+		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && other.Version == state.Version", ExpectedOutput: framed},
 		{Name: "evidence_from_one_export", File: evidenceFile, Old: "first.OrderID == second.OrderID", New: "false", ExpectedOutput: framed},
 		{Name: "evidence_from_two_orders", File: evidenceFile, Old: "first.OrderID != second.OrderID", New: "false", ExpectedOutput: framed},
 		{Name: "evidence_from_one_chain", File: evidenceFile, Old: "== low.Hash()", New: "== (Hash{})", ExpectedOutput: framed},
