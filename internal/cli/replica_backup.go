@@ -49,7 +49,7 @@ func (env *environment) setCopyAction(command *cobra.Command, backupFlag string,
 			return err
 		}
 		addProgress, endProgress := env.startProgressBar("Copying", -1)
-		summary, err := copyData(storage.NewDirectoryFS(config.DataDirectory), storage.NewDirectoryFS(*backupPath), identity, addProgress)
+		summary, err := copyData(config.LocateVolumes(), storage.NewDirectoryFS(*backupPath), identity, addProgress)
 		endProgress()
 		if err != nil {
 			return fmt.Errorf("%s of %s with --%s %s: %w", command.Name(), config.DataDirectory, backupFlag, *backupPath, err)

@@ -3,7 +3,10 @@
 package archive
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -15,6 +18,8 @@ type Store interface {
 	// FirstHeight returns the lowest height from which all blocks are stored, and that block's time.
 	FirstHeight() (height uint64, time int64)
 	ReadBlock(height uint64) (block, lock []byte, err error)
+	// ReadArchivedBlock also returns a compacted block, for which ReadBlock fails.
+	ReadArchivedBlock(height uint64) ([]byte, error)
 	ReadCommit(height uint64) (certified, events []byte, err error)
 	// FindHeights returns the blocks that may have been committed with indexKey.
 	FindHeights(indexKey uint64) ([]uint64, error)
@@ -28,21 +33,17 @@ func CoversSince(store Store, since receipt.Timestamp) (isCovered bool, firstHei
 	return height == 1 || (time > 0 && time < int64(since)), height
 }
 
-func readBlock(store Store, height uint64) (*consensus.Block, error) {
-	encoded, _, err := store.ReadBlock(height)
-	if err != nil {
-		return nil, err
-	}
-	return consensus.ParseBlock(encoded)
-}
-
-// ReadCertifiedBlock returns the block at height and its header.
+// ReadCertifiedBlock returns the block at height and its header, unless it is compacted.
 func ReadCertifiedBlock(store Store, height uint64) (*consensus.Block, proof.CertifiedHeader, error) {
 	events, err := ReadCommit(store, height)
 	if err != nil {
 		return nil, proof.CertifiedHeader{}, err
 	}
-	block, err := readBlock(store, height)
+	encoded, _, err := store.ReadBlock(height)
+	if err != nil {
+		return nil, proof.CertifiedHeader{}, err
+	}
+	block, err := consensus.ParseBlock(encoded)
 	return block, events.Certified, err
 }
 
@@ -65,7 +66,8 @@ func ReadEvents(store Store, height uint64) (*blockdata.Events, error) {
 	return events, events.BuildTree()
 }
 
-// ReadDeliveries returns the deliveries that the block at height received.
+// ReadDeliveries returns the deliveries that the block at height received. In a compacted
+// block most have no proof: pass one to RestoreProof before calling its ProveMessage.
 func ReadDeliveries(store Store, height uint64) ([]*proof.Delivery, error) {
 	payload, err := ReadPayload(store, height)
 	if err != nil {
@@ -74,9 +76,24 @@ func ReadDeliveries(store Store, height uint64) ([]*proof.Delivery, error) {
 	return payload.ParseDeliveries()
 }
 
+// ReadCertifiedDeliveries returns those results of ReadDeliveries that still have their sender's header and links.
+func ReadCertifiedDeliveries(store Store, height uint64) ([]*proof.Delivery, error) {
+	deliveries, err := ReadDeliveries(store, height)
+	return slices.DeleteFunc(deliveries, func(delivery *proof.Delivery) bool { return !compaction.HasProof(delivery) }), err
+}
+
+// RestoreProof returns a result of ReadDeliveries for height with a proof. It reads up to 64 blocks.
+func RestoreProof(store Store, height uint64, delivery *proof.Delivery) (*proof.Delivery, error) {
+	return compaction.RestoreProof(height, delivery, func(height uint64) ([]*proof.Delivery, error) { return ReadDeliveries(store, height) })
+}
+
 // ReadPayload returns the payload of the block at height.
 func ReadPayload(store Store, height uint64) (blockdata.Payload, error) {
-	block, err := readBlock(store, height)
+	encoded, err := store.ReadArchivedBlock(height)
+	if err != nil {
+		return blockdata.Payload{}, err
+	}
+	block, err := consensus.ParseBlock(encoded)
 	if err != nil {
 		return blockdata.Payload{}, err
 	}

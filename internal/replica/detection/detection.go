@@ -134,7 +134,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {
 		// Without a pruned block, the sender's next delivery starts its chain.
-		deliveries, _ := archive.ReadDeliveries(config.Store, height)
+		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height)
 		for _, delivery := range deliveries {
 			d.gossip.ObserveDelivery(delivery)
 		}

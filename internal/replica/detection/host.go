@@ -2,6 +2,7 @@ package detection
 
 import (
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/internal/replica/resolver"
 	"github.com/tevora-clearing/tessera/label"
@@ -65,7 +66,7 @@ func (h host) FindSegment(ledger label.LedgerID, height uint64, done func(*gossi
 func findSegment(store archive.Store, ledger label.LedgerID, height uint64) *gossip.Segment {
 	heights, _ := store.FindHeights(gossip.IndexKey(ledger, height))
 	for _, ownHeight := range heights {
-		deliveries, _ := archive.ReadDeliveries(store, ownHeight)
+		deliveries, _ := archive.ReadCertifiedDeliveries(store, ownHeight)
 		for _, delivery := range deliveries {
 			if segment := (gossip.Segment{Certified: delivery.Certified, Links: delivery.Links}); delivery.Sender() == ledger && segment.Covers(height) {
 				return &segment
@@ -77,7 +78,7 @@ func findSegment(store archive.Store, ledger label.LedgerID, height uint64) *gos
 
 func newResolverArchive(keyring *proof.Keyring, store archive.Store) resolver.Archive {
 	return resolver.Archive{
-		Keyring: keyring, FindHeights: store.FindHeights, FindHeightsSince: store.FindHeightsSince,
+		Keyring: keyring, FindHeights: store.FindHeights, FindHeightsSince: store.FindHeightsSince, RestoreProof: compaction.RestoreProof,
 		ReadBlock: func(height uint64) ([]*proof.Delivery, []proof.StatementProof, error) {
 			return archive.ReadStatements(store, height)
 		},

@@ -31,6 +31,8 @@ type Archive struct {
 	CoversSince func(since receipt.Timestamp) bool
 	// ReadBlock returns the deliveries and the relayed statements of a committed block.
 	ReadBlock func(height uint64) ([]*proof.Delivery, []proof.StatementProof, error)
+	// RestoreProof returns a delivery of the block at height with its proof, which compaction may have removed.
+	RestoreProof func(height uint64, delivery *proof.Delivery, readDeliveries func(height uint64) ([]*proof.Delivery, error)) (*proof.Delivery, error)
 }
 
 // search collects the proofs of the distinct messages that it accepts.
@@ -69,19 +71,35 @@ func (a Archive) searchBlock(s *search, height uint64) {
 		return
 	}
 	for _, delivery := range deliveries {
-		for batchIndex, batch := range delivery.Batches {
-			for index, encoded := range batch.Messages {
-				if s.isNewResult(delivery.Sender(), encoded) {
-					s.results = append(s.results, delivery.ProveMessage(batchIndex, index))
-				}
-			}
-		}
+		a.searchDelivery(s, height, delivery)
 	}
 	for _, statement := range relayed {
 		if s.isNewResult(statement.Author(), statement.Message) {
 			s.results = append(s.results, statement)
 		}
 	}
+}
+
+func (a Archive) searchDelivery(s *search, height uint64, delivery *proof.Delivery) {
+	for batchIndex, batch := range delivery.Batches {
+		for index, encoded := range batch.Messages {
+			if !s.isNewResult(delivery.Sender(), encoded) {
+				continue
+			}
+			var err error
+			delivery, err = a.RestoreProof(height, delivery, a.readDeliveries)
+			if err != nil {
+				s.hasSkippedBlock = true
+				return
+			}
+			s.results = append(s.results, delivery.ProveMessage(batchIndex, index))
+		}
+	}
+}
+
+func (a Archive) readDeliveries(height uint64) ([]*proof.Delivery, error) {
+	deliveries, _, err := a.ReadBlock(height)
+	return deliveries, err
 }
 
 func (a Archive) newStatementSearch(substring []byte, authorLimit int, accept func(*transition.Statement) bool) *search {

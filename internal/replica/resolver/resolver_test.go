@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -50,7 +51,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 	n := &testNetwork{t: t, now: 1e15}
 	for id := range ledgerCount {
 		r := &testReplica{network: n}
-		archive := Archive{Keyring: prooftest.NewKeyring(int(ledgerCount)), FindHeights: r.findHeights, ReadBlock: r.readBlock}
+		archive := Archive{Keyring: prooftest.NewKeyring(int(ledgerCount)), FindHeights: r.findHeights, RestoreProof: compaction.RestoreProof, ReadBlock: r.readBlock}
 		r.Resolver, n.chains[id].Ledger, n.replicas[id] = New(proof.ReplicaID{Ledger: id}, archive, r, DefaultOptions()), id, r
 	}
 	return n

@@ -28,7 +28,7 @@ func (c Config) FindMarkPath() string {
 // LocateDisk returns the replica's data directory and high-water mark.
 func (c Config) LocateDisk() rebuild.Disk {
 	return rebuild.Disk{
-		Name: c.DataDirectory, Directory: storage.NewDirectoryFS(c.DataDirectory), Mark: storage.NewMarkLocation(c.DataDirectory, c.FindMarkPath()),
+		Name: c.DataDirectory, Directory: c.LocateVolumes(), Mark: storage.NewMarkLocation(c.DataDirectory, c.FindMarkPath()),
 	}
 }
 

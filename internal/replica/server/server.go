@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	storageOptions := config.StorageOptions(genesis)
 	storageOptions.Logger = logger
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(disk, storageOptions)
+	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
 	if err != nil {
 		return err
 	}

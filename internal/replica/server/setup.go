@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -16,10 +18,19 @@ func CreateDataDirectory(config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := storage.Create(storage.NewDirectoryFS(config.DataDirectory), config.StorageOptions(genesis), replica.GenesisState()); err != nil {
+	if err := storage.Create(config.LocateVolumes(), config.StorageOptions(genesis), replica.GenesisState()); err != nil {
 		return fmt.Errorf("create %s: %w", config.DataDirectory, err)
 	}
 	return nil
+}
+
+// LocateVolumes returns the data directory together with the archive directory.
+func (c Config) LocateVolumes() storage.FS {
+	return c.joinArchiveVolume(storage.NewDirectoryFS(c.DataDirectory))
+}
+
+func (c Config) joinArchiveVolume(data storage.FS) storage.FS {
+	return storage.JoinVolumes(data, storage.NewDirectoryFS(cmp.Or(c.ArchiveDirectory, filepath.Join(c.DataDirectory, "archive"))))
 }
 
 // LoadGenesis reads the manifest that the ledger was created with.

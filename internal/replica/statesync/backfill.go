@@ -11,7 +11,7 @@ import (
 
 // Verified entries become a segment once they reach either limit.
 const (
-	backfillSegmentBytes   = 8 << 20
+	backfillSegmentBytes   = 32 << 20
 	backfillSegmentEntries = 32 << 10
 )
 
@@ -22,15 +22,19 @@ func IsSegmentFull(entryCount, sizeBytes int) bool {
 
 // backfill fills the highest gap of the archive from its end, in rounds. One peer
 // sends entries and the others their digests, because no certificate covers an
-// entry's index keys.
+// entry's index keys or a compact block.
 type backfill struct {
 	*Syncer
 	source  uint8
 	timeout time.Duration
 	// failureCount is the number of consecutive rounds without a result.
 	failureCount int
-	isBusy       bool
-	round        *backfillRound
+	// isCompact selects the form to request. Each gap starts with whole entries, which
+	// can be replayed, and which a peer that does not compact has too.
+	isCompact  bool
+	lastHeight uint64 // of the latest round
+	isBusy     bool
+	round      *backfillRound
 
 	verified      []storagetypes.Entry // descending
 	verifiedBytes int
@@ -42,16 +46,33 @@ type backfillRound struct {
 	startTime clock.Instant
 	entries   []storagetypes.Entry
 	digests   [proof.ReplicaCount][][32]byte
+	// lackingPeers have answered that they do not have height in the requested form.
+	lackingPeers proof.SignerSet
+}
+
+// selectKind converts a kind for whole entries to the current form.
+func (b *backfill) selectKind(kind Kind) Kind {
+	if b.isCompact {
+		return kind - KindEntriesRequest + KindCompactEntriesRequest
+	}
+	return kind
 }
 
 func (b *backfill) handleResponse(from uint8, response *Message) {
-	switch round := b.round; {
+	round := b.round
+	switch {
 	case round == nil || response.Height != round.height:
-	case from != b.source && response.Kind == KindDigests:
+		return
+	case from != b.source && response.Kind == b.selectKind(KindDigests):
 		round.digests[from] = response.Digests
-	case from == b.source && response.Kind == KindEntries:
+	case from == b.source && response.Kind == b.selectKind(KindEntries):
 		round.entries = response.Entries[:min(len(response.Entries), round.count)]
 		round.digests[from] = computeDigests(round.entries)
+	default:
+		return
+	}
+	if len(round.digests[from]) == 0 {
+		round.lackingPeers |= 1 << from
 	}
 }
 
@@ -75,18 +96,19 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	if b.isBusy {
 		return clock.Never
 	}
-	if round := b.round; round != nil {
-		if entries := round.selectAttestedEntries(b.source); len(entries) > 0 {
+	round := b.round
+	if round != nil {
+		entries := round.selectAttestedEntries(b.source)
+		switch {
+		case len(entries) > 0:
 			b.verifyEntries(entries, now.Sub(round.startTime))
 			return clock.Never
-		}
-		if now < round.startTime.Add(b.timeout) {
+		case !b.isCompact && round.lackingPeers.Len() >= attestationQuorum:
+			b.round, b.isCompact = nil, true
+		case now < round.startTime.Add(b.timeout):
 			return round.startTime.Add(b.timeout)
-		}
-		b.finishRound()
-		b.failureCount++
-		if b.hasTriedAllPeers() {
-			b.timeout = min(2*b.timeout, maxRequestTimeout)
+		default:
+			b.handleTimeout()
 		}
 	}
 	firstHeight, lastHeight, found := b.store.FindGap()
@@ -101,15 +123,32 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 		b.storeEntries()
 		return clock.Never
 	}
-	b.round = &backfillRound{height: height, count: int(min(height-firstHeight+1, maxEntriesPerFetch)), startTime: now}
+	b.startRound(now, height, int(min(height-firstHeight+1, maxEntriesPerFetch)))
+	return now.Add(b.timeout)
+}
+
+func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
+	b.isCompact, b.lastHeight = b.isCompact && height <= b.lastHeight, height
+	b.round = &backfillRound{height: height, count: count, startTime: now}
 	for peer := range b.iteratePeers {
-		request := &Message{Kind: KindDigestsRequest, Height: height, Count: uint32(b.round.count)}
+		request := &Message{Kind: b.selectKind(KindDigestsRequest), Height: height, Count: uint32(count)}
 		if peer == b.source {
-			request.Kind = KindEntriesRequest
+			request.Kind = b.selectKind(KindEntriesRequest)
 		}
 		b.host.Send(peer, request)
 	}
-	return now.Add(b.timeout)
+}
+
+// handleTimeout tries the other form once each peer has failed as the source.
+func (b *backfill) handleTimeout() {
+	b.finishRound()
+	b.failureCount++
+	if b.hasTriedAllPeers() {
+		b.timeout = min(2*b.timeout, maxRequestTimeout)
+	}
+	if b.failureCount%(proof.ReplicaCount-1) == 0 {
+		b.isCompact = !b.isCompact
+	}
 }
 
 func (b *backfill) hasTriedAllPeers() bool { return b.failureCount >= proof.ReplicaCount-1 }

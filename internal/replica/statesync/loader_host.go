@@ -38,7 +38,8 @@ func (h syncerHost) VerifyCertificates(entries []storagetypes.Entry) error {
 		if err != nil {
 			return err
 		}
-		if certified.Header.Ledger != h.loop.ID().Ledger || certified.Header.Height != entry.Height || certified.Header.InputsDigest != block.Hash() {
+		if certified.Header.Ledger != h.loop.ID().Ledger || certified.Header.Height != entry.Height ||
+			(!entry.IsCompact && certified.Header.InputsDigest != block.Hash()) {
 			return fmt.Errorf("%w: it is not for the block at height %d", proof.ErrInvalidCertificate, entry.Height)
 		}
 		items, err = h.config.Keyring.AppendCertificateItems(items, &certified)

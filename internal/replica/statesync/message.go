@@ -30,6 +30,14 @@ const (
 	// KindDigestsRequest asks for the digests of those entries.
 	KindDigestsRequest
 	KindDigests // Height, Digests
+
+	// The four kinds above are for whole entries, which only the log has. These are for compact ones.
+	KindCompactEntriesRequest
+	KindCompactEntries
+	KindCompactDigestsRequest
+	KindCompactDigests
+
+	lastKind = KindCompactDigests
 )
 
 // Limits of a Message.
@@ -80,8 +88,8 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 func ParseMessage(encoded []byte) (*Message, error) {
 	r := codec.NewReader(encoded)
 	m := &Message{Kind: Kind(r.ReadUint8()), Height: r.ReadUvarint(), Index: r.ReadUint32(), Count: r.ReadUint32()}
-	if m.Kind < KindOfferRequest || m.Kind > KindDigests {
-		r.Failf("message kind is %d, expected %d to %d", m.Kind, KindOfferRequest, KindDigests)
+	if m.Kind < KindOfferRequest || m.Kind > lastKind {
+		r.Failf("message kind is %d, expected %d to %d", m.Kind, KindOfferRequest, lastKind)
 	}
 	m.Offers = make([]Offer, r.ReadCount("offer", maxOffers))
 	for index := range m.Offers {
@@ -95,6 +103,7 @@ func ParseMessage(encoded []byte) (*Message, error) {
 	m.Entries = make([]storagetypes.Entry, r.ReadCount("entry", maxEntriesPerFetch))
 	for index := range m.Entries {
 		m.Entries[index].Decode(&r)
+		m.Entries[index].IsCompact = m.Kind == KindCompactEntries
 	}
 	m.Digests, m.Data = r.ReadHashes(nil, "digest", maxEntriesPerFetch), r.ReadBytes()
 	return m, r.Finish()

@@ -102,9 +102,9 @@ func (s *Syncer) renewLeases(peer *session, fetchedHeight uint64) (offers []Offe
 func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotReader) *Message {
 	response := &Message{Kind: request.Kind + 1, Height: request.Height, Index: request.Index}
 	switch {
-	case request.Kind == KindEntriesRequest:
+	case request.Kind == KindEntriesRequest || request.Kind == KindCompactEntriesRequest:
 		response.Entries = s.readEntries(request)
-	case request.Kind == KindDigestsRequest:
+	case request.Kind == KindDigestsRequest || request.Kind == KindCompactDigestsRequest:
 		response.Digests = computeDigests(s.readEntries(request))
 	case reader == nil:
 		return nil
@@ -118,24 +118,4 @@ func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotRead
 		}
 	}
 	return response
-}
-
-func (s *Syncer) readEntries(request *Message) (entries []storagetypes.Entry) {
-	sizeBytes := 0
-	for len(entries) < int(min(request.Count, maxEntriesPerFetch)) && sizeBytes < entryBytesPerFetch {
-		entry, err := s.store.ReadEntry(request.Height - uint64(len(entries)))
-		if err != nil {
-			break
-		}
-		entries, sizeBytes = append(entries, entry), sizeBytes+entry.SizeBytes()
-	}
-	return entries
-}
-
-func computeDigests(entries []storagetypes.Entry) [][32]byte {
-	digests := make([][32]byte, len(entries))
-	for index := range entries {
-		digests[index] = entries[index].Digest()
-	}
-	return digests
 }

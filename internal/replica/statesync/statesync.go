@@ -48,7 +48,7 @@ type Host interface {
 	// AddEpochChain learns the ledger's key changes, and returns all verified ones.
 	AddEpochChain(chain []byte) (verified []byte, err error)
 	// VerifyCertificates checks that each entry's CertifiedHeader is valid and
-	// certifies its Block. It is called on any thread.
+	// certifies its Block, unless that is compact. It is called on any thread.
 	VerifyCertificates(entries []storagetypes.Entry) error
 }
 
@@ -91,6 +91,8 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 	case KindEntries, KindDigests:
 		s.backfill.handleResponse(from, message)
 		s.handleRepairResponse(from, message)
+	case KindCompactEntries, KindCompactDigests:
+		s.backfill.handleResponse(from, message)
 	default:
 		s.handleRequest(now, from, message)
 	}

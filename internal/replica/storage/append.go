@@ -188,7 +188,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 	previous := s.output
 	s.mutex.Lock()
 	if s.active != nil && s.active.commitCount > 0 {
-		s.closedSegments = append(s.closedSegments, s.active)
+		s.insertSegments(s.active)
 	}
 	if previous != nil && cap(previous.buffer) > cap(output.buffer) {
 		output.buffer = append(previous.buffer[:0], output.buffer...)

@@ -78,7 +78,7 @@ func (s *Store) CloneTo(target FS, reportBytes func(count int)) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return writeCopy(target, true, func() error { return copyDirectory(s.directory, target, reportBytes) }, func(Summary) error {
+	return writeCopy(target, true, func() error { return copyDirectory(s.volumes, target, reportBytes) }, func(Summary) error {
 		scan, err := scanSegmentFile(target, s.active.firstHeight)
 		if err != nil {
 			return err

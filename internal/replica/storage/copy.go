@@ -45,6 +45,9 @@ func writeCopy(target FS, replace bool, copyFiles func() error, finish func(Summ
 // is ever removed.
 func selectContentFiles(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool {
+		if isArchiveName(name) {
+			return false
+		}
 		name = strings.TrimSuffix(name, temporarySuffix)
 		for _, suffix := range []string{segmentSuffix, indexSuffix, snapshotSuffix} {
 			if len(parseFileHeights([]string{name}, suffix)) > 0 {
@@ -60,7 +63,7 @@ func removeContentFiles(directory FS) error {
 	return errors.Join(err, removeFiles(directory, selectContentFiles(names)...), directory.SyncDirectory())
 }
 
-// copyDirectory copies the latest snapshot and the log. It copies the newest segments
+// copyDirectory copies the latest snapshot, the log and the archive. It copies the newest files
 // first, so that pruning by a running replica shortens the history but leaves no gap.
 func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
 	pinned, err := pinDirectory(source)
@@ -68,8 +71,25 @@ func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, pinned.closeFiles()) }()
-	for _, name := range pinned.names {
-		file, err := pinned.takeFile(name)
+	if err := pinned.copyFiles(pinned.names, target, reportBytes); err != nil {
+		return err
+	}
+	// A segment that has disappeared meanwhile is in an archive file by now, unless it was pruned.
+	names, err := source.List()
+	if err != nil {
+		return err
+	}
+	var archiveNames []string
+	for _, archived := range slices.Backward(parseArchiveNames(names)) {
+		archiveNames = append(archiveNames, archived.archiveName)
+	}
+	return pinned.copyFiles(archiveNames, target, reportBytes)
+}
+
+// copyFiles skips the files that no longer exist.
+func (p *pinnedDirectory) copyFiles(names []string, target FS, reportBytes func(int)) error {
+	for _, name := range names {
+		file, err := p.takeFile(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
@@ -110,7 +130,7 @@ func copyFile(file File, target FS, name string, reportBytes func(int)) (err err
 // loadAndVerify opens a locked directory, and checks the snapshot's hashes and
 // every record of the archive's gap-free suffix.
 func (s *Store) loadAndVerify() (summary Summary, err error) {
-	names, err := s.directory.List()
+	names, err := s.volumes.List()
 	if err != nil {
 		return summary, err
 	}

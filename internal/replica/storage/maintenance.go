@@ -1,5 +1,7 @@
 package storage
 
+import "slices"
+
 // maxPinnedBytes is how far SetPruneLimit and SetLeasedHeight can take the log
 // beyond twice the retention size. Without a bound, a liar could fill the disk
 // with one receipt that is never confirmed, or one lease that never ends.
@@ -7,11 +9,11 @@ const maxPinnedBytes = 4 << 30
 
 // SetPruneLimit protects the blocks from height on, and those from time on, from
 // pruning, up to maxPinnedBytes. The heights from the latest snapshot on are
-// always protected. It is concurrent.
+// always protected. The blocks from time on are not compacted either. It is concurrent.
 func (s *Store) SetPruneLimit(height uint64, time int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, s.mayHaveTask || s.options.RetentionBytes > 0
+	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, true
 }
 
 // SetLeasedHeight protects height and all higher ones for a peer that fetches a
@@ -22,7 +24,7 @@ func (s *Store) SetLeasedHeight(height uint64) {
 	s.leasedHeight, s.mayHaveTask = height, s.mayHaveTask || height != s.leasedHeight
 }
 
-// ArchiveBytes returns the size of all log segments. It is concurrent.
+// ArchiveBytes returns the size of the log and the archive files. It is concurrent.
 func (s *Store) ArchiveBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -30,15 +32,11 @@ func (s *Store) ArchiveBytes() int64 {
 }
 
 func (s *Store) sumSegmentBytes() int64 {
-	total := s.active.sizeBytes
-	for _, closed := range s.closedSegments {
-		total += closed.sizeBytes
-	}
-	return total
+	return s.active.sizeBytes + s.closedBytes
 }
 
-// NextTask returns pending maintenance (indexing, pruning, rescanning a damaged
-// segment), or nil. The caller must run it once, on any goroutine; until it has
+// NextTask returns pending maintenance (indexing, compaction, pruning, scrubbing,
+// repair), or nil. The caller must run it once, on any goroutine; until it has
 // returned there is no other. Sync and Err report its failure.
 func (s *Store) NextTask() func() {
 	s.mutex.Lock()
@@ -47,34 +45,57 @@ func (s *Store) NextTask() func() {
 		return nil
 	}
 	s.mayHaveTask = false
-	if s.selectStep() == nil {
+	step, _ := s.selectStep()
+	if step == nil {
 		return nil
 	}
 	s.taskRunning = true
-	return func() {
-		for {
-			s.mutex.Lock()
-			step := s.selectStep()
-			s.taskRunning = step != nil
-			s.mutex.Unlock()
-			if step == nil {
-				return
-			}
-			_ = s.recordError(step())
+	return s.runSteps
+}
+
+// runSteps returns after one compaction, so that a long backlog does not delay a shutdown.
+func (s *Store) runSteps() {
+	for isLast := false; !isLast; {
+		var step func() error
+		s.mutex.Lock()
+		step, isLast = s.selectStep()
+		s.mutex.Unlock()
+		if step == nil {
+			break
 		}
+		_ = s.recordError(step())
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.taskRunning, s.mayHaveTask = false, true
 }
 
 // selectStep requires the mutex; the step that it returns runs without it.
-func (s *Store) selectStep() func() error {
-	if s.err != nil || len(s.closedSegments) == 0 {
-		return nil
+func (s *Store) selectStep() (step func() error, isCompaction bool) {
+	if s.err != nil || len(s.closedSegments)+len(s.deferredArchives) == 0 {
+		return nil, false
 	}
-	if oldest := s.closedSegments[0]; s.isPrunable(oldest) {
+	step = s.selectUrgentStep()
+	if step != nil {
+		return step, false
+	}
+	sources := s.selectCompaction()
+	if len(sources) > 0 {
+		return func() error { return s.compactSegments(sources) }, true
+	}
+	return s.selectScrubStep(), false
+}
+
+func (s *Store) selectUrgentStep() func() error {
+	if s.countAttachableArchives() > 0 {
+		return s.attachArchiveFiles
+	}
+	if len(s.closedSegments) > 0 && s.isPrunable(s.closedSegments[0]) {
+		oldest := s.closedSegments[0]
 		s.prunedHeight = max(s.prunedHeight, oldest.endHeight())
 		return func() error { return s.removeClosedSegment(oldest) }
 	}
-	for _, closed := range s.closedSegments {
+	for _, closed := range s.logSegments {
 		if closed.needsRescan {
 			return func() error { return s.repairSegment(closed, closed.endHeight()) }
 		}
@@ -83,7 +104,12 @@ func (s *Store) selectStep() func() error {
 			return func() error { return s.writeIndexFile(view) }
 		}
 	}
-	return s.selectScrubStep()
+	s.damagedArchives = slices.DeleteFunc(s.damagedArchives, func(damaged *segment) bool { return s.findSegment(damaged.firstHeight) != damaged })
+	if len(s.damagedArchives) > 0 {
+		damaged := s.damagedArchives[0]
+		return func() error { return s.repairArchiveFile(damaged) }
+	}
+	return nil
 }
 
 func (s *Store) isPrunable(oldest *segment) bool {
@@ -100,7 +126,7 @@ func (s *Store) isPrunable(oldest *segment) bool {
 func (s *Store) removeClosedSegment(removed *segment) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	s.replaceClosedSegment(removed)
+	s.replaceClosedSegments([]*segment{removed})
 	return s.removeSegmentFiles(removed)
 }
 

@@ -31,7 +31,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	temporaryNames := slices.DeleteFunc(selectContentFiles(slices.Clone(names)), func(name string) bool {
 		return !strings.HasSuffix(name, temporarySuffix)
 	})
-	if err := removeFiles(s.directory, temporaryNames...); err != nil {
+	if err := removeFiles(s.volumes, temporaryNames...); err != nil {
 		return err
 	}
 	s.positionFile, err = s.directory.Open(positionFileName, ModeWrite)
@@ -66,6 +66,9 @@ func (s *Store) loadDirectory(names []string) (err error) {
 		s.damage = cmp.Or(string(cause), "the directory is marked for recovery")
 	}
 	if err := s.loadSegments(heights, position); err != nil {
+		return err
+	}
+	if err := s.loadArchiveFiles(names); err != nil {
 		return err
 	}
 	if s.damage != "" {
@@ -126,14 +129,18 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 // loadClosedSegments loads the segments at all heights but the last. It verifies
 // the recent ones, and schedules the others for a scrub.
 func (s *Store) loadClosedSegments(heights []uint64) error {
+	s.scrubbedFrom = s.active.firstHeight
 	for index, nextHeight := range heights[1:] {
 		isRecent := index >= len(heights)-1-startupCheckSegments
+		if isRecent {
+			s.scrubbedFrom = min(s.scrubbedFrom, heights[index])
+		}
 		closed, isIntact, err := loadClosedSegment(s.directory, heights[index], nextHeight, isRecent)
 		if err != nil {
 			return err
 		}
 		if isIntact {
-			s.closedSegments = append(s.closedSegments, closed)
+			s.insertSegments(closed)
 		} else if err := s.repairSegment(closed, nextHeight); err != nil {
 			return err
 		}
@@ -151,7 +158,6 @@ func loadClosedSegment(directory FS, firstHeight, nextHeight uint64, isRecent bo
 	}
 	if closed != nil && !isRecent {
 		closed.limitCommits(nextHeight)
-		closed.needsScrub = true
 		return closed, true, nil
 	}
 	scan, err := scanSegmentFile(directory, firstHeight)

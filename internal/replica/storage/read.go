@@ -2,8 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"sort"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // readAheadBytes is the least size of a log read, so that a replay of small
@@ -32,18 +34,70 @@ func newSegmentView(original *segment) segmentView {
 	return view
 }
 
-// ReadBlock returns the block at height, committed or not, and its lock. The
-// caller must not modify them. It is concurrent.
+var errCompacted = fmt.Errorf("%w as a whole block", ErrPruned)
+
+// errReplaced reports a read of a file that a compaction, a repair or pruning has removed meanwhile.
+var errReplaced = errors.New("the file was replaced during the read")
+
+// maxReadAttempts bounds the repetitions of a read after errReplaced.
+const maxReadAttempts = 8
+
+func retryRead[T any](read func() (T, error)) (result T, err error) {
+	for range maxReadAttempts {
+		result, err = read()
+		if !errors.Is(err, errReplaced) {
+			break
+		}
+	}
+	return result, err
+}
+
+// ReadBlock returns the whole block at height, committed or not, and its lock. It fails
+// with ErrPruned for a compacted block. The caller must not modify them. It is concurrent.
 func (s *Store) ReadBlock(height uint64) (block, lock []byte, err error) {
 	r, err := s.readRecord(height, recordBlock)
 	return r.fields[0], r.fields[1], err
+}
+
+// ReadArchivedBlock returns the Block of ReadEntry, which may be compact. It is concurrent.
+func (s *Store) ReadArchivedBlock(height uint64) ([]byte, error) {
+	block, _, err := s.ReadBlock(height)
+	if errors.Is(err, errCompacted) {
+		entry, err := s.ReadEntry(height)
+		return entry.Block, err
+	}
+	return block, err
 }
 
 // ReadCommit returns what AppendCommit stored at height. The caller must not
 // modify it. It is concurrent.
 func (s *Store) ReadCommit(height uint64) (certifiedHeader, events []byte, err error) {
 	r, err := s.readRecord(height, recordCommit)
+	if errors.Is(err, errCompacted) {
+		entry, err := s.ReadEntry(height)
+		return entry.CertifiedHeader, entry.Events, err
+	}
 	return r.fields[0], r.fields[1], err
+}
+
+// ReadEntry returns the entry at a committed height, in the form in which it is
+// stored. The caller must not modify it. It is concurrent.
+func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
+	return retryRead(func() (storagetypes.Entry, error) {
+		commit, view, err := s.readLogRecord(height, recordCommit)
+		if errors.Is(err, errCompacted) {
+			entry, err := s.readArchivedEntry(view, height)
+			return entry, s.classifyReadError(view.original, err)
+		}
+		if err != nil {
+			return storagetypes.Entry{}, err
+		}
+		block, _, err := s.readLogRecord(height, recordBlock)
+		if errors.Is(err, errCompacted) {
+			err = errReplaced
+		}
+		return buildEntry(block.fields[0], commit), err
+	})
 }
 
 // findSegment returns the segment for height, or nil. It requires the mutex.
@@ -51,16 +105,11 @@ func (s *Store) findSegment(height uint64) *segment {
 	if height >= s.active.firstHeight {
 		return s.active
 	}
-	index := s.searchClosedSegments(height)
+	index := searchSegments(s.closedSegments, height)
 	if index == len(s.closedSegments) || s.closedSegments[index].firstHeight > height {
 		return nil
 	}
 	return s.closedSegments[index]
-}
-
-// searchClosedSegments returns the index of the first one that ends above height.
-func (s *Store) searchClosedSegments(height uint64) int {
-	return sort.Search(len(s.closedSegments), func(index int) bool { return s.closedSegments[index].endHeight() > height })
 }
 
 func (l commitLocation) selectExtent(kind recordKind) extent {
@@ -80,6 +129,9 @@ func (s *Store) locateRecord(height uint64, kind recordKind) (view segmentView, 
 		return view, location, nil, fmt.Errorf("%w: height %d", ErrPruned, height)
 	}
 	view = newSegmentView(found)
+	if found.isArchived() {
+		return view, location, nil, fmt.Errorf("%w: height %d", errCompacted, height)
+	}
 	if height >= view.endHeight() {
 		location = s.pendingBlocks[height]
 		if location.size == 0 || kind != recordBlock {
@@ -98,29 +150,36 @@ func (s *Store) locateRecord(height uint64, kind recordKind) (view segmentView, 
 }
 
 func (s *Store) readRecord(height uint64, kind recordKind) (record, error) {
+	return retryRead(func() (record, error) {
+		r, _, err := s.readLogRecord(height, kind)
+		return r, err
+	})
+}
+
+func (s *Store) readLogRecord(height uint64, kind recordKind) (record, segmentView, error) {
 	view, location, data, err := s.locateRecord(height, kind)
 	if err != nil {
-		return record{}, err
+		return record{}, view, err
 	}
 	if view.fileIndex != nil {
 		locations, err := view.fileIndex.readLocation(s.directory, int(height-view.firstHeight))
 		if err != nil {
-			return record{}, s.classifyReadError(view, err)
+			return record{}, view, s.classifyReadError(view.original, err)
 		}
 		location = locations.selectExtent(kind)
 	}
 	if data == nil {
 		data, err = s.readExtent(view, location)
 		if err != nil {
-			return record{}, s.classifyReadError(view, err)
+			return record{}, view, s.classifyReadError(view.original, err)
 		}
 	}
 	r, _, valid := parseRecord(data, view.salt, location.offset)
 	if !valid || r.kind != kind || r.height != height {
-		return record{}, s.classifyReadError(view, fmt.Errorf("%w: invalid record for height %d in %s at offset %d",
+		return record{}, view, s.classifyReadError(view.original, fmt.Errorf("%w: invalid record for height %d in %s at offset %d",
 			ErrCorrupt, height, view.logName(), location.offset))
 	}
-	return r, nil
+	return r, view, nil
 }
 
 func (s *Store) readExtent(view segmentView, location extent) ([]byte, error) {
@@ -137,17 +196,17 @@ func (s *Store) readExtent(view segmentView, location extent) ([]byte, error) {
 	return data, err
 }
 
-// classifyReadError distinguishes a race with pruning from damage, and schedules
-// a rescan for the latter.
-func (s *Store) classifyReadError(view segmentView, err error) error {
+// classifyReadError distinguishes a race with the removal of source from damage, and
+// schedules a repair for the latter.
+func (s *Store) classifyReadError(source *segment, err error) error {
 	if !isDamage(err) {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.findSegment(view.firstHeight) != view.original {
-		return fmt.Errorf("%w: %s was removed", ErrPruned, view.logName())
+	if s.findSegment(source.firstHeight) != source {
+		return fmt.Errorf("%w: its first height was %d", errReplaced, source.firstHeight)
 	}
-	view.original.needsRescan, s.mayHaveTask = true, true
+	s.scheduleRepair(source)
 	return wrapAsCorrupt(err)
 }

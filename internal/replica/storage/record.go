@@ -16,6 +16,10 @@ const (
 	recordState             // fields: state
 	recordBlock             // fields: block, lock
 	recordCommit            // fields: certified header, events, fingerprints
+	// The other kinds are in archive files.
+	recordFrame      // fields: compressed entries; the height is the lowest one
+	recordFrameTable // fields: frame table, page table
+	recordPostings   // fields: postings
 )
 
 const (
@@ -37,6 +41,12 @@ type record struct {
 type extent struct{ offset, size uint32 }
 
 func (e extent) end() int64 { return int64(e.offset) + int64(e.size) }
+
+func (e extent) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, e.offset), e.size)
+}
+
+func readExtent(reader *codec.Reader) extent { return extent{reader.ReadUint32(), reader.ReadUint32()} }
 
 func (r *record) countFieldBytes() int { return len(r.fields[0]) + len(r.fields[1]) + len(r.fields[2]) }
 

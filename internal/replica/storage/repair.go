@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 func writeRecoveryFile(directory FS, cause string) error {
@@ -77,12 +79,8 @@ func (s *Store) repairSegment(damaged *segment, endHeight uint64) error {
 		replacements = slices.Insert(replacements, 0, prefix)
 	}
 	s.readCache.Store(nil)
-	s.replaceClosedSegment(damaged, replacements...)
-
-	lostCount := int(endHeight - damaged.firstHeight)
-	for _, replacement := range replacements {
-		lostCount -= replacement.commitCount
-	}
+	s.replaceClosedSegments([]*segment{damaged}, replacements...)
+	lostCount := int(endHeight-damaged.firstHeight) - countCommits(replacements)
 	s.logger.Error("a log segment or its index is damaged; its intact blocks are kept",
 		"file", damaged.logName(), "valid_prefix_bytes", prefix.sizeBytes, "missing_block_count", lostCount)
 	if len(replacements) == 0 || replacements[0].firstHeight > damaged.firstHeight {
@@ -91,8 +89,7 @@ func (s *Store) repairSegment(damaged *segment, endHeight uint64) error {
 	return nil
 }
 
-// copyIntactEntries returns ascending new segments. It writes the highest first: a
-// segment ends where the next one starts, so a crash then hides no uncopied entry.
+// copyIntactEntries returns ascending new segments.
 func (s *Store) copyIntactEntries(damaged *segment, firstHeight, endHeight uint64) ([]*segment, error) {
 	runs, err := salvageSegment(s.directory, damaged)
 	if err != nil {
@@ -102,33 +99,9 @@ func (s *Store) copyIntactEntries(damaged *segment, firstHeight, endHeight uint6
 	if err := errors.Join(removeFiles(s.directory, damaged.indexName()), s.directory.SyncDirectory()); err != nil {
 		return nil, err
 	}
-	groups := groupEntries(runs, firstHeight, endHeight)
-	copies := make([]*segment, len(groups))
-	for index, entries := range slices.Backward(groups) {
-		copies[index], err = s.writeClosedSegment(entries)
-		if err != nil {
-			return nil, err
-		}
+	var entries []storagetypes.Entry
+	for _, run := range runs {
+		entries = append(entries, run.entries...)
 	}
-	return copies, nil
-}
-
-// replaceClosedSegment removes a segment from the archive, if it is in it, and adds ascending ones.
-func (s *Store) replaceClosedSegment(removed *segment, added ...*segment) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.mayHaveTask = true
-	s.closedSegments = slices.DeleteFunc(s.closedSegments, func(closed *segment) bool { return closed == removed })
-	if len(added) > 0 {
-		s.closedSegments = slices.Insert(s.closedSegments, s.searchClosedSegments(added[0].firstHeight), added...)
-	}
-}
-
-// removeSegmentFiles syncs the directory, so that the index cannot reappear
-// beside a later segment of the same name.
-func (s *Store) removeSegmentFiles(removed *segment) error {
-	if err := removeFiles(s.directory, removed.indexName(), removed.logName()); err != nil {
-		return err
-	}
-	return s.directory.SyncDirectory()
+	return s.writeGroups(groupEntries(entries, firstHeight, endHeight))
 }

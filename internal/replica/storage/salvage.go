@@ -44,11 +44,11 @@ func salvageSegment(directory FS, damaged *segment) ([]recordRun, error) {
 	return runs, nil
 }
 
-// findNextRecord returns the offset of the first valid block or commit from offset on, or -1.
+// findNextRecord returns the offset of the first valid block, commit or frame from offset on, or -1.
 func findNextRecord(data []byte, offset int, searched *segment) int {
 	for falseCount := 0; offset+recordHeaderBytes <= len(data) && falseCount < maxFalseRecordCount; offset++ {
 		kind, height := recordKind(data[offset+recordHeightOffset-1]), binary.BigEndian.Uint64(data[offset+recordHeightOffset:])
-		if (kind != recordBlock && kind != recordCommit) || height < searched.firstHeight || height > searched.firstHeight+MaxSegmentCommits {
+		if (kind != recordBlock && kind != recordCommit && kind != recordFrame) || height < searched.firstHeight || height > searched.firstHeight+MaxSegmentCommits {
 			continue
 		}
 		if _, _, valid := parseRecord(data[offset:], searched.salt, uint32(offset)); valid {
@@ -84,20 +84,19 @@ func readRecordRun(data []byte, offset int, salt uint64) recordRun {
 }
 
 // groupEntries returns the entries from firstHeight up to but excluding endHeight,
-// in ascending groups of consecutive heights.
-func groupEntries(runs []recordRun, firstHeight, endHeight uint64) (groups [][]storagetypes.Entry) {
+// in ascending groups of consecutive heights and one form.
+func groupEntries(entries []storagetypes.Entry, firstHeight, endHeight uint64) (groups [][]storagetypes.Entry) {
 	var nextHeight uint64
-	for _, run := range runs {
-		for _, entry := range run.entries {
-			if entry.Height < cmp.Or(nextHeight, firstHeight) || entry.Height >= endHeight {
-				continue
-			}
-			if entry.Height != nextHeight {
-				groups = append(groups, nil)
-			}
-			groups[len(groups)-1] = append(groups[len(groups)-1], entry)
-			nextHeight = entry.Height + 1
+	isCompact := false
+	for _, entry := range entries {
+		if entry.Height < cmp.Or(nextHeight, firstHeight) || entry.Height >= endHeight {
+			continue
 		}
+		if entry.Height != nextHeight || entry.IsCompact != isCompact {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], entry)
+		nextHeight, isCompact = entry.Height+1, entry.IsCompact
 	}
 	return groups
 }

@@ -15,6 +15,10 @@ func (s *Store) FindHeights(indexKey uint64) ([]uint64, error) {
 // FindHeightsSince is FindHeights, but may omit blocks whose time is before
 // minTime. Its cost is one page read per segment searched.
 func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error) {
+	return retryRead(func() ([]uint64, error) { return s.searchIndexes(indexKey, minTime) })
+}
+
+func (s *Store) searchIndexes(indexKey uint64, minTime int64) ([]uint64, error) {
 	var views []segmentView
 	s.mutex.Lock()
 	for _, closed := range s.closedSegments {
@@ -27,9 +31,9 @@ func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, erro
 
 	var heights []uint64
 	for _, view := range views {
-		positions, err := view.findPositions(s.directory, storagetypes.ComputeFingerprint(indexKey))
+		positions, err := s.findPositions(view, storagetypes.ComputeFingerprint(indexKey))
 		if err != nil {
-			return nil, s.classifyReadError(view, err)
+			return nil, s.classifyReadError(view.original, err)
 		}
 		for _, position := range positions {
 			if position < view.commitCount {
@@ -40,9 +44,13 @@ func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, erro
 	return heights, nil
 }
 
-func (v *segmentView) findPositions(directory FS, fingerprint uint32) ([]int, error) {
-	if v.memoryIndex != nil {
-		return v.memoryIndex.findPositions(fingerprint), nil
+func (s *Store) findPositions(view segmentView, fingerprint uint32) ([]int, error) {
+	switch {
+	case view.isArchived():
+		return s.findArchivedPositions(view, fingerprint)
+	case view.memoryIndex != nil:
+		return view.memoryIndex.findPositions(fingerprint), nil
+	default:
+		return view.fileIndex.findPositions(s.directory, fingerprint)
 	}
-	return v.fileIndex.findPositions(directory, fingerprint)
 }

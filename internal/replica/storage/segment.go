@@ -12,26 +12,26 @@ import (
 // MaxSegmentCommits limits a segment, so that its index can use 16-bit positions.
 const MaxSegmentCommits = 1 << 16
 
-// segment describes one log file, which commits consecutive heights. Once it is
-// in a Store, the Store's mutex guards it.
+// segment describes one log or archive file, which commits consecutive heights. Once
+// it is in a Store, the Store's mutex guards it.
 type segment struct {
 	firstHeight         uint64
 	commitCount         int
 	firstTime, lastTime int64
 	salt                uint64
 	sizeBytes           int64
-	// Exactly one of the two indexes is set.
+	// archiveName is empty for a log file, which has exactly one of the two indexes.
+	archiveName string
 	memoryIndex *memoryIndex
 	fileIndex   *fileIndex
 	// needsRescan is set when a read finds damage in the segment or its index.
 	needsRescan bool
-	// needsScrub is set if the segment was neither written nor verified since Open.
-	needsScrub bool
 }
 
 // commitLocation locates the two records of a committed height.
 type commitLocation struct{ block, commit extent }
 
+func (s *segment) isArchived() bool  { return s.archiveName != "" }
 func (s *segment) logName() string   { return formatFileName(s.firstHeight, segmentSuffix) }
 func (s *segment) indexName() string { return formatFileName(s.firstHeight, indexSuffix) }
 

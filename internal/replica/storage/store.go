@@ -1,5 +1,5 @@
-// Package storage keeps a replica's durable data in one directory: a segmented
-// log of consensus state, blocks and commits, which is also the archive, its
+// Package storage keeps a replica's durable data on disk: a short, segmented log of
+// consensus state, blocks and commits, the compact archive of all earlier blocks,
 // indexes, and snapshots. docs/storage.md has the formats.
 //
 // The package starts no goroutine and reads no clock, so the simulator runs it.
@@ -18,16 +18,19 @@ import (
 )
 
 const (
-	defaultSegmentBytes    = 32 << 20
+	maxDefaultSegmentBytes = 32 << 20
 	minDefaultSegmentBytes = 4 << 20
 	maxSegmentBytes        = 1 << 30
 )
 
 // Options configures a Store. The zero value keeps the whole archive.
 type Options struct {
-	// SegmentBytes is the size at which a segment is closed. Zero selects 32 MiB,
-	// or less while RetentionBytes and the log are both small.
+	// SegmentBytes is the size at which a segment is closed. Zero selects 4 to 32 MiB,
+	// by the size of the log.
 	SegmentBytes int64
+	// CompactionBlocks is the number of old blocks at which a compaction starts,
+	// however small they are. Zero selects 256.
+	CompactionBlocks int
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
 	RetentionBytes int64
@@ -44,10 +47,11 @@ type Options struct {
 // those documented as concurrent may also be called by any other goroutine.
 // After a write or sync has failed, every later Sync returns that error.
 type Store struct {
-	directory FS
-	options   Options
-	logger    *slog.Logger
-	lock      io.Closer
+	// volumes is directory together with the archive directory, if there is one.
+	directory, volumes FS
+	options            Options
+	logger             *slog.Logger
+	lock               io.Closer
 
 	// Only the writer uses these fields.
 	positionFile   File
@@ -61,20 +65,24 @@ type Store struct {
 
 	// mutex guards the following fields, and is not held during I/O. The writer
 	// alone changes active, output and pendingBlocks, so it reads them without it.
-	mutex          sync.Mutex
-	closedSegments []*segment // ascending, disjoint, not empty; there may be gaps
-	active         *segment
-	output         *appender
-	pendingBlocks  map[uint64]extent
-	pruneLimit     uint64
-	pruneLimitTime int64
-	leasedHeight   uint64
-	prunedHeight   uint64 // lower heights were pruned since Open
-	snapshotHeight uint64
-	mayHaveTask    bool   // saves NextTask from scanning all segments on every call
-	scrubHeight    uint64 // the committed height at which the next scrub is due
-	taskRunning    bool
-	err            error
+	mutex sync.Mutex
+	catalog
+	// deferredArchives are ahead of the log, as after the loss of the data volume alone. They ascend.
+	deferredArchives []*segment
+	damagedArchives  []*segment
+	active           *segment
+	output           *appender
+	pendingBlocks    map[uint64]extent
+	pruneLimit       uint64
+	pruneLimitTime   int64
+	leasedHeight     uint64
+	prunedHeight     uint64 // lower heights were pruned since Open
+	snapshotHeight   uint64
+	mayHaveTask      bool   // saves NextTask from scanning all segments on every call
+	scrubHeight      uint64 // the committed height at which the next scrub is due
+	scrubbedFrom     uint64 // the current pass has verified the segments from here on
+	taskRunning      bool
+	err              error
 
 	// archiveMutex orders the removal of a closed segment and the creation of
 	// another one with the same name.
@@ -82,11 +90,13 @@ type Store struct {
 	// staleDownload resumes or removes the download that an earlier process left.
 	staleDownload sync.Once
 	readCache     atomic.Pointer[readWindow]
+	archiveCache  archiveCache
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {
+	dataVolume := getDataVolume(directory)
 	if options.BufferedIO {
-		directory = bufferedFS{directory}
+		directory, dataVolume = bufferedFS{directory}, bufferedFS{dataVolume}
 	}
 	lock, err := directory.Lock()
 	if err != nil {
@@ -97,31 +107,34 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	return &Store{
-		directory: directory, options: options, lock: lock, mayHaveTask: true,
+		directory: dataVolume, volumes: directory, options: options, lock: lock, mayHaveTask: true, archiveCache: newArchiveCache(),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
 }
 
-// computeSegmentBytes requires the mutex. Small segments let pruning approach the
-// retention size. A log that is pinned far above it gains nothing from them, and
-// each rollover costs the writer a file creation and three syncs.
+// computeSegmentBytes requires the mutex. Compaction and pruning remove whole segments,
+// so small ones keep the log short. A long log gains little from them, and each
+// rollover costs the writer a file creation and three syncs.
 func (s *Store) computeSegmentBytes() int64 {
-	if s.options.SegmentBytes == 0 && s.options.RetentionBytes > 0 {
-		return min(max(s.options.RetentionBytes/8, s.sumSegmentBytes()/16, minDefaultSegmentBytes), defaultSegmentBytes)
+	if s.options.SegmentBytes > 0 {
+		return min(s.options.SegmentBytes, maxSegmentBytes)
 	}
-	return min(cmp.Or(s.options.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
+	return min(max(sumBytes(s.logSegments)/8, minDefaultSegmentBytes), maxDefaultSegmentBytes)
 }
 
 // Create initializes the directory of a new ledger with its first consensus
-// state. It fails with ErrExists if the directory has a log.
+// state. It fails with ErrExists if the directory has a log or an archive.
 func Create(directory FS, options Options, genesisState []byte) error {
 	s, names, err := lockStore(directory, options)
 	if err != nil {
 		return err
 	}
-	if heights := parseFileHeights(names, segmentSuffix); len(heights) > 0 {
+	heights, archived := parseFileHeights(names, segmentSuffix), parseArchiveNames(names)
+	if len(heights) > 0 {
 		err = fmt.Errorf("%w: it contains %s", ErrExists, formatFileName(heights[0], segmentSuffix))
+	} else if len(archived) > 0 {
+		err = fmt.Errorf("%w: its archive directory contains %s", ErrExists, archived[0].archiveName)
 	} else {
 		s.state = genesisState
 		err = s.startSegment(1, nil)

@@ -27,6 +27,9 @@ type Entry struct {
 	Events          []byte
 	// Fingerprints is the stored form of the index keys.
 	Fingerprints []byte
+	// IsCompact reports that Block may lack delivery proofs, so that it can be neither
+	// executed nor checked against its header. It is not encoded.
+	IsCompact bool
 }
 
 // AppendTo appends the canonical encoding.
@@ -40,7 +43,7 @@ func (e *Entry) AppendTo(buffer []byte) []byte {
 
 // Decode reads the canonical encoding, aliasing the input.
 func (e *Entry) Decode(r *codec.Reader) {
-	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes()}
+	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), false}
 }
 
 // SizeBytes returns the total length of the variable fields.

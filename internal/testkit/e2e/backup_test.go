@@ -36,7 +36,7 @@ func TestBackupOfAReplicaThatPrunes(t *testing.T) {
 			return nil
 		})
 	})
-	summary, err := storage.Backup(storage.NewDirectoryFS(config.DataDirectory), storage.NewDirectoryFS(user.joinPath("backup")),
+	summary, err := storage.Backup(config.LocateVolumes(), storage.NewDirectoryFS(user.joinPath("backup")),
 		func(int) { waitForPruning() })
 	if err != nil || summary.FirstHeight != 1 {
 		t.Fatalf("summary is %+v and error %v, expected a backup from height 1", summary, err)

@@ -42,6 +42,7 @@ var (
 		"internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
 		"internal/replica/execution internal/replica/session",
 		"internal/replica/archive",
+		"internal/replica/compaction",
 		"internal/replica/blockdata internal/replica/eventloop",
 		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/common/auditquery",
 		"internal/replica/ledger",

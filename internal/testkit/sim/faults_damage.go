@@ -61,11 +61,11 @@ func (t target) drawSeveralNodes() (nodes []*Node) {
 }
 
 // DamageHeight ends the process and flips a bit in the block or the commit at a
-// synced height, unless that height is already unreadable.
+// synced height, unless that height is already unreadable or no longer in the log.
 func (n *Node) DamageHeight(height uint64) {
 	entry, err := n.store.ReadEntry(height)
 	n.ReplaceDisk(n.Disk)
-	if err != nil {
+	if err != nil || entry.IsCompact {
 		return
 	}
 	field := drawElement(n.simulation.Random, entry.Block, entry.CertifiedHeader)

@@ -76,6 +76,9 @@ type timedFS struct {
 }
 
 func (f timedFS) Open(name string, mode storage.OpenMode) (storage.File, error) {
+	if mode&storage.ModeTruncate != 0 && f.node.onCreateFile != nil {
+		f.node.onCreateFile(name)
+	}
 	file, err := f.FS.Open(name, mode)
 	if err != nil {
 		return nil, err

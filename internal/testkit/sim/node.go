@@ -58,6 +58,8 @@ type Node struct {
 	linkLatency time.Duration
 	clockOffset time.Duration
 	keyring     *proof.Keyring
+	// onCreateFile, if set, precedes the creation of a file.
+	onCreateFile func(name string)
 	process
 	// startCount tells the events of this process from those of earlier ones.
 	startCount int

@@ -3,24 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
-
-// ReadEntry returns the entry at a committed height. It is concurrent.
-func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
-	if committed := s.CommittedHeight(); height > committed {
-		return storagetypes.Entry{}, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, committed)
-	}
-	block, _, err := s.ReadBlock(height)
-	if err != nil {
-		return storagetypes.Entry{}, err
-	}
-	commit, err := s.readRecord(height, recordCommit)
-	return buildEntry(block, commit), err
-}
 
 func buildEntry(block []byte, commit record) storagetypes.Entry {
 	return storagetypes.Entry{
@@ -50,19 +38,45 @@ func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
 	return firstHeight, above.firstHeight - 1, firstHeight < above.firstHeight
 }
 
-// FillGap durably adds one segment with entries, which must be consecutive,
-// verified, and missing from the archive. It is concurrent.
+// FillGap durably adds entries, which must be consecutive, verified, and missing
+// from the log. It skips those that an archive file has. It is concurrent.
 func (s *Store) FillGap(entries []storagetypes.Entry) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	if err := s.checkGapEntries(entries); err != nil {
+	missing, err := s.selectMissingEntries(entries)
+	if err != nil {
 		return err
 	}
-	created, err := s.writeClosedSegment(entries)
-	if err == nil {
-		s.replaceClosedSegment(nil, created)
-	}
+	created, err := s.writeGroups(groupEntries(missing, 1, math.MaxUint64))
+	s.replaceClosedSegments(nil, created...)
 	return err
+}
+
+// writeGroups returns a new file for each group. It writes the highest first: a segment
+// ends where the next one starts, so a crash in a repair then hides no uncopied entry.
+func (s *Store) writeGroups(groups [][]storagetypes.Entry) (created []*segment, err error) {
+	created = make([]*segment, len(groups))
+	for index, entries := range slices.Backward(groups) {
+		if entries[0].IsCompact {
+			created[index], err = s.writeArchiveFile(entries[len(entries)-1].Height, iterateBackward(entries))
+		} else {
+			created[index], err = s.writeClosedSegment(entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return created, nil
+}
+
+func iterateBackward(entries []storagetypes.Entry) iter.Seq2[storagetypes.Entry, error] {
+	return func(yield func(storagetypes.Entry, error) bool) {
+		for _, entry := range slices.Backward(entries) {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) writeClosedSegment(entries []storagetypes.Entry) (*segment, error) {
@@ -74,18 +88,22 @@ func (s *Store) writeClosedSegment(entries []storagetypes.Entry) (*segment, erro
 	return created, errors.Join(publishSegment(s.directory, created, output), output.file.Close())
 }
 
-func (s *Store) checkGapEntries(entries []storagetypes.Entry) error {
+func (s *Store) selectMissingEntries(entries []storagetypes.Entry) (missing []storagetypes.Entry, err error) {
 	if len(entries) == 0 || len(entries) > MaxSegmentCommits {
-		return fmt.Errorf("%w: entry count is %d, expected 1 to %d", ErrSequence, len(entries), MaxSegmentCommits)
+		return nil, fmt.Errorf("%w: entry count is %d, expected 1 to %d", ErrSequence, len(entries), MaxSegmentCommits)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, entry := range entries {
-		if entry.Height == 0 || entry.Height != entries[0].Height+uint64(index) || s.findSegment(entry.Height) != nil {
-			return fmt.Errorf("%w: entry %d has height %d, expected consecutive missing heights", ErrSequence, index, entry.Height)
+		found := s.findSegment(entry.Height)
+		if entry.Height == 0 || entry.Height != entries[0].Height+uint64(index) || (found != nil && !found.isArchived()) {
+			return nil, fmt.Errorf("%w: entry %d has height %d, expected consecutive missing heights", ErrSequence, index, entry.Height)
+		}
+		if found == nil {
+			missing = append(missing, entry)
 		}
 	}
-	return s.err
+	return missing, s.err
 }
 
 // FirstHeight returns the lowest height from which the archive has no gap, and
@@ -105,12 +123,12 @@ func (s *Store) FirstHeight() (height uint64, time int64) {
 // findContiguousSuffix returns the first segment above the highest gap, and the
 // first height of that gap. It requires the mutex.
 func (s *Store) findContiguousSuffix() (first *segment, gapHeight uint64) {
-	first = s.active
-	for _, closed := range slices.Backward(s.closedSegments) {
-		if closed.endHeight() != first.firstHeight {
-			return first, closed.endHeight()
-		}
-		first = closed
+	first, index := s.active, len(s.closedSegments)
+	if index > 0 && s.closedSegments[index-1].endHeight() == first.firstHeight {
+		first, index = s.closedSegments[s.suffixIndex], s.suffixIndex
 	}
-	return first, 1
+	if index == 0 {
+		return first, 1
+	}
+	return first, s.closedSegments[index-1].endHeight()
 }

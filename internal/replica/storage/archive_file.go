@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+const (
+	archiveMagic  = "TSRC"
+	archiveSuffix = ".archive"
+	// archiveNameFormat holds a whole segment description, so that Open reads no archive file for it.
+	archiveNameFormat = "%020d_%d_%d_%d_%d_%016x" + archiveSuffix
+	// defaultFrameBytes is the size at which a frame ends, before compression. A read decodes one frame.
+	defaultFrameBytes = 1 << 20
+	// archiveTrailerBytes is the size of the extent of the frame table, which ends the file.
+	archiveTrailerBytes = 8
+)
+
+// isArchiveName reports whether name is that of an archive file, finished or not.
+func isArchiveName(name string) bool {
+	names := []string{strings.TrimSuffix(name, temporarySuffix)}
+	return len(parseArchiveNames(names))+len(parseFileHeights(names, archiveSuffix)) > 0
+}
+
+func formatTemporaryArchiveName(lastHeight uint64) string {
+	return formatFileName(lastHeight, archiveSuffix) + temporarySuffix
+}
+
+func formatArchiveName(s *segment) string {
+	return fmt.Sprintf(archiveNameFormat, s.firstHeight, s.commitCount, s.firstTime, s.lastTime, s.sizeBytes, s.salt)
+}
+
+// parseArchiveNames describes the archive files among names.
+func parseArchiveNames(names []string) (archived []*segment) {
+	for _, name := range names {
+		if !strings.HasSuffix(name, archiveSuffix) {
+			continue
+		}
+		s := &segment{archiveName: name}
+		_, err := fmt.Sscanf(name, archiveNameFormat, &s.firstHeight, &s.commitCount, &s.firstTime, &s.lastTime, &s.sizeBytes, &s.salt)
+		if err == nil && s.firstHeight > 0 && s.commitCount > 0 && s.sizeBytes > archiveTrailerBytes && name == formatArchiveName(s) {
+			archived = append(archived, s)
+		}
+	}
+	return archived
+}
+
+// archiveWriter appends entries in descending order, the order in which compaction produces them.
+type archiveWriter struct {
+	created  segment
+	output   *appender
+	encoder  compaction.FrameEncoder
+	postings postingsWriter
+	// frameTable has the lowest height and the extent of each frame.
+	frameTable []byte
+}
+
+// writeArchiveFile durably creates an archive file from the compact entries that descend from lastHeight.
+func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error]) (created *segment, err error) {
+	temporaryName := formatTemporaryArchiveName(lastHeight)
+	output, err := createAppender(s.volumes, temporaryName)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, output.file.Close()) }()
+	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
+	frameBytes := defaultFrameBytes
+	if s.options.SegmentBytes > 0 {
+		frameBytes = min(frameBytes, int(s.options.SegmentBytes))
+	}
+	writer := &archiveWriter{output: output}
+	for entry, err := range entries {
+		if err == nil && writer.encoder.CountInputBytes() >= frameBytes {
+			err = writer.writeFrame()
+		}
+		if err != nil {
+			return nil, err
+		}
+		writer.addEntry(&entry)
+	}
+	if err := writer.finishFile(); err != nil {
+		return nil, err
+	}
+	created = new(writer.created)
+	created.sizeBytes = output.size()
+	created.archiveName = formatArchiveName(created)
+	return created, output.publishFile(s.volumes, temporaryName, created.archiveName)
+}
+
+func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
+	if w.created.commitCount == 0 {
+		// The last header depends on every request in the file, so no client can predict the salt.
+		digest := sha256.Sum256(entry.CertifiedHeader)
+		w.created.salt, w.created.lastTime = binary.BigEndian.Uint64(digest[:]), entry.Time
+	}
+	w.created.firstHeight, w.created.firstTime = entry.Height, entry.Time
+	w.created.commitCount++
+	w.encoder.AddEntry(entry)
+	w.postings.addEntry(entry)
+}
+
+// writeFrame flushes each frame, so that no large write delays a sync of the log.
+func (w *archiveWriter) writeFrame() error {
+	frame, err := w.encoder.FinishFrame()
+	if err != nil {
+		return err
+	}
+	location := appendRecord(w.output, w.created.salt, record{kind: recordFrame, height: w.created.firstHeight, fields: [3][]byte{frame}})
+	w.frameTable = location.appendTo(binary.BigEndian.AppendUint64(w.frameTable, w.created.firstHeight))
+	return w.output.flushBuffer()
+}
+
+func (w *archiveWriter) finishFile() error {
+	if err := w.writeFrame(); err != nil {
+		return err
+	}
+	table := record{kind: recordFrameTable, fields: [3][]byte{w.frameTable, w.postings.appendPages(w.output, w.created.salt)}}
+	w.output.appendBytes(appendRecord(w.output, w.created.salt, table).appendTo(nil))
+	if err := w.output.flushBuffer(); err != nil {
+		return err
+	}
+	return w.output.file.Truncate(w.output.size())
+}

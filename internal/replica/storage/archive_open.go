@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// loadArchiveFiles adds the archive files among names to the log segments.
+func (s *Store) loadArchiveFiles(names []string) error {
+	s.deferredArchives = parseArchiveNames(names)
+	if len(s.deferredArchives) == 0 {
+		return nil
+	}
+	if err := s.checkArchiveIdentity(s.deferredArchives[len(s.deferredArchives)-1].archiveName); err != nil {
+		return err
+	}
+	return s.attachArchiveFiles()
+}
+
+// checkArchiveIdentity leaves a damaged header to the scrub.
+func (s *Store) checkArchiveIdentity(name string) error {
+	data, err := readFileRange(s.volumes, name, 0, 0, pageBytes)
+	if err != nil {
+		return err
+	}
+	identity, err := parseEnvelope(name, archiveMagic, data)
+	if isDamage(err) {
+		return nil
+	}
+	if len(identity) > 0 && s.options.Identity != "" && string(identity) != s.options.Identity {
+		return fmt.Errorf("%w: the identity of %s is %q, expected %q", ErrIdentity, name, identity, s.options.Identity)
+	}
+	return err
+}
+
+// findReplayStart returns the first height of the segments that a restart replays. It requires the mutex.
+func (s *Store) findReplayStart() uint64 {
+	index := searchSegments(s.logSegments, s.snapshotHeight)
+	if index == len(s.logSegments) {
+		return s.active.firstHeight
+	}
+	return s.logSegments[index].firstHeight
+}
+
+// countAttachableArchives requires the mutex.
+func (s *Store) countAttachableArchives() int {
+	replayStart := s.findReplayStart()
+	return sort.Search(len(s.deferredArchives), func(index int) bool { return s.deferredArchives[index].firstHeight >= replayStart })
+}
+
+// attachArchiveFiles starts to use the deferred files that the log has passed. It removes each
+// file whose heights are all in another one, as a crash in a compaction or a repair leaves it.
+func (s *Store) attachArchiveFiles() error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	redundant := s.mergeAttachableArchives()
+	if len(redundant) == 0 {
+		return nil
+	}
+	return s.removeSegmentFiles(redundant...)
+}
+
+func (s *Store) mergeAttachableArchives() (redundant []*segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, replayStart := s.countAttachableArchives(), s.findReplayStart()
+	for _, archived := range s.deferredArchives[:count] {
+		archived.limitCommits(replayStart)
+	}
+	candidates := slices.Concat(s.deferredArchives[:count], s.closedSegments)
+	slices.SortStableFunc(candidates, func(first, second *segment) int {
+		return cmp.Or(cmp.Compare(first.firstHeight, second.firstHeight), cmp.Compare(second.commitCount, first.commitCount))
+	})
+	var kept []*segment
+	for _, candidate := range candidates {
+		if len(kept) > 0 {
+			previous := kept[len(kept)-1]
+			if candidate.endHeight() <= previous.endHeight() {
+				redundant = append(redundant, candidate)
+				continue
+			}
+			previous.limitCommits(candidate.firstHeight)
+		}
+		kept = append(kept, candidate)
+	}
+	s.deferredArchives, s.catalog = s.deferredArchives[count:], catalog{}
+	s.insertSegments(kept...)
+	return redundant
+}

@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// verifyArchiveFile reports whether every byte of an archive file is intact.
+func (s *Store) verifyArchiveFile(archived *segment) (bool, error) {
+	data, err := readFile(s.volumes, archived.archiveName, ModeDirect)
+	if err != nil {
+		return false, err
+	}
+	header, err := parseEnvelope(archived.archiveName, archiveMagic, data)
+	if err != nil {
+		return false, err
+	}
+	for offset := int64(envelopeBytes + len(header)); ; {
+		r, location, valid := parseRecord(data[offset:], archived.salt, uint32(offset))
+		if !valid || r.kind == recordFrameTable {
+			return valid && bytes.Equal(data[location.end():], location.appendTo(nil)), nil
+		}
+		offset = location.end()
+	}
+}
+
+// repairArchiveFile replaces a damaged file by one for each run of intact frames. The heights
+// that are lost become gaps. After a crash, Open prefers the damaged file to a partial set of copies.
+func (s *Store) repairArchiveFile(damaged *segment) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	entries, err := s.salvageArchiveFile(damaged)
+	if err != nil {
+		return err
+	}
+	copies, err := s.writeGroups(groupEntries(entries, damaged.firstHeight, damaged.endHeight()))
+	if err != nil {
+		return err
+	}
+	s.replaceClosedSegments([]*segment{damaged}, copies...)
+	s.logger.Error("an archive file is damaged; its intact blocks are kept",
+		"file", damaged.archiveName, "missing_block_count", damaged.commitCount-countCommits(copies))
+	return s.removeSegmentFiles(damaged)
+}
+
+// salvageArchiveFile returns the entries of the intact frames in ascending order. A missing file has none.
+func (s *Store) salvageArchiveFile(damaged *segment) (entries []storagetypes.Entry, err error) {
+	data, err := readFile(s.volumes, damaged.archiveName, ModeDirect)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for offset := findNextRecord(data, 0, damaged); offset >= 0; {
+		frame, location, _ := parseRecord(data[offset:], damaged.salt, uint32(offset))
+		decoded, err := compaction.DecodeFrame(frame.fields[0])
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, decoded...)
+		offset = findNextRecord(data, int(location.end()), damaged)
+	}
+	slices.Reverse(entries)
+	return entries, nil
+}

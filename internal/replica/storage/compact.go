@@ -1,0 +1,153 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+const (
+	// A compaction starts once its segments have defaultCompactionBlocks blocks or half of maxCompactionBytes.
+	defaultCompactionBlocks = 256
+	// maxCompactionBytes bounds the log that becomes one archive file, and so the duration of a task.
+	maxCompactionBytes = 256 << 20
+)
+
+// selectCompaction returns the consecutive log segments to compact next, if any. It requires the mutex.
+func (s *Store) selectCompaction() (selected []*segment) {
+	limitBytes := int64(maxCompactionBytes)
+	if s.options.RetentionBytes > 0 {
+		limitBytes = min(limitBytes, s.options.RetentionBytes/4) // Pruning removes whole files.
+	}
+	var sizeBytes int64
+	commitCount := 0
+	for _, closed := range s.logSegments {
+		// A restart replays the blocks after the snapshot, and a peer that is behind fetches the recent ones.
+		if closed.endHeight() > min(s.snapshotHeight, s.leasedHeight) || closed.lastTime >= s.pruneLimitTime {
+			break
+		}
+		isReady := s.hasHeights(closed.endHeight(), compaction.GetWindowEnd(closed.endHeight()-1))
+		if len(selected) > 0 && (!isReady || selected[len(selected)-1].endHeight() != closed.firstHeight) {
+			break
+		}
+		if len(selected) > 0 && (sizeBytes+closed.sizeBytes > limitBytes || commitCount+closed.commitCount > MaxSegmentCommits) {
+			return selected
+		}
+		if isReady {
+			selected, sizeBytes, commitCount = append(selected, closed), sizeBytes+closed.sizeBytes, commitCount+closed.commitCount
+		}
+	}
+	if len(selected) == 0 {
+		return nil
+	}
+	isLarge := sizeBytes >= limitBytes/2 || commitCount >= cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks)
+	if isLarge || !s.isLogContiguous(selected[0].firstHeight) {
+		return selected
+	}
+	return nil
+}
+
+// isLogContiguous reports whether log segments have all heights from firstHeight on.
+// Otherwise waiting may not make a compaction from there larger. It requires the mutex.
+func (s *Store) isLogContiguous(firstHeight uint64) bool {
+	return firstHeight+uint64(countCommits(s.logSegments[searchSegments(s.logSegments, firstHeight):])) == s.active.firstHeight
+}
+
+// hasHeights reports whether the heights are committed and not known to be damaged. It requires the mutex.
+func (s *Store) hasHeights(firstHeight, lastHeight uint64) bool {
+	for firstHeight <= lastHeight {
+		found := s.findSegment(firstHeight)
+		if found == nil || found.needsRescan || found.endHeight() <= firstHeight {
+			return false
+		}
+		firstHeight = found.endHeight()
+	}
+	return true
+}
+
+// compactSegments replaces consecutive log segments by one archive file. It removes
+// them only after that file is durable.
+func (s *Store) compactSegments(sources []*segment) error {
+	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
+	scanner := &segmentScanner{store: s, sources: sources}
+	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry))
+	if errors.Is(err, ErrCorrupt) {
+		// The read has scheduled a repair of the log, after which the compaction is selected again.
+		return removeFiles(s.volumes, formatTemporaryArchiveName(lastHeight))
+	}
+	if err != nil {
+		return err
+	}
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	s.replaceClosedSegments(sources, created)
+	s.logger.Debug("compacted the log", "first_height", firstHeight, "last_height", lastHeight,
+		"log_bytes", sumBytes(sources), "archive_bytes", created.sizeBytes)
+	return s.removeSegmentFiles(sources...)
+}
+
+// scanReadBytes bounds one read, so that it does not delay a sync of the log.
+const scanReadBytes = 1 << 20
+
+// segmentScanner reads each of its segments once, as a whole, and reuses the memory.
+type segmentScanner struct {
+	store   *Store
+	sources []*segment
+	current *segment
+	scanned *segment
+	buffer  []byte
+}
+
+// readEntry returns an entry that is valid until a call for another segment.
+func (r *segmentScanner) readEntry(height uint64) (storagetypes.Entry, error) {
+	index := searchSegments(r.sources, height)
+	if index == len(r.sources) {
+		return r.store.ReadEntry(height)
+	}
+	if r.current != r.sources[index] {
+		r.current = r.sources[index]
+		if err := r.scanCurrent(); err != nil {
+			return storagetypes.Entry{}, r.store.classifyReadError(r.current, err)
+		}
+	}
+	location := r.scanned.memoryIndex.locations[height-r.scanned.firstHeight]
+	block, _, _ := parseRecord(r.buffer[location.block.offset:], r.scanned.salt, location.block.offset)
+	commit, _, _ := parseRecord(r.buffer[location.commit.offset:], r.scanned.salt, location.commit.offset)
+	return buildEntry(block.fields[0], commit), nil
+}
+
+func (r *segmentScanner) scanCurrent() (err error) {
+	file, err := r.store.directory.Open(r.current.logName(), ModeDirect)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size := roundUpToPage(int(r.current.sizeBytes))
+	if size > len(r.buffer) {
+		r.buffer = allocateAligned(size + size/8)
+	}
+	offset := 0
+	for chunk := range slices.Chunk(r.buffer[:size], scanReadBytes) {
+		count, err := file.ReadAt(chunk, int64(offset))
+		offset += count
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	scan, err := scanSegment(r.buffer[:offset], r.current.firstHeight)
+	if err != nil {
+		return err
+	}
+	r.scanned = scan.segment
+	if r.scanned.commitCount < r.current.commitCount {
+		return ErrCorrupt
+	}
+	return nil
+}
