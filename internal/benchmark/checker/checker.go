@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -98,6 +100,7 @@ type Checker struct {
 	chains            []*chain
 	chainByID         map[receipt.ID]*chain
 	faults            []fault
+	events            [label.MaxLedgers][]message.Event
 	result            Result
 }
 
@@ -155,11 +158,15 @@ func (c *Checker) CheckPromises() (*Result, error) {
 	}
 	for _, chain := range c.chains {
 		c.resolveChain(chain)
+		chain.recordVisibility()
+	}
+	for _, chain := range c.chains {
 		if chain.isConsistent {
 			c.checkReads(chain)
 			c.checkEndorsements(chain)
 		}
 	}
+	c.checkEvents()
 	c.checkIsolation()
 	c.result.ReceiptCount, c.result.FaultCount = len(c.chains), len(c.faults)
 	c.result.Unchecked = c.result.listUnchecked()

@@ -37,6 +37,9 @@ type version struct {
 	// attempts are the orders that named the version as an input.
 	attempts []step
 	ancestry
+	// phase was entered by the event of order lastEventID.
+	phase       eventPhase
+	lastEventID receipt.OrderID
 }
 
 // resolveChain computes chain.versions, after those of the receipts that it was merged or split from.

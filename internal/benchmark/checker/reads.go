@@ -33,14 +33,31 @@ var receiptModel = porcupine.Model{
 	},
 }
 
+// recordVisibility sets visibleAt of the orders that c's reads show. Each receipt is checked by
+// itself, so this is what requires all receipts of an order to change at the same time.
+func (c *chain) recordVisibility() {
+	for _, read := range c.reads {
+		shown := c.findVersionAt(read.ledger, read.view.Version)
+		if shown == nil || read.view.Status == calllog.Unknown {
+			continue
+		}
+		shown.order.visibleAt = min(shown.order.visibleAt, read.end)
+		for _, attempt := range shown.attempts {
+			if read.view.Status == tombstoneStatuses[attempt.item.Type] {
+				attempt.order.visibleAt = min(attempt.order.visibleAt, read.end)
+			}
+		}
+	}
+}
+
 func (c *Checker) checkReads(chain *chain) {
 	var operations []porcupine.Operation
 	addWrite := func(stage int, order *order) {
-		end := int64(order.end)
+		end := int64(min(order.end, order.visibleAt))
 		if order.outcome == calllog.Refused {
 			end = math.MaxInt64 // a restoration may follow the refusal at any time, or never
 		}
-		operations = append(operations, porcupine.Operation{Input: stageEntry(stage), Call: int64(order.start), Return: end})
+		operations = append(operations, porcupine.Operation{Input: stageEntry(stage), Call: int64(order.start), Return: max(end, int64(order.start))})
 	}
 	for stage, version := range chain.versions {
 		addWrite(stage, version.order)

@@ -4,6 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
+	"math"
 )
 
 // order combines the records of one order or issue request.
@@ -14,6 +15,8 @@ type order struct {
 	outcome     string
 	// items has, for an issue request, one item without inputs.
 	items []calllog.Item
+	// visibleAt is the end of the first read that showed the order saved, through any of its receipts.
+	visibleAt receipt.Timestamp
 }
 
 // step is one item's reference to a receipt: index selects an input of a
@@ -76,7 +79,7 @@ func (c *Checker) addRecord(at call, record *calllog.Record) {
 // addOrder merges the retries of one order: it took effect between the first
 // submission and the first final answer.
 func (c *Checker) addOrder(at call, record *calllog.Record) {
-	added := &order{call: at, id: record.OrderID, destination: record.Ledger, outcome: record.Outcome, items: record.Items}
+	added := &order{call: at, id: record.OrderID, destination: record.Ledger, outcome: record.Outcome, items: record.Items, visibleAt: math.MaxInt64}
 	known := c.orderByID[added.id]
 	if known == nil {
 		c.orderByID[added.id] = added

@@ -25,17 +25,10 @@ func (s *Simulation) Finish() error {
 	}
 	s.WaitUntil(LivenessTimeout, s.Client.checkIdle)
 	s.awaitRefusedDeadlines()
-	var model *controlModel
-	s.WaitUntil(LivenessTimeout, func() (err error) {
-		model, err = s.replayControl()
-		if err != nil {
-			return err
-		}
-		return model.checkNoneOutgoing()
-	})
+	s.WaitUntil(LivenessTimeout, s.checkExportsResolved)
 	if s.err == nil {
-		for receipts := range slices.Chunk(model.receipts, message.MaxReceiptIDs) {
-			s.readFinalState(receipts)
+		for ids := range slices.Chunk(s.listReceiptIDs(), message.MaxReceiptIDs) {
+			s.readFinalState(ids)
 		}
 	}
 	s.AwaitReplicas()
@@ -75,17 +68,49 @@ func (s *Simulation) AwaitReplicas() {
 	}
 }
 
-// readFinalState reads receipts at every ledger, until all live ones are confirmed.
-func (s *Simulation) readFinalState(receipts []*custody) {
-	ids := make([]receipt.ID, len(receipts))
-	for index, current := range receipts {
-		ids[index] = current.id
+// checkExportsResolved requires a settlement or a restoration for each exported receipt.
+func (s *Simulation) checkExportsResolved() error {
+	openCount := 0
+	for ledger := range s.Ledgers().All() {
+		for _, event := range s.Events(ledger) {
+			switch event.Kind {
+			case message.EventExported:
+				openCount += len(event.Versions)
+			case message.EventSettled:
+				openCount -= len(event.Inputs)
+			case message.EventRestored:
+				openCount -= len(event.Receipts)
+			default:
+			}
+		}
 	}
+	if openCount != 0 {
+		return fmt.Errorf("the exports exceed the settlements and restorations by %d receipts, expected 0", openCount)
+	}
+	return nil
+}
+
+// listReceiptIDs returns each ID that a committed event has created.
+func (s *Simulation) listReceiptIDs() (ids []receipt.ID) {
+	for ledger := range s.Ledgers().All() {
+		for _, event := range s.Events(ledger) {
+			for _, output := range event.Receipts {
+				if output.State.Version == 0 && (event.Kind == message.EventIssued || event.Kind == message.EventSettled) {
+					ids = append(ids, output.State.ID)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// readFinalState reads ids at every ledger, until all live ones are ACTIVE and confirmed.
+func (s *Simulation) readFinalState(ids []receipt.ID) {
 	for ledger := range s.Ledgers().All() {
 		pending := errors.New("the final read has no answer")
 		var check func(views []message.ReceiptView)
 		check = func(views []message.ReceiptView) {
-			pending = checkFinalViews(ledger, receipts, views)
+			pending = checkFinalViews(ledger, views)
 			if pending != nil {
 				s.Schedule(time.Second, func() { s.Client.Read(ledger, ids, check) })
 			} else {
@@ -98,16 +123,12 @@ func (s *Simulation) readFinalState(receipts []*custody) {
 	s.WaitUntil(LivenessTimeout, s.Client.checkIdle)
 }
 
-func checkFinalViews(ledger label.LedgerID, receipts []*custody, views []message.ReceiptView) error {
-	for index, view := range views {
-		expected := receipts[index]
-		isController := !expected.isRetired && expected.controller == ledger
-		switch {
-		case view.Status.IsLive() != isController:
-			return fmt.Errorf("receipt %s is %s at ledger %d, but the events give %+v", expected.id, view.Status, ledger, *expected)
-		case isController && (!view.Confirmed || !view.Label.DisputedBy.IsEmpty() || !view.TaintedBy.IsEmpty()):
-			return fmt.Errorf("receipt %s at ledger %d has confirmed=%t, disputed_by=%v, tainted_by=%v",
-				expected.id, ledger, view.Confirmed, view.Label.DisputedBy, view.TaintedBy)
+func checkFinalViews(ledger label.LedgerID, views []message.ReceiptView) error {
+	for _, view := range views {
+		isSpendable := view.Status == message.StatusActive && view.Confirmed && view.Label.DisputedBy.IsEmpty() && view.TaintedBy.IsEmpty()
+		if view.Status.IsLive() && !isSpendable {
+			return fmt.Errorf("receipt %s is %s at ledger %d with confirmed=%t, disputed_by=%v, tainted_by=%v",
+				view.State.ID, view.Status, ledger, view.Confirmed, view.Label.DisputedBy, view.TaintedBy)
 		}
 	}
 	return nil
@@ -119,6 +140,7 @@ func (s *Simulation) checkHistory() {
 	}
 	for ledger := range s.Ledgers().All() {
 		s.Client.checker.AddRecord(s.listEndorsements(ledger))
+		s.Client.checker.AddEvents(ledger, s.Events(ledger))
 	}
 	s.Client.checker.SearchTimeout = 0 // A seed's result must not depend on the wall clock.
 	result, err := s.Client.checker.CheckPromises()
