@@ -79,17 +79,17 @@ func runOnDevnet(ctx context.Context) (err error) {
 	if err := network.Start(ctx); err != nil {
 		return fmt.Errorf("start the devnet: %w", err)
 	}
-	driver, err := newDriver(network)
+	owner, err := newTrader(network)
 	if err != nil {
 		return err
 	}
-	defer driver.client.Close()
-	return compareAges(ctx, driver)
+	defer owner.Client.Close()
+	return compareAges(ctx, owner)
 }
 
-func compareAges(ctx context.Context, driver *driver) error {
+func compareAges(ctx context.Context, owner *trader) error {
 	start, output := time.Now(), json.NewEncoder(os.Stdout)
-	oldStates, err := driver.createReceipts(ctx, *targetHop-windowHopCount/2)
+	oldStates, err := owner.createReceipts(ctx, *targetHop-windowHopCount/2)
 	if err != nil {
 		return fmt.Errorf("set-up: %w", err)
 	}
@@ -99,12 +99,12 @@ func compareAges(ctx context.Context, driver *driver) error {
 		states, windows := oldStates, &oldWindows
 		if index%2 == 0 {
 			windows = &newWindows
-			states, err = driver.createReceipts(ctx, baselineHop-windowHopCount/2)
+			states, err = owner.createReceipts(ctx, baselineHop-windowHopCount/2)
 			if err != nil {
 				return fmt.Errorf("set-up: %w", err)
 			}
 		}
-		measured, err := driver.measureWindow(ctx, states)
+		measured, err := owner.measureWindow(ctx, states)
 		if err == nil {
 			err = output.Encode(measured)
 		}

@@ -34,9 +34,9 @@ type window struct {
 }
 
 // measureWindow updates states.
-func (d *driver) measureWindow(ctx context.Context, states []receipt.State) (window, error) {
+func (t *trader) measureWindow(ctx context.Context, states []receipt.State) (window, error) {
 	result := window{FirstHop: states[0].Version + 1}
-	startCPUSeconds, err := d.sampleCPUAfterDrain(ctx)
+	startCPUSeconds, err := t.sampleCPUAfterDrain(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -44,11 +44,11 @@ func (d *driver) measureWindow(ctx context.Context, states []receipt.State) (win
 	start, totalLabelBytes := time.Now(), 0
 	group, groupContext := errgroup.WithContext(ctx)
 	for index := range states {
-		random := d.newRandom()
+		random := t.newRandom()
 		group.Go(func() error {
 			for hop := range windowHopCount {
 				time.Sleep(time.Until(start.Add(time.Duration(hop*len(states)+index) * time.Second / time.Duration(*rate))))
-				views, err := d.transferReceipts(groupContext, states[index:index+1], drawDestination(random, *activeLedgerCount, states[index].Controller))
+				views, err := t.moveStates(groupContext, states[index:index+1], drawDestination(random, *activeLedgerCount, states[index].Controller))
 				if err != nil {
 					return err
 				}
@@ -67,24 +67,24 @@ func (d *driver) measureWindow(ctx context.Context, states []receipt.State) (win
 	transferCount := float64(windowHopCount * len(states))
 	result.LastHop, result.TransfersPerSecond = states[0].Version, math.Round(transferCount/time.Since(start).Seconds())
 	result.MeanLabelBytes = roundToHundredths(float64(totalLabelBytes) / transferCount)
-	endCPUSeconds, err := d.sampleCPUAfterDrain(ctx)
+	endCPUSeconds, err := t.sampleCPUAfterDrain(ctx)
 	result.CPUPerTransfer = math.Round(1e6 * (endCPUSeconds - startCPUSeconds) / transferCount)
 	return result, err
 }
 
 // sampleCPUAfterDrain waits until no channel has a backlog, and returns the CPU time of all processes.
-func (d *driver) sampleCPUAfterDrain(ctx context.Context) (cpuSeconds float64, err error) {
+func (t *trader) sampleCPUAfterDrain(ctx context.Context) (cpuSeconds float64, err error) {
 	for hasBacklog := true; hasBacklog && ctx.Err() == nil; {
 		time.Sleep(drainPollInterval)
-		hasBacklog = slices.ContainsFunc(health.Collect(ctx, d.client, nil, 0), func(ledger health.Ledger) bool {
+		hasBacklog = slices.ContainsFunc(health.Collect(ctx, t.Client, nil, 0), func(ledger health.Ledger) bool {
 			return len(ledger.Channels) > 0 || ledger.BacklogError != ""
 		})
 	}
 	pids := []int{os.Getpid()}
-	for _, id := range d.network.ListReplicas() {
-		pids = append(pids, d.network.FindPID(id))
+	for _, id := range t.network.ListReplicas() {
+		pids = append(pids, t.network.FindPID(id))
 	}
-	for _, auditor := range d.network.ListAuditors() {
+	for _, auditor := range t.network.ListAuditors() {
 		pids = append(pids, auditor.PID)
 	}
 	for _, pid := range pids {

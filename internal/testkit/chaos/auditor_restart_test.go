@@ -36,7 +36,7 @@ func TestRestartedAuditorFindsIssuerDoubleSpend(t *testing.T) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var restarted errgroup.Group
 	restarted.Go(func() error {
-		return auditor.Run(ctx, s.client, auditor.DefaultOptions(), slog.New(slog.NewTextHandler(t.Output(), nil)), nil)
+		return auditor.Run(ctx, s.Client, auditor.DefaultOptions(), slog.New(slog.NewTextHandler(t.Output(), nil)), nil)
 	})
 	s.waitForTaint(firstCopy)
 	s.waitForTaint(secondCopy)

@@ -31,7 +31,7 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	if err != nil {
 		return nil, err
 	}
-	defer trader.client.Close()
+	defer trader.Client.Close()
 	var outage *demoOutage
 	if kind, found := outageFaults[options.outage]; found {
 		outage = &demoOutage{cluster: cluster, kind: kind, ledger: label.LedgerID(options.ledgerCount - 1), duration: options.outageDuration}
@@ -56,7 +56,7 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	}
 	report.TransferCount, report.TransferP99Ms = summarizeTransfers(transfers, time.Time{})
 	report.IncidentTransferCount, report.IncidentTransferP99Ms = summarizeTransfers(transfers, report.lieTime)
-	for _, found := range incident.ListIncidents(ctx, trader.client).Incidents {
+	for _, found := range incident.ListIncidents(ctx, trader.Client).Incidents {
 		report.EvidenceKind, report.Evidence = found.Kind, found.Description
 		if found.Accused != demoLiar {
 			return nil, fmt.Errorf("evidence against an honest ledger: %s", found.Description)
@@ -143,9 +143,9 @@ func (t *demoTrader) buildLie(name string, original []receipt.State) byzantine.L
 // the first version, and its descendants would rightly be endorsed clean.
 func (t *demoTrader) giveReceiptToLiar(ctx context.Context, isIssuer bool) ([]receipt.State, error) {
 	if isIssuer {
-		return t.issueReceipts(ctx, demoLiar, "original", 1)
+		return t.issueStates(ctx, demoLiar, 1)
 	}
-	states, err := t.issueReceipts(ctx, demoIssuer, "original", 1)
+	states, err := t.issueStates(ctx, demoIssuer, 1)
 	if err == nil {
 		err = t.submitLie(ctx, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(demoIssuer)}})
 	}
@@ -159,7 +159,7 @@ func (t *demoTrader) submitLie(ctx context.Context, lie byzantine.Lie) error {
 	request, err := lie.BuildRequest(demoLiar)
 	if err == nil {
 		request.Deadline = receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
-		_, err = t.submitRequest(ctx, client.NewRequest(t.client.Network(), request))
+		_, err = t.settleOrder(ctx, client.NewRequest(t.Client.Network(), request))
 	}
 	return err
 }
@@ -202,11 +202,11 @@ func (t *demoTrader) countTainted(ctx context.Context, states []receipt.State, t
 	for controller, ids := range idsByController {
 		group.Go(func() error {
 			for start := time.Now(); time.Since(start) < timeout; time.Sleep(taintPollPeriod) {
-				if views, err := t.client.ReadClaims(ctx, controller, ids[0]); err != nil || !views[0].TaintedBy.IsEmpty() {
+				if views, err := t.Client.ReadClaims(ctx, controller, ids[0]); err != nil || !views[0].TaintedBy.IsEmpty() {
 					break
 				}
 			}
-			views, err := t.client.ReadClaims(ctx, controller, ids...)
+			views, err := t.Client.ReadClaims(ctx, controller, ids...)
 			for index := range views {
 				if !views[index].TaintedBy.IsEmpty() {
 					taintedCount.Add(1)

@@ -66,7 +66,7 @@ func TestIncidentCommands(t *testing.T) {
 	}
 	trader, err := newDemoTrader(cluster.Directory)
 	expectNoError(t, err)
-	defer trader.client.Close()
+	defer trader.Client.Close()
 
 	unrelated, err := trader.createEndorsedReceipts(ctx, 200)
 	expectNoError(t, err)

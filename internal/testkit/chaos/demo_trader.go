@@ -2,8 +2,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,24 +9,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	// demoSplitSize bounds the inputs and outputs of one request.
-	demoSplitSize = 1000
-	// demoQuantity is 25 t in milligrams.
-	demoQuantity = 25_000_000_000
-)
+// demoSplitSize bounds the inputs and outputs of one request.
+const demoSplitSize = 1000
 
 // demoTrader owns all receipts of a demo.
 type demoTrader struct {
-	client        *client.Client
-	profile       identity.Profile
-	owner         client.Signer
+	*driver.Driver
 	honestLedgers []label.LedgerID
 	// loadLedgers issue and exchange the unrelated receipts.
 	loadLedgers []label.LedgerID
@@ -40,32 +31,17 @@ func newDemoTrader(directory string) (*demoTrader, error) {
 		return nil, err
 	}
 	honestLedgers := label.NewRangeSet(connection.Keyring().LedgerCount()).Subtract(label.NewSet(demoLiar)).Members()
-	return &demoTrader{
-		client: connection, profile: identity.Profile{Directory: directory}, owner: client.NewSigner(identity.GenerateKey()),
-		honestLedgers: honestLedgers, loadLedgers: honestLedgers,
-	}, nil
+	return &demoTrader{Driver: driver.New(connection, directory), honestLedgers: honestLedgers, loadLedgers: honestLedgers}, nil
 }
 
-func (t *demoTrader) submitRequest(ctx context.Context, request *client.Request) ([]receipt.State, error) {
-	outcome, err := t.client.Submit(ctx, request)
-	if err != nil || outcome.Status != client.Saved {
-		return nil, errors.Join(fmt.Errorf("%v request %v is %v, reason %v", request.Kind, request.ID, outcome.Status, outcome.Reason), err, outcome.Cause)
-	}
-	return listStates(outcome.Receipts), nil
+func (t *demoTrader) issueStates(ctx context.Context, issuer label.LedgerID, count int) ([]receipt.State, error) {
+	issued, err := t.IssueReceipts(ctx, issuer, count, client.Options{})
+	return driver.ListStates(issued), err
 }
 
-func (t *demoTrader) issueReceipts(ctx context.Context, issuer label.LedgerID, prefix string, count int) ([]receipt.State, error) {
-	operator, err := t.profile.FindKey(t.client.Manifest().Ledgers[issuer].OperatorKey)
-	if err != nil {
-		return nil, err
-	}
-	warrants := make([]message.Warrant, count)
-	for index := range warrants {
-		warrants[index] = message.Warrant{Number: fmt.Sprintf("%s-%d", prefix, index), Kind: "copper/A", Quantity: demoQuantity, Owner: t.owner.PublicKey()}
-	}
-	request := t.client.BuildIssue(issuer, warrants, client.Options{})
-	request.SignAsOperator(client.NewSigner(operator.Key))
-	return t.submitRequest(ctx, request)
+func (t *demoTrader) settleOrder(ctx context.Context, order *client.Request) ([]receipt.State, error) {
+	outputs, err := t.RequireSaved(ctx, order)
+	return driver.ListStates(outputs), err
 }
 
 // buildOrder returns a signed order that waits for no issuer and accepts disputed inputs.
@@ -73,14 +49,14 @@ func (t *demoTrader) buildOrder(states []receipt.State, destination label.Ledger
 	header := receipt.OrderHeader{
 		Destination: destination, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)), Mode: receipt.ModeFast, AllowTainted: true,
 	}
-	request := client.NewOrder(t.client.Network(), receipt.Order{Header: header, Items: items}, states)
-	request.Sign(t.owner)
+	request := client.NewOrder(t.Client.Network(), receipt.Order{Header: header, Items: items}, states)
+	request.Sign(t.Owner)
 	return request
 }
 
 func (t *demoTrader) listTransfers(states []receipt.State) (items []receipt.Item) {
 	for index := range states {
-		items = append(items, receipt.NewTransfer(&states[index], t.owner.PublicKey()))
+		items = append(items, receipt.NewTransfer(&states[index], t.Owner.PublicKey()))
 	}
 	return items
 }
@@ -88,7 +64,7 @@ func (t *demoTrader) listTransfers(states []receipt.State) (items []receipt.Item
 // transferReceipts moves states to each ledger of route in turn.
 func (t *demoTrader) transferReceipts(ctx context.Context, states []receipt.State, route ...label.LedgerID) (_ []receipt.State, err error) {
 	for index := 0; index < len(route) && err == nil; index++ {
-		states, err = t.submitRequest(ctx, t.buildOrder(states, route[index], t.listTransfers(states)))
+		states, err = t.settleOrder(ctx, t.buildOrder(states, route[index], t.listTransfers(states)))
 	}
 	return states, err
 }
@@ -99,7 +75,7 @@ func (t *demoTrader) splitReceipt(ctx context.Context, state receipt.State, dest
 		quantity := (share.Quantity + uint64(index)) / uint64(count)
 		outputs[index] = receipt.Output{Owner: state.Owner, Backing: receipt.Backing{{Issuer: share.Issuer, Quantity: quantity}}}
 	}
-	return t.submitRequest(ctx, t.buildOrder([]receipt.State{state}, destination, []receipt.Item{receipt.NewSplit(&state, outputs)}))
+	return t.settleOrder(ctx, t.buildOrder([]receipt.State{state}, destination, []receipt.Item{receipt.NewSplit(&state, outputs)}))
 }
 
 // createEndorsedReceipts returns count receipts that have passed through the liar.
@@ -110,7 +86,7 @@ func (t *demoTrader) createEndorsedReceipts(ctx context.Context, count int) ([]r
 	var group errgroup.Group
 	for index := range groups {
 		group.Go(func() (err error) {
-			groups[index], err = t.issueReceipts(ctx, issuers[index%len(issuers)], fmt.Sprint(index), (count+index)/len(groups))
+			groups[index], err = t.issueStates(ctx, issuers[index%len(issuers)], (count+index)/len(groups))
 			if err == nil {
 				groups[index], err = t.transferReceipts(ctx, groups[index], demoLiar, issuers[(index+1)%len(issuers)])
 			}

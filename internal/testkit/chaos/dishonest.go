@@ -2,14 +2,13 @@ package chaos
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -27,10 +26,8 @@ const (
 // lieScript runs one DishonestLedger fault on receipts of its own, which are not
 // in the history. After the first error, its methods have no effect.
 type lieScript struct {
-	ctx     context.Context
-	client  *client.Client
-	profile identity.Profile
-	owner   client.Signer
+	driver.Driver
+	ctx context.Context
 	// colluder equals liar unless the fault has two target ledgers.
 	liar, colluder label.LedgerID
 	honestLedgers  label.Set
@@ -42,15 +39,11 @@ type lieScript struct {
 
 // runLie tells the lie of fault and returns an error unless the honest ledgers react as the protocol requires.
 func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.LedgerID) error {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return err
-	}
 	faultEnd := e.start.Add(fault.At.Duration + fault.Duration.Duration)
 	ctx, cancel := context.WithDeadline(ctx, faultEnd.Add(recoveryTimeout))
 	defer cancel()
 	script := &lieScript{
-		ctx: ctx, client: e.client, profile: identity.Profile{Directory: e.cluster.Directory}, owner: client.NewSigner(key),
+		Driver: *driver.New(e.client, e.cluster.Directory), ctx: ctx,
 		liar: liars[0], colluder: liars[len(liars)-1], faultEnd: faultEnd, floodCount: fault.ReceiptCount,
 		honestLedgers: collectLedgers(e.cluster.ListReplicas()).Subtract(e.cluster.dishonest), printProgress: e.printProgress,
 	}
@@ -65,35 +58,36 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 // lieOptions keep a script's orders valid once the liar is suspected, and across overlapping faults.
 var lieOptions = client.Options{AllowTainted: true, Lifetime: 10 * time.Minute}
 
-// requireSaved calls wait, which is Submit or Watch, and returns the first output of request, if any.
-func (s *lieScript) requireSaved(wait func(context.Context, *client.Request) (client.Outcome, error), request *client.Request) message.ReceiptView {
-	if s.err != nil {
+// runStep calls step unless the script has failed, and returns its first output, if any.
+func (s *lieScript) runStep(step func() ([]message.ReceiptView, error)) message.ReceiptView {
+	var outputs []message.ReceiptView
+	if s.err == nil {
+		outputs, s.err = step()
+	}
+	if s.err != nil || len(outputs) == 0 {
 		return message.ReceiptView{}
 	}
-	outcome, err := wait(s.ctx, request)
-	s.err = err
-	if err == nil && outcome.Status != client.Saved {
-		s.err = fmt.Errorf("%v request %v is %v with reason %v, expected SAVED", request.Kind, request.ID, outcome.Status, outcome.Reason)
-	}
-	if s.err != nil || len(outcome.Receipts) == 0 {
-		return message.ReceiptView{}
-	}
-	return outcome.Receipts[0]
+	return outputs[0]
+}
+
+func (s *lieScript) submitUntilSaved(request *client.Request) message.ReceiptView {
+	return s.runStep(func() ([]message.ReceiptView, error) { return s.RequireSaved(s.ctx, request) })
+}
+
+// watchUntilSaved waits for an order that a forgery has carried to its destination.
+func (s *lieScript) watchUntilSaved(order *client.Request) message.ReceiptView {
+	return s.runStep(func() ([]message.ReceiptView, error) {
+		outcome, err := s.Client.Watch(s.ctx, order)
+		return outcome.Receipts, errors.Join(err, driver.CheckOutcome(order, outcome, client.Saved))
+	})
 }
 
 func (s *lieScript) issueReceipt(issuer label.LedgerID) receipt.State {
-	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: s.owner.PublicKey()}
-	return s.submitAsOperator(s.client.BuildIssue(issuer, []message.Warrant{warrant}, lieOptions))
+	return s.runAsOperator(s.BuildIssue(issuer, 1, lieOptions))
 }
 
-func (s *lieScript) submitAsOperator(request *client.Request) receipt.State {
-	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[request.Ledger].OperatorKey)
-	if err != nil {
-		s.err = err
-		return receipt.State{}
-	}
-	request.SignAsOperator(client.NewSigner(operator.Key))
-	return s.requireSaved(s.client.Submit, request).State
+func (s *lieScript) runAsOperator(request *client.Request) receipt.State {
+	return s.runStep(func() ([]message.ReceiptView, error) { return s.SubmitAsOperator(s.ctx, request) }).State
 }
 
 func (s *lieScript) signTransfer(state receipt.State, destination label.LedgerID) *client.Request {
@@ -104,17 +98,16 @@ func (s *lieScript) signTransferWithOptions(state receipt.State, destination lab
 	if s.err != nil {
 		return new(client.Request)
 	}
-	request, err := s.client.BuildTransfer([]receipt.State{state}, destination, state.Owner, options)
+	request, err := s.SignTransfer([]receipt.State{state}, destination, options)
 	s.err = err
 	if err != nil {
 		return new(client.Request)
 	}
-	request.Sign(s.owner)
 	return request
 }
 
 func (s *lieScript) transferReceipt(state receipt.State, destination label.LedgerID) message.ReceiptView {
-	return s.requireSaved(s.client.Submit, s.signTransfer(state, destination))
+	return s.submitUntilSaved(s.signTransfer(state, destination))
 }
 
 // acquireReceipt returns a receipt of the honest issuer that the liar controls.
@@ -128,11 +121,11 @@ func (s *lieScript) buildLieRequest(liar label.LedgerID, lie byzantine.Lie) *cli
 		s.err = err
 	}
 	content.Deadline, content.Reference = receipt.NewTimestamp(time.Now().Add(lieOptions.Lifetime)), rand.Text()
-	return client.NewRequest(s.client.Network(), content)
+	return client.NewRequest(s.Client.Network(), content)
 }
 
 func (s *lieScript) commitLie(liar label.LedgerID, lie byzantine.Lie) {
-	s.requireSaved(s.client.Submit, s.buildLieRequest(liar, lie))
+	s.submitUntilSaved(s.buildLieRequest(liar, lie))
 }
 
 func (s *lieScript) sendForgeries(forgeries ...byzantine.Forgery) {
@@ -152,7 +145,7 @@ func (s *lieScript) waitForFaultEnd() {
 // waitForView polls the controller of state until its view is as expected.
 func (s *lieScript) waitForView(state receipt.State, expected string, isExpected func(*message.ReceiptView) bool) {
 	for s.err == nil {
-		views, err := s.client.ReadClaims(s.ctx, state.Controller, state.ID)
+		views, err := s.Client.ReadClaims(s.ctx, state.Controller, state.ID)
 		if err == nil && isExpected(&views[0]) {
 			return
 		}

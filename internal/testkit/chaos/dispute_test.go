@@ -44,8 +44,8 @@ func TestIssuerFaultsCauseNoDispute(t *testing.T) {
 	cluster, s := startScript(t)
 	trader, err := newDemoTrader(cluster.Directory)
 	expectNoError(t, err)
-	defer trader.client.Close()
-	traded, err := trader.issueReceipts(s.ctx, honestIssuer, "load", 20)
+	defer trader.Client.Close()
+	traded, err := trader.issueStates(s.ctx, honestIssuer, 20)
 	expectNoError(t, err)
 	stopLoad := trader.startLoad(s.ctx, traded)
 
@@ -68,7 +68,7 @@ func TestIssuerFaultsCauseNoDispute(t *testing.T) {
 			endChannelFault := injectAndWait(t, cluster, scenario.channelFault)
 			state = s.resellReceipt(state)
 			s.waitForView(state, "parked at its issuer", func(view *message.ReceiptView) bool {
-				return view.Confirmed || health.CollectLedger(s.ctx, s.client, honestIssuer, 0).ParkedStepCount > 0
+				return view.Confirmed || health.CollectLedger(s.ctx, s.Client, honestIssuer, 0).ParkedStepCount > 0
 			})
 			for _, fault := range scenario.issuerFaults {
 				endFault := injectAndWait(t, cluster, fault)
@@ -121,7 +121,7 @@ func injectAndWait(t *testing.T, cluster *Cluster, fault Fault) (endFault func()
 // submitDefaultTransfer sends an order that does not accept disputed inputs.
 func submitDefaultTransfer(t *testing.T, s *lieScript, state receipt.State) client.Outcome {
 	t.Helper()
-	outcome, err := s.client.Submit(s.ctx, s.signTransferWithOptions(state, firstBuyer, client.Options{}))
+	outcome, err := s.Client.Submit(s.ctx, s.signTransferWithOptions(state, firstBuyer, client.Options{}))
 	expectNoError(t, err)
 	return outcome
 }
@@ -136,7 +136,7 @@ func expectDisputesAndNoEvidence(t *testing.T, cluster *Cluster, s *lieScript, e
 		expectNoError(t, err)
 		actualCount = max(actualCount, status.DisputesSent)
 	}
-	if incidents := incident.ListIncidents(s.ctx, s.client).Incidents; actualCount != expectedCount || len(incidents) > 0 {
+	if incidents := incident.ListIncidents(s.ctx, s.Client).Incidents; actualCount != expectedCount || len(incidents) > 0 {
 		t.Fatalf("%d disputes were sent and the incidents are %v, expected %d and none", actualCount, incidents, expectedCount)
 	}
 }

@@ -20,7 +20,7 @@ func TestForgeryUnderRealID(t *testing.T) {
 			_, key, err := ed25519.GenerateKey(nil)
 			expectNoError(t, err)
 			s := &forgeryScript{lieScript: shared, t: t, namedIssuer: shared.liar}
-			s.owner = client.NewSigner(key)
+			s.Owner = client.NewSigner(key)
 			scenario(s)
 			expectNoError(t, s.err)
 		})
@@ -33,7 +33,7 @@ func TestForgeryUnderRealID(t *testing.T) {
 	})
 	run("fast/copy_of_redeemed", (*forgeryScript).copyRedeemedReceipt)
 	for ledger := range label.LedgerID(minHonestLedgerCount) {
-		shared.submitAsOperator(shared.client.BuildSetPolicy(ledger, message.Policy{RequireConfirmed: true}, lieOptions))
+		shared.runAsOperator(shared.Client.BuildSetPolicy(ledger, message.Policy{RequireConfirmed: true}, lieOptions))
 	}
 	run("require_confirmed/live", (*forgeryScript).passLiveForgeries)
 	run("require_confirmed/tombstone", (*forgeryScript).passForgedTombstone)
@@ -47,7 +47,7 @@ type forgeryScript struct {
 
 // plantForgery returns 1 g that destination has saved under id, from the given version.
 func (s *forgeryScript) plantForgery(id receipt.ID, version uint64, destination label.LedgerID) receipt.State {
-	forged := byzantine.InventState(s.liar, s.namedIssuer, s.owner.PublicKey(), 0)
+	forged := byzantine.InventState(s.liar, s.namedIssuer, s.Owner.PublicKey(), 0)
 	forged.ID, forged.Version, forged.Backing[0].Quantity = id, version, receipt.Gram
 	order := s.signTransfer(forged, destination)
 	s.forgeConfirm(order)
@@ -76,11 +76,11 @@ func (s *forgeryScript) passForgedTombstone() {
 	state := s.issueReceipt(honestIssuer)
 	resale := s.signTransfer(s.plantForgery(state.ID, 1<<40, firstBuyer), secondBuyer)
 	s.forgeConfirm(resale)
-	s.requireSaved(s.client.Submit, resale)
+	s.submitUntilSaved(resale)
 	for _, destination := range []label.LedgerID{firstBuyer, secondBuyer, firstBuyer} {
 		state = s.transferAndCheck(state, destination)
 	}
-	s.requireSaved(s.client.Submit, s.signSplit(state))
+	s.submitUntilSaved(s.signSplit(state))
 	s.expectRealRecord(state, message.StatusConsumed)
 }
 
@@ -94,16 +94,16 @@ func (s *forgeryScript) copyRedeemedReceipt() {
 }
 
 func (s *forgeryScript) redeemReceipt(state receipt.State) {
-	request := s.client.BuildRedeem(state, lieOptions)
-	request.Sign(s.owner)
-	s.submitAsOperator(request)
+	request := s.Client.BuildRedeem(state, lieOptions)
+	request.Sign(s.Owner)
+	s.runAsOperator(request)
 }
 
 func (s *forgeryScript) signSplit(state receipt.State) *client.Request {
 	expectNoError(s.t, s.err)
-	request, err := s.client.BuildSplit(state, []uint64{1}, lieOptions)
+	request, err := s.Client.BuildSplit(state, []uint64{1}, lieOptions)
 	expectNoError(s.t, err)
-	request.Sign(s.owner)
+	request.Sign(s.Owner)
 	return request
 }
 
@@ -117,13 +117,13 @@ func (s *forgeryScript) transferAndCheck(state receipt.State, destination label.
 // expectRealRecord checks the search, a read, a proof and the history.
 func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Status) {
 	expectNoError(s.t, s.err)
-	found, err := s.client.FindReceipts(s.ctx, state.ID)
+	found, err := s.Client.FindReceipts(s.ctx, state.ID)
 	expectNoError(s.t, err)
-	views, err := s.client.Read(s.ctx, state.Controller, state.ID)
+	views, err := s.Client.Read(s.ctx, state.Controller, state.ID)
 	expectNoError(s.t, err)
-	file, err := s.client.ExportProof(s.ctx, state.Controller, state.ID)
+	file, err := s.Client.ExportProof(s.ctx, state.Controller, state.ID)
 	expectNoError(s.t, err)
-	proven, err := client.VerifyProof(s.client.Manifest(), file)
+	proven, err := client.VerifyProof(s.Client.Manifest(), file)
 	expectNoError(s.t, err)
 	for call, view := range map[string]message.ReceiptView{"search": found[0].ReceiptView, "read": views[0], "proof": proven.ReceiptView} {
 		if view.Status != status || view.State.ID != state.ID || view.State.Version != state.Version ||
@@ -131,7 +131,7 @@ func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Sta
 			s.t.Fatalf("%s returns %+v, expected %v %+v", call, view, status, state)
 		}
 	}
-	history, err := s.client.GetHistory(s.ctx, state.Controller, state.ID)
+	history, err := s.Client.GetHistory(s.ctx, state.Controller, state.ID)
 	expectNoError(s.t, err)
 	var versionCount uint64
 	for _, event := range history.Events {
@@ -151,8 +151,8 @@ func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Sta
 }
 
 func (s *forgeryScript) expectHoldings(states ...receipt.State) {
-	owner := client.Owner{PublicKey: s.owner.PublicKey(), Signer: s.owner}
-	views, _, err := s.client.ListHoldings(s.ctx, owner, label.NewRangeSet(minHonestLedgerCount))
+	owner := client.Owner{PublicKey: s.Owner.PublicKey(), Signer: s.Owner}
+	views, _, err := s.Client.ListHoldings(s.ctx, owner, label.NewRangeSet(minHonestLedgerCount))
 	expectNoError(s.t, err)
 	for _, state := range states {
 		if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) }) {

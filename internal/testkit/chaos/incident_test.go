@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -52,7 +52,7 @@ func startScriptWithLiars(t *testing.T, policies proof.Policies, liarCount int) 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(liarCount)*recoveryTimeout)
 	t.Cleanup(cancel)
 	owner := client.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	return cluster, lieScript{ctx: ctx, client: sdk, profile: identity.Profile{Directory: cluster.Directory}, owner: owner, liar: liar}
+	return cluster, lieScript{Driver: driver.Driver{Client: sdk, Owner: owner, ProfileDirectory: cluster.Directory}, ctx: ctx, liar: liar}
 }
 
 // The liar never held the receipt, so no two of its statements conflict.
@@ -114,7 +114,7 @@ func TestExposureListsEachMovingReceiptOnce(t *testing.T) {
 	}
 	issuers.Wait()
 	for range scanCount {
-		exposure := incident.MeasureExposure(s.ctx, s.client, honestIssuer)
+		exposure := incident.MeasureExposure(s.ctx, s.Client, honestIssuer)
 		listedCount := len(exposure.Receipts)
 		distinct := slices.CompactFunc(exposure.Receipts, func(a, b incident.ExposedReceipt) bool { return a.ID == b.ID })
 		if listedCount != receiptCount || len(distinct) != receiptCount {

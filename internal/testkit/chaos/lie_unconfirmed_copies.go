@@ -70,7 +70,7 @@ func (s *lieScript) requireSavedCopies(orders []*client.Request, maxCount int) {
 	var savedBy label.Set
 	refusalCounts := map[message.Reason]int{}
 	for _, order := range orders {
-		switch outcome, err := s.client.Watch(s.ctx, order); {
+		switch outcome, err := s.Client.Watch(s.ctx, order); {
 		case err != nil || outcome.Status == client.Pending:
 			s.err = errors.Join(fmt.Errorf("order %v has no final outcome", order.ID), err, outcome.Cause)
 			return

@@ -49,14 +49,14 @@ func (s *lieScript) splitCopy(state receipt.State) (parts []receipt.State) {
 		return nil
 	}
 	quantities := slices.Repeat([]uint64{state.Backing.Total() / versionGapPartCount}, versionGapPartCount-1)
-	order, err := s.client.BuildSplit(state, quantities, lieOptions)
+	order, err := s.Client.BuildSplit(state, quantities, lieOptions)
 	if err != nil {
 		s.err = err
 		return nil
 	}
-	order.Sign(s.owner)
+	order.Sign(s.Owner)
 	parts, s.err = receipt.ApplyOrder(order.ID, &order.Order, order.InputStates)
-	s.requireSaved(s.client.Submit, s.forgeConfirm(order))
+	s.submitUntilSaved(s.forgeConfirm(order))
 	return parts
 }
 
@@ -73,7 +73,7 @@ func (s *lieScript) waitForOverdueChallenge(states ...receipt.State) {
 	}
 	var views []message.ReceiptView
 	if s.err == nil {
-		views, s.err = s.client.Read(s.ctx, states[0].Controller, ids...)
+		views, s.err = s.Client.Read(s.ctx, states[0].Controller, ids...)
 	}
 	for index := range views {
 		if !isDisputed(&views[index]) {
@@ -84,7 +84,7 @@ func (s *lieScript) waitForOverdueChallenge(states ...receipt.State) {
 	if s.err != nil {
 		return
 	}
-	outcome, err := s.client.Submit(s.ctx, order)
+	outcome, err := s.Client.Submit(s.ctx, order)
 	s.err = err
 	if err == nil && outcome.Reason != message.ReasonDisputed {
 		s.err = fmt.Errorf("order %v is %v with reason %v, expected reason disputed", order.ID, outcome.Status, outcome.Reason)

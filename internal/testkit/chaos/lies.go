@@ -41,8 +41,8 @@ func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {
 	spent = s.acquireReceipt()
 	firstCopy = s.transferReceipt(spent, firstBuyer).State
 	s.waitForConfirmation(firstCopy)
-	if s.client.Manifest().Ledgers[firstBuyer].Policies.ManualEndorsement { // The liar would stay in the label and taint the copy.
-		s.submitAsOperator(s.client.BuildEndorse(firstBuyer, []receipt.ID{firstCopy.ID}, lieOptions))
+	if s.Client.Manifest().Ledgers[firstBuyer].Policies.ManualEndorsement { // The liar would stay in the label and taint the copy.
+		s.runAsOperator(s.Client.BuildEndorse(firstBuyer, []receipt.ID{firstCopy.ID}, lieOptions))
 	}
 	return spent, firstCopy
 }
@@ -50,7 +50,7 @@ func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {
 // forgeTransfer sends the Export of order to its destination only, and returns the saved copy.
 func (s *lieScript) forgeTransfer(order *client.Request) receipt.State {
 	s.sendForgeries(forgeExport(order, order.Order.Header.Destination))
-	return s.requireSaved(s.client.Watch, order).State
+	return s.watchUntilSaved(order).State
 }
 
 // forgeAndDisclose withholds the forged Export of order from the issuer until the fault ends.
@@ -81,7 +81,7 @@ func (s *lieScript) runFork() {
 	s.waitForFaultEnd()
 	order := s.signTransfer(spent, secondBuyer)
 	s.commitLie(s.liar, byzantine.NewFork(&order.Request, order.InputStates, firstBuyer))
-	s.waitForTaint(s.requireSaved(s.client.Watch, order).State)
+	s.waitForTaint(s.watchUntilSaved(order).State)
 	s.waitForConfirmation(firstCopy)
 }
 
@@ -98,14 +98,14 @@ func (s *lieScript) runSettleAndReturn() {
 	exported := s.transferReceipt(s.issueReceipt(honestIssuer), firstBuyer).State
 	s.commitLie(s.liar, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(firstBuyer)}})
 	order := s.signTransfer(exported, s.liar)
-	s.requireSaved(s.client.Submit, order)
+	s.submitUntilSaved(order)
 	s.waitForFaultEnd()
 	s.sendForgeries(byzantine.ForgeStatement(message.KindReturn, &order.Request, order.InputStates, label.NewSet(firstBuyer)))
 	s.waitForTaint(exported)
 }
 
 func (s *lieScript) inventState() receipt.State {
-	return byzantine.InventState(s.liar, honestIssuer, s.owner.PublicKey(), 0)
+	return byzantine.InventState(s.liar, honestIssuer, s.Owner.PublicKey(), 0)
 }
 
 func (s *lieScript) runInventedState() {
@@ -118,7 +118,7 @@ func (s *lieScript) runFalseNotice(kind message.Kind) {
 	order := s.signTransfer(invented, secondBuyer)
 	notice := byzantine.ForgeNotice(kind, order.ID, &invented, label.NewSet(secondBuyer))
 	s.sendForgeries(notice, forgeExport(order, secondBuyer), notice)
-	s.waitForDispute(s.requireSaved(s.client.Watch, order).State)
+	s.waitForDispute(s.watchUntilSaved(order).State)
 }
 
 func (s *lieScript) runEditedLabel() {

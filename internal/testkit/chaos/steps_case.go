@@ -16,8 +16,8 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -45,9 +45,10 @@ type stepResult struct {
 type stepRun struct {
 	stepCase
 	recordingClient
-	result  *stepResult
-	control controlCheck
-	order   *client.Request
+	result *stepResult
+	// receiptIDs holds the inputs of order, and then its output.
+	receiptIDs []receipt.ID
+	order      *client.Request
 	// submission sets outcome.
 	submission errgroup.Group
 	outcome    client.Outcome
@@ -59,15 +60,14 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 	if err != nil {
 		return err
 	}
-	run := &stepRun{stepCase: selected, result: result, recordingClient: recordingClient{
-		sdk: sdk, cluster: c, owner: client.NewSigner(identity.GenerateKey()), history: calllog.NewWriter(historyFile),
-	}}
+	run := &stepRun{stepCase: selected, result: result, recordingClient: recordingClient{Driver: driver.New(sdk, c.Directory), cluster: c}}
+	run.History = calllog.NewWriter(historyFile)
 	runErr := run.runStages(ctx)
 	exits, err := c.RestartExited()
 	if len(exits) > 0 {
 		runErr = errors.Join(runErr, errors.New(strings.Join(exits, "\n")))
 	}
-	err = errors.Join(err, run.history.Flush(), historyFile.Close())
+	err = errors.Join(err, run.History.Flush(), historyFile.Close())
 	if err != nil {
 		return errors.Join(runErr, err)
 	}
@@ -85,7 +85,7 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 
 func (r *stepRun) runStages(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepCaseTimeout)
-	for _, runStage := range []func(context.Context) error{r.prepareOrder, r.waitUntilIdle, r.failAtStep, r.waitForOutcome, r.checkFinalState} {
+	for _, runStage := range []func(context.Context) error{r.prepareOrder, r.readInitialState, r.failAtStep, r.waitForOutcome, r.checkFinalState} {
 		err = runStage(ctx)
 		if err != nil {
 			break
@@ -122,26 +122,35 @@ func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	buildOrder := r.sdk.BuildTransfer
+	buildOrder := r.Client.BuildTransfer
 	if r.scenario.isMerge {
-		buildOrder = r.sdk.BuildMerge
+		buildOrder = r.Client.BuildMerge
 	}
-	r.order, err = buildOrder(inputs, stepDestination, r.owner.PublicKey(), r.getOptions(r.scenario.isConfirmed))
+	r.order, err = buildOrder(inputs, stepDestination, r.Owner.PublicKey(), r.getOptions(r.scenario.isConfirmed))
 	if err != nil {
 		return err
 	}
-	r.order.Sign(r.owner)
+	r.order.Sign(r.Owner)
 	r.order.AllowUnavailable = true // A case can fail a ledger before the submission.
 	outputs, err := receipt.ApplyOrder(r.order.ID, &r.order.Order, inputs)
-	if err == nil {
-		r.control = controlCheck{inputs: inputs, outputID: outputs[0].ID}
+	for _, state := range slices.Concat(inputs, outputs) {
+		r.receiptIDs = append(r.receiptIDs, state.ID)
 	}
+	return err
+}
+
+// readInitialState records the idle state, from which no later answer may regress.
+func (r *stepRun) readInitialState(ctx context.Context) error {
+	if err := r.waitUntilIdle(ctx); err != nil {
+		return err
+	}
+	_, err := r.readRound(ctx, r.listLedgers())
 	return err
 }
 
 func (r *stepRun) startSubmission(ctx context.Context) {
 	r.submission.Go(func() (err error) {
-		r.outcome, err = r.submitRequest(ctx, r.order)
+		r.outcome, err = r.SubmitRequest(ctx, r.order)
 		return err
 	})
 }
@@ -208,7 +217,7 @@ func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error 
 
 // submitWithLateExport lets the deadline pass once only the last input's Export to the destination is outstanding.
 func (r *stepRun) submitWithLateExport(ctx context.Context) error {
-	lateSource := r.control.inputs[len(r.control.inputs)-1].Controller
+	lateSource := r.order.InputStates[len(r.order.InputStates)-1].Controller
 	endFault, err := r.injectFault(ctx, Fault{Kind: Partition, Target: selectLedger(lateSource), Peers: selectLedger(stepDestination)})
 	if err != nil {
 		return err
@@ -230,12 +239,32 @@ func (r *stepRun) advanceClocks(ctx context.Context) error {
 	return r.cluster.updateConditions(ctx, func(common *conditions) { common.ClockOffset += stepOrderLifetime })
 }
 
-func (r *stepRun) readRound(ctx context.Context, ledgers label.Set, isFinal bool) ([][]message.ReceiptView, error) {
-	views, err := r.readReceipts(ctx, ledgers, r.control.listIDs(), isFinal)
-	if err != nil {
-		return nil, err
+// readRound adds the views of r.receiptIDs to the history, in which the checker looks for two controllers or none.
+func (r *stepRun) readRound(ctx context.Context, ledgers label.Set) ([][]message.ReceiptView, error) {
+	return r.readReceipts(ctx, ledgers, r.receiptIDs, false)
+}
+
+// listSourceViews returns each input's view at its source.
+func (r *stepRun) listSourceViews(views [][]message.ReceiptView) (sourceViews []message.ReceiptView) {
+	for index, input := range r.order.InputStates {
+		sourceViews = append(sourceViews, views[input.Controller][index])
 	}
-	return views, r.control.checkRound(views)
+	return sourceViews
+}
+
+// findSpendableStates returns the output of a saved order or the inputs of a
+// refused one, and fails unless they are ACTIVE and confirmed.
+func (r *stepRun) findSpendableStates(views [][]message.ReceiptView) ([]receipt.State, error) {
+	spendable := r.listSourceViews(views)
+	if r.outcome.Status == client.Saved {
+		spendable = views[stepDestination][len(r.order.InputStates):]
+	}
+	for _, view := range spendable {
+		if view.Status != message.StatusActive || !view.Confirmed {
+			return nil, fmt.Errorf("receipt %v is %v with confirmed=%t after the order has finished", view.State.ID, view.Status, view.Confirmed)
+		}
+	}
+	return driver.ListStates(spendable), nil
 }
 
 // readDuringOutage also reads a partitioned ledger, which clients still reach.
@@ -246,7 +275,7 @@ func (r *stepRun) readDuringOutage(ctx context.Context) error {
 	}
 	for range outageRoundCount {
 		time.Sleep(stepPollInterval)
-		if _, err := r.readRound(ctx, ledgers, false); err != nil {
+		if _, err := r.readRound(ctx, ledgers); err != nil {
 			return fmt.Errorf("during the fault: %w", err)
 		}
 	}
@@ -256,11 +285,11 @@ func (r *stepRun) readDuringOutage(ctx context.Context) error {
 // waitForSources reads all ledgers until each input's status at its source is as expected.
 func (r *stepRun) waitForSources(ctx context.Context, isExpected func(message.Status) bool) error {
 	for ; ; time.Sleep(stepPollInterval) {
-		views, err := r.readRound(ctx, r.listLedgers(), false)
+		views, err := r.readRound(ctx, r.listLedgers())
 		if err != nil {
 			return err
 		}
-		sourceViews := r.control.listSourceViews(views)
+		sourceViews := r.listSourceViews(views)
 		index := slices.IndexFunc(sourceViews, func(view message.ReceiptView) bool { return !isExpected(view.Status) })
 		if index < 0 {
 			return nil
@@ -287,14 +316,14 @@ func (r *stepRun) waitForOutcome(ctx context.Context) error {
 
 // checkFinalState shows that exactly one ledger can spend the metal, and that its issuers agree.
 func (r *stepRun) checkFinalState(ctx context.Context) error {
-	if _, err := r.requireOutcome(ctx, r.order, r.outcome.Status); err != nil {
+	if _, err := r.RequireOutcome(ctx, r.order, r.outcome.Status); err != nil {
 		return fmt.Errorf("second submission: %w", err)
 	}
-	views, err := r.readRound(ctx, r.listLedgers(), false)
+	views, err := r.readRound(ctx, r.listLedgers())
 	if err != nil {
 		return err
 	}
-	spendable, err := r.control.findSpendableStates(views, r.outcome.Status == client.Saved)
+	spendable, err := r.findSpendableStates(views)
 	if err != nil {
 		return err
 	}
@@ -302,9 +331,9 @@ func (r *stepRun) checkFinalState(ctx context.Context) error {
 		return fmt.Errorf("onward transfer: %w", err)
 	}
 	var group errgroup.Group
-	for index := range r.control.inputs {
+	for index := range r.order.InputStates {
 		group.Go(func() error {
-			_, err := r.transferReceipts(ctx, r.control.inputs[index:index+1], stepDestination, client.Refused)
+			_, err := r.transferReceipts(ctx, r.order.InputStates[index:index+1], stepDestination, client.Refused)
 			return err
 		})
 	}
@@ -314,6 +343,6 @@ func (r *stepRun) checkFinalState(ctx context.Context) error {
 	if err := r.waitUntilIdle(ctx); err != nil {
 		return err
 	}
-	_, err = r.readReceipts(ctx, r.listLedgers(), r.control.listIDs(), true)
+	_, err = r.readReceipts(ctx, r.listLedgers(), r.receiptIDs, true)
 	return err
 }

@@ -2,8 +2,6 @@ package chaos
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -22,10 +21,8 @@ const stepOrderLifetime = 5 * time.Minute
 
 // recordingClient owns the receipts of one step case, and writes every call to a history.
 type recordingClient struct {
-	sdk     *client.Client
+	*driver.Driver
 	cluster *Cluster
-	owner   client.Signer
-	history *calllog.Writer
 }
 
 func readClock() receipt.Timestamp { return receipt.NewTimestamp(time.Now()) }
@@ -34,54 +31,20 @@ func (c *recordingClient) getOptions(isConfirmed bool) client.Options {
 	return client.Options{Lifetime: c.cluster.getConditions().ClockOffset + stepOrderLifetime, Confirmed: isConfirmed}
 }
 
-func (c *recordingClient) submitRequest(ctx context.Context, request *client.Request) (client.Outcome, error) {
-	start := readClock()
-	outcome, err := c.sdk.Submit(ctx, request)
-	record := calllog.NewRequestRecord(request.ID, &request.Request, request.InputStates, outcome.Receipts)
-	record.Start, record.End, record.Outcome = start, readClock(), outcome.Status.String()
-	c.history.WriteRecord(record)
-	if outcome.Status == client.Pending {
-		err = errors.Join(fmt.Errorf("%v request %v has no outcome", request.Kind, request.ID), err, outcome.Cause)
-	}
-	return outcome, err
-}
-
-// requireOutcome submits request, and returns its outputs if its outcome is as expected.
-func (c *recordingClient) requireOutcome(ctx context.Context, request *client.Request, expected client.Status) ([]receipt.State, error) {
-	outcome, err := c.submitRequest(ctx, request)
-	if err == nil && outcome.Status != expected {
-		err = fmt.Errorf("%v request %v is %v with reason %v, expected %v", request.Kind, request.ID, outcome.Status, outcome.Reason, expected)
-	}
-	return listStates(outcome.Receipts), err
-}
-
-func listStates(views []message.ReceiptView) (states []receipt.State) {
-	for index := range views {
-		states = append(states, views[index].State)
-	}
-	return states
-}
-
 // transferReceipts runs a transfer in confirmed mode.
 func (c *recordingClient) transferReceipts(ctx context.Context, states []receipt.State, destination label.LedgerID, expected client.Status) ([]receipt.State, error) {
-	request, err := c.sdk.BuildTransfer(states, destination, c.owner.PublicKey(), c.getOptions(true))
+	request, err := c.SignTransfer(states, destination, c.getOptions(true))
 	if err != nil {
 		return nil, err
 	}
-	request.Sign(c.owner)
-	return c.requireOutcome(ctx, request, expected)
+	outcome, err := c.RequireOutcome(ctx, request, expected)
+	return driver.ListStates(outcome.Receipts), err
 }
 
 // createReceipt returns a new, confirmed receipt of issuer at controller.
 func (c *recordingClient) createReceipt(ctx context.Context, issuer, controller label.LedgerID) (receipt.State, error) {
-	operator, err := client.LoadSigner(c.cluster.Directory, c.sdk.Manifest().Ledgers[issuer].OperatorKey)
-	if err != nil {
-		return receipt.State{}, err
-	}
-	warrant := message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: c.owner.PublicKey()}
-	request := c.sdk.BuildIssue(issuer, []message.Warrant{warrant}, c.getOptions(false))
-	request.SignAsOperator(operator)
-	states, err := c.requireOutcome(ctx, request, client.Saved)
+	issued, err := c.IssueReceipts(ctx, issuer, 1, c.getOptions(false))
+	states := driver.ListStates(issued)
 	if err == nil && controller != issuer {
 		states, err = c.transferReceipts(ctx, states, controller, client.Saved)
 	}
@@ -98,13 +61,13 @@ func (c *recordingClient) readReceipts(ctx context.Context, ledgers label.Set, i
 	for ledger := range ledgers.All() {
 		group.Go(func() (err error) {
 			start := readClock()
-			views[ledger], err = c.sdk.Read(ctx, ledger, ids...)
+			views[ledger], err = c.Client.Read(ctx, ledger, ids...)
 			if err != nil {
 				return fmt.Errorf("read at ledger %d: %w", ledger, err)
 			}
 			record := calllog.NewReadRecord(start, readClock(), ledger, views[ledger]...)
 			record.Final = isFinal
-			c.history.WriteRecord(record)
+			c.History.WriteRecord(record)
 			return nil
 		})
 	}
@@ -114,7 +77,7 @@ func (c *recordingClient) readReceipts(ctx context.Context, ledgers label.Set, i
 // waitForHealth polls each ledger until all its replicas are ready and isExpected is true.
 func (c *recordingClient) waitForHealth(ctx context.Context, expected string, isExpected func(*health.Ledger) bool) error {
 	return pollUntilSuccess(ctx, stepPollInterval, func() error {
-		for _, ledger := range health.Collect(ctx, c.sdk, nil, 0) {
+		for _, ledger := range health.Collect(ctx, c.Client, nil, 0) {
 			isHealthy := ledger.BacklogError == "" && isExpected(&ledger)
 			for _, replica := range ledger.Replicas {
 				isHealthy = isHealthy && replica.Ready

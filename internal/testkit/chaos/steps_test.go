@@ -3,13 +3,10 @@ package chaos
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
-	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // TestSteps runs cases that together have every scenario, role, phase, fault and outage of "tessera-chaos steps".
@@ -71,49 +68,14 @@ func TestStepsCatchPlantedBugs(t *testing.T) {
 		New: "inputs := l.findOpenExport(orderID, destination)\n" +
 			"if inputs != nil && l.block.Time > orderID.Deadline() && l.loadRecord(receipt.ID(inputs), &l.record) {\n" +
 			"l.record.isOutgoing = false; l.storeRecord(&l.record); inputs = inputs[:0] }",
-		TestArguments: selectGroup("source"), ExpectedOutput: errTwoControllers.Error() + ".*\n.*the history has",
+		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*(is ACTIVE|not linearizable)",
 	}, {
 		Name: "source_drops_returned_input", File: "../../replica/ledger/source.go",
 		Old:           "func (l *Ledger) handleReturn(returned *preparedMessage) {",
 		New:           "func (l *Ledger) handleReturn(returned *preparedMessage) { l.handleSettle(returned.Author, returned.OrderID)",
-		TestArguments: selectGroup("source"), ExpectedOutput: errNoController.Error() + ".*\n.*the history has",
+		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*is MOVED",
 	}, {
 		Name: "vote_before_sync", File: "../../replica/consensus/round.go", Old: "lock.AppendTo(nil))\n\tc.syncLog()", New: "lock.AppendTo(nil))",
 		TestArguments: selectGroup("destination"), ExpectedOutput: "leader_delivered/kill/long FAILED",
 	}})
-}
-
-func TestControlCheck(t *testing.T) {
-	const unknown, active, outgoing, moved = message.StatusUnknown, message.StatusActive, message.StatusOutgoing, message.StatusMoved
-	// A round has one receipt's status at the issuer, the source and the destination.
-	type round [transferLedgerCount]message.Status
-	for name, test := range map[string]struct {
-		rounds        []round
-		sourceVersion uint64
-		expected      error
-	}{
-		"saved":                       {rounds: []round{{moved, active, unknown}, {moved, outgoing, active}, {moved, moved, active}}},
-		"settled_during_one_round":    {rounds: []round{{moved, active, active}, {moved, moved, active}}},
-		"restored":                    {rounds: []round{{moved, active, unknown}}, sourceVersion: 1},
-		"active_after_settlement":     {rounds: []round{{moved, outgoing, active}, {moved, active, active}}, expected: errTwoControllers},
-		"restored_and_settled":        {rounds: []round{{moved, active, active}}, sourceVersion: 1, expected: errTwoControllers},
-		"active_at_third_ledger":      {rounds: []round{{active, outgoing, unknown}}, expected: errTwoControllers},
-		"tombstone_without_an_output": {rounds: []round{{moved, moved, unknown}, {moved, moved, unknown}}, expected: errNoController},
-		"lost_output":                 {rounds: []round{{moved, outgoing, active}, {moved, outgoing, unknown}}, expected: errNoController},
-		"lost_input":                  {rounds: []round{{moved, unknown, unknown}}, expected: errNoController},
-	} {
-		check := controlCheck{inputs: []receipt.State{{Controller: stepSource}}}
-		var err error
-		for _, statuses := range test.rounds {
-			var views [][]message.ReceiptView
-			for _, status := range statuses {
-				view := message.ReceiptView{Status: status, State: receipt.State{Version: test.sourceVersion}}
-				views = append(views, []message.ReceiptView{view, view})
-			}
-			err = errors.Join(err, check.checkRound(views))
-		}
-		if !errors.Is(err, test.expected) {
-			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
-		}
-	}
 }

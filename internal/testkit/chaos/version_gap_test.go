@@ -80,14 +80,14 @@ func (s *lieScript) runHonestTraffic() receipt.State {
 	other := s.transferReceipt(spent, firstBuyer).State
 	refused := s.signMerge(firstBuyer, state, spent)
 	if s.err == nil {
-		_, s.err = s.client.Submit(s.ctx, refused)
+		_, s.err = s.Client.Submit(s.ctx, refused)
 	}
 	restoredVersion := state.Version + 1
 	s.waitForView(state, "restored", func(view *message.ReceiptView) bool {
 		state = view.State
 		return state.Version == restoredVersion
 	})
-	merged := s.requireSaved(s.client.Submit, s.signMerge(secondBuyer, state, other)).State
+	merged := s.submitUntilSaved(s.signMerge(secondBuyer, state, other)).State
 	return s.transferReceipt(merged, firstBuyer).State
 }
 
@@ -95,10 +95,10 @@ func (s *lieScript) signMerge(destination label.LedgerID, states ...receipt.Stat
 	if s.err != nil {
 		return nil
 	}
-	order, err := s.client.BuildMerge(states, destination, s.owner.PublicKey(), lieOptions)
+	order, err := s.Client.BuildMerge(states, destination, s.Owner.PublicKey(), lieOptions)
 	s.err = err
 	if err == nil {
-		order.Sign(s.owner)
+		order.Sign(s.Owner)
 	}
 	return order
 }
@@ -106,12 +106,12 @@ func (s *lieScript) signMerge(destination label.LedgerID, states ...receipt.Stat
 // runMovingCopy merges the real receipt, and moves a copy with a far higher version until it is disputed.
 func (s *lieScript) runMovingCopy() {
 	spent := s.issueReceipt(s.liar)
-	merged := s.requireSaved(s.client.Submit, s.signMerge(firstBuyer, spent, s.issueReceipt(firstBuyer))).State
+	merged := s.submitUntilSaved(s.signMerge(firstBuyer, spent, s.issueReceipt(firstBuyer))).State
 	spent.Version += 1 << 60
 	moving := message.ReceiptView{State: s.forgeConfirmedTransfer(spent, secondBuyer)}
 	for s.err == nil && moving.Label.DisputedBy.IsEmpty() {
 		order := s.signTransfer(moving.State, honestIssuer+secondBuyer-moving.State.Controller)
-		moving = s.requireSaved(s.client.Submit, s.forgeConfirm(order))
+		moving = s.submitUntilSaved(s.forgeConfirm(order))
 	}
 	s.waitForOverdueChallenge(moving.State)
 	s.waitForOverdueChallenge(merged)
@@ -128,7 +128,7 @@ func (s *lieScript) runGapBeforeAuditorStart(logger *slog.Logger) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var started errgroup.Group
 	registry := prometheus.NewRegistry()
-	started.Go(func() error { return auditor.Run(ctx, s.client, auditor.DefaultOptions(), logger, registry) })
+	started.Go(func() error { return auditor.Run(ctx, s.Client, auditor.DefaultOptions(), logger, registry) })
 	s.waitForOverdueChallenge(firstParts...)
 	s.waitForOverdueChallenge(secondParts...)
 	cancel()

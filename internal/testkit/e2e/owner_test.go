@@ -2,11 +2,11 @@ package e2e
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -21,7 +21,7 @@ func (p profile) openClient() *client.Client {
 	return sdk
 }
 
-// owner moves its own receipts through the SDK.
+// owner is a driver.Driver that fails the test on an error.
 type owner struct {
 	profile
 	sdk    *client.Client
@@ -32,21 +32,19 @@ func (p profile) newOwner() owner {
 	return owner{profile: p, sdk: p.openClient(), signer: client.NewSigner(identity.GenerateKey())}
 }
 
+func (o owner) getDriver() *driver.Driver {
+	return &driver.Driver{Client: o.sdk, Owner: o.signer, ProfileDirectory: o.directory}
+}
+
 func (o owner) requireSaved(request *client.Request) client.Outcome {
 	o.t.Helper()
-	outcome, err := o.sdk.Submit(newContext(o.t), request)
-	if err != nil || outcome.Status != client.Saved {
-		o.t.Fatalf("outcome is %v (reason %v, cause %v, error %v), expected SAVED", outcome.Status, outcome.Reason, outcome.Cause, err)
-	}
+	outcome, err := o.getDriver().RequireOutcome(newContext(o.t), request, client.Saved)
+	requireNoError(o.t, err)
 	return outcome
 }
 
 func (o owner) buildIssue(ledger label.LedgerID, count int) *client.Request {
-	warrants := make([]message.Warrant, count)
-	for index := range warrants {
-		warrants[index] = message.Warrant{Number: rand.Text(), Kind: "copper/A", Quantity: 25e9, Owner: o.signer.PublicKey()}
-	}
-	return o.sdk.BuildIssue(ledger, warrants, client.Options{Lifetime: waitTimeout})
+	return o.getDriver().BuildIssue(ledger, count, client.Options{Lifetime: waitTimeout})
 }
 
 func (o owner) issueReceipt(ledger label.LedgerID) receipt.State {
@@ -56,11 +54,9 @@ func (o owner) issueReceipt(ledger label.LedgerID) receipt.State {
 
 func (o owner) issueReceipts(ledger label.LedgerID, count int) []message.ReceiptView {
 	o.t.Helper()
-	operator, err := identity.Profile{Directory: o.directory}.FindKey(o.sdk.Manifest().Ledgers[ledger].OperatorKey)
+	issued, err := o.getDriver().SubmitAsOperator(newContext(o.t), o.buildIssue(ledger, count))
 	requireNoError(o.t, err)
-	request := o.buildIssue(ledger, count)
-	request.SignAsOperator(client.NewSigner(operator.Key))
-	return o.requireSaved(request).Receipts
+	return issued
 }
 
 func (o owner) buildTransfer(state receipt.State, destination label.LedgerID) *client.Request {
