@@ -128,6 +128,37 @@ func (s *lieScript) commitLie(liar label.LedgerID, lie byzantine.Lie) {
 	s.submitUntilSaved(s.buildLieRequest(liar, lie))
 }
 
+// buildLie returns the fixed form of kind, and the order that it forges, if any.
+// parameters needs only Victim, and State or Earlier.
+func (s *lieScript) buildLie(kind byzantine.LieKind, parameters byzantine.LieContext) (lie byzantine.Lie, forged *client.Request) {
+	forged = new(client.Request)
+	if s.err != nil {
+		return lie, forged
+	}
+	parameters.Liar, parameters.Colluder, parameters.Issuer, parameters.Witness = s.liar, s.colluder, honestIssuer, firstBuyer
+	parameters.Owner, parameters.FloodCount = s.Owner.PublicKey(), s.floodCount
+	parameters.BuildOrder = func(destination label.LedgerID, state receipt.State, isAuthorized bool) byzantine.Order {
+		forged = s.signTransfer(state, destination)
+		for index := 0; index < len(forged.Signatures) && !isAuthorized; index++ {
+			forged.Signatures[index].Signature[0]++
+		}
+		return convertForLie(forged)
+	}
+	lie = kind.Build(&parameters)
+	return lie, forged
+}
+
+func convertForLie(order *client.Request) byzantine.Order {
+	return byzantine.Order{ID: order.ID, Request: &order.Request, Inputs: order.InputStates}
+}
+
+// tellLie commits kind about state, with the second buyer as the victim, and returns the forged order.
+func (s *lieScript) tellLie(kind byzantine.LieKind, state receipt.State) *client.Request {
+	lie, forged := s.buildLie(kind, byzantine.LieContext{Victim: secondBuyer, State: state})
+	s.commitLie(s.liar, lie)
+	return forged
+}
+
 func (s *lieScript) sendForgeries(forgeries ...byzantine.Forgery) {
 	s.commitLie(s.liar, byzantine.Lie{Messages: forgeries})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -35,7 +36,7 @@ func TestParkedStepFloodPastQuota(t *testing.T) {
 
 	// The second run starts with the steps on disk, and the issuer's restart must spill them again.
 	for index, fault := range []Fault{
-		{Kind: DishonestLedger, Target: selectLedger(liar), Lie: floodLie, ReceiptCount: receiptCount},
+		{Kind: DishonestLedger, Target: selectLedger(liar), Lie: byzantine.ParkedStepFlood.Name, ReceiptCount: receiptCount},
 		{Kind: Kill, Target: selectLedger(honestIssuer)},
 	} {
 		fault.At, fault.Duration = Duration{time.Second}, Duration{time.Second}

@@ -21,9 +21,12 @@ func (s *lieScript) runIssuerVersionGap() {
 	spent := s.transferReceipt(s.issueReceipt(s.liar), s.liar).State
 	firstParts := s.splitCopy(s.transferReceipt(spent, firstBuyer).State)
 	s.waitForFaultEnd()
-	spent.Version += 2
 	lieTime := time.Now()
-	secondParts := s.splitCopy(s.forgeConfirmedTransfer(spent, secondBuyer))
+	lie, order := s.buildLie(byzantine.VersionGap, byzantine.LieContext{Victim: secondBuyer, State: spent})
+	for _, forgery := range slices.Backward(lie.Messages) { // The Confirm arrives first, so the copy is never unconfirmed.
+		s.sendForgeries(forgery)
+	}
+	secondParts := s.splitCopy(s.watchUntilSaved(order).State)
 	s.waitForOverdueChallenge(firstParts...)
 	s.waitForOverdueChallenge(secondParts...)
 	if s.err == nil {

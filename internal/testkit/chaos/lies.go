@@ -2,39 +2,41 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// These values of Fault.Lie name variants of a byzantine.LieKind.
 const (
-	collusionLie = "collusion"
-	floodLie     = "parked_step_flood"
+	issuerDoubleSpendLie = "issuer_double_spend"
+	issuerVersionGapLie  = "issuer_version_gap"
+	unconfirmedCopiesLie = "unconfirmed_copies"
 )
 
-// lieScripts maps each value of Fault.Lie to its script.
+// lieScripts maps each value of Fault.Lie to the script that prepares it and checks its result.
 var lieScripts = map[string]func(*lieScript){
-	"fork":                (*lieScript).runFork,
-	"double_spend":        (*lieScript).runDoubleSpend,
-	"issuer_double_spend": (*lieScript).runIssuerDoubleSpend,
-	"issuer_version_gap":  (*lieScript).runIssuerVersionGap,
-	"unconfirmed_copies":  (*lieScript).runUnconfirmedCopies,
-	"settle_and_return":   (*lieScript).runSettleAndReturn,
-	"theft":               (*lieScript).runTheft,
-	"invented_state":      (*lieScript).runInventedState,
-	"false_confirm":       func(s *lieScript) { s.runFalseNotice(message.KindConfirm) },
-	"false_dispute":       func(s *lieScript) { s.runFalseNotice(message.KindDispute) },
-	"edited_label":        (*lieScript).runEditedLabel,
-	"withheld_statements": (*lieScript).runWithheldStatements,
-	floodLie:              (*lieScript).runFlood,
-	collusionLie:          (*lieScript).runCollusion,
+	byzantine.Fork.Name:               (*lieScript).runFork,
+	byzantine.DoubleSpend.Name:        (*lieScript).runDoubleSpend,
+	issuerDoubleSpendLie:              (*lieScript).runIssuerDoubleSpend,
+	issuerVersionGapLie:               (*lieScript).runIssuerVersionGap,
+	unconfirmedCopiesLie:              (*lieScript).runUnconfirmedCopies,
+	byzantine.SettleAndReturn.Name:    (*lieScript).runSettleAndReturn,
+	byzantine.Theft.Name:              func(s *lieScript) { s.discloseToIssuer(s.tellLie(byzantine.Theft, s.acquireReceipt())) },
+	byzantine.InventedState.Name:      (*lieScript).runInventedState,
+	byzantine.FalseConfirm.Name:       func(s *lieScript) { s.runFalseNotice(byzantine.FalseConfirm) },
+	byzantine.FalseDispute.Name:       func(s *lieScript) { s.runFalseNotice(byzantine.FalseDispute) },
+	byzantine.EditedLabel.Name:        (*lieScript).runEditedLabel,
+	byzantine.WithheldStatements.Name: (*lieScript).runWithheldStatements,
+	byzantine.ParkedStepFlood.Name:    (*lieScript).runFlood,
+	byzantine.Collusion.Name:          (*lieScript).runCollusion,
 }
 
 // liesUnderRequireConfirmed are those whose scripts need no honest ledger to save an unconfirmed copy.
-var liesUnderRequireConfirmed = []string{"unconfirmed_copies", "issuer_version_gap", "settle_and_return", floodLie}
+var liesUnderRequireConfirmed = []string{unconfirmedCopiesLie, issuerVersionGapLie, byzantine.SettleAndReturn.Name, byzantine.ParkedStepFlood.Name}
 
 // spendReceipt returns a state that the liar has exported, and the first buyer's confirmed copy.
 func (s *lieScript) spendReceipt() (spent, firstCopy receipt.State) {
@@ -53,9 +55,9 @@ func (s *lieScript) forgeTransfer(order *client.Request) receipt.State {
 	return s.watchUntilSaved(order).State
 }
 
-// forgeAndDisclose withholds the forged Export of order from the issuer until the fault ends.
-func (s *lieScript) forgeAndDisclose(order *client.Request) {
-	forgedCopy := s.forgeTransfer(order)
+// discloseToIssuer sends the issuer the forged Export of order when the fault ends.
+func (s *lieScript) discloseToIssuer(order *client.Request) {
+	forgedCopy := s.watchUntilSaved(order).State
 	s.waitForFaultEnd()
 	s.sendForgeries(forgeExport(order, honestIssuer))
 	s.waitForTaint(forgedCopy)
@@ -63,24 +65,15 @@ func (s *lieScript) forgeAndDisclose(order *client.Request) {
 
 func (s *lieScript) runDoubleSpend() {
 	spent, firstCopy := s.spendReceipt()
-	s.forgeAndDisclose(s.signTransfer(spent, secondBuyer))
+	s.discloseToIssuer(s.tellLie(byzantine.DoubleSpend, spent))
 	s.waitForConfirmation(firstCopy)
-}
-
-func (s *lieScript) runTheft() {
-	order := s.signTransfer(s.acquireReceipt(), secondBuyer)
-	for index := range order.Signatures {
-		order.Signatures[index].Signature[0]++
-	}
-	s.forgeAndDisclose(order)
 }
 
 // runFork releases the second branch when the fault ends.
 func (s *lieScript) runFork() {
 	spent, firstCopy := s.spendReceipt()
 	s.waitForFaultEnd()
-	order := s.signTransfer(spent, secondBuyer)
-	s.commitLie(s.liar, byzantine.NewFork(&order.Request, order.InputStates, firstBuyer))
+	order := s.tellLie(byzantine.Fork, spent)
 	s.waitForTaint(s.watchUntilSaved(order).State)
 	s.waitForConfirmation(firstCopy)
 }
@@ -90,40 +83,41 @@ func (s *lieScript) runIssuerDoubleSpend() {
 	spent := s.issueReceipt(s.liar)
 	firstCopy := s.transferReceipt(spent, firstBuyer).State
 	s.waitForFaultEnd()
-	s.waitForTaint(s.forgeTransfer(s.signTransfer(spent, secondBuyer)))
+	s.waitForTaint(s.watchUntilSaved(s.tellLie(byzantine.DoubleSpend, spent)).State)
 	s.waitForTaint(firstCopy)
+}
+
+func (s *lieScript) adoptPolicy(liar label.LedgerID, kind byzantine.LieKind, victim label.LedgerID) {
+	lie, _ := s.buildLie(kind, byzantine.LieContext{Victim: victim})
+	s.commitLie(liar, lie)
 }
 
 func (s *lieScript) runSettleAndReturn() {
 	exported := s.transferReceipt(s.issueReceipt(honestIssuer), firstBuyer).State
-	s.commitLie(s.liar, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(firstBuyer)}})
+	s.adoptPolicy(s.liar, byzantine.WithheldStatements, firstBuyer)
 	order := s.signTransfer(exported, s.liar)
 	s.submitUntilSaved(order)
 	s.waitForFaultEnd()
-	s.sendForgeries(byzantine.ForgeStatement(message.KindReturn, &order.Request, order.InputStates, label.NewSet(firstBuyer)))
+	lie, _ := s.buildLie(byzantine.SettleAndReturn, byzantine.LieContext{Earlier: convertForLie(order)})
+	s.commitLie(s.liar, lie)
 	s.waitForTaint(exported)
 }
 
-func (s *lieScript) inventState() receipt.State {
-	return byzantine.InventState(s.liar, honestIssuer, s.Owner.PublicKey(), 0)
-}
-
 func (s *lieScript) runInventedState() {
-	s.waitForDispute(s.forgeTransfer(s.signTransfer(s.inventState(), secondBuyer)))
+	s.waitForDispute(s.watchUntilSaved(s.tellLie(byzantine.InventedState, receipt.State{})).State)
 }
 
 // runFalseNotice sends a Confirm or Dispute that only the issuer may send, before and after the settlement.
-func (s *lieScript) runFalseNotice(kind message.Kind) {
-	invented := s.inventState()
-	order := s.signTransfer(invented, secondBuyer)
-	notice := byzantine.ForgeNotice(kind, order.ID, &invented, label.NewSet(secondBuyer))
-	s.sendForgeries(notice, forgeExport(order, secondBuyer), notice)
+func (s *lieScript) runFalseNotice(kind byzantine.LieKind) {
+	export, order := s.buildLie(byzantine.InventedState, byzantine.LieContext{Victim: secondBuyer})
+	notice, _ := s.buildLie(kind, byzantine.LieContext{Victim: secondBuyer, Earlier: convertForLie(order)})
+	s.sendForgeries(slices.Concat(notice.Messages, export.Messages, notice.Messages)...)
 	s.waitForDispute(s.watchUntilSaved(order).State)
 }
 
 func (s *lieScript) runEditedLabel() {
 	acquired := s.acquireReceipt()
-	s.commitLie(s.liar, byzantine.Lie{Policy: &byzantine.Policy{EraseLabels: true, WithholdFrom: label.NewSet(honestIssuer)}})
+	s.adoptPolicy(s.liar, byzantine.EditedLabel, honestIssuer)
 	saved := s.transferReceipt(acquired, firstBuyer)
 	if expected := label.NewSet(honestIssuer, s.liar, firstBuyer); s.err == nil && saved.Label.Ledgers() != expected {
 		s.err = fmt.Errorf("saved label is %v, expected ledgers %v", saved.Label, expected)
@@ -131,7 +125,7 @@ func (s *lieScript) runEditedLabel() {
 }
 
 func (s *lieScript) runWithheldStatements() {
-	s.commitLie(s.liar, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(honestIssuer)}})
+	s.adoptPolicy(s.liar, byzantine.WithheldStatements, honestIssuer)
 	sold := s.transferReceipt(s.acquireReceipt(), firstBuyer).State
 	s.waitForFaultEnd()
 	s.commitLie(s.liar, byzantine.Lie{Policy: new(byzantine.Policy), Disclose: true})
@@ -139,7 +133,7 @@ func (s *lieScript) runWithheldStatements() {
 }
 
 func (s *lieScript) runFlood() {
-	s.commitLie(s.liar, byzantine.Lie{Flood: byzantine.Flood{Issuer: honestIssuer, Destination: secondBuyer, Count: s.floodCount}})
+	s.tellLie(byzantine.ParkedStepFlood, receipt.State{})
 	s.waitForFaultEnd()
 	bought := s.transferReceipt(s.issueReceipt(honestIssuer), secondBuyer).State
 	s.waitForConfirmation(s.transferReceipt(bought, firstBuyer).State)
@@ -148,8 +142,8 @@ func (s *lieScript) runFlood() {
 // runCollusion double-spends to the colluder, which erases the liar from the label and sells the copy.
 func (s *lieScript) runCollusion() {
 	spent, firstCopy := s.spendReceipt()
-	s.commitLie(s.colluder, byzantine.Lie{Policy: &byzantine.Policy{EraseLabels: true, WithholdFrom: label.NewSet(honestIssuer)}})
-	secondCopy := s.forgeTransfer(s.signTransfer(spent, s.colluder))
+	s.adoptPolicy(s.colluder, byzantine.EditedLabel, honestIssuer)
+	secondCopy := s.watchUntilSaved(s.tellLie(byzantine.Collusion, spent)).State
 	s.waitForDispute(s.transferReceipt(secondCopy, secondBuyer).State)
 	s.waitForConfirmation(firstCopy)
 }

@@ -118,7 +118,7 @@ func (f *Fault) validate(ledgerCount int) error {
 		return errors.New("fault slow_network, and no other, needs a positive bytes_per_second")
 	case (f.Kind == ClockSkew) != (f.Offset.Duration != 0):
 		return errors.New("fault clock_skew, and no other, needs an offset")
-	case (f.Lie == floodLie) != (f.ReceiptCount > 0):
+	case (f.Lie == byzantine.ParkedStepFlood.Name) != (f.ReceiptCount > 0):
 		return errors.New("lie parked_step_flood, and no other, needs a receipt_count")
 	case f.Kind != LyingReplica && f.Behavior != "":
 		return fmt.Errorf("fault %s takes no behavior", f.Kind)
@@ -153,7 +153,7 @@ func ListDishonestLedgers(faults []Fault, ledgerCount int) ([]label.LedgerID, er
 		for _, term := range terms {
 			liars = liars.Union(term.ledgers)
 		}
-		if liars.Intersects(dishonest) || liars.Len() > 2 || (liars.Len() == 2) != (fault.Lie == collusionLie) {
+		if liars.Intersects(dishonest) || liars.Len() > 2 || (liars.Len() == 2) != (fault.Lie == byzantine.Collusion.Name) {
 			return nil, fmt.Errorf("%w: lie %s has target %q, expected one ledger (collusion: two) that tells no other lie",
 				ErrInvalidSchedule, fault.Lie, fault.Target)
 		}

@@ -134,7 +134,7 @@ func (i incident) commitLie(lie byzantine.Lie) {
 // forgeStatement makes the liar send a statement of order, and returns the order's output.
 func (i incident) forgeStatement(kind message.Kind, order *knownOrder, to ...label.LedgerID) receipt.State {
 	i.commitLie(byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeStatement(kind, &order.request, order.states, label.NewSet(to...))}})
-	return lieContext{dishonestNetwork: i.dishonestNetwork, order: order}.computeOutput()
+	return i.computeOutput(order)
 }
 
 func (i incident) forgeExport(state receipt.State, to ...label.LedgerID) receipt.State {
@@ -166,7 +166,7 @@ func TestProvableLies(t *testing.T) {
 		own := i.issueReceipts(incidentLiar, 1)[0]
 		first, order := i.moveReceipt(own, firstHolder), i.signOrder(i.createTransfer(own, secondHolder))
 		i.commitLie(byzantine.NewFork(&order.request, order.states, firstHolder))
-		i.expectTaint(detectionTimeout, first, lieContext{dishonestNetwork: i.dishonestNetwork, order: order}.computeOutput())
+		i.expectTaint(detectionTimeout, first, i.computeOutput(order))
 	})
 	runIncident(t, "double_spend", proof.Policies{}, func(i incident) {
 		first := i.moveReceipt(i.held, firstHolder)
