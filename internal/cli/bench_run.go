@@ -58,6 +58,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 	flags.StringVar(&run.historyPath, "history", "", "record every request and answer in this file, for 'tessera check'")
 	flags.BoolVar(&run.options.Probes, "probes", false, "add racing reads and double-spend attempts to the history")
 	flags.BoolVar(&run.options.Confirmed, "confirmed", false, "transfer in confirmed mode")
+	flags.BoolVar(&run.options.DropShed, "drop-shed", false, "drop a transfer or read that is rejected as overloaded, instead of retrying it")
 	flags.DurationVar(&run.options.Deadline, "deadline", loadgen.DefaultDeadline, "lifetime of each order")
 	flags.DurationVar(&run.options.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
 	flags.StringSliceVar(&run.excludedLedgers, "exclude-ledger", nil, "also report the transfers that avoid this ledger, and the others, separately")
@@ -69,15 +70,11 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 
 func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*loadgen.Report, error) {
 	adviseHugeHeapOnce()
-	s, err := env.openSessionWithLimit(loadgen.MaxCallCount)
+	s, err := env.openTestSession(ctx, loadgen.MaxCallCount)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	s.client.RefreshManifest(ctx)
-	if err := s.checkTestNetwork(); err != nil {
-		return nil, err
-	}
 	options, input := run.options, env.stdin
 	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
 	options.OnStart = setHeapHeadroom
@@ -116,6 +113,19 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	return report, files.closeFiles(err)
 }
 
+func (env *environment) openTestSession(ctx context.Context, maxCallCount int) (*session, error) {
+	s, err := env.openSessionWithLimit(maxCallCount)
+	if err != nil {
+		return nil, err
+	}
+	s.client.RefreshManifest(ctx)
+	if err := s.checkTestNetwork(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
 // checkTestNetwork requires a devnet, or else every operator's key. The receipts
 // of a run have no metal, and nobody can redeem them afterwards.
 func (s *session) checkTestNetwork() error {
@@ -124,7 +134,7 @@ func (s *session) checkTestNetwork() error {
 	}
 	for ledger, entry := range s.client.Manifest().Ledgers {
 		if _, err := s.profile.FindKey(entry.OperatorKey); err != nil {
-			return fmt.Errorf("'bench run' issues receipts without metal, so it needs a devnet or every operator's key; operator key of ledger %d: %w", ledger, err)
+			return fmt.Errorf("a benchmark issues receipts without metal, so it needs a devnet or every operator's key; operator key of ledger %d: %w", ledger, err)
 		}
 	}
 	return nil

@@ -45,6 +45,23 @@ type partialResultReader struct {
 	measurements *Measurements
 }
 
+func newPartialResultReader(input io.Reader) *partialResultReader {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 1<<16), maxPartialResultLineSize)
+	return &partialResultReader{scanner: scanner}
+}
+
+// ReadMeasurements returns the measurements at the end of a partial result.
+func ReadMeasurements(partialResult io.Reader) (*Measurements, error) {
+	reader := newPartialResultReader(partialResult)
+	for reader.measurements == nil {
+		if err := reader.readLine(); err != nil {
+			return nil, err
+		}
+	}
+	return reader.measurements, nil
+}
+
 func (p *partialResultReader) readLine() error {
 	if !p.scanner.Scan() {
 		return cmp.Or(p.scanner.Err(), fmt.Errorf("%w: it ends without measurements", ErrInvalidPartialResult))
@@ -79,9 +96,7 @@ func Combine(partialResults []io.Reader) (*Report, error) {
 		return err
 	}
 	for _, input := range partialResults {
-		scanner := bufio.NewScanner(input)
-		scanner.Buffer(make([]byte, 1<<16), maxPartialResultLineSize)
-		if err := advanceReader(&partialResultReader{scanner: scanner}); err != nil {
+		if err := advanceReader(newPartialResultReader(input)); err != nil {
 			return nil, err
 		}
 	}

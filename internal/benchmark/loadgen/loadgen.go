@@ -43,6 +43,9 @@ type Options struct {
 	Profile identity.Profile
 	// Confirmed selects confirmed mode for transfers.
 	Confirmed bool
+	// DropShed drops a timed transfer or read that fails with client.ErrOverloaded,
+	// so that a burst above the capacity leaves no backlog in the generator.
+	DropShed bool
 	// Deadline is the lifetime of each order. An expired order is retried as a new one.
 	Deadline time.Duration
 	// StallTimeout ends the run if operations are outstanding and none finishes for this long.

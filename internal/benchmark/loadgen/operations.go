@@ -69,6 +69,10 @@ func (w *worker) prepareTask(current *task) error {
 	if err := w.loadInputs(current); err != nil {
 		return err
 	}
+	if w.isObsoleteTransfer(current) {
+		w.dropTask(current)
+		return nil
+	}
 	if current.operationType == workload.Read {
 		w.readReceipt(current.destination, current.inputs[0].state.ID, current.onView)
 		return nil

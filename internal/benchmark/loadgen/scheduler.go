@@ -23,8 +23,8 @@ const (
 	// at least setupOrderWeight. All other lines weigh 1.
 	setupOrderWeight   = 16
 	setupReceiptWeight = 4
-	// lookaheadCount is the number of lines within which at_us may be out of order.
-	lookaheadCount = 1 << 14
+	// LookaheadCount is the number of lines within which at_us may be out of order.
+	LookaheadCount = 1 << 14
 	// dispatchInterval is the shortest sleep, so that one wake-up starts many
 	// operations. The delay that it adds counts as latency.
 	dispatchInterval = 2 * time.Millisecond
@@ -129,7 +129,7 @@ func (r *runner) admitTask(next *task) {
 		r.releaseTask(next)
 	} else {
 		r.insertUpcoming(next)
-		if len(r.upcoming) > lookaheadCount {
+		if len(r.upcoming) > LookaheadCount {
 			r.releaseEarliestTask()
 		}
 	}

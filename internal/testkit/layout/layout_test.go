@@ -28,7 +28,7 @@ var (
 	ioLayers = []string{
 		"cmd/tessera",
 		"internal/cli",
-		"internal/devnet internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker internal/clients/importer",
+		"internal/devnet internal/benchmark/aging internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker internal/clients/importer",
 		"internal/benchmark/driver",
 		"internal/clients/display internal/clients/wallet internal/clients/health internal/clients/incident internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
