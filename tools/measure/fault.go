@@ -1,115 +1,145 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 )
 
 const (
-	faultNames = "kill-leader, restart-follower or wipe-follower (of the busiest ledger), or stop-ledger (the fifth)"
-	// downtime is how long a killed replica stays down.
-	downtime         = 5 * time.Second
-	stoppedLedger    = 4
-	timedPhasePrefix = "load:"
+	busiestLeader   chaos.Selector = "0/leader"
+	busiestFollower chaos.Selector = "0/follower"
+	busiestReplicas chaos.Selector = "0"
+	fifthLedger     chaos.Selector = "4"
 )
 
-// faultResult describes the injected fault.
-type faultResult struct {
-	Name     string `json:"name"`
-	AtSecond int    `json:"at_second"`
-	// RecoverySeconds runs from the restart until the killed replicas are ready.
+const (
+	slowSyncDelay   = 400 * time.Millisecond
+	slowLinkDelay   = 200 * time.Millisecond
+	ledgerLinkDelay = 10 * time.Millisecond
+	// downtimeSeconds is how long a stopped replica stays down by default.
+	downtimeSeconds = 5
+	// detectionTime is what the targets allow for the replacement of a slow leader.
+	detectionTime = 3 * time.Second
+	// normalP99Factor times the p99 before a fault still counts as normal.
+	normalP99Factor = 1.5
+)
+
+// faultFigures compare the transfers during and after a fault with those before it.
+// The p99 of a period in which no transfer finished is omitted.
+type faultFigures struct {
+	AtSecond  float64 `json:"at_second"`
+	Seconds   float64 `json:"seconds"`
+	NormalP99 float64 `json:"normal_p99_ms,omitempty"`
+	// P99 covers the fault, and LateP99 omits its first detectionTime.
+	P99          float64 `json:"p99_ms,omitempty"`
+	P99Ratio     float64 `json:"p99_ratio,omitempty"`
+	LateP99      float64 `json:"p99_after_3s_ms,omitempty"`
+	LateP99Ratio float64 `json:"p99_after_3s_ratio,omitempty"`
+	// TransfersPerSecond covers the fault. The quantiles omit transfers that finish after it, so they count only if this holds up.
+	TransfersPerSecond float64 `json:"transfers_per_second"`
+	// WorstSecondP99 covers the fault and the rest of the run.
+	WorstSecondP99 float64 `json:"worst_second_p99_ms"`
+	// SecondsToNormal runs from the end of the fault to the end of the last second without a normal p99.
+	SecondsToNormal float64 `json:"seconds_to_normal"`
+	// RecoverySeconds runs from the end of the fault until all replicas are ready.
 	RecoverySeconds float64 `json:"recovery_seconds"`
 }
 
-type replicaStatus struct {
-	Ledger, Replica, PID int
-	DataDirectory        string `json:"data_directory"`
-	Ready, Leader        bool
-}
-
-// faultInjector follows the load generator's progress lines to learn when the timed part starts.
-type faultInjector struct {
-	start   func()
-	running sync.WaitGroup
-	result  *faultResult
-	err     error
-}
-
-func newFaultInjector(ctx context.Context, devnet network) *faultInjector {
-	injector := &faultInjector{}
-	injector.start = sync.OnceFunc(func() {
-		injector.running.Go(func() { injector.result, injector.err = injectFault(ctx, devnet) })
-	})
-	return injector
-}
-
-// Write implements io.Writer.
-func (f *faultInjector) Write(progress []byte) (int, error) {
-	if *faultName != "" && bytes.HasPrefix(progress, []byte(timedPhasePrefix)) {
-		f.start()
+func buildFaultFigures(output *generatorOutput, start, end time.Time) *faultFigures {
+	origin, computeWindow := output.report.StartTime, output.measurements.ComputeWindow
+	during := computeWindow(start, end)
+	figures := &faultFigures{
+		AtSecond: roundToHundredths(start.Sub(origin).Seconds()), Seconds: roundToHundredths(end.Sub(start).Seconds()),
+		// The first second still has the set-up's messages.
+		NormalP99: computeWindow(origin.Add(time.Second), origin.Add(start.Sub(origin).Truncate(time.Second))).TransferLatency.P99,
+		P99:       during.TransferLatency.P99, TransfersPerSecond: during.TransfersPerSecond,
+		LateP99: computeWindow(start.Add(detectionTime), end).TransferLatency.P99,
 	}
-	return os.Stderr.Write(progress)
-}
-
-func (f *faultInjector) waitForResult() (*faultResult, error) {
-	f.running.Wait()
-	return f.result, f.err
-}
-
-func (n network) getReplicas(ctx context.Context) ([]replicaStatus, error) {
-	var status struct{ Replicas []replicaStatus }
-	encoded, err := n.newCommand(ctx, "devnet status --json").Output()
-	err = errors.Join(err, json.Unmarshal(encoded, &status))
-	return status.Replicas, err
-}
-
-func selectTargets(replicas []replicaStatus) ([]replicaStatus, error) {
-	switch *faultName {
-	case "stop-ledger":
-		return slices.DeleteFunc(replicas, func(r replicaStatus) bool { return r.Ledger != stoppedLedger }), nil
-	case "kill-leader", "restart-follower", "wipe-follower":
-		matches := slices.DeleteFunc(replicas, func(r replicaStatus) bool { return r.Ledger != 0 || r.Leader != (*faultName == "kill-leader") })
-		return matches[max(len(matches)-1, 0):], nil
-	}
-	return nil, fmt.Errorf("fault is %q, expected %s", *faultName, faultNames)
-}
-
-func injectFault(ctx context.Context, devnet network) (*faultResult, error) {
-	result := &faultResult{Name: *faultName, AtSecond: *seconds / 3}
-	time.Sleep(time.Duration(result.AtSecond) * time.Second)
-	replicas, err := devnet.getReplicas(ctx)
-	if err != nil {
-		return nil, err
-	}
-	targets, err := selectTargets(replicas)
-	if err != nil {
-		return nil, err
-	}
-	if len(targets) == 0 || slices.ContainsFunc(targets, func(r replicaStatus) bool { return r.PID <= 0 }) {
-		return nil, fmt.Errorf("fault %s has no running target", *faultName)
-	}
-	for _, target := range targets {
-		err = errors.Join(err, syscall.Kill(target.PID, syscall.SIGKILL))
-	}
-	time.Sleep(downtime)
-	if *faultName == "wipe-follower" {
-		err = errors.Join(err, os.RemoveAll(targets[0].DataDirectory))
-	}
-	restartTime := time.Now()
-	for err = errors.Join(err, devnet.startReplicas(ctx)); err == nil; time.Sleep(500 * time.Millisecond) {
-		result.RecoverySeconds = roundToHundredths(time.Since(restartTime).Seconds())
-		replicas, err = devnet.getReplicas(ctx)
-		if !slices.ContainsFunc(replicas, func(r replicaStatus) bool { return r.Ledger == targets[0].Ledger && !r.Ready }) {
-			break
+	figures.P99Ratio, figures.LateP99Ratio = computeRatio(figures.P99, figures.NormalP99), computeRatio(figures.LateP99, figures.NormalP99)
+	for index, second := range output.report.Seconds {
+		secondEnd := origin.Add(convertSeconds(second.Second + 1))
+		if secondEnd.After(start) {
+			figures.WorstSecondP99 = max(figures.WorstSecondP99, second.TransferLatency.P99)
+		}
+		isStalled := second.TransferCount == 0 && index < len(output.report.Seconds)-1
+		if secondEnd.After(end) && (isStalled || second.TransferLatency.P99 > normalP99Factor*figures.NormalP99) {
+			figures.SecondsToNormal = roundToHundredths(secondEnd.Sub(end).Seconds())
 		}
 	}
-	return result, err
+	return figures
+}
+
+// runWithFault calls beginFault a third into the standard workload.
+func (n *network) runWithFault(ctx context.Context, p parameters, result *summary, beginFault func() (endFault func() error, err error)) error {
+	var start, end, recovered time.Time
+	third := convertSeconds(p.seconds) / 3
+	output, err := n.runLoad(ctx, n.getNextWorkload(p.rate, p.seconds), result, func() error {
+		sleepFor(ctx, third)
+		start = time.Now()
+		endFault, err := beginFault()
+		if err != nil {
+			return err
+		}
+		sleepFor(ctx, cmp.Or(convertSeconds(p.faultSeconds), third))
+		end = time.Now()
+		endErr := endFault()
+		result.ReplicaExits, err = n.recoverReplicas(ctx)
+		recovered = time.Now()
+		return errors.Join(endErr, err)
+	})
+	if output != nil && !end.IsZero() {
+		result.Fault = buildFaultFigures(output, start, end)
+		result.Fault.RecoverySeconds = roundToHundredths(recovered.Sub(end).Seconds())
+	}
+	return err
+}
+
+// processFault is a scenario with one fault of package chaos.
+type processFault struct {
+	kind          chaos.Kind
+	target, peers chaos.Selector
+	delay         time.Duration
+}
+
+func (f processFault) runScenario(ctx context.Context, n *network, p parameters, result *summary) (err error) {
+	fault := chaos.Fault{Kind: f.kind, Target: f.target, Peers: f.peers, CPUPercent: p.cpuPercent}
+	fault.Delay.Duration = cmp.Or(time.Duration(p.delayMilliseconds)*time.Millisecond, f.delay)
+	if slices.Contains([]chaos.Kind{chaos.Kill, chaos.Stop, chaos.Wipe}, f.kind) {
+		p.faultSeconds = cmp.Or(p.faultSeconds, downtimeSeconds)
+	}
+	return n.runWithFault(ctx, p, result, func() (func() error, error) { return n.InjectFault(ctx, fault) })
+}
+
+// selectInjector returns the path of tessera-chaos if the scenario's fault is inside
+// the replica's process, where the tessera binary has no means to inject it.
+func selectInjector(name string) string {
+	if slices.Contains([]chaos.Kind{chaos.Partition, chaos.Delay, chaos.SlowDisk}, processFaults[name].kind) {
+		return filepath.Join(filepath.Dir(*binaryPath), "tessera-chaos")
+	}
+	return ""
+}
+
+// runShortDisk takes all but p.freeMiB of the file system during the fault.
+func runShortDisk(ctx context.Context, n *network, p parameters, result *summary) error {
+	path := filepath.Join(filepath.Dir(n.Directory), "filler")
+	return n.runWithFault(ctx, p, result, func() (func() error, error) {
+		var usage syscall.Statfs_t
+		if err := syscall.Statfs(n.Directory, &usage); err != nil {
+			return nil, err
+		}
+		length := int64(usage.Bavail*uint64(usage.Bsize)) - int64(p.freeMiB)<<20
+		command := exec.CommandContext(ctx, "fallocate", "--length", fmt.Sprint(max(length, 1)), path)
+		command.Stderr = os.Stderr
+		return func() error { return os.Remove(path) }, command.Run()
+	})
 }

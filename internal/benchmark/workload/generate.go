@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,7 @@ const (
 	mergedHopCount       = 3
 	followUpMicroseconds = 500_000 // between the operations on a merged receipt
 	lotGrams             = 25_000_000
+	minBasketCount       = 4
 	maxGeneratedCount    = 1 << 31
 )
 
@@ -53,6 +55,31 @@ type Parameters struct {
 	BasketSize int
 	// IssuerCount, if above 1, makes each hot receipt a merge of that many issuers' receipts.
 	IssuerCount int
+
+	// hotBasketCount, unless zero, replaces the size of the hot set that ReceiptCount gives.
+	hotBasketCount int
+}
+
+func (w Parameters) countMerges() int { return w.Rate * w.Seconds / transfersPerMerge }
+
+// countBaskets returns the number of baskets that transfers draw from, and how many of them are hot.
+func (w Parameters) countBaskets() (total, hot int) {
+	total = (w.ReceiptCount - min(w.countMerges()*mergeInputCount, w.ReceiptCount/2)) / max(w.BasketSize, 1)
+	return total, cmp.Or(w.hotBasketCount, max(total/hotReceiptDivisor, 1))
+}
+
+// CountTimedLines returns the number of lines that come with transferCount transfers of Parameters.Rate.
+func CountTimedLines(transferCount int) int {
+	return transferCount + transferCount/transfersPerRead + transferCount/transfersPerMerge*(mergedHopCount+2)
+}
+
+// ReduceColdSet returns the workload for a network that already holds ReceiptCount
+// receipts. It has the same hot set, and one cold receipt for each cold transfer.
+func (w Parameters) ReduceColdSet() Parameters {
+	_, w.hotBasketCount = w.countBaskets()
+	coldBasketCount := max(int(float64(w.Rate*w.Seconds)*(1-hotOperationFraction)), minBasketCount)
+	w.ReceiptCount = min(w.ReceiptCount, (w.hotBasketCount+coldBasketCount)*max(w.BasketSize, 1)+w.countMerges()*mergeInputCount)
+	return w
 }
 
 // Validate checks the ranges of w's fields.
@@ -64,8 +91,8 @@ func (w Parameters) Validate() error {
 		return fmt.Errorf("%w: basket size is %d, expected 1 to %d", ErrInvalidWorkload, w.BasketSize, receipt.MaxInputs)
 	case w.IssuerCount < 0 || w.IssuerCount >= w.LedgerCount:
 		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount-1)
-	case w.ReceiptCount < 4*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
-		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, 4*max(w.BasketSize, 1), maxGeneratedCount)
+	case w.ReceiptCount < minBasketCount*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
+		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, minBasketCount*max(w.BasketSize, 1), maxGeneratedCount)
 	case w.Rate < 0 || w.Seconds < 0 || float64(w.Rate)*float64(w.Seconds) > maxGeneratedCount:
 		return fmt.Errorf("%w: rate is %d and seconds is %d, expected non-negative values with a product of at most %d",
 			ErrInvalidWorkload, w.Rate, w.Seconds, maxGeneratedCount)
@@ -140,9 +167,8 @@ func (g *generator) printf(format string, arguments ...any) {
 
 // writeSetup numbers the hot receipts first, then the cold ones, and then the inputs of merges.
 func (g *generator) writeSetup() {
-	mergeCount := g.Rate * g.Seconds / transfersPerMerge
-	basketCount := (g.ReceiptCount - min(mergeCount*mergeInputCount, g.ReceiptCount/2)) / g.BasketSize
-	hotDestinations := make([]int, max(basketCount/hotReceiptDivisor, 1))
+	basketCount, hotBasketCount := g.countBaskets()
+	hotDestinations := make([]int, hotBasketCount)
 	issuerCount := max(g.IssuerCount, 1)
 	for index := range hotDestinations {
 		hotDestinations[index] = g.drawLedgerExcept(g.writeIssues(g.BasketSize*issuerCount, issuerCount)...)
@@ -153,7 +179,7 @@ func (g *generator) writeSetup() {
 		g.cold[issuer] = append(g.cold[issuer], first)
 	}
 	g.nextMergeInput = g.nextReceipt
-	for range mergeCount {
+	for range g.countMerges() {
 		g.writeIssues(mergeInputCount, min(mergeInputCount, g.LedgerCount))
 	}
 	for index, destination := range hotDestinations {

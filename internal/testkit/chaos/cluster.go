@@ -46,11 +46,18 @@ type activeFault struct {
 type processState struct {
 	conditions
 	isStopped, isPaused bool
+	// stopsGracefully selects SIGTERM for isStopped.
+	stopsGracefully bool
+	// cpuPercent is zero without a throttle.
+	cpuPercent int
 }
 
 type process struct {
 	id    proof.ReplicaID
 	state processState
+	// injectorPath, unless empty, replaces the network's executable.
+	injectorPath string
+	stopThrottle func()
 }
 
 // StartCluster creates a devnet in directory and waits until it is ready. The
@@ -68,10 +75,8 @@ func startClusterWithConditions(ctx context.Context, directory string, options d
 	network.ReplicaArguments, network.AuditorArguments = []string{replicaCommandName}, []string{auditCommandName}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	cluster := &Cluster{Network: network, dishonest: label.NewSet(dishonest...), common: common}
-	for _, id := range network.ListReplicas() {
-		cluster.processes = append(cluster.processes, &process{id: id})
-	}
+	cluster := AttachCluster(network)
+	cluster.dishonest, cluster.common = label.NewSet(dishonest...), common
 	err = cluster.reconcileProcesses()
 	if err == nil {
 		err = network.Start(ctx)
@@ -186,7 +191,18 @@ func (c *Cluster) reconcileProcesses() error {
 
 func (c *Cluster) reconcileProcess(current *process, required processState) error {
 	previous := current.state
+	if required.isPaused {
+		required.cpuPercent = 0 // A throttle would continue the process.
+	}
 	current.state = required
+	if required.cpuPercent != previous.cpuPercent {
+		c.setCPUPercent(current, required.cpuPercent)
+	}
+	if required.stopsGracefully {
+		if err := c.StopReplica(current.id); err != nil {
+			return err
+		}
+	}
 	if required.isStopped || required.Behavior != previous.Behavior || (previous.IsDiskFull && !required.IsDiskFull) {
 		if err := c.KillReplica(current.id); err != nil {
 			return err
@@ -199,7 +215,7 @@ func (c *Cluster) reconcileProcess(current *process, required processState) erro
 		c.signalIfRunning(current.id, reloadSignal)
 	}
 	if !required.isStopped && !required.IsDiskFull && c.FindPID(current.id) == 0 {
-		if err := c.StartReplica(current.id); err != nil {
+		if err := c.startProcess(current); err != nil {
 			return err
 		}
 	}
@@ -227,6 +243,10 @@ func (f *activeFault) applyTo(id proof.ReplicaID, state *processState) {
 	switch f.Kind {
 	case Kill, Wipe, CorruptLog:
 		state.isStopped = true
+	case Stop:
+		state.isStopped, state.stopsGracefully = true, true
+	case SlowCPU:
+		state.cpuPercent = f.CPUPercent
 	case Pause:
 		state.isPaused = true
 	case Partition, FrameLoss, Delay:

@@ -48,7 +48,7 @@ func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 
 func drawFault(random *rand.Rand, ledger, ledgerCount int) Fault {
 	fault := Fault{
-		Kind:     drawElement(random, append([]Kind{Kill, Kill, Partition, Partition}, toleratedKinds...)...),
+		Kind:     drawElement(random, append([]Kind{Kill, Kill, Partition, Partition}, randomKinds...)...),
 		Duration: drawDuration(random, minFaultDuration, maxFaultDuration),
 	}
 	patterns := []string{"%d/leader", "%d/follower"}

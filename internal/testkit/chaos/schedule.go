@@ -25,6 +25,10 @@ type Kind string
 const (
 	// Kill sends SIGKILL, and restarts the targets at the end.
 	Kill Kind = "kill"
+	// Stop is Kill with SIGTERM.
+	Stop Kind = "stop"
+	// SlowCPU lets the targets run for only CPUPercent of the time.
+	SlowCPU Kind = "slow_cpu"
 	// Pause sends SIGSTOP, and SIGCONT at the end.
 	Pause Kind = "pause"
 	// Wipe is Kill with an empty data directory at the restart.
@@ -53,10 +57,13 @@ const (
 	DishonestLedger Kind = "dishonest_ledger"
 )
 
-// toleratedKinds are the faults under which every ledger stays honest.
-var toleratedKinds = []Kind{
+// randomKinds are the faults of a random schedule. A seed draws them by index.
+var randomKinds = []Kind{
 	Kill, Pause, Wipe, StaleDisk, CorruptLog, Partition, FrameLoss, Delay, SlowNetwork, SlowDisk, DiskFull, ClockSkew, LyingReplica,
 }
+
+// toleratedKinds are the faults under which every ledger stays honest.
+var toleratedKinds = slices.Concat(randomKinds, []Kind{Stop, SlowCPU})
 
 func (k Kind) losesData() bool    { return k == Wipe || k == StaleDisk || k == CorruptLog }
 func (k Kind) affectsLinks() bool { return k == Partition || k == FrameLoss || k == Delay }
@@ -88,6 +95,7 @@ type Fault struct {
 	Delay          Duration `json:"delay,omitzero"`
 	Offset         Duration `json:"offset,omitzero"`
 	LossPercent    int      `json:"loss_percent,omitempty"`
+	CPUPercent     int      `json:"cpu_percent,omitempty"`
 	BytesPerSecond int      `json:"bytes_per_second,omitempty"`
 	Behavior       string   `json:"behavior,omitempty"`
 	Lie            string   `json:"lie,omitempty"`
@@ -114,6 +122,8 @@ func (f *Fault) validate(ledgerCount int) error {
 		return errors.New("faults delay and slow_disk, and no others, need a positive delay")
 	case (f.Kind == FrameLoss) != (f.LossPercent > 0) || f.LossPercent > 100:
 		return errors.New("fault frame_loss, and no other, needs a loss_percent of 1 to 100")
+	case (f.Kind == SlowCPU) != (f.CPUPercent > 0) || f.CPUPercent > 99:
+		return errors.New("fault slow_cpu, and no other, needs a cpu_percent of 1 to 99")
 	case (f.Kind == SlowNetwork) != (f.BytesPerSecond > 0):
 		return errors.New("fault slow_network, and no other, needs a positive bytes_per_second")
 	case (f.Kind == ClockSkew) != (f.Offset.Duration != 0):

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// The ranks of the standard workload.
+const (
+	busiestLedger label.LedgerID = iota
+	secondLedger
+)
+
+const (
+	// directoryVariable selects the devnet, and marks the processes that a sample counts.
+	directoryVariable   = "TESSERA_DIR"
+	certificateLifetime = 7 * 24 * time.Hour
+	recoveryTimeout     = 5 * time.Minute
+)
+
+// network is the devnet that all scenarios of a run share.
+type network struct {
+	*chaos.Cluster
+	isStarted bool
+	exitCount int
+	// traceCount counts the traces so far, and transferCount their timed transfers.
+	traceCount, transferCount uint64
+	// capacity is the result of the last search.
+	capacity     int
+	firstOrder   lookupTarget
+	firstLookups map[string]float64
+}
+
+func newCommand(ctx context.Context, arguments string) *exec.Cmd {
+	command := exec.CommandContext(ctx, *binaryPath, strings.Fields(arguments)...)
+	command.Stderr = os.Stderr
+	return command
+}
+
+func (n *network) startProcesses(ctx context.Context, parent string) error {
+	directory := filepath.Join(parent, "devnet")
+	if err := os.Setenv(directoryVariable, directory); err != nil {
+		return err
+	}
+	n.isStarted = true
+	// The policy is explicit, because its default differs between versions.
+	if err := newCommand(ctx, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags)).Run(); err != nil {
+		return err
+	}
+	opened, err := devnet.Open(directory)
+	if err != nil {
+		return err
+	}
+	opened.Executable = *binaryPath
+	n.Cluster = chaos.AttachCluster(opened)
+	n.firstOrder, err = n.createLookupTarget(ctx)
+	return err
+}
+
+func (n *network) stopProcesses() error {
+	if !n.isStarted {
+		return nil
+	}
+	return newCommand(context.Background(), "devnet down").Run()
+}
+
+// newParticipant returns a driver with a certificate of its own, so that it does
+// not share the load generator's quotas. The caller closes its client.
+func (n *network) newParticipant(name string) (*driver.Driver, error) {
+	authorityKey, err := identity.Profile{Directory: n.Directory}.LoadKey(identity.AuthorityKeyName)
+	if err != nil {
+		return nil, err
+	}
+	key := identity.GenerateKey()
+	certificate, err := identity.IssueCertificate(authorityKey, identity.Client{
+		Network: n.Manifest.Network, Name: name, Role: identity.RoleParticipant,
+		PublicKey: identity.GetPublicKey(key), Expiry: time.Now().Add(certificateLifetime),
+	})
+	if err != nil {
+		return nil, err
+	}
+	sdk, err := client.New(client.Config{Manifest: n.Manifest, Certificate: certificate, Key: key})
+	return driver.New(sdk, n.Directory), err
+}
+
+// sumViews adds the highest view of each ledger, so its growth counts the view changes.
+func (n *network) sumViews(ctx context.Context) (sum int) {
+	views := map[label.LedgerID]uint64{}
+	for _, status := range n.GetStatus(ctx) {
+		views[status.Ledger] = max(views[status.Ledger], status.View)
+	}
+	for _, view := range views {
+		sum += int(view)
+	}
+	return sum
+}
+
+// recoverReplicas restarts the replicas that have exited by themselves, and waits until all are ready.
+func (n *network) recoverReplicas(ctx context.Context) (newExitCount int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	exits, err := n.RestartExited()
+	newExitCount, n.exitCount = len(exits)-n.exitCount, len(exits)
+	return newExitCount, errors.Join(err, n.WaitUntilReady(ctx))
+}
+
+// sleepFor reports whether duration has passed before ctx has ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+func convertSeconds(seconds int) time.Duration { return time.Duration(seconds) * time.Second }

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+)
+
+const (
+	// dropShedFlag is missing from the versions that shed no load.
+	dropShedFlag    = "--drop-shed"
+	timedLinePrefix = `{"at_us":`
+	pipeBufferBytes = 1 << 16
+)
+
+// overloadFigures describe a burst. The summary's other latencies are those of the client at the normal rate.
+type overloadFigures struct {
+	Capacity int `json:"capacity"`
+	// Goodput counts the transfers per second of both clients.
+	Goodput      float64 `json:"goodput"`
+	GoodputRatio float64 `json:"goodput_ratio"`
+	// BurstP99 covers the transfers of the bursting client that were saved during the burst.
+	BurstP99 float64 `json:"burst_p99_ms"`
+	// BurstRetries includes the dropped operations.
+	BurstRetries map[string]int `json:"burst_retries,omitempty"`
+}
+
+// burst is a second load generator, whose trace passes through a pipe. The pipe holds back
+// the timed part until the burst starts, and omits what is still unread when it ends.
+type burst struct {
+	source    *io.PipeReader
+	lines     *bufio.Reader
+	trace     *os.File
+	generator errgroup.Group
+	output    *generatorOutput
+}
+
+// prepareBurst returns once the generator has read its set-up. The caller must call finishBurst.
+func prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error) {
+	help, err := newCommand(ctx, "bench run --help").Output()
+	if err != nil {
+		return nil, err
+	}
+	flags := ""
+	if bytes.Contains(help, []byte(dropShedFlag)) {
+		flags = dropShedFlag
+	}
+	input, trace, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	source, generated := io.Pipe()
+	go func() { generated.CloseWithError(workload.Generate(generated, load)) }()
+	b := &burst{source: source, lines: bufio.NewReaderSize(source, workload.MaxLineSize), trace: trace}
+	b.generator.Go(func() (err error) {
+		defer input.Close()
+		b.output, err = runGenerator(ctx, input, flags, func() {})
+		return err
+	})
+	err = b.copyLinesWhile(func() bool {
+		prefix, _ := b.lines.Peek(len(timedLinePrefix)) // The next read returns the error.
+		return string(prefix) != timedLinePrefix
+	})
+	if err != nil {
+		return nil, errors.Join(err, b.finishBurst())
+	}
+	return b, nil
+}
+
+func (b *burst) copyLinesWhile(shouldContinue func() bool) error {
+	output := bufio.NewWriterSize(b.trace, pipeBufferBytes)
+	for shouldContinue() {
+		line, err := b.lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err == nil {
+			_, err = output.Write(line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return output.Flush()
+}
+
+// finishBurst ends the trace. Only then does the generator read its final state, which would disturb the recovery.
+func (b *burst) finishBurst() error {
+	return errors.Join(b.source.Close(), b.trace.Close(), b.generator.Wait())
+}
+
+// runOverload keeps one client at the normal rate, while another adds a burst up to p.factor times the capacity.
+func runOverload(ctx context.Context, n *network, p parameters, result *summary) error {
+	capacity := cmp.Or(p.capacity, n.capacity)
+	if p.factor*capacity <= p.rate {
+		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
+	}
+	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds)
+	// The generator starts a line only once it has read LookaheadCount more, so the trace outlasts the burst.
+	burstRate := p.factor*capacity - p.rate
+	added, err := prepareBurst(ctx, n.getNextWorkload(burstRate, p.seconds+loadgen.LookaheadCount/burstRate+1))
+	if err != nil {
+		return err
+	}
+	var start, end time.Time
+	output, err := n.runLoad(ctx, normalLoad, result, func() error {
+		sleepFor(ctx, convertSeconds(p.normalSeconds))
+		start = time.Now()
+		end = start.Add(convertSeconds(p.seconds))
+		remainingLines := workload.CountTimedLines(burstRate*p.seconds) + loadgen.LookaheadCount
+		return added.copyLinesWhile(func() bool {
+			remainingLines--
+			return remainingLines >= 0 && time.Now().Before(end)
+		})
+	})
+	err = errors.Join(err, added.finishBurst())
+	if output == nil || added.output == nil || start.IsZero() {
+		return err
+	}
+	// The costs include the burst, so they do not belong to the first client's transfers.
+	result.costFigures = costFigures{CoresUsed: result.CoresUsed}
+	result.Fault = buildFaultFigures(output, start, end)
+	// The burst's clock starts a moment after its first timed line.
+	burstStart := added.output.report.StartTime
+	saved := added.output.measurements.ComputeWindow(burstStart, end)
+	goodput := roundToHundredths(saved.TransfersPerSecond + output.measurements.ComputeWindow(burstStart, end).TransfersPerSecond)
+	result.Overload = &overloadFigures{
+		Capacity: capacity, Goodput: goodput, GoodputRatio: computeRatio(goodput, float64(capacity)),
+		BurstP99: saved.TransferLatency.P99, BurstRetries: added.output.report.Retries,
+	}
+	return err
+}
