@@ -138,7 +138,6 @@ func (s *Statement) validate() error {
 	return nil
 }
 
-
 // HashStates sets the zero Digest that decoding without hashing leaves in each input that has a state.
 func HashStates(decoded *message.Message) {
 	states := decoded.States
@@ -151,4 +150,3 @@ func HashStates(decoded *message.Message) {
 		}
 	}
 }
-
