@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -23,9 +24,13 @@ const (
 )
 
 // CheckRoute returns ErrUnavailable if request would lock its inputs while it waits for
-// a ledger that is down. Submit makes the same check; CheckRoute is for a caller that
-// stores a request before it submits it.
+// a ledger that is down, and the error of CheckLoad. Submit makes the same checks;
+// CheckRoute is for a caller that stores a request before it submits it.
 func (c *Client) CheckRoute(ctx context.Context, request *Request) error {
+	err := c.CheckLoad(request)
+	if err != nil {
+		return err
+	}
 	return c.checkReadiness(ctx, c.listUncheckedLedgers(request.getRoute()))
 }
 
@@ -98,13 +103,13 @@ func (s *session) pollReadiness() bool {
 	for _, replica := range s.streams {
 		queryStatus(replica)
 	}
-	for ready := replicaSet(0); !ready.hasHonestReplica(); {
+	for ready := tracking.ReplicaSet(0); !ready.HasHonestReplica(); {
 		select {
 		case <-ctx.Done():
 			return false
 		case response := <-responses:
 			if claimsReadiness(response) {
-				ready.add(response.replica)
+				ready.Add(response.replica.id.Index)
 			} else {
 				time.AfterFunc(readinessPollInterval, func() { queryStatus(response.replica) })
 			}
@@ -130,7 +135,7 @@ func (c *Client) monitorLedgers() {
 			checks.Go(func() { _ = s.waitUntilReady(c.ctx) }) // The next order reports a failure.
 		}
 		s.lock()
-		hasUnreachableLedger = hasUnreachableLedger || s.listFailedReplicas(ErrUnavailable).hasHonestReplica()
+		hasUnreachableLedger = hasUnreachableLedger || s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
 		s.unlock()
 	}
 	if hasUnreachableLedger {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -23,8 +24,9 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultLinger      = 10 * time.Millisecond
-	DefaultMaxInFlight = 1 << 19
+	DefaultLinger        = 10 * time.Millisecond
+	DefaultMaxInFlight   = 1 << 19
+	DefaultMaxQueueDelay = 1200 * time.Millisecond
 )
 
 // Config identifies a network and a client.
@@ -42,6 +44,10 @@ type Config struct {
 	// MaxInFlight bounds the unfinished calls. Further calls fail with
 	// ErrOverloaded before they have any effect. Zero selects DefaultMaxInFlight.
 	MaxInFlight int
+	// MaxQueueDelay bounds how long the client lets its orders queue at the ledgers. Further
+	// orders on those routes fail with ErrOverloaded, unsent. A batch job that prefers
+	// waiting sets it higher. Zero selects DefaultMaxQueueDelay.
+	MaxQueueDelay time.Duration
 	// ProfileDirectory, unless empty, is where the client saves each newer manifest
 	// that it learns, and looks for a renewed certificate or an installed manifest.
 	ProfileDirectory string
@@ -69,6 +75,7 @@ type Client struct {
 	linger      time.Duration
 	maxInFlight int64
 	inFlight    atomic.Int64
+	limiter     *tracking.Limiter
 	faults      *faultMonitor
 
 	profile       identity.Profile
@@ -104,7 +111,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning,
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
-		faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
+		limiter: tracking.NewLimiter(cmp.Or(config.MaxQueueDelay, DefaultMaxQueueDelay)), faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
 	}
 	subject, _ := identity.ParseCertificate(config.Certificate) // The replicas report an invalid certificate.
 	c.identity.Store(&clientIdentity{identity.Credentials{Certificate: config.Certificate, Key: config.Key}, subject})

@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 )
 
 // endpoint is what a stream is opened with. The stream restarts when it changes.
@@ -21,6 +23,10 @@ func (s *session) getEndpoint(replica *stream) endpoint {
 	return endpoint{s.client.Manifest().Ledgers[s.ledger].Replicas[replica.id.Index].Address, s.client.identity.Load()}
 }
 
+func computeBackoff(errorCount int) time.Duration {
+	return tracking.ComputeBackoff(errorCount, rand.Float64())
+}
+
 // maintainStream reconnects to replica until the client is closed.
 func (s *session) maintainStream(replica *stream) {
 	for errorCount := 0; s.client.ctx.Err() == nil; errorCount++ {
@@ -28,7 +34,7 @@ func (s *session) maintainStream(replica *stream) {
 		ctx, cancel := context.WithCancel(s.client.ctx)
 		err := s.runStream(ctx, replica, s.beginAttempt(replica, cancel))
 		s.endAttempt(replica, err)
-		if time.Since(startedAt) > maxBackoff {
+		if time.Since(startedAt) > tracking.MaxBackoff {
 			errorCount = 0
 		}
 		select {
@@ -89,24 +95,24 @@ func (c *Client) restartOutdatedStreams() {
 
 func (s *session) setStreamError(replica *stream, err error) {
 	if err != nil && replica.err == nil {
-		s.suspect = replica
+		s.machine.Suspect = replica.id.Index
 	}
 	replica.err = err
 	s.maybeSendFirstReport()
 	s.fatalError = nil
-	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.hasHonestReplica() {
+	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.HasHonestReplica() {
 		s.fatalError = s.streams[bits.TrailingZeros8(uint8(refusing))].err
 	}
-	if s.listFailedReplicas(ErrUnavailable).hasHonestReplica() {
+	if s.listFailedReplicas(ErrUnavailable).HasHonestReplica() {
 		s.isReady.Store(false)
 	}
 }
 
 // listFailedReplicas returns the replicas whose last connection failed with an error of class.
-func (s *session) listFailedReplicas(class error) (failed replicaSet) {
+func (s *session) listFailedReplicas(class error) (failed tracking.ReplicaSet) {
 	for _, replica := range s.streams {
 		if errors.Is(replica.err, class) {
-			failed.add(replica)
+			failed.Add(replica.id.Index)
 		}
 	}
 	return failed
@@ -115,14 +121,9 @@ func (s *session) listFailedReplicas(class error) (failed replicaSet) {
 // resendEntries advances every call as if nothing had been sent to replica.
 func (s *session) resendEntries(replica *stream) {
 	replica.queued = nil
-	s.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
-		if t.sent.contains(replica) {
-			t.sent.remove(replica)
-			s.advanceTracker(t)
-		}
-	})
+	s.machine.HandleDisconnect(replica.id.Index)
 	for _, batch := range s.readBatches {
-		batch.sent.remove(replica)
+		batch.sent.Remove(replica.id.Index)
 		s.advanceReadBatch(batch)
 	}
 	for _, call := range s.queries {

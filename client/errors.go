@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/proof"
@@ -49,7 +50,8 @@ func convertError(replica proof.ReplicaID, response *api.Error) error {
 	if !known {
 		class = ErrUnavailable
 	}
-	return &replicaError{class, replica, response.Text}
+	// The text aliases its whole response batch, which a stored error would keep in memory.
+	return &replicaError{class, replica, strings.Clone(response.Text)}
 }
 
 // isPermanent reports whether a retry cannot change an honest replica's err.

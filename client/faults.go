@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -95,11 +96,11 @@ type faultReports struct {
 	latest [proof.ReplicaCount]label.Set
 	// unverified holds the ledgers that the replicas in reporters accuse.
 	unverified  label.Set
-	reporters   replicaSet
+	reporters   tracking.ReplicaSet
 	isVerifying bool
 	retryAt     time.Duration
 	// verified holds the replicas of which a report has been checked.
-	verified      replicaSet
+	verified      tracking.ReplicaSet
 	isInitialized bool
 	// checkedAt is when that last happened for each replica.
 	checkedAt [proof.ReplicaCount]time.Duration
@@ -117,14 +118,14 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 	reports.latest[replica.id.Index] = reported
 	reported = reported.Subtract(s.client.faults.getProvenFaults())
 	if reported.IsEmpty() {
-		reports.verified.add(replica)
+		reports.verified.Add(replica.id.Index)
 		s.recordReports(1 << replica.id.Index)
 		s.maybeSendFirstReport()
 		return
 	}
 	known := reported.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
 	reports.unverified, s.needsRefresh = reports.unverified.Union(known), s.needsRefresh || known != reported
-	reports.reporters.add(replica)
+	reports.reporters.Add(replica.id.Index)
 	if !reports.isVerifying {
 		reports.isVerifying = true
 		go s.verifyFaultReports()
@@ -140,10 +141,10 @@ func (s *session) maybeSendFirstReport() {
 	finished := reports.verified
 	for _, replica := range s.streams {
 		if replica.err != nil {
-			finished.add(replica)
+			finished.Add(replica.id.Index)
 		}
 	}
-	if hasQuorum := reports.verified.count() >= proof.QuorumSize; hasQuorum || finished == allReplicas {
+	if hasQuorum := reports.verified.Len() >= proof.QuorumSize; hasQuorum || finished == tracking.AllReplicas {
 		reports.isInitialized = true
 		s.client.faults.firstReports <- hasQuorum
 	}

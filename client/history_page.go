@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -112,7 +113,7 @@ func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, qu
 	pages, timeout := map[uint8]*historyPage{}, time.Duration(math.MaxInt64)
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	var pruned replicaSet
+	var pruned tracking.ReplicaSet
 	err = c.collectAnswers(ctx, ledger, api.QueryHistory, encodeQuery(query), proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
 		page, err := parseHistoryPage(&query, answer)
 		if err != nil {
@@ -130,7 +131,7 @@ func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, qu
 			return nil
 		}
 		newTimeout := completePageTimeout
-		if pruned.count() >= proof.QuorumSize {
+		if pruned.Len() >= proof.QuorumSize {
 			newTimeout = longerPageTimeout
 		}
 		if newTimeout < timeout {

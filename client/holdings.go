@@ -11,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -113,7 +114,7 @@ func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, mi
 // A quorum includes an honest replica that is not behind. A lying one can add
 // IDs, which the read removes.
 func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery) (ids []receipt.ID, isLastRange bool, err error) {
-	claims := map[bool]replicaSet{}
+	claims := map[bool]tracking.ReplicaSet{}
 	// The answers are usually equal, so each distinct one is decoded once.
 	claimOfAnswer := map[string]bool{}
 	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) (err error) {
@@ -127,10 +128,10 @@ func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, quer
 		}
 		claims[claim] |= 1 << replicaIndex
 		isLastRange = claim
-		if !claims[claim].hasHonestReplica() {
+		if !claims[claim].HasHonestReplica() {
 			isLastRange = !claim
 		}
-		if (claims[false] | claims[true]).count() < proof.QuorumSize {
+		if (claims[false] | claims[true]).Len() < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		return nil

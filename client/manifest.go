@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -59,19 +60,19 @@ func (s *session) fetchKeys(ctx context.Context) bool {
 	for _, replica := range s.streams {
 		s.startInternalQuery(ctx, replica, query.Kind, query.Body, responses)
 	}
-	var answered replicaSet
-	for responseCount := 0; responseCount < proof.ReplicaCount && answered.count() < proof.QuorumSize; responseCount++ {
+	var answered tracking.ReplicaSet
+	for responseCount := 0; responseCount < proof.ReplicaCount && answered.Len() < proof.QuorumSize; responseCount++ {
 		select {
 		case <-ctx.Done():
 			return false
 		case response := <-responses:
 			if response.err == nil {
 				s.client.learnKeys(response.body)
-				answered.add(response.replica)
+				answered.Add(response.replica.id.Index)
 			}
 		}
 	}
-	return answered.count() >= proof.QuorumSize
+	return answered.Len() >= proof.QuorumSize
 }
 
 // adoptManifest verifies and adopts next, unless its version is known. It returns

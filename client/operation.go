@@ -5,8 +5,9 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
+	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -15,34 +16,36 @@ import (
 // inlineStorageBytes fits the output and the request of a transfer of one receipt.
 const inlineStorageBytes = 328
 
-// operation is one wait for the outcome of a request. It has one tracker at
-// each ledger involved, and the first final answer completes it. It copies what
-// it needs of the request, which has left the CPU's cache when the outcome arrives.
+// operation is one wait for the outcome of a request. It copies what it needs of
+// the request, which has left the CPU's cache when the outcome arrives.
 type operation struct {
-	completed atomic.Bool
-	isOrder   bool
-	id        receipt.OrderID
-	done      func(Outcome, error)
+	tracking.Operation
+	isOrder bool
+	permit  tracking.Permit
+	done    func(Outcome, error)
 	// outputsError is why the request's InputStates have no outputs.
 	outputsError error
 	// expectedOutputs holds the encoded output states. It is empty if they are unknown.
 	expectedOutputs []byte
-	encoded         []byte // nil if the operation only watches
-	// storage backs expectedOutputs and encoded, unless they exceed it.
+	// storage backs expectedOutputs and Encoded, unless they exceed it.
 	storage [inlineStorageBytes]byte
-
-	ctx                                   context.Context
-	priorDeciderHeight, priorSourceHeight uint64
 }
 
 // outputsPool holds the scratch space of newOperation.
 var outputsPool = sync.Pool{New: func() any { return new([]receipt.State) }}
 
+func newWatchOperation(ctx context.Context, id receipt.OrderID, done func(Outcome, error)) *operation {
+	op := &operation{done: done}
+	op.ID, op.Context, op.Caller = id, ctx, op
+	now := time.Now()
+	op.ExpiresAt = now.Sub(clockOrigin) + min(id.Deadline().Time().Sub(now), message.MaxLifetime)
+	return op
+}
+
 func newOperation(ctx context.Context, request *Request, done func(Outcome, error)) *operation {
-	op := &operation{
-		ctx: ctx, id: request.ID, isOrder: request.Kind == message.RequestOrder, done: done,
-		priorDeciderHeight: request.priorDeciderHeight, priorSourceHeight: request.priorSourceHeight,
-	}
+	op := newWatchOperation(ctx, request.ID, done)
+	op.isOrder = request.Kind == message.RequestOrder
+	op.PriorDeciderHeight, op.PriorSourceHeight = request.priorDeciderHeight, request.priorSourceHeight
 	op.expectedOutputs = op.storage[:0]
 	if op.isOrder && request.InputStates != nil {
 		op.outputsError = op.encodeOutputs(&request.Order, request.InputStates)
@@ -56,7 +59,7 @@ func (op *operation) encodeOutputs(order *receipt.Order, states []receipt.State)
 	for index := 0; index < len(order.Items) && err == nil; index++ {
 		item := &order.Items[index]
 		inputCount := min(len(item.Inputs), len(states))
-		*outputs, err = receipt.ApplyItem((*outputs)[:0], op.id, &order.Header, index, item, states[:inputCount])
+		*outputs, err = receipt.ApplyItem((*outputs)[:0], op.ID, &order.Header, index, item, states[:inputCount])
 		states = states[inputCount:]
 		for outputIndex := range *outputs {
 			op.expectedOutputs = (*outputs)[outputIndex].AppendTo(op.expectedOutputs)
@@ -64,9 +67,6 @@ func (op *operation) encodeOutputs(order *receipt.Order, states []receipt.State)
 	}
 	return err
 }
-
-// prefetch loads op into the CPU's cache. In a loop of its own, the misses overlap.
-func (op *operation) prefetch() { op.completed.Load() }
 
 // checkOutputs checks the outputs that destination has certified against the order.
 func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.ReceiptView) error {
@@ -76,7 +76,7 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 		}
 	}
 	if op.outputsError != nil {
-		return fmt.Errorf("%w: order %v: %w", ErrDishonestLedger, op.id, op.outputsError)
+		return fmt.Errorf("%w: order %v: %w", ErrDishonestLedger, op.ID, op.outputsError)
 	}
 	if len(op.expectedOutputs) == 0 {
 		return nil
@@ -88,11 +88,11 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 		if !isEqual {
 			var expected receipt.State
 			_, _ = expected.DecodeAt(remaining, 0) // This client encoded it.
-			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v", ErrDishonestLedger, op.id, index, outputs[index].State, expected)
+			return fmt.Errorf("%w: order %v: output %d is %+v, expected %+v", ErrDishonestLedger, op.ID, index, outputs[index].State, expected)
 		}
 	}
 	if len(remaining) > 0 {
-		return fmt.Errorf("%w: order %v: output count is %d, expected more", ErrDishonestLedger, op.id, len(outputs))
+		return fmt.Errorf("%w: order %v: output count is %d, expected more", ErrDishonestLedger, op.ID, len(outputs))
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id rec
 	ctx, cancel := context.WithTimeout(ctx, requestPollInterval)
 	defer cancel()
 	outcome, err := waitForResult(func(done func(Outcome, error)) {
-		c.startOperation(&operation{ctx: ctx, id: id, done: done}, label.Set{}, ledger)
+		c.startOperation(newWatchOperation(ctx, id, done), label.Set{}, ledger)
 	})
 	if err != nil {
 		return false, err

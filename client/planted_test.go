@@ -7,18 +7,19 @@ import (
 )
 
 func TestPlantedBugs(t *testing.T) {
+	const trackingDirectory = "../internal/clients/tracking/"
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, file, old, new, test, expectedOutput string }{
 		{"unverified certificate", "verify.go", "VerifyCertificate(&certified); err != nil", "VerifyCertificate(&certified); false", "TestLyingWatcher/forged", "outcome is REFUSED"},
 		{"unverified event", "verify.go", "case !v.paths.VerifyPath(", "case false && !v.paths.VerifyPath(", "TestLyingWatcher/edited", "outcome is REFUSED"},
 		{"header of any ledger", "verify.go", "certified.Header.Ledger != s.ledger", "false", "TestLyingWatcher/other_ledger", "outcome is REFUSED"},
-		{"event of any order", "tracker.go", "outcome.OrderID != t.id", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
-		{"expiry from one replica", "tracker.go", "t.expired.count() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
-		{"any rejection is final", "submit.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
+		{"event of any order", trackingDirectory + "responses.go", "id != t.ID", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
+		{"expiry from one replica", trackingDirectory + "responses.go", "t.expired.Len() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
+		{"any rejection is final", trackingDirectory + "machine.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
 		{"controller's taint only", "taint.go", "c.faults.addTaint(&call.views[index])", "_ = index", "TestFirstReadHasTaint", "tainted by {}"},
 		{"unverified fault report", "faults.go", "ledger, accused); err == nil", "ledger, accused); err == nil || true", "TestFirstReadHasTaint", "isForged is true"},
 		{"clean proof of a faulty ledger", "proof.go", "case views[0].TaintedBy", "case false && views[0].TaintedBy", "TestFaultyControllerCannotExport", "error is <nil>"},
-		{"read from two replicas", "read.go", "agreeing.count() >= proof.QuorumSize", "agreeing.count() >= 2", "TestReadNeeds/two_against", "error is <nil>"},
+		{"read from two replicas", "read.go", "agreeing.Len() >= proof.QuorumSize", "agreeing.Len() >= 2", "TestReadNeeds/two_against", "error is <nil>"},
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, TestArguments: []string{"-run", bug.test}, ExpectedOutput: bug.expectedOutput,

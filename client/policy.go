@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -38,7 +39,7 @@ func (c *Client) GetPolicy(ctx context.Context, ledger label.LedgerID) (message.
 	for index := range uint8(proof.ReplicaCount) {
 		go c.pollPolicy(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, answers)
 	}
-	agreeing, lastError := map[message.Policy]replicaSet{}, errTooFewAnswers
+	agreeing, lastError := map[message.Policy]tracking.ReplicaSet{}, errTooFewAnswers
 	for {
 		var answer policyAnswer
 		select {
@@ -54,7 +55,7 @@ func (c *Client) GetPolicy(ctx context.Context, ledger label.LedgerID) (message.
 			continue
 		}
 		agreeing[answer.policy] |= 1 << answer.replicaIndex
-		if agreeing[answer.policy].count() >= proof.QuorumSize {
+		if agreeing[answer.policy].Len() >= proof.QuorumSize {
 			return answer.policy, nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -51,13 +52,13 @@ func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind 
 	answers := map[uint8][]byte{}
 	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
-		var agreeing replicaSet
+		var agreeing tracking.ReplicaSet
 		for index, other := range answers {
 			if bytes.Equal(other, answer) {
 				agreeing |= 1 << index
 			}
 		}
-		if !agreeing.hasHonestReplica() {
+		if !agreeing.HasHonestReplica() {
 			return errTooFewAnswers
 		}
 		matching = answer
@@ -147,7 +148,7 @@ func encodeQuery(query any) []byte {
 func (s *session) rankReplicas() []*stream {
 	s.lock()
 	defer s.unlock()
-	first, spare := s.getWatcher().id.Index, s.getSpare()
+	first, spare := s.machine.GetWatcher(), s.getSpare()
 	ranked := slices.Concat(s.streams[first:], s.streams[:first])
 	return append(slices.DeleteFunc(ranked, func(replica *stream) bool { return replica == spare }), spare)
 }
@@ -157,7 +158,7 @@ func (s *session) suspectFirst(slowReplicas []*stream) {
 	if len(slowReplicas) > 0 {
 		s.lock()
 		defer s.unlock()
-		s.suspect = slowReplicas[0]
+		s.machine.Suspect = slowReplicas[0].id.Index
 	}
 }
 

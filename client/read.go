@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -93,10 +94,10 @@ type readBatch struct {
 	request    *api.Read
 	entries    []readEntry
 	answers    [proof.ReplicaCount][][]byte
-	sent       replicaSet
-	answered   replicaSet // sent views
-	failed     replicaSet // sent an error
-	invalid    replicaSet // sent a permanent error
+	sent       tracking.ReplicaSet
+	answered   tracking.ReplicaSet // sent views
+	failed     tracking.ReplicaSet // sent an error
+	invalid    tracking.ReplicaSet // sent a permanent error
 	lastError  error
 	sentAt     time.Duration
 	needsSpare bool
@@ -164,7 +165,7 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	if len(ids) >= bulkReadCount {
 		s.scheduleFlush(0)
 	}
-	s.scheduleFlush(s.pacer.getLinger())
+	s.scheduleFlush(s.machine.Pacer.GetLinger())
 }
 
 func (s *session) sendQueuedReads() {
@@ -187,43 +188,43 @@ func (s *session) sendQueuedReads() {
 
 func (s *session) advanceReadBatch(batch *readBatch) {
 	age, responded := s.now-batch.sentAt, batch.answered|batch.failed
-	isLate, hasQuorum := age > s.pacer.getSpareReadDelay(), batch.answered.count() >= proof.QuorumSize
-	if s.fatalError != nil || age > s.pacer.getQuorumReadTimeout() || hasQuorum && batch.sent&^responded == 0 ||
-		isLate && (responded == allReplicas || hasQuorum || batch.hasCanceledEntry()) {
+	isLate, hasQuorum := age > s.machine.Pacer.GetSpareReadDelay(), batch.answered.Len() >= proof.QuorumSize
+	if s.fatalError != nil || age > s.machine.Pacer.GetQuorumReadTimeout() || hasQuorum && batch.sent&^responded == 0 ||
+		isLate && (responded == tracking.AllReplicas || hasQuorum || batch.hasCanceledEntry()) {
 		s.endReadBatch(batch)
 		return
 	}
 	needsSpare := isLate || batch.failed != 0 || batch.needsSpare
 	for _, replica := range s.streams {
-		if (batch.sent | responded).contains(replica) || replica == s.getSpare() && !needsSpare {
+		if (batch.sent | responded).Contains(replica.id.Index) || replica == s.getSpare() && !needsSpare {
 			continue
 		}
 		if s.queueEntry(replica, batch.request, 0) {
-			batch.sent.add(replica)
+			batch.sent.Add(replica.id.Index)
 		}
 	}
 }
 
 func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte, err error) {
 	batch := s.readBatches[tag]
-	if batch == nil || (batch.answered | batch.failed).contains(replica) {
+	if batch == nil || (batch.answered | batch.failed).Contains(replica.id.Index) {
 		return
 	}
 	if len(views) == len(batch.entries) {
 		batch.answers[replica.id.Index] = views
 		// The last answer of the quorum could be a liar's, who would inflate the estimate.
-		batch.answered.add(replica)
-		if batch.answered.count() == proof.QuorumSize-proof.MaxFaultyReplicas {
-			s.addLatencySample(&s.pacer.read, batch.sentAt)
+		batch.answered.Add(replica.id.Index)
+		if batch.answered.Len() == proof.QuorumSize-proof.MaxFaultyReplicas {
+			s.machine.Pacer.AddReadSample(batch.sentAt, s.now)
 		}
 	} else {
-		batch.failed.add(replica)
+		batch.failed.Add(replica.id.Index)
 		batch.lastError = err
 		if isPermanent(err) {
-			batch.invalid.add(replica)
+			batch.invalid.Add(replica.id.Index)
 		}
 	}
-	if batch.invalid.hasHonestReplica() || batch.answered.count() >= proof.QuorumSize && s.resolveReads(batch) {
+	if batch.invalid.HasHonestReplica() || batch.answered.Len() >= proof.QuorumSize && s.resolveReads(batch) {
 		s.endReadBatch(batch)
 		return
 	}
@@ -245,7 +246,7 @@ func (s *session) resolveReads(batch *readBatch) bool {
 			continue
 		}
 		if others := batch.sent &^ agreeing; others != 0 {
-			s.suspect = s.streams[bits.TrailingZeros8(uint8(others))]
+			s.machine.Suspect = uint8(bits.TrailingZeros8(uint8(others)))
 		}
 		reader := codec.NewReader(encoded)
 		reader.Advance(entry.getView().DecodeAt(reader.Position()))
@@ -259,7 +260,7 @@ func (s *session) resolveReads(batch *readBatch) bool {
 }
 
 // findQuorum returns the answer at index that a quorum gave, and that quorum.
-func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) {
+func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing tracking.ReplicaSet) {
 	// A quorum omits at most f replicas, so it contains one of the first f+1, and only their
 	// answers are candidates.
 	for _, candidate := range b.answers[:proof.MaxFaultyReplicas+1] {
@@ -269,7 +270,7 @@ func (b *readBatch) findQuorum(index int) (encoded []byte, agreeing replicaSet) 
 				agreeing |= 1 << replicaIndex
 			}
 		}
-		if agreeing.count() >= proof.QuorumSize {
+		if agreeing.Len() >= proof.QuorumSize {
 			return candidate[index], agreeing
 		}
 	}
@@ -311,16 +312,16 @@ func (s *session) endReadBatch(batch *readBatch) {
 		case entry.isResolved():
 		case s.fatalError != nil:
 			s.failRead(entry.call, s.fatalError)
-		case batch.invalid.hasHonestReplica():
+		case batch.invalid.HasHonestReplica():
 			s.failRead(entry.call, batch.lastError)
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
-		case s.now-entry.startedAt > s.pacer.getQuorumReadTimeout() && batch.answered != 0:
+		case s.now-entry.startedAt > s.machine.Pacer.GetQuorumReadTimeout() && batch.answered != 0:
 			overdue = append(overdue, entry)
 		default:
 			entry.roundCount++
 			s.queuedReads = append(s.queuedReads, entry)
-			s.scheduleFlush(s.pacer.getLinger())
+			s.scheduleFlush(s.machine.Pacer.GetLinger())
 		}
 	}
 	if len(overdue) > 0 {
@@ -354,7 +355,7 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 		default:
 			entry.startedAt = s.now
 			s.queuedReads = append(s.queuedReads, entry)
-			s.scheduleFlush(s.pacer.getLinger())
+			s.scheduleFlush(s.machine.Pacer.GetLinger())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -30,9 +31,9 @@ type reportRound struct {
 }
 
 // recordReports notes that the client has checked a current report of each of replicas.
-func (s *session) recordReports(replicas replicaSet) {
+func (s *session) recordReports(replicas tracking.ReplicaSet) {
 	for index, replica := range s.streams {
-		if replicas.contains(replica) {
+		if replicas.Contains(replica.id.Index) {
 			s.faultReports.checkedAt[index] = s.now
 		}
 	}
@@ -138,10 +139,10 @@ func (c *Client) renewAllReports(ctx context.Context, suspects label.Set) <-chan
 // reports about suspects after this call. It takes the lock.
 func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
 	// The query only causes responses, each of which passes through handleFaultReport.
-	var answered replicaSet
+	var answered tracking.ReplicaSet
 	err := s.client.collectAnswers(ctx, s.ledger, auditquery.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, _ []byte) error {
 		answered |= 1 << replicaIndex
-		if answered.count() < proof.QuorumSize {
+		if answered.Len() < proof.QuorumSize {
 			return errTooFewAnswers
 		}
 		return nil

@@ -2,9 +2,7 @@ package client
 
 import (
 	"cmp"
-	"math"
-	"math/bits"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -20,9 +19,8 @@ const (
 	// maxQueuedBytes bounds the unsent entries of one stream. Further entries wait
 	// for the next tick.
 	maxQueuedBytes = api.MaxRequestBatchBytes / 2
-	// With more than maxFullScanCount trackers, a scan skips those without a due
-	// timeout, and so notices their canceled contexts up to a silence timeout late.
-	maxFullScanCount = 32
+	// A queue of fullBatchBytes gains nothing from more than the least linger.
+	fullBatchBytes = 64 << 10
 )
 
 // clockOrigin is what the times in a session are measured from. It makes time 0 long ago.
@@ -34,17 +32,6 @@ type finishedCall interface{ finishCall(*Client) }
 type callbackFunc func()
 
 func (callback callbackFunc) finishCall(*Client) { callback() }
-
-// replicaSet is a set of the replicas of one ledger.
-type replicaSet uint8
-
-const allReplicas replicaSet = 1<<proof.ReplicaCount - 1
-
-func (r replicaSet) contains(replica *stream) bool { return r&(1<<replica.id.Index) != 0 }
-func (r *replicaSet) add(replica *stream)          { *r |= 1 << replica.id.Index }
-func (r *replicaSet) remove(replica *stream)       { *r &^= 1 << replica.id.Index }
-func (r replicaSet) count() int                    { return bits.OnesCount8(uint8(r)) }
-func (r replicaSet) hasHonestReplica() bool        { return r.count() > proof.MaxFaultyReplicas }
 
 // session multiplexes all calls to one ledger onto one stream per replica. Its
 // methods need its lock unless they take it themselves.
@@ -64,44 +51,38 @@ type session struct {
 	callbacks []finishedCall // run after the lock is released
 
 	lastTag     uint64
-	trackers    trackerTable
+	machine     *tracking.Machine
 	readBatches map[uint64]*readBatch
 	queuedReads []readEntry
 	queries     map[uint64]*queryCall
-	// submitEntry and watchEntry are the scratch space of sendTracker.
-	submitEntry api.Submit
-	watchEntry  api.Watch
 
-	view         uint64
-	suspect      *stream // the replica that was last slow or wrong; it is asked last
-	fatalError   error   // fails every call
+	fatalError   error // fails every call
 	needsRefresh bool
 	refreshedAt  time.Duration
 	faultReports faultReports
 
 	tickScheduled bool
-	pacer         pacer
 	flushTimer    *time.Timer // nil unless a flush is scheduled
 	flushInterval time.Duration
 	flushedAt     time.Duration
-	trackedAt     time.Duration
+	scannedAt     time.Duration
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
-		client: client, ledger: ledger, pacer: pacer{minLinger: client.linger},
-		trackers: trackerTable{pages: map[uint64]*trackerPage{}}, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
+		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 	}
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
 	}
-	s.suspect = s.streams[proof.ReplicaCount-1]
+	s.machine = tracking.NewMachine(trackingHost{s}, ledger, client.linger, rand.Uint64())
 	return s
 }
 
 func (s *session) lock() {
 	s.mutex.Lock()
 	s.now = time.Since(clockOrigin)
+	s.machine.SetTime(s.now)
 }
 
 func (s *session) unlock() {
@@ -124,24 +105,16 @@ func (s *session) allocateTag() uint64 {
 	return s.lastTag
 }
 
-func (s *session) getLeader() *stream { return s.streams[proof.LeaderIndex(s.view)] }
+func (s *session) getSpare() *stream { return s.streams[s.machine.GetSpare()] }
 
-// getSpare returns the replica that is asked only when another one fails.
-func (s *session) getSpare() *stream {
-	for _, replica := range s.streams {
-		if replica.err != nil {
-			return replica
+func (c *Client) findMaxRoundTrip() (longest time.Duration) {
+	for ledger := range c.keyring.LedgerCount() {
+		s := c.sessions[ledger].Load()
+		if s != nil {
+			longest = max(longest, s.machine.Pacer.GetRoundTrip())
 		}
 	}
-	return s.suspect
-}
-
-// getWatcher returns a follower, which has more time than the leader to prove outcomes.
-func (s *session) getWatcher() *stream {
-	if next := s.streams[proof.LeaderIndex(s.view+1)]; next != s.getSpare() {
-		return next
-	}
-	return s.streams[proof.LeaderIndex(s.view+2)]
+	return longest
 }
 
 // explainDelay returns the most specific known cause of a call's timeout, or nil.
@@ -155,7 +128,7 @@ func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger tim
 	}
 	replica.queued.AppendEntry(entry)
 	if len(replica.queued) >= fullBatchBytes {
-		linger = min(linger, s.pacer.minLinger)
+		linger = min(linger, s.client.linger)
 	}
 	s.scheduleFlush(linger)
 	return true
@@ -175,7 +148,7 @@ func (s *session) flush() {
 	defer s.unlock()
 	s.sendQueuedReads()
 	s.flushTimer, s.flushedAt = nil, s.now
-	s.pacer.expireEstimates(s.now)
+	s.machine.Pacer.ExpireEstimates(s.now)
 	for _, replica := range s.streams {
 		if len(replica.queued) > 0 {
 			select {
@@ -190,7 +163,7 @@ func (s *session) flush() {
 func (s *session) scheduleTick() {
 	if !s.tickScheduled {
 		s.tickScheduled = true
-		time.AfterFunc(s.pacer.getTickInterval(), s.handleTick)
+		time.AfterFunc(s.machine.Pacer.GetTickInterval(), s.handleTick)
 	}
 }
 
@@ -200,15 +173,14 @@ func (s *session) handleTick() {
 	if s.client.ctx.Err() != nil {
 		s.fatalError = ErrClosed
 	}
-	if s.now-s.trackedAt >= s.pacer.getScanInterval() {
-		s.pacer.addRetryBudget(retryBudgetPerScan)
-		s.pacer.maxRoundTrip, s.pacer.callCount = s.client.findMaxRoundTrip(), s.client.inFlight.Load()
-		s.trackedAt = s.now
-		dueTime := s.now
-		if s.trackers.count <= maxFullScanCount || s.fatalError != nil {
-			dueTime = math.MaxInt64
-		}
-		s.trackers.scanTrackers(dueTime, s.advanceTracker)
+	if s.fatalError != nil {
+		s.machine.FailOperations(s.fatalError)
+	}
+	if pacer := &s.machine.Pacer; s.now-s.scannedAt >= pacer.GetScanInterval() {
+		pacer.MaxRoundTrip, pacer.CallCount = s.client.findMaxRoundTrip(), s.client.inFlight.Load()
+		s.client.limiter.SetRoundTrip(pacer.MaxRoundTrip)
+		s.scannedAt = s.now
+		s.machine.Scan()
 	}
 	for _, batch := range s.readBatches {
 		s.advanceReadBatch(batch)
@@ -218,7 +190,7 @@ func (s *session) handleTick() {
 	}
 	s.maybeRefresh()
 	s.tickScheduled = false
-	if s.trackers.count+len(s.readBatches)+len(s.queries) > 0 {
+	if s.machine.Len()+len(s.readBatches)+len(s.queries) > 0 {
 		s.scheduleTick()
 	}
 }
@@ -234,13 +206,13 @@ func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 	}
 	s.lock()
 	defer s.unlock()
-	s.learnView(replica, batch.View)
+	s.needsRefresh = s.machine.LearnView(replica.id.Index, batch.View) || s.needsRefresh
 	s.handleFaultReport(replica, batch.FaultyLedgers)
 	for _, tag := range batch.AcceptedTags {
-		s.handleAccepted(replica, tag)
+		s.machine.HandleAccepted(replica.id.Index, tag)
 	}
 	for _, response := range batch.NotFound {
-		s.handleNotFound(replica, response)
+		s.machine.HandleNotFound(replica.id.Index, response)
 	}
 	for _, response := range batch.Reads {
 		s.handleReadResponse(replica, response.Tag, response.Views, nil)
@@ -255,23 +227,7 @@ func (s *session) handleResponses(replica *stream, batch *api.ResponseBatch) {
 
 func (s *session) handleError(replica *stream, response *api.Error) {
 	err := convertError(replica.id, response)
-	if t := s.trackers.findTracker(response.Tag); t != nil {
-		s.handleTrackerError(t, replica, err)
-	}
+	s.machine.HandleError(replica.id.Index, response.Tag, tracking.ClassifyError(response.Code), err)
 	s.handleReadResponse(replica, response.Tag, nil, err)
 	s.completeQuery(replica, response.Tag, nil, err)
-}
-
-// learnView adopts the highest view that an honest replica must have reached.
-func (s *session) learnView(replica *stream, view uint64) {
-	if view != replica.view {
-		replica.view = view
-		var views [proof.ReplicaCount]uint64
-		for index, other := range s.streams {
-			views[index] = other.view
-		}
-		slices.Sort(views[:])
-		s.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
-	}
-	s.needsRefresh = s.needsRefresh || view > s.view
 }

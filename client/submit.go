@@ -11,7 +11,7 @@ import (
 // Submit sends a signed request and waits for its outcome, retrying across
 // replicas and leaders. If ctx ends first, the outcome is Pending and the error
 // is nil. With a non-nil error the outcome is also Pending. An order that
-// fails CheckRoute is not sent.
+// fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
 	return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
 }
@@ -26,18 +26,23 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 		return
 	}
 	op := newOperation(ctx, request, done)
-	op.encoded = request.AppendTo(op.expectedOutputs[len(op.expectedOutputs):])
-	if len(op.encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
+	op.Encoded = request.AppendTo(op.expectedOutputs[len(op.expectedOutputs):])
+	if len(op.Encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
 		done(Outcome{OrderID: request.ID},
-			fmt.Errorf("%w: size is %d bytes, limit is %d", ErrInvalidRequest, len(op.encoded), message.MaxRequestSize))
+			fmt.Errorf("%w: size is %d bytes, limit is %d", ErrInvalidRequest, len(op.Encoded), message.MaxRequestSize))
+		return
+	}
+	err := c.admitOperation(op, request)
+	if err != nil {
+		done(Outcome{OrderID: request.ID}, err)
 		return
 	}
 	sources, decider := request.getRoute()
 	unchecked := c.listUncheckedLedgers(sources, decider)
 	if unchecked.IsEmpty() || request.AllowUnavailable {
-		c.startOperation(op, sources, decider)
+		c.addTrackers(op, sources, decider)
 	} else {
-		c.startOperationIfReady(op, sources, decider, unchecked)
+		go c.addTrackersIfReady(op, sources, decider, unchecked)
 	}
 }
 
@@ -54,36 +59,29 @@ func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
 
 func (c *Client) startOperation(op *operation, sources label.Set, decider label.LedgerID) {
 	if err := c.acquireSlot(); err != nil {
-		op.done(Outcome{OrderID: op.id}, err)
+		op.done(Outcome{OrderID: op.ID}, err)
 		return
 	}
 	c.addTrackers(op, sources, decider)
 }
 
-// startOperationIfReady is startOperation after a check of the readiness of unchecked.
-func (c *Client) startOperationIfReady(op *operation, sources label.Set, decider label.LedgerID, unchecked label.Set) {
-	if err := c.acquireSlot(); err != nil {
-		op.done(Outcome{OrderID: op.id}, err)
+// addTrackersIfReady waits for a check of the readiness of unchecked.
+func (c *Client) addTrackersIfReady(op *operation, sources label.Set, decider label.LedgerID, unchecked label.Set) {
+	err := c.checkReadiness(op.Context, unchecked)
+	if err != nil {
+		c.inFlight.Add(-1)
+		result := outcomeResult{operation: op, outcome: Outcome{OrderID: op.ID}, err: err}
+		result.finishCall(c)
 		return
 	}
-	go func() {
-		if err := c.checkReadiness(op.ctx, unchecked); err != nil {
-			c.inFlight.Add(-1)
-			op.done(Outcome{OrderID: op.id}, err)
-			return
-		}
-		c.addTrackers(op, sources, decider)
-	}()
+	c.addTrackers(op, sources, decider)
 }
 
 func (c *Client) addTrackers(op *operation, sources label.Set, decider label.LedgerID) {
 	ledgers := sources
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {
-		c.getSession(ledger).addTracker(tracker{
-			operation: op, isDecider: ledger == decider, canRefuse: ledger == decider || sources.Len() == 1,
-			isWatch: op.encoded == nil || !sources.Contains(ledger),
-		})
+		c.getSession(ledger).trackOperation(op, sources, decider)
 	}
 }
 

@@ -277,16 +277,6 @@ func TestMaxInFlightAndClose(t *testing.T) {
 	}
 }
 
-func TestOneReplicaCannotChooseLeader(t *testing.T) {
-	s := newSession(&Client{}, 0)
-	for _, step := range []struct{ replica, view, expectedLeader uint8 }{{3, 103, 0}, {2, 1, 1}, {1, 2, 2}} {
-		s.learnView(s.streams[step.replica], uint64(step.view))
-		if s.getLeader().id.Index != step.expectedLeader {
-			t.Fatalf("after %+v the leader is %v", step, s.getLeader().id)
-		}
-	}
-}
-
 // BenchmarkSubmit includes the work of the scripted replicas, but no signing of orders.
 func BenchmarkSubmit(b *testing.B) {
 	network := startFakeNetwork(b)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -26,7 +27,10 @@ type outcomeResult struct {
 	operation *operation
 }
 
-func (r *outcomeResult) finishCall(*Client) { r.operation.done(r.outcome, r.err) }
+func (r *outcomeResult) finishCall(c *Client) {
+	c.limiter.ReleasePermit(time.Since(clockOrigin), r.operation.permit, r.outcome.IsRecorded())
+	r.operation.done(r.outcome, r.err)
+}
 
 type verifiedHeader struct {
 	certified *proof.CertifiedHeader
@@ -64,14 +68,10 @@ func (s *session) handleOutcomes(replica *stream, batch *api.ResponseBatch) {
 		s.lock()
 		s.callbacks = v.callbacks[:0]
 		for _, response := range responses {
-			if t := s.trackers.findTracker(response.Tag); t != nil {
-				t.prefetch()
-			}
+			s.machine.Prefetch(response.Tag)
 		}
 		for index, response := range responses {
-			if t := s.trackers.findTracker(response.Tag); t != nil {
-				s.handleOutcome(t, replica, &results[index])
-			}
+			s.handleOutcome(replica, response.Tag, &results[index])
 		}
 		s.unlock()
 	}

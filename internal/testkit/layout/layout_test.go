@@ -47,7 +47,7 @@ var (
 		"internal/replica/blockdata internal/replica/eventloop",
 		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/common/auditquery",
 		"internal/replica/ledger",
-		"internal/common/challenge",
+		"internal/common/challenge internal/clients/tracking",
 		"proof",
 		"internal/common/transition internal/common/indexkey internal/common/batchhash",
 		"internal/common/wire",

@@ -1,17 +1,15 @@
 package sim
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"slices"
-	"strings"
 
-	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
-	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -30,11 +28,6 @@ type Call struct {
 	encoded []byte
 	decider label.LedgerID
 	sources label.Set
-	// answered are the replicas of each source that have a decision.
-	answered map[label.LedgerID]proof.SignerSet
-	// notFound are the decider's replicas without a decision past the deadline,
-	// and covered those whose archive proves that there never was one.
-	notFound, covered proof.SignerSet
 }
 
 // IsDone reports whether the call has its final outcome.
@@ -60,7 +53,7 @@ func (c *Call) Outputs() (states []receipt.State) {
 func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 	s := c.simulation
 	call := &Call{
-		client: c, Inputs: inputs, start: s.Now(), answered: map[label.LedgerID]proof.SignerSet{},
+		client: c, Inputs: inputs, start: s.Now(),
 		decider: request.Ledger, sources: label.NewSet(request.Ledger),
 	}
 	if request.Kind == message.RequestOrder {
@@ -78,79 +71,45 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 	call.Request, call.encoded = request, request.AppendTo(nil)
 	c.calls = append(c.calls, call)
 	s.Tracef("client submits %s %x from %v to %d", request.Kind, call.ID[8:12], call.sources, call.decider)
-	c.retryUntil(call.IsDone, call.sendAttempt)
+	call.startOperation()
 	return call
 }
 
-// sendAttempt asks one replica of each ledger at first, and all on a retry.
-func (c *Call) sendAttempt(number int) {
-	s := c.client.simulation
+func (c *Call) startOperation() {
+	client := c.client
+	operation := &tracking.Operation{
+		ID: c.ID, Encoded: c.encoded, Caller: c, Context: context.Background(),
+		ExpiresAt: client.getMonotonicTime() + c.ID.Deadline().Sub(client.simulation.Now()),
+	}
 	for ledger := range c.sources.Union(label.NewSet(c.decider)).All() {
-		nodes := s.Replicas(ledger)
-		if number == 0 {
-			nodes = []*Node{drawElement(s.Random, nodes...)}
-		}
-		if ledger != c.decider && c.answered[ledger].Len() >= proof.QuorumSize {
-			continue
-		}
-		for _, node := range nodes {
-			if batch, tag := c.client.addEntry(node, c.handleResponse); c.sources.Contains(ledger) {
-				batch.Submits = append(batch.Submits, &api.Submit{Tag: tag, Request: c.encoded})
-			} else {
-				batch.Watches = append(batch.Watches, &api.Watch{Tag: tag, OrderId: c.ID[:]})
-			}
-		}
+		client.getSession(ledger).trackCall(c, operation)
 	}
 }
 
-func (c *Call) isFinalEvent(ledger label.LedgerID, event *message.Event) bool {
-	if event.ID != c.ID || !event.Kind.IsOutcome() {
-		return false
-	}
-	if event.Kind == message.EventRejected {
-		return c.sources == label.NewSet(ledger)
-	}
-	return ledger == c.decider
-}
-
-func (c *Call) handleResponse(answer response) {
-	ledger, sender := answer.from.ID.Ledger, proof.SignerSet(1)<<answer.from.ID.Index
-	switch {
-	case c.IsDone():
-	case answer.event != nil && c.isFinalEvent(ledger, answer.event):
-		c.finish(answer.event)
-	case answer.event != nil || answer.isAccepted:
-		c.answered[ledger] |= sender
-	case answer.notFound != nil && ledger == c.decider:
-		c.notFound |= sender
-		if answer.notFound.Covered {
-			c.covered |= sender
-		}
-		c.maybeExpire()
-	case answer.err != nil && strings.Contains(answer.err.Text, storagetypes.ErrPruned.Error()) && ledger == c.decider:
-		// The ledger has decided, and pruned the event while it still has the decision.
-		c.notFound |= sender
-		c.maybeExpire()
-	}
-}
-
-func (c *Call) maybeExpire() {
+// handleResult takes an end of the SDK's operation that has no certified event.
+func (c *Call) handleResult(result tracking.Result) {
 	s := c.client.simulation
-	expiry := &message.Event{Kind: message.EventRefused, ID: c.ID, Reason: message.ReasonExpired}
+	event := &message.Event{Kind: message.EventRefused, ID: c.ID, Reason: message.ReasonExpired}
 	switch {
-	case c.covered.Len() >= proof.QuorumSize:
+	case result == tracking.Expired || result == tracking.Shed:
 		s.Coverage["client.ExpiriesFromArchive"]++
-		c.finish(expiry)
-	case c.notFound.Len() >= proof.QuorumSize && s.options.Storage.RetentionBytes > 0:
-		// The history is pruned, so a real client stays without an answer. The
-		// checker needs one, and gets it from the observed blocks.
-		events := s.Events(c.decider)
-		if index := slices.IndexFunc(events, func(event message.Event) bool { return c.isFinalEvent(c.decider, &event) }); index >= 0 {
-			c.finish(&events[index])
-		} else if headers := s.chains[c.decider].headers; len(headers) == 0 || headers[len(headers)-1].Time > c.ID.Deadline() {
-			c.finish(expiry)
+		c.finish(event)
+	case result == tracking.Pruned && s.options.Storage.RetentionBytes > 0:
+		// A real client stays without an answer. The checker needs one, and gets it from the observed blocks.
+		c.finish(cmp.Or(c.findObservedOutcome(), event))
+	default:
+		// After an error, a user submits the same request again.
+		s.Schedule(maxRetryDelay, c.startOperation)
+	}
+}
+
+func (c *Call) findObservedOutcome() *message.Event {
+	for _, event := range c.client.simulation.Events(c.decider) {
+		if event.ID == c.ID && event.Kind.IsOutcome() && (event.Kind != message.EventRejected || c.sources == label.NewSet(c.decider)) {
+			return &event
 		}
 	}
+	return nil
 }
 
 func (c *Call) finish(event *message.Event) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -25,7 +26,7 @@ const (
 	requestLifetime = 10 * time.Minute
 )
 
-// Client follows the SDK's protocol, trusts no single replica, and records
+// Client runs the SDK's retry and outcome rules, trusts no single replica, and records
 // every call for the history checker.
 type Client struct {
 	simulation *Simulation
@@ -35,6 +36,7 @@ type Client struct {
 	handlers []func(response)
 	// outgoing holds the batch that leaves for each node at the end of this instant.
 	outgoing  map[*Node]*api.RequestBatch
+	sessions  map[label.LedgerID]*clientSession
 	calls     []*Call
 	readCount int // of unanswered reads
 }
@@ -53,7 +55,7 @@ type response struct {
 func newClient(s *Simulation) *Client {
 	return &Client{
 		simulation: s, keyring: proof.NewKeyring(s.Manifest, symbolic.Verifier{}),
-		checker: checker.New(), outgoing: map[*Node]*api.RequestBatch{},
+		checker: checker.New(), outgoing: map[*Node]*api.RequestBatch{}, sessions: map[label.LedgerID]*clientSession{},
 	}
 }
 
@@ -62,7 +64,16 @@ func (c *Client) Keyring() *proof.Keyring { return c.keyring }
 
 // addEntry returns the batch for node, and the tag whose response goes to handle.
 func (c *Client) addEntry(node *Node, handle func(response)) (batch *api.RequestBatch, tag uint64) {
-	batch = c.outgoing[node]
+	return c.getBatch(node), c.addHandler(handle)
+}
+
+func (c *Client) addHandler(handle func(response)) (tag uint64) {
+	c.handlers = append(c.handlers, handle)
+	return uint64(len(c.handlers) - 1)
+}
+
+func (c *Client) getBatch(node *Node) *api.RequestBatch {
+	batch := c.outgoing[node]
 	if batch == nil {
 		batch = &api.RequestBatch{}
 		c.outgoing[node] = batch
@@ -71,15 +82,14 @@ func (c *Client) addEntry(node *Node, handle func(response)) (batch *api.Request
 			c.sendBatch(node, batch)
 		})
 	}
-	c.handlers = append(c.handlers, handle)
-	return batch, uint64(len(c.handlers) - 1)
+	return batch
 }
 
 func (c *Client) sendBatch(node *Node, batch *api.RequestBatch) {
 	for node.duplicate != nil && c.simulation.drawOneIn(2) && node.duplicate.IsRunning() {
 		node = node.duplicate
 	}
-	c.simulation.transmit(&Packet{To: node}, func() {
+	c.transmitOnStream(node, &Packet{To: node}, func() {
 		node.enqueue(func(now clock.Reading) {
 			node.machine.HandleClientRequests(now, session.Client{ID: 1, Role: session.RoleAuditor}, batch)
 		})
@@ -91,10 +101,14 @@ func (c *Client) handleResponses(from *Node, batch *api.ResponseBatch) {
 	if c.simulation.hasRotated && c.keyring.AddEpochChain(from.keyring.EncodeEpochChain(from.ID.Ledger)) != nil {
 		c.simulation.Failf("replica %s has an epoch chain that does not verify", from)
 	}
+	sender := c.getSession(from.ID.Ledger)
+	sender.needsRefresh = sender.machine.LearnView(from.ID.Index, batch.View) || sender.needsRefresh
 	for _, outcome := range batch.Outcomes {
 		if event := c.verifyOutcome(from, batch.Headers, outcome); event != nil {
 			c.handlers[outcome.Tag](response{from: from, event: event})
-		} else if !from.IsFaulty {
+		} else if from.IsFaulty {
+			sender.machine.HandleError(from.ID.Index, outcome.Tag, tracking.ErrorInvalidProof, proof.ErrInvalidProof)
+		} else {
 			c.simulation.Failf("replica %s sent an outcome at height %d that does not verify", from, outcome.Height)
 		}
 	}

@@ -26,7 +26,7 @@ func (h host) Send(to proof.ReplicaID, frame []byte) {
 
 func (h host) Respond(_ session.ClientID, batch *api.ResponseBatch) {
 	if h.beginEffect() {
-		h.simulation.transmit(&Packet{From: h.Node}, func() { h.simulation.Client.handleResponses(h.Node, batch) })
+		h.simulation.Client.transmitOnStream(h.Node, &Packet{From: h.Node}, func() { h.simulation.Client.handleResponses(h.Node, batch) })
 	}
 }
 

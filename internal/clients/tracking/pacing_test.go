@@ -1,9 +1,11 @@
-package client
+package tracking
 
 import (
 	"testing"
 	"time"
 )
+
+const testLinger = 10 * time.Millisecond
 
 func TestLingerFollowsLoadButNotDistance(t *testing.T) {
 	const millisecond = time.Millisecond
@@ -12,14 +14,14 @@ func TestLingerFollowsLoadButNotDistance(t *testing.T) {
 		callCount          int64
 		expected           time.Duration
 	}{
-		"idle":           {expected: DefaultLinger},
+		"idle":           {expected: testLinger},
 		"slow ledger":    {outcome: 200 * millisecond, callCount: 100, expected: 40 * millisecond},
 		"heavy client":   {outcome: 200 * millisecond, callCount: 30_000, expected: 80 * millisecond},
-		"distant ledger": {outcome: 500 * millisecond, roundTrip: 240 * millisecond, callCount: 30_000, expected: DefaultLinger},
-		"backlog":        {outcome: maxLatencySample, expected: maxLingerFactor * DefaultLinger},
+		"distant ledger": {outcome: 500 * millisecond, roundTrip: 240 * millisecond, callCount: 30_000, expected: testLinger},
+		"backlog":        {outcome: maxLatencySample, expected: maxLingerFactor * testLinger},
 	} {
-		p := pacer{minLinger: DefaultLinger, outcome: latencyEstimate{average: test.outcome}, maxRoundTrip: test.roundTrip, callCount: test.callCount}
-		if linger := p.getLinger(); linger != test.expected {
+		p := Pacer{minLinger: testLinger, outcome: latencyEstimate{average: test.outcome}, MaxRoundTrip: test.roundTrip, CallCount: test.callCount}
+		if linger := p.GetLinger(); linger != test.expected {
 			t.Errorf("%s: linger is %v, expected %v", name, linger, test.expected)
 		}
 	}

@@ -1,16 +1,17 @@
-package client
+package tracking
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Every interval here follows the ledger's recent latency. With fixed ones, a
 // slow network gets more messages, which make it slower (journal/sdk.md).
 const (
-	// maxLingerFactor bounds the linger as a multiple of Config.Linger.
+	// maxLingerFactor bounds the linger as a multiple of the least one.
 	maxLingerFactor = 10
 	// lingerPerCall is how much linger each unfinished call of the client justifies.
 	lingerPerCall = 4 * time.Microsecond
-	// A queue of fullBatchBytes gains nothing from more than the least linger.
-	fullBatchBytes = 64 << 10
 
 	minSilenceTimeout = 300 * time.Millisecond
 	// After each maxBroadcastDelay an entry goes to one more replica whatever the budget.
@@ -37,23 +38,25 @@ func (e *latencyEstimate) addSample(startedAt, now time.Duration) {
 	e.sampledAt = now
 }
 
-// pacer decides how often a session sends, and when it repeats an entry. A lying
+// Pacer decides how often a session sends, and when it repeats an entry. A lying
 // replica can inflate the estimates, so each result has an upper bound.
-type pacer struct {
+type Pacer struct {
 	minLinger time.Duration
 	// The latencies of a quorum read, of a source's acceptance and of an outcome.
 	read, acceptance, outcome latencyEstimate
 	retryBudget               float64
+	roundTrip                 atomic.Int64
 	// The client's longest round trip to any ledger, and its unfinished calls, at the last scan.
-	maxRoundTrip time.Duration
-	callCount    int64
+	MaxRoundTrip time.Duration
+	CallCount    int64
 }
 
 func clampDuration(value, lowest, highest time.Duration) time.Duration {
 	return min(max(value, lowest), highest)
 }
 
-func (p *pacer) expireEstimates(now time.Duration) {
+// ExpireEstimates forgets the latencies without a recent sample.
+func (p *Pacer) ExpireEstimates(now time.Duration) {
 	for _, estimate := range [...]*latencyEstimate{&p.read, &p.acceptance, &p.outcome} {
 		if now-estimate.sampledAt > estimateLifetime {
 			estimate.average = 0
@@ -61,56 +64,56 @@ func (p *pacer) expireEstimates(now time.Duration) {
 	}
 }
 
-// getLinger returns the least time between two batches. It follows the latency
+// GetLinger returns the least time between two batches. It follows the latency
 // that distance does not explain, and more closely if the client causes that load.
-func (p *pacer) getLinger() time.Duration {
-	outcomeDelay := p.outcome.average - 2*p.maxRoundTrip
-	linger := max(outcomeDelay/5, (p.acceptance.average-p.maxRoundTrip)/3, (p.read.average-p.maxRoundTrip)/4,
-		min(outcomeDelay*2/5, time.Duration(p.callCount)*lingerPerCall))
+func (p *Pacer) GetLinger() time.Duration {
+	outcomeDelay := p.outcome.average - 2*p.MaxRoundTrip
+	linger := max(outcomeDelay/5, (p.acceptance.average-p.MaxRoundTrip)/3, (p.read.average-p.MaxRoundTrip)/4,
+		min(outcomeDelay*2/5, time.Duration(p.CallCount)*lingerPerCall))
 	return clampDuration(linger, p.minLinger, maxLingerFactor*p.minLinger)
 }
 
-// addLatencySample records an answer to an entry that was sent to this ledger alone.
-func (s *session) addLatencySample(estimate *latencyEstimate, startedAt time.Duration) {
-	estimate.addSample(startedAt, s.now)
-	if latency, lowest := int64(s.now-startedAt), s.roundTrip.Load(); latency > 0 && (lowest == 0 || latency < lowest) {
-		s.roundTrip.Store(latency)
+// addDirectSample records an answer to an entry that involved no other ledger.
+func (p *Pacer) addDirectSample(estimate *latencyEstimate, startedAt, now time.Duration) {
+	estimate.addSample(startedAt, now)
+	latency, lowest := now-startedAt, p.GetRoundTrip()
+	if latency > 0 && (lowest == 0 || latency < lowest) {
+		p.roundTrip.Store(int64(latency))
 	}
 }
 
-func (c *Client) findMaxRoundTrip() (longest time.Duration) {
-	for ledger := range c.keyring.LedgerCount() {
-		if s := c.sessions[ledger].Load(); s != nil {
-			longest = max(longest, time.Duration(s.roundTrip.Load()))
-		}
-	}
-	return longest
+// AddReadSample records the latency of a quorum read.
+func (p *Pacer) AddReadSample(startedAt, now time.Duration) {
+	p.addDirectSample(&p.read, startedAt, now)
 }
 
-// getTickInterval returns the time between two checks of the reads and queries.
-func (p *pacer) getTickInterval() time.Duration {
-	return clampDuration(2*p.getLinger(), 20*time.Millisecond, 100*time.Millisecond)
+// GetRoundTrip returns the lowest latency so far, or 0. It is safe for concurrent use.
+func (p *Pacer) GetRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
+
+// GetTickInterval returns the time between two checks of the reads and queries.
+func (p *Pacer) GetTickInterval() time.Duration {
+	return clampDuration(2*p.GetLinger(), 20*time.Millisecond, 100*time.Millisecond)
 }
 
-// getScanInterval returns the time between two checks of the trackers, so that
+// GetScanInterval returns the time between two checks of the trackers, so that
 // each is visited about twice in its life.
-func (p *pacer) getScanInterval() time.Duration {
+func (p *Pacer) GetScanInterval() time.Duration {
 	return clampDuration(p.outcome.average, 100*time.Millisecond, 500*time.Millisecond)
 }
 
-// getSpareReadDelay returns how long a read waits before it asks the fourth replica.
-func (p *pacer) getSpareReadDelay() time.Duration {
+// GetSpareReadDelay returns how long a read waits before it asks the fourth replica.
+func (p *Pacer) GetSpareReadDelay() time.Duration {
 	return clampDuration(5*p.read.average, 100*time.Millisecond, 2*time.Second)
 }
 
-// getQuorumReadTimeout returns how long a read waits before it is submitted as a request.
-func (p *pacer) getQuorumReadTimeout() time.Duration {
+// GetQuorumReadTimeout returns how long a read waits before it is submitted as a request.
+func (p *Pacer) GetQuorumReadTimeout() time.Duration {
 	return clampDuration(20*p.read.average, time.Second, 6*time.Second)
 }
 
 // getSilenceTimeout returns how long the one replica that has an entry may be
 // silent before the budget is spent on asking all.
-func (p *pacer) getSilenceTimeout(isWatch bool) time.Duration {
+func (p *Pacer) getSilenceTimeout(isWatch bool) time.Duration {
 	latency := p.acceptance.average
 	if isWatch {
 		latency = p.outcome.average
@@ -120,18 +123,19 @@ func (p *pacer) getSilenceTimeout(isWatch bool) time.Duration {
 
 // getBroadcastDelay returns how long an entry waits at a responsive replica
 // before the budget is spent on asking all.
-func (p *pacer) getBroadcastDelay() time.Duration {
+func (p *Pacer) getBroadcastDelay() time.Duration {
 	return clampDuration(5*max(p.acceptance.average, p.outcome.average), 3*time.Second, maxBroadcastDelay)
 }
 
-func (p *pacer) addRetryBudget(amount float64) {
+func (p *Pacer) addRetryBudget(amount float64) {
 	p.retryBudget = min(p.retryBudget+amount, maxRetryBudget)
 }
 
-func (p *pacer) spendRetryBudget() bool {
+// spendRetryBudget may overdraw the budget, so that cheap retries cannot starve a costly one.
+func (p *Pacer) spendRetryBudget(cost float64) bool {
 	if p.retryBudget < 1 {
 		return false
 	}
-	p.retryBudget--
+	p.retryBudget -= cost
 	return true
 }

@@ -1,4 +1,4 @@
-package client
+package tracking
 
 import (
 	"slices"
@@ -8,9 +8,9 @@ import (
 
 func TestTrackerScanSkipsIdleAndDeletesCompletedTrackers(t *testing.T) {
 	table := trackerTable{pages: map[uint64]*trackerPage{}}
-	due := table.insertTracker(tracker{operation: new(operation), tag: 1})
-	idle := table.insertTracker(tracker{operation: new(operation), tag: 2, idleUntil: 2 * time.Second})
-	table.insertTracker(tracker{operation: new(operation), tag: 1000}).completed.Store(true)
+	due := table.insertTracker(tracker{Operation: new(Operation), tag: 1})
+	idle := table.insertTracker(tracker{Operation: new(Operation), tag: 2, idleUntil: 2 * time.Second})
+	table.insertTracker(tracker{Operation: new(Operation), tag: 1000}).isCompleted.Store(true)
 	for index, expected := range []*tracker{due, idle} {
 		var visited []*tracker
 		table.scanTrackers(time.Duration(index+1)*time.Second, func(found *tracker) {

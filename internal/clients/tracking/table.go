@@ -1,6 +1,10 @@
-package client
+package tracking
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 const trackersPerPage = 32
 
@@ -42,16 +46,16 @@ func (table *trackerTable) insertTracker(added tracker) *tracker {
 }
 
 func (table *trackerTable) findTracker(tag uint64) *tracker {
-	if page := table.findPage(tag); page != nil && page.trackers[tag%trackersPerPage].operation != nil {
+	if page := table.findPage(tag); page != nil && page.trackers[tag%trackersPerPage].Operation != nil {
 		return &page.trackers[tag%trackersPerPage]
 	}
 	return nil
 }
 
-// deleteTracker sets t.operation to nil.
+// deleteTracker sets t.Operation to nil.
 func (table *trackerTable) deleteTracker(t *tracker) {
 	page := table.findPage(t.tag)
-	t.operation = nil
+	t.Operation, t.lastError = nil, nil
 	table.count--
 	page.count--
 	if page.count == 0 {
@@ -60,19 +64,20 @@ func (table *trackerTable) deleteTracker(t *tracker) {
 	}
 }
 
-// scanTrackers considers the trackers whose idleUntil is at most dueTime. It deletes
+// scanTrackers considers, by tag, the trackers whose idleUntil is at most dueTime. It deletes
 // those of completed operations and calls visit with the others. visit may delete trackers.
 func (table *trackerTable) scanTrackers(dueTime time.Duration, visit func(*tracker)) {
-	for _, page := range table.pages {
+	for _, number := range slices.Sorted(maps.Keys(table.pages)) {
+		page := table.pages[number]
 		for index := range page.trackers {
-			if t := &page.trackers[index]; t.operation != nil && t.idleUntil <= dueTime {
+			if t := &page.trackers[index]; t.Operation != nil && t.idleUntil <= dueTime {
 				t.prefetch()
 			}
 		}
 		for index := range page.trackers {
 			switch t := &page.trackers[index]; {
-			case t.operation == nil || t.idleUntil > dueTime:
-			case t.completed.Load():
+			case t.Operation == nil || t.idleUntil > dueTime:
+			case t.isCompleted.Load():
 				table.deleteTracker(t)
 			default:
 				visit(t)

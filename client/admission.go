@@ -1,0 +1,68 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// largeOrderInputCount is about where a source starts to queue an order apart from the small ones.
+const largeOrderInputCount = 40
+
+// shedError names the ledger with the backlog. It is formatted only on demand.
+type shedError label.LedgerID
+
+func (e shedError) Error() string {
+	return fmt.Sprintf("%v: this client's orders queue for longer than MaxQueueDelay at ledger %d; this attempt sent nothing, and can be repeated",
+		ErrOverloaded, label.LedgerID(e))
+}
+
+func (shedError) Unwrap() error { return ErrOverloaded }
+
+// getQueues describes an order by its first input. Without its state, the source stands in for the issuer.
+func (r *Request) getQueues() (route tracking.Route, isOrder bool) {
+	if r.Kind != message.RequestOrder || len(r.Order.Items) == 0 || len(r.Order.Items[0].Inputs) == 0 {
+		return route, false
+	}
+	source := r.Order.Items[0].Inputs[0].Source
+	issuer := source
+	if len(r.InputStates) > 0 && len(r.InputStates[0].Backing) > 0 {
+		issuer = r.InputStates[0].Backing[0].Issuer
+	}
+	route.Ledgers = [...]label.LedgerID{source, r.Order.Header.Destination, issuer}
+	route.IsLarge = r.Order.InputCount() > largeOrderInputCount
+	return route, true
+}
+
+// CheckLoad returns ErrOverloaded if Submit would shed request now. The request needs
+// no ID or signature yet, so a caller can skip that work. CheckRoute includes this check.
+func (c *Client) CheckLoad(request *Request) error {
+	route, isOrder := request.getQueues()
+	if !isOrder {
+		return nil
+	}
+	bottleneck, isShed := c.limiter.CheckRoute(time.Since(clockOrigin), route)
+	if isShed {
+		return shedError(bottleneck)
+	}
+	return nil
+}
+
+// admitOperation takes a slot for op and, if it submits an order, a permit. Its end releases both.
+func (c *Client) admitOperation(op *operation, request *Request) error {
+	err := c.acquireSlot()
+	route, isOrder := request.getQueues()
+	if err != nil || !isOrder {
+		return err
+	}
+	permit, bottleneck, isShed := c.limiter.AcquirePermit(time.Since(clockOrigin), route)
+	if isShed {
+		c.inFlight.Add(-1)
+		return shedError(bottleneck)
+	}
+	op.permit = permit
+	return nil
+}

@@ -1,0 +1,116 @@
+package tracking
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// Route names the queues that an order passes.
+type Route struct {
+	// Ledgers are the source, the destination and the issuer.
+	Ledgers [roleCount]label.LedgerID
+	// IsLarge orders wait in queues of their own at the source.
+	IsLarge bool
+}
+
+const roleCount = 3
+
+// Limiter sheds a client's new orders before they are sent, so that the unfinished ones do
+// not queue for longer than a given delay. It relies only on the client's own measurements,
+// which cover every ledger on the route and which no replica's claim can change. It is safe
+// for concurrent use.
+type Limiter struct {
+	mutex  sync.Mutex
+	limits delayLimits
+	// small and large are by ledger and role.
+	small, large [label.MaxLedgers]*[roleCount]window
+}
+
+// NewLimiter returns a Limiter that tolerates maxQueueDelay beyond the latency without load.
+func NewLimiter(maxQueueDelay time.Duration) *Limiter {
+	return &Limiter{limits: delayLimits{maxQueueDelay: maxQueueDelay}}
+}
+
+// SetRoundTrip sets the longest round trip to any ledger. An order can take two without any queue.
+func (l *Limiter) SetRoundTrip(roundTrip time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.limits.minBaseLatency = 2 * roundTrip
+}
+
+// Permit is an admitted order. The zero value is none.
+type Permit struct {
+	admittedAt time.Duration
+	route      Route
+	isUnloaded [roleCount]bool
+}
+
+func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
+	byLedger, minSize := &l.small, minWindowSize
+	if route.IsLarge {
+		byLedger, minSize = &l.large, minLargeWindowSize
+	}
+	for role, ledger := range route.Ledgers {
+		if byLedger[ledger] == nil {
+			byLedger[ledger] = new([roleCount]window)
+		}
+		windows[role] = &byLedger[ledger][role]
+		windows[role].minSize = minSize
+	}
+	return windows
+}
+
+// CheckRoute reports whether an order on route is shed now, and for which ledger.
+func (l *Limiter) CheckRoute(now time.Duration, route Route) (bottleneck label.LedgerID, isShed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkWindows(now, route)
+}
+
+func (l *Limiter) checkWindows(now time.Duration, route Route) (bottleneck label.LedgerID, isShed bool) {
+	windows := l.getWindows(route)
+	for role, w := range windows {
+		w.advanceSlots(now)
+		if w.isFull(l.limits) {
+			bottleneck, isShed = route.Ledgers[role], true
+		}
+	}
+	if isShed {
+		for _, w := range windows {
+			w.period.shedCount++
+		}
+	}
+	return bottleneck, isShed
+}
+
+// AcquirePermit is CheckRoute, and counts an order that is not shed until ReleasePermit.
+func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, bottleneck label.LedgerID, isShed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	bottleneck, isShed = l.checkWindows(now, route)
+	if isShed {
+		return Permit{}, bottleneck, true
+	}
+	permit = Permit{admittedAt: now, route: route}
+	for role, w := range l.getWindows(route) {
+		permit.isUnloaded[role] = w.addOrder(now)
+	}
+	return permit, 0, false
+}
+
+// ReleasePermit ends an order. Only one with a certified outcome counts as throughput.
+func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome bool) {
+	if permit.admittedAt == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for role, w := range l.getWindows(permit.route) {
+		w.removeOrder(permit.admittedAt)
+		if hasOutcome {
+			w.recordOutcome(now, now-permit.admittedAt, permit.isUnloaded[role])
+		}
+	}
+}

@@ -1,0 +1,151 @@
+// Package tracking decides where and when a client sends a request, and which answers
+// end it. It has no clock, goroutine or socket, so the SDK and the simulator run the
+// same code. Times are monotonic, and time 0 must be long ago.
+package tracking
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// With more than maxFullScanCount trackers, a scan skips those without a due
+// timeout, and so notices their canceled contexts up to a silence timeout late.
+const maxFullScanCount = 32
+
+// Host connects a Machine to the replicas of its ledger, which it names by index.
+// No method calls back into the Machine.
+type Host interface {
+	// IsDisconnected reports whether the last connection to replica has failed.
+	IsDisconnected(replica uint8) bool
+	// CanSend reports whether replica is connected and its queue has room.
+	CanSend(replica uint8) bool
+	// SendEntry copies entry into a batch that leaves within linger of the previous one.
+	SendEntry(replica uint8, entry api.RequestEntry, linger time.Duration)
+	// EndOperation reports an end without a certified event. cause is the last error, or nil.
+	EndOperation(operation *Operation, result Result, cause error)
+}
+
+// Machine tracks the operations of one client at one ledger. It is not safe for concurrent use.
+type Machine struct {
+	Pacer Pacer
+	// Suspect is the replica that was last slow or wrong. It is asked last.
+	Suspect uint8
+
+	host     Host
+	ledger   label.LedgerID
+	random   *rand.Rand
+	now      time.Duration
+	trackers trackerTable
+	replicas [proof.ReplicaCount]replicaState
+	view     uint64
+	// submitEntry and watchEntry are the scratch space of sendTracker.
+	submitEntry api.Submit
+	watchEntry  api.Watch
+}
+
+type replicaState struct {
+	view      uint64        // as claimed by the replica
+	decidedAt time.Duration // when the replica last reported a decision
+	// latestAcceptedStart is the start time of the last request that the replica accepted.
+	latestAcceptedStart time.Duration
+}
+
+// NewMachine returns a Machine without operations. seed selects the jitter of its retries.
+func NewMachine(host Host, ledger label.LedgerID, minLinger time.Duration, seed uint64) *Machine {
+	return &Machine{
+		Pacer: Pacer{minLinger: minLinger}, Suspect: proof.ReplicaCount - 1, host: host, ledger: ledger,
+		random: rand.New(rand.NewPCG(seed, 0)), trackers: trackerTable{pages: map[uint64]*trackerPage{}},
+	}
+}
+
+// SetTime sets the time of the following calls.
+func (m *Machine) SetTime(now time.Duration) { m.now = now }
+
+// Len returns the number of tracked operations. Scan is due until it is 0.
+func (m *Machine) Len() int { return m.trackers.count }
+
+// AddOperation submits or watches operation under tag, which the host must not reuse.
+// Call it on the Machine of decider and of each of sources.
+func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.Set, decider label.LedgerID) {
+	t := m.trackers.insertTracker(tracker{
+		Operation: operation, tag: tag, startedAt: m.now,
+		isDecider: m.ledger == decider, canRefuse: m.ledger == decider || sources.Len() == 1,
+		isWatch: operation.Encoded == nil || !sources.Contains(m.ledger),
+	})
+	m.Pacer.addRetryBudget(retryBudgetPerRequest)
+	m.advanceTracker(t)
+	if t.sent != 0 && !t.isBroadcast {
+		t.idleUntil = m.now + m.Pacer.getSilenceTimeout(t.isWatch)
+	}
+}
+
+// Scan handles the timeouts and canceled contexts. Call it after each Pacer.GetScanInterval.
+func (m *Machine) Scan() {
+	m.Pacer.addRetryBudget(retryBudgetPerScan)
+	dueTime := m.now
+	if m.trackers.count <= maxFullScanCount {
+		dueTime = math.MaxInt64
+	}
+	m.trackers.scanTrackers(dueTime, m.advanceTracker)
+}
+
+// FailOperations ends every operation with Failed.
+func (m *Machine) FailOperations(cause error) {
+	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+		t.lastError = cause
+		m.endTracker(t, Failed)
+	})
+}
+
+// HandleDisconnect advances every operation as if nothing had been sent to replica.
+func (m *Machine) HandleDisconnect(replica uint8) {
+	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+		if t.sent.Contains(replica) {
+			t.sent.Remove(replica)
+			m.advanceTracker(t)
+		}
+	})
+}
+
+// LearnView adopts the highest view that an honest replica must have reached. It reports
+// whether view is higher still, in which case the host should get the other replicas' views.
+func (m *Machine) LearnView(replica uint8, view uint64) (isUnconfirmed bool) {
+	if view != m.replicas[replica].view {
+		m.replicas[replica].view = view
+		var views [proof.ReplicaCount]uint64
+		for index := range views {
+			views[index] = m.replicas[index].view
+		}
+		slices.Sort(views[:])
+		m.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
+	}
+	return view > m.view
+}
+
+// GetLeader returns the replica that gets a request first.
+func (m *Machine) GetLeader() uint8 { return proof.LeaderIndex(m.view) }
+
+// GetSpare returns the replica that is asked only when another one fails.
+func (m *Machine) GetSpare() uint8 {
+	for replica := range uint8(proof.ReplicaCount) {
+		if m.host.IsDisconnected(replica) {
+			return replica
+		}
+	}
+	return m.Suspect
+}
+
+// GetWatcher returns a follower, which has more time than the leader to prove outcomes.
+func (m *Machine) GetWatcher() uint8 {
+	next := proof.LeaderIndex(m.view + 1)
+	if next != m.GetSpare() {
+		return next
+	}
+	return proof.LeaderIndex(m.view + 2)
+}

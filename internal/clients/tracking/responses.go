@@ -1,0 +1,159 @@
+package tracking
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// sourceSearchDelay is how long the decider has to prove an expiry from memory,
+// before the replicas of a source are asked to search their archives.
+const sourceSearchDelay = time.Second
+
+// Prefetch loads the operation of tag into the CPU's cache.
+func (m *Machine) Prefetch(tag uint64) {
+	t := m.trackers.findTracker(tag)
+	if t != nil {
+		t.prefetch()
+	}
+}
+
+// HandleOutcome takes an outcome event of request id, whose proof the host has
+// verified. It returns the operation that the event ends, or nil.
+func (m *Machine) HandleOutcome(replica uint8, tag uint64, id receipt.OrderID, isRefusal bool) *Operation {
+	t := m.trackers.findTracker(tag)
+	if t == nil {
+		return nil
+	}
+	if id != t.ID {
+		m.HandleError(replica, tag, ErrorInvalidProof, fmt.Errorf("%w: event is of request %v, expected %v", proof.ErrInvalidProof, id, t.ID))
+		return nil
+	}
+	m.replicas[replica].decidedAt = m.now
+	if t.isDecider {
+		m.Pacer.outcome.addSample(t.startedAt, m.now)
+	}
+	if t.isBroadcast && t.isWatch {
+		watcher := m.GetWatcher()
+		if replica != watcher && (t.overdueWatcher.Contains(watcher) || m.now-m.replicas[watcher].decidedAt > minSilenceTimeout) {
+			m.Suspect = watcher
+		}
+	}
+	if t.isDecider || isRefusal && t.canRefuse {
+		return m.completeTracker(t)
+	}
+	t.accepted = AllReplicas
+	return nil
+}
+
+// HandleAccepted takes an entry of api.ResponseBatch.AcceptedTags.
+func (m *Machine) HandleAccepted(replica uint8, tag uint64) {
+	m.replicas[replica].decidedAt = m.now
+	t := m.trackers.findTracker(tag)
+	if t == nil || t.isDecider {
+		return
+	}
+	t.accepted.Add(replica)
+	if t.errorCount > 0 {
+		t.isShed.Store(false)
+	}
+	m.replicas[replica].latestAcceptedStart = t.startedAt
+	m.Pacer.addDirectSample(&m.Pacer.acceptance, t.startedAt, m.now)
+}
+
+// isCoveredBy reports whether the replica searched every block that can have the decision.
+func (t *tracker) isCoveredBy(response *api.NotFound) bool {
+	if response.Covered || response.FirstHeight == 0 {
+		return response.Covered
+	}
+	if t.isDecider {
+		return response.FirstHeight-1 <= t.PriorDeciderHeight
+	}
+	return response.FirstHeight-1 <= t.PriorSourceHeight
+}
+
+// HandleNotFound takes one replica's claim that a request expired without a decision.
+func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
+	t := m.trackers.findTracker(response.Tag)
+	switch {
+	case t == nil:
+		return
+	case t.canRefuse && t.isCoveredBy(response):
+		t.expired.Add(replica)
+	case t.isDecider:
+		t.pruned.Add(replica)
+	default:
+		t.accepted.Add(replica) // This source has nothing to add to the decider's answer.
+	}
+	isExpired := t.expired.Len() >= proof.QuorumSize
+	switch {
+	case isExpired && t.isShed.Load():
+		m.endTracker(t, Shed)
+	case isExpired:
+		m.endTracker(t, Expired)
+	case t.pruned.HasHonestReplica() && (t.pruned|t.expired).Len() >= proof.QuorumSize:
+		m.endTracker(t, Pruned)
+	default:
+		if !t.isDecider && !t.isBroadcast && m.now >= t.ExpiresAt {
+			t.retryAt = m.now + sourceSearchDelay
+		}
+		t.isBroadcast = true
+		m.advanceTracker(t)
+	}
+}
+
+// ErrorClass says what a retry can achieve.
+type ErrorClass uint8
+
+// The error classes.
+const (
+	// ErrorUnavailable is retried at another replica.
+	ErrorUnavailable ErrorClass = iota
+	// ErrorOverloaded is retried at the same replica first.
+	ErrorOverloaded
+	// ErrorPermanent ends the operation once an honest replica has reported it.
+	ErrorPermanent
+	// ErrorInvalidProof is the client's own finding about an outcome.
+	ErrorInvalidProof
+)
+
+// ClassifyError returns the class of a replica's error code.
+func ClassifyError(code api.ErrorCode) ErrorClass {
+	switch code {
+	case api.ErrorCode_OVERLOADED:
+		return ErrorOverloaded
+	case api.ErrorCode_INVALID, api.ErrorCode_PERMISSION_DENIED:
+		return ErrorPermanent
+	default:
+		return ErrorUnavailable
+	}
+}
+
+// HandleError takes the failure of one entry at replica.
+func (m *Machine) HandleError(replica uint8, tag uint64, class ErrorClass, cause error) {
+	t := m.trackers.findTracker(tag)
+	if t == nil {
+		return
+	}
+	if class == ErrorInvalidProof {
+		m.Suspect = replica
+	}
+	if !t.sent.Contains(replica) {
+		return // Unsolicited errors must not extend the backoff.
+	}
+	t.lastError = cause
+	if class == ErrorPermanent {
+		t.invalid.Add(replica)
+	}
+	if t.invalid.HasHonestReplica() {
+		m.endTracker(t, Failed)
+		return
+	}
+	if class == ErrorOverloaded && !t.isWatch && t.canRefuse {
+		t.isShed.Store(t.accepted == 0)
+	}
+	m.scheduleRetry(t, replica, class)
+}
