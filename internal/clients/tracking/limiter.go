@@ -44,7 +44,7 @@ func (l *Limiter) SetRoundTrip(roundTrip time.Duration) {
 type Permit struct {
 	admittedAt time.Duration
 	route      Route
-	isUnloaded [roleCount]bool
+	states     [roleCount]windowState
 }
 
 func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
@@ -57,7 +57,7 @@ func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
 			byLedger[ledger] = new([roleCount]window)
 		}
 		windows[role] = &byLedger[ledger][role]
-		windows[role].minSize = minSize
+		windows[role].limits, windows[role].minSize = &l.limits, minSize
 	}
 	return windows
 }
@@ -73,7 +73,7 @@ func (l *Limiter) checkWindows(now time.Duration, route Route) (bottleneck label
 	windows := l.getWindows(route)
 	for role, w := range windows {
 		w.advanceSlots(now)
-		if w.isFull(l.limits) {
+		if w.isFull() {
 			bottleneck, isShed = route.Ledgers[role], true
 		}
 	}
@@ -95,7 +95,7 @@ func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, 
 	}
 	permit = Permit{admittedAt: now, route: route}
 	for role, w := range l.getWindows(route) {
-		permit.isUnloaded[role] = w.addOrder(now)
+		permit.states[role] = w.addOrder(now)
 	}
 	return permit, 0, false
 }
@@ -110,7 +110,7 @@ func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome boo
 	for role, w := range l.getWindows(permit.route) {
 		w.removeOrder(permit.admittedAt)
 		if hasOutcome {
-			w.recordOutcome(now, now-permit.admittedAt, permit.isUnloaded[role])
+			w.recordOutcome(now, now-permit.admittedAt, permit.states[role])
 		}
 	}
 }

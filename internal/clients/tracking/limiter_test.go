@@ -79,15 +79,17 @@ func TestOverloadKeepsGoodputAndLatencyInEachRole(t *testing.T) {
 		// The heavy flows have only ledger 0 in common.
 		var heavy []*flow
 		for other := label.LedgerID(1); other <= 30; other++ {
-			f := &flow{limiter: limiter, route: Route{Ledgers: [...]label.LedgerID{other, other, other}}, rate: modelCapacity / 10, end: time.Minute}
+			f := &flow{limiter: limiter, route: Route{Ledgers: [...]label.LedgerID{other, other, other}}, rate: modelCapacity / 10, start: 2 * time.Second, end: time.Minute}
 			f.route.Ledgers[role] = 0
 			heavy = append(heavy, f)
 		}
 		unrelated := &flow{limiter: limiter, route: Route{Ledgers: [...]label.LedgerID{1, 1, 1}}, rate: modelCapacity, end: time.Minute, skipsQueue: true}
-		otherClient := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 5, end: time.Minute}
+		otherClient := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 5, start: 6 * time.Second, end: time.Minute}
+		// The queue reaches its limit once, before the heavy client yields.
+		onset := &flow{limiter: otherClient.limiter, rate: otherClient.rate, end: otherClient.start}
 		later := &flow{limiter: limiter, route: heavy[0].route, rate: modelCapacity / 2, start: 62 * time.Second, end: 70 * time.Second}
-		bottleneck{latency: modelBlockTime}.runFlows(append(heavy, unrelated, otherClient, later)...)
-		all := &flow{latencies: otherClient.latencies}
+		bottleneck{latency: modelBlockTime}.runFlows(append(heavy, unrelated, onset, otherClient, later)...)
+		all := &flow{latencies: slices.Concat(onset.latencies, otherClient.latencies)}
 		for _, f := range heavy {
 			all.latencies = append(all.latencies, f.latencies...)
 		}
@@ -126,7 +128,7 @@ func TestSustainableLoadIsNotShed(t *testing.T) {
 
 func TestWindowLearnsLatencyThatLoadDoesNotCause(t *testing.T) {
 	limiter := NewLimiter(testQueueDelay)
-	early := &flow{limiter: limiter, rate: modelCapacity / 2, end: time.Minute}
+	early := &flow{limiter: limiter, rate: modelCapacity / 2, end: 20 * time.Second}
 	late := &flow{limiter: limiter, rate: early.rate, start: early.end, end: 70 * time.Second}
 	permit, _, _ := limiter.AcquirePermit(startTime-time.Second, Route{})
 	limiter.ReleasePermit(startTime-time.Second+modelBlockTime, permit, true)

@@ -9,9 +9,14 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// sourceSearchDelay is how long the decider has to prove an expiry from memory,
-// before the replicas of a source are asked to search their archives.
-const sourceSearchDelay = time.Second
+const (
+	// sourceSearchDelay is how long the decider has to prove an expiry from memory,
+	// before the replicas of a source are asked to search their archives.
+	sourceSearchDelay = time.Second
+	// lastArchiveTimeout is how long the last replica has to find an outcome that the others have lost.
+	// It has maxBroadcastDelay if the only replica that claims the loss could be lying.
+	lastArchiveTimeout = time.Second
+)
 
 // Prefetch loads the operation of tag into the CPU's cache.
 func (m *Machine) Prefetch(tag uint64) {
@@ -75,12 +80,18 @@ func (t *tracker) isCoveredBy(response *api.NotFound) bool {
 	return response.FirstHeight-1 <= t.PriorSourceHeight
 }
 
+func (t *tracker) isPruned() bool {
+	return t.pruned != 0 && (t.pruned|t.expired).Len() >= proof.QuorumSize
+}
+
 // HandleNotFound takes one replica's claim that a request expired without a decision.
 func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 	t := m.trackers.findTracker(response.Tag)
-	switch {
-	case t == nil:
+	if t == nil {
 		return
+	}
+	wasPruned := t.isPruned()
+	switch {
 	case t.canRefuse && t.isCoveredBy(response):
 		t.expired.Add(replica)
 	case t.isDecider:
@@ -94,8 +105,14 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 		m.endTracker(t, Shed)
 	case isExpired:
 		m.endTracker(t, Expired)
-	case t.pruned.HasHonestReplica() && (t.pruned|t.expired).Len() >= proof.QuorumSize:
+	case t.isPruned() && t.pruned|t.expired == AllReplicas:
 		m.endTracker(t, Pruned)
+	case t.isPruned() && !wasPruned:
+		m.broadcastTracker(t)
+		t.retryAt = m.now + maxBroadcastDelay
+		if t.pruned.HasHonestReplica() {
+			t.retryAt = m.now + lastArchiveTimeout
+		}
 	default:
 		if !t.isDecider && !t.isBroadcast && m.now >= t.ExpiresAt {
 			t.retryAt = m.now + sourceSearchDelay

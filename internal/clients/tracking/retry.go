@@ -40,6 +40,8 @@ func (m *Machine) advanceTracker(t *tracker) {
 		m.endTracker(t, Canceled)
 	case m.now < t.retryAt:
 		t.idleUntil = t.retryAt
+	case t.isPruned():
+		m.endTracker(t, Pruned)
 	case t.accepted.HasHonestReplica():
 	case t.isBroadcast:
 		isRepeated := age > m.Pacer.getBroadcastDelay() && m.spendRetryBudget(t)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -124,6 +125,20 @@ func TestShedOrderEndsOnlyWithProofOfExpiry(t *testing.T) {
 	})
 	if !slices.Equal(host.results, []Result{Shed}) {
 		t.Errorf("results are %v, expected Shed", host.results)
+	}
+}
+
+func TestLastReplicaCanSupplyOutcomeThatOthersHaveLost(t *testing.T) {
+	host := newFakeHost(t, destinationLedger, 0, 2)
+	host.runFor(lastArchiveTimeout/2, func(m *Machine, entry sentEntry) {
+		if entry.replica != 0 {
+			m.HandleNotFound(entry.replica, &api.NotFound{Tag: entry.tag})
+		}
+	})
+	ended := host.HandleOutcome(0, 0, receipt.OrderID{}, false)
+	host.runFor(lastArchiveTimeout, ignoreEntry)
+	if ended == nil || !slices.Equal(host.results, []Result{Pruned}) {
+		t.Errorf("results are %v, expected the outcome of one order and Pruned for the other", host.results)
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	// The permitted delay falls by up to maxYieldFraction with the fraction of orders that are
 	// shed. A client far above the capacity thus yields to one that merely shares its queues.
 	maxYieldFraction = 0.7
+	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
+	ineffectiveFactor = 1.4
+	evaluationPeriod  = 3 * time.Second
 	// The moving averages move by these fractions of the difference.
 	latencyDivisor     = 64
 	baseLatencyDivisor = 8
@@ -40,6 +43,7 @@ type periodTotals struct {
 // window limits the unfinished orders of one ledger in one role by Little's
 // law: to the recent throughput times the permitted latency.
 type window struct {
+	limits  *delayLimits
 	minSize int
 	// slots counts the unfinished orders by the second of their admission, up to lastSecond.
 	slots           [slotCount]int
@@ -53,6 +57,8 @@ type window struct {
 	recentLatency, baseLatency, lowestLatency time.Duration
 	// peakThroughput carries a client that sheds little through a short drop of its throughput.
 	peakThroughput float64
+	// evaluatedLatency is the lowest since evaluationStart of the orders that were admitted while shedding, or 0.
+	evaluationStart, evaluatedLatency time.Duration
 }
 
 func (w *window) advanceSlots(now time.Duration) {
@@ -65,25 +71,37 @@ func (w *window) advanceSlots(now time.Duration) {
 	}
 }
 
-func (w *window) isFull(limits delayLimits) bool {
+func (w *window) getShedFraction() float64 {
+	return w.history.shedCount / max(w.history.shedCount+w.history.outcomeCount, 1)
+}
+
+// getLatencyLimits returns the latency from which the window is enforced, and the one that it then permits.
+func (w *window) getLatencyLimits() (threshold, target float64) {
+	baseLatency := max(w.baseLatency, w.lowestLatency, w.limits.minBaseLatency).Seconds()
+	queueDelay := w.limits.maxQueueDelay.Seconds()
+	return baseLatency + enforcementFraction*queueDelay, baseLatency + (1-maxYieldFraction*w.getShedFraction())*queueDelay
+}
+
+func (w *window) isFull() bool {
 	history := &w.history
 	if w.unfinishedCount < w.minSize || history.outcomeCount == 0 {
 		return false
 	}
-	baseLatency, queueDelay := max(w.baseLatency, w.lowestLatency, limits.minBaseLatency).Seconds(), limits.maxQueueDelay.Seconds()
-	if max(w.recentLatency.Seconds(), history.latency/history.outcomeCount) < baseLatency+enforcementFraction*queueDelay {
+	threshold, target := w.getLatencyLimits()
+	if max(w.recentLatency.Seconds(), history.latency/history.outcomeCount) < threshold {
 		return false
 	}
-	shedFraction := history.shedCount / (history.shedCount + history.outcomeCount)
-	queueDelay *= 1 - maxYieldFraction*shedFraction
 	throughput := max(history.outcomeCount/history.duration, w.period.outcomeCount/measurementPeriod.Seconds())
-	throughput += max(w.peakThroughput-throughput, 0) * (1 - shedFraction)
-	return float64(w.unfinishedCount) >= throughput*(baseLatency+queueDelay)
+	throughput += max(w.peakThroughput-throughput, 0) * (1 - w.getShedFraction())
+	return float64(w.unfinishedCount) >= throughput*target
 }
 
-func (w *window) addOrder(now time.Duration) (isUnloaded bool) {
+// windowState is that of a window when it admitted an order.
+type windowState struct{ isUnloaded, isShedding bool }
+
+func (w *window) addOrder(now time.Duration) windowState {
 	w.adjustCount(now, 1)
-	return w.unfinishedCount <= w.minSize
+	return windowState{isUnloaded: w.unfinishedCount <= w.minSize, isShedding: w.history.shedCount >= 1}
 }
 
 func (w *window) removeOrder(admittedAt time.Duration) { w.adjustCount(admittedAt, -1) }
@@ -97,7 +115,7 @@ func (w *window) adjustCount(admittedAt time.Duration, difference int) {
 }
 
 // recordOutcome ends a period only at an outcome, so a period holds whole blocks.
-func (w *window) recordOutcome(now, latency time.Duration, isUnloaded bool) {
+func (w *window) recordOutcome(now, latency time.Duration, admission windowState) {
 	if now-w.periodStart >= measurementPeriod {
 		w.endPeriod(now)
 	}
@@ -106,10 +124,27 @@ func (w *window) recordOutcome(now, latency time.Duration, isUnloaded bool) {
 	w.lowestLatency = min(cmp.Or(w.lowestLatency, latency), latency)
 	w.period.outcomeCount++
 	w.period.latency += latency.Seconds()
-	if isUnloaded {
+	if admission.isShedding && latency < maxLatencySample {
+		w.evaluateShedding(now, latency)
+	}
+	if admission.isUnloaded {
 		w.period.unloadedOutcomeCount++
 		w.period.unloadedLatency += latency.Seconds()
 	}
+}
+
+// evaluateShedding adopts a latency that shedding does not reduce as the base latency.
+func (w *window) evaluateShedding(now, latency time.Duration) {
+	w.evaluatedLatency = min(w.evaluatedLatency, latency)
+	elapsed := now - w.evaluationStart
+	if elapsed < evaluationPeriod {
+		return
+	}
+	_, target := w.getLatencyLimits()
+	if elapsed < 2*evaluationPeriod && w.evaluatedLatency.Seconds() > ineffectiveFactor*target {
+		w.baseLatency = w.evaluatedLatency
+	}
+	w.evaluationStart, w.evaluatedLatency = now, latency
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -129,10 +164,7 @@ func (w *window) endPeriod(now time.Duration) {
 	history.outcomeCount = periodDecay*history.outcomeCount + period.outcomeCount
 	history.latency = periodDecay*history.latency + period.latency
 	w.peakThroughput = max(peakDecay*w.peakThroughput, history.outcomeCount/history.duration)
-	if period.unloadedOutcomeCount == period.outcomeCount && period.shedCount > period.outcomeCount {
-		// The window is at its minimum, so shedding has removed all that it can.
-		w.baseLatency = convertSeconds(period.latency / period.outcomeCount)
-	} else if period.unloadedOutcomeCount > 0 {
+	if period.unloadedOutcomeCount > 0 {
 		w.baseLatency += (convertSeconds(period.unloadedLatency/period.unloadedOutcomeCount) - w.baseLatency) / baseLatencyDivisor
 	}
 	w.baseLatency = min(w.baseLatency, convertSeconds(history.latency/history.outcomeCount))

@@ -47,6 +47,8 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 		follower := s.listFollowers(issuer)[0]
 		removePartition := s.Partition(follower)
 		s.submitPadding(1, s.Replicas(issuer)...)
+		// A later request could be decided after the snapshot.
+		removeClientRule := s.DropPackets(func(p *Packet) bool { return p.From == nil && p.To == follower })
 		for range 30 {
 			s.Issue(issuer, 20)
 			s.RunFor(100 * time.Millisecond)
@@ -54,6 +56,7 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 		s.expect(follower.Status().PendingRequests > 0, "expected a pending request")
 		remove := s.DropPackets(carries[*consensus.FetchResponse])
 		removePartition()
+		removeClientRule()
 		s.RunUntil(time.Minute, func() bool { return follower.Status().Height > 0 })
 		s.expect(follower.Status().PendingRequests == 0, "a request that the snapshot has decided is still pending")
 		remove()
