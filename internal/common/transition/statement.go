@@ -64,9 +64,9 @@ func (s *Statement) Decode(encoded []byte) (err error) {
 }
 
 // ParseTransfer is Parse, except for an Export or Settle of a single transfer whose step is
-// valid. It then reports true and leaves the hashing to hasher, so OrderID, all digests
-// and the output's Origin are undefined.
-func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte, hasher *TransferHasher) (bool, error) {
+// valid. It then reports true and leaves the hashing to TransferHasher.AddStatement, so
+// OrderID, all digests and the output's Origin are undefined.
+func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte) (bool, error) {
 	encodedOrder, err := s.Unmarshal(encoded, false)
 	s.encodedOrder, s.Author = encodedOrder, author
 	isTransfer := err == nil && (s.Kind == message.KindExport || s.Kind == message.KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
@@ -77,11 +77,6 @@ func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.Ledger
 		HashStates(&s.Message)
 		return false, s.finishParse(network, author, err)
 	}
-	var output *receipt.State
-	if s.Kind == message.KindSettle {
-		output = &s.Steps[0].Outputs[0]
-	}
-	hasher.AddTransfer(network, &s.Order.Order, &s.States[0], output)
 	return true, nil
 }
 

@@ -45,6 +45,20 @@ func (h *TransferHasher) AddTransfer(network receipt.NetworkID, order *receipt.O
 	}
 }
 
+// AddStatement is AddTransfer for a statement that ParseTransfer has accepted. It hashes the
+// output of a Settle and, with needsOutput, that of an Export whose item is valid.
+func (h *TransferHasher) AddStatement(network receipt.NetworkID, s *Statement, needsOutput bool) (hasOutput bool) {
+	if needsOutput && len(s.outputs) == 0 {
+		s.outputs, _ = receipt.ApplyDecodedItem(s.outputs, s.OrderID, &s.Order.Header, 0, &s.Order.Items[0], s.States) // An error leaves it empty.
+	}
+	var output *receipt.State
+	if len(s.outputs) > 0 {
+		output = &s.outputs[0]
+	}
+	h.AddTransfer(network, &s.Order.Order, &s.States[0], output)
+	return output != nil
+}
+
 // ComputeDigests removes the added transfers and returns their digests, which are valid
 // until the next call.
 func (h *TransferHasher) ComputeDigests() []TransferDigests {

@@ -33,10 +33,11 @@ func FuzzParseTransfer(f *testing.F) {
 			for _, encoded := range messages {
 				parsed, err := transition.ParseStatement(messagetest.Network, author, encoded)
 				expected := err == nil && parsed.Kind <= message.KindSettle && parsed.Order.IsComplete() && parsed.Order.IsSingleTransfer() && parsed.Steps[0].Err == nil
-				switch actual, actualErr := reused.ParseTransfer(messagetest.Network, author, encoded, &hasher); {
+				switch actual, actualErr := reused.ParseTransfer(messagetest.Network, author, encoded); {
 				case actual != expected || (actualErr == nil) != (err == nil):
 					t.Fatalf("%x from ledger %d: ParseTransfer returns %t and %v, expected %t and %v", encoded, author, actual, actualErr, expected, err)
 				case actual:
+					hasher.AddStatement(messagetest.Network, &reused, len(accepted)%2 == 0)
 					accepted = append(accepted, parsed)
 				case err == nil && (reused.OrderID != parsed.OrderID || !slices.Equal(reused.Digests(), parsed.Digests())):
 					t.Fatalf("%x from ledger %d: ParseTransfer and Parse compute different digests", encoded, author)
@@ -63,7 +64,10 @@ func BenchmarkParse(b *testing.B) {
 			return statement.Parse(messagetest.Network, author, encoded) == nil
 		},
 		"together": func(author label.LedgerID, encoded []byte) bool {
-			isTransfer, _ := statement.ParseTransfer(messagetest.Network, author, encoded, &hasher)
+			isTransfer, _ := statement.ParseTransfer(messagetest.Network, author, encoded)
+			if isTransfer {
+				hasher.AddStatement(messagetest.Network, &statement, false)
+			}
 			return isTransfer
 		},
 	} {

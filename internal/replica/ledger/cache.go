@@ -21,6 +21,8 @@ type cache struct {
 	announced       [label.MaxLedgers]announcement
 	// informedPeers have been sent this ledger's latest Announcement.
 	informedPeers label.Set
+	// hasPendingSweep means that the timer of sweepPendingOrders is set.
+	hasPendingSweep bool
 
 	channelStates    [label.MaxLedgers]channelState
 	modifiedChannels label.Set
@@ -39,6 +41,7 @@ func (l *Ledger) refreshCache() {
 		checkStoredValue("manifest", err)
 		l.setManifest(manifest, encoded)
 	}
+	l.hasPendingSweep = l.getSetting(settingPendingSweep) != nil
 	l.loadChannels()
 	l.loadDisputedLedgers()
 	l.loadAnnouncements()

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/binary"
+
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -44,44 +46,61 @@ func computeReturnedDigest(exported *record) receipt.Digest {
 	return receipt.ReturnedDigest(receipt.TransitDigest(exported.state.Digest(), exported.outgoing.orderID, exported.outgoing.position))
 }
 
-// makeEarlyConfirmKey includes the deadline, so that a Confirm under a false
-// order ID cannot have another issuer's Confirm pruned early.
-func makeEarlyConfirmKey(orderID *receipt.OrderID, transit *receipt.Digest) (key [timeSize + digestSize]byte) {
+// earlyConfirmKey is an order's deadline, followed by what an issuer has confirmed. With the
+// deadline, a Confirm under a false order ID cannot have another issuer's Confirm pruned early.
+type earlyConfirmKey [timeSize + digestSize]byte
+
+func makeEarlyConfirmKey(orderID *receipt.OrderID, transit *receipt.Digest) *earlyConfirmKey {
+	key := new(earlyConfirmKey)
 	copy(key[copy(key[:], orderID[:timeSize]):], transit[:])
 	return key
 }
 
-func (l *Ledger) getEarlyConfirms(orderID *receipt.OrderID, transit *receipt.Digest) label.Set {
-	key := makeEarlyConfirmKey(orderID, transit)
+func (l *Ledger) getEarlyConfirms(key *earlyConfirmKey) label.Set {
 	value, _ := l.earlyConfirms.Get(key[:])
 	return decodeSet(value)
 }
 
-func (l *Ledger) storeEarlyConfirm(confirm *preparedMessage) {
-	confirmedBy := l.getEarlyConfirms(&confirm.OrderID, &confirm.Transit)
-	if confirmedBy.Contains(confirm.Author) {
-		return
+func (l *Ledger) hasEarlyConfirm(orderID *receipt.OrderID, transits []inputTransit) bool {
+	for index := range transits {
+		if hasKey(l.earlyConfirms, makeEarlyConfirmKey(orderID, &transits[index].digest)[:]) {
+			return true
+		}
 	}
-	key := makeEarlyConfirmKey(&confirm.OrderID, &confirm.Transit)
-	if confirmedBy.IsEmpty() {
-		l.retention.addTimer(confirm.OrderID.Deadline(), timerEarlyConfirm, key[:])
-	}
-	confirmedBy.Add(confirm.Author)
-	l.valueBuffer = confirmedBy.AppendTo(l.valueBuffer[:0])
-	l.earlyConfirms.Put(key[:], l.valueBuffer)
-	l.countConfirmation(confirm.OrderID)
+	return false
 }
 
-// countConfirmation makes a waiting order ready once it may have all the
+func (l *Ledger) storeEarlyConfirm(confirm *preparedMessage) {
+	isNew := l.putEarlyConfirm(makeEarlyConfirmKey(&confirm.OrderID, &confirm.Transit), confirm.Author)
+	if isNew {
+		l.countConfirmations(confirm.OrderID, 1)
+	}
+}
+
+func (l *Ledger) putEarlyConfirm(key *earlyConfirmKey, issuer label.LedgerID) (isNew bool) {
+	confirmedBy := l.getEarlyConfirms(key)
+	if confirmedBy.Contains(issuer) {
+		return false
+	}
+	if confirmedBy.IsEmpty() {
+		l.retention.addTimer(receipt.Timestamp(binary.BigEndian.Uint64(key[:])), timerEarlyConfirm, key[:])
+	}
+	confirmedBy.Add(issuer)
+	l.valueBuffer = confirmedBy.AppendTo(l.valueBuffer[:0])
+	l.earlyConfirms.Put(key[:], l.valueBuffer)
+	return true
+}
+
+// countConfirmations makes a waiting order ready once it may have all the
 // confirmations that it needs. The evaluation checks them.
-func (l *Ledger) countConfirmation(orderID receipt.OrderID) {
-	waiting, _ := l.getWaitingOrder(orderID)
-	switch waiting.missingConfirmCount {
-	case 0:
-	case 1:
+func (l *Ledger) countConfirmations(orderID receipt.OrderID, count uint32) {
+	waiting, _ := l.loadWaitingOrder(orderID)
+	switch {
+	case waiting.missingConfirmCount == 0:
+	case waiting.missingConfirmCount <= count:
 		l.readyOrders = append(l.readyOrders, orderID)
 	default:
-		waiting.missingConfirmCount--
+		waiting.missingConfirmCount -= count
 		l.putWaitingOrder(orderID, &waiting)
 	}
 }

@@ -62,6 +62,23 @@ func (l *Ledger) loadSlotContents(key receipt.ID) slotContents {
 	return contents
 }
 
+// mayConflict is a cheap part of assignSlots. It finds a repeated version, whose
+// order should be refused at once, since no issuer will confirm it.
+func (l *Ledger) mayConflict(inputs []message.SettledInput) bool {
+	if len(inputs) > 1 {
+		l.prefetchArrivals(inputs)
+		l.store.FinishPrefetches()
+	}
+	for index := range inputs {
+		input := &inputs[index]
+		retired := l.getTombstone(input.ID)
+		if retired.status != message.StatusUnknown && retired.version >= input.Version || hasKey(l.receipts, input.ID[:]) {
+			return true
+		}
+	}
+	return false
+}
+
 // assignSlots checks the order's IDs against this ledger's records, and fills s.inputSlots.
 // If the order must wait, it registers a wake-up.
 func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {

@@ -18,6 +18,8 @@ type waitingOrder struct {
 	// is evaluated again when missingConfirmCount reaches 0.
 	missingConfirmCount uint32
 	missingIssuers      label.Set
+	// confirmedBy is not stored. It holds the issuers whose ConfirmExport a pending order has received.
+	confirmedBy label.Set
 }
 
 func (w *waitingOrder) addMissingIssuers(issuers label.Set) {
@@ -49,7 +51,7 @@ func (l *Ledger) handleDecodedExport(export heldExport) {
 	if export.isForDestination {
 		var summary exportSummary
 		summary.summarizeExport(export.preparedMessage)
-		l.handleExport(&summary, nil, func() heldExport { return export })
+		l.handleExport(&summary, export.plan, func() heldExport { return export })
 	}
 }
 
@@ -60,7 +62,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	if !l.isAdmissible(export.author, &orderID) {
 		return
 	}
-	waiting, isWaiting := l.getWaitingOrder(orderID)
+	waiting, isWaiting := l.loadWaitingOrder(orderID)
 	if waiting.exported.Contains(export.author) {
 		return
 	}
@@ -79,9 +81,13 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	}
 	reason := l.checkExport(export)
 	if reason == message.ReasonNone && export.sources.Len() == 1 {
-		// Most orders settle here, without a round trip through the tables of waiting orders.
+		// Most orders become pending or settle here, without a round trip through the tables of waiting orders.
 		if plan == nil {
 			plan = l.planSettlement([]heldExport{getStatement()})
+		}
+		isPending := l.maybeAddPendingOrder(export, plan)
+		if isPending {
+			return
 		}
 		var isSettled bool
 		isSettled, reason = l.maybeSettleOrder(&orderID, plan, &waiting)
@@ -114,7 +120,7 @@ func (l *Ledger) handleDecline(decline *preparedMessage) {
 		return
 	}
 	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
-		waiting, _ := l.getWaitingOrder(decline.OrderID)
+		waiting, _ := l.loadWaitingOrder(decline.OrderID)
 		waiting.sources = decline.sources
 		l.refuseOrder(decline.OrderID, &waiting, refusal{decline.Reason, decline.Issuer})
 	}
@@ -122,7 +128,7 @@ func (l *Ledger) handleDecline(decline *preparedMessage) {
 
 // evaluateWaitingOrder decides the order if it is still waiting and can be decided.
 func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
-	waiting, isWaiting := l.getWaitingOrder(orderID)
+	waiting, isWaiting := l.loadWaitingOrder(orderID)
 	if !isWaiting || hasKey(l.orderDecisions, orderID[:]) {
 		return
 	}
@@ -184,9 +190,13 @@ func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
 }
 
 func (l *Ledger) holdExport(export heldExport) {
-	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], export.sourceHeight), export.encoded...)
-	l.heldExports.Put(makeHeldExportKey(&export.OrderID, export.Author)[:], l.valueBuffer)
+	l.putHeldExport(&export.OrderID, export.Author, export.sourceHeight, export.encoded)
 	l.indexStatement(export.preparedMessage)
+}
+
+func (l *Ledger) putHeldExport(orderID *receipt.OrderID, source label.LedgerID, sourceHeight uint64, encoded []byte) {
+	l.valueBuffer = append(binary.BigEndian.AppendUint64(l.valueBuffer[:0], sourceHeight), encoded...)
+	l.heldExports.Put(makeHeldExportKey(orderID, source)[:], l.valueBuffer)
 }
 
 func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []heldExport {
@@ -228,7 +238,9 @@ func (l *Ledger) deleteHeldExports(orderID receipt.OrderID, waiting *waitingOrde
 	}
 }
 
-func (l *Ledger) getWaitingOrder(orderID receipt.OrderID) (waitingOrder, bool) {
+// loadWaitingOrder first demotes the order if it is pending.
+func (l *Ledger) loadWaitingOrder(orderID receipt.OrderID) (waitingOrder, bool) {
+	l.maybeDemotePendingOrder(orderID)
 	value, found := l.waitingOrders.Get(orderID[:])
 	if !found {
 		return waitingOrder{}, false

@@ -13,12 +13,13 @@ type exportSummary struct {
 	header         receipt.OrderHeader
 	sources        label.Set
 	highestVersion uint64
+	encoded        []byte
 	// These are the unions over the Export's labels.
 	ledgers, removed, disputedBy label.Set
 }
 
 func (s *exportSummary) summarizeExport(export *preparedMessage) {
-	s.orderID = export.OrderID
+	s.orderID, s.encoded = export.OrderID, export.encoded
 	s.header = export.Order.Header
 	s.author, s.sources, s.highestVersion = export.Author, export.sources, 0
 	// A dishonest source could omit itself or an issuer from the labels to pass the trust check,

@@ -14,6 +14,7 @@ func CopyWithoutSummaries(batches []PreparedBatch) []PreparedBatch {
 		batch := &batches[batchIndex]
 		batch.arena = &batchArena{
 			fill: func() {}, summaries: slices.Clone(batch.arena.summaries), digests: batch.arena.digests, unsignedSteps: batch.arena.unsignedSteps,
+			outputs: batch.arena.outputs,
 		}
 		for index := range batch.Encoded {
 			if summary := batch.getSummary(index); !summary.isMalformed {

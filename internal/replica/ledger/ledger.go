@@ -63,20 +63,23 @@ type Ledger struct {
 	secondSpends   secondSpendFilter
 
 	// Reused buffers. None keeps its contents from one step to the next.
-	record       record
-	valueBuffer  []byte
-	encodeBuffer []byte
-	views        []message.ReceiptView
-	versions     []message.ReceiptVersion
-	export       exportBuffers
-	settlement   settlement
-	planner      settlementPlanner
-	plan         settlementPlan
-	planMemory   planLists
-	step         registryStep
-	readySteps   []byte
-	received     preparedMessage
-	order        message.Request
+	record          record
+	valueBuffer     []byte
+	encodeBuffer    []byte
+	views           []message.ReceiptView
+	versions        []message.ReceiptVersion
+	export          exportBuffers
+	settlement      settlement
+	planner         settlementPlanner
+	plan            settlementPlan
+	planMemory      planLists
+	step            registryStep
+	readySteps      []byte
+	pending         pendingOrder
+	exportedDigests []consumedDigest
+	outputPreparer  outputPreparer
+	received        preparedMessage
+	order           message.Request
 }
 
 // New declares the ledger's tables in store and returns the ledger.
@@ -138,6 +141,11 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 func (l *Ledger) reloadMessage(batch *PreparedBatch, index int) *preparedMessage {
 	batch.reloadStatement(index, &l.received.Statement)
 	l.assignRoles(&l.received, batch.Encoded[index])
+	summary := batch.getSummary(index)
+	l.received.outputs = batch.getOutputs(summary)
+	if summary.hasPlan {
+		l.received.plan = &batch.arena.exports[summary.exportIndex].plan
+	}
 	return &l.received
 }
 
@@ -190,8 +198,12 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleDecodedExport(heldExport{received, senderHeight})
 	case message.KindDecline:
 		l.handleDecline(received)
-	case message.KindSettle, message.KindSettleNotice:
+	case message.KindSettle:
 		l.handleSettle(received.Author, received.OrderID)
+	case message.KindSettleNotice:
+		l.handleSettleNotice(received.Author, &received.OrderID)
+	case message.KindConfirmExport:
+		l.handleConfirmExport(&received.OrderID, inputGroup{received.Source, received.Author, uint16(received.InputCount)})
 	case message.KindReturn:
 		l.handleReturn(received)
 	case message.KindConfirm:
@@ -208,6 +220,11 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleFault(received)
 	default:
 	}
+}
+
+func (l *Ledger) handleSettleNotice(author label.LedgerID, orderID *receipt.OrderID) {
+	l.applyPreparedSettle(author, orderID)
+	l.handleSettle(author, *orderID)
 }
 
 // drainLocalWork applies the messages to this ledger and evaluates the orders

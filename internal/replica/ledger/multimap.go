@@ -43,6 +43,10 @@ func (m multimap) clearFlag(key [digestSize]byte) (wasSet bool) {
 	return m.records.Delete(makeMultimapKey(key, flagIndex))
 }
 
+func (m multimap) hasValues(key [digestSize]byte) bool {
+	return m.records.Len() > 0 && hasKey(m.records, makeMultimapKey(key, 0))
+}
+
 func (m multimap) prefetchKey(key *receipt.Digest) {
 	var recordKey [digestSize + multimapIndexSize]byte
 	copy(recordKey[:], key[:])
@@ -73,6 +77,9 @@ func (m multimap) listValues(buffer []byte, key [digestSize]byte) []byte {
 
 // takeValues is like listValues, and deletes the values.
 func (m multimap) takeValues(buffer []byte, key [digestSize]byte) []byte {
+	if m.records.Len() == 0 {
+		return buffer
+	}
 	offset := len(buffer)
 	buffer = m.listValues(buffer, key)
 	for index := uint32(0); offset < len(buffer); index, offset = index+1, offset+len(m.flagValue)-multimapIndexSize {

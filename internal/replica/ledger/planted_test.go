@@ -55,7 +55,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"label_omits_source", "", unsound, "settlement_plan.go", "joined.AddEdge(state.Controller, destination)", "joined.AddLedger(destination)"},
 		{"label_omits_issuer", "", unsound, "settlement_plan.go", "joined.AddLedgers(state.Backing.Issuers())", ""},
 		{"confirm_ignores_digest", "", unsound, "confirmation.go", " && holder.transit == m.Transit", ""},
-		{"registry_keeps_consumed_digest", "", unsound + "|has records", "registry.go", "l.registry.Delete(step.", "hasKey(l.registry, step."},
+		{"registry_keeps_consumed_digest", "", unsound + "|has records", "registry.go", "l.registry.Delete(consumed[", "hasKey(l.registry, consumed["},
 		{"issuer_skips_signatures", "", unsound, "prepare_batch.go", "p.addExportSignatures(&work.signatures, m, len(arena.summaries))", ""},
 		{"relay_skips_signatures", "theft", unsound, "prepare_payload.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
 		{"restore_is_never_disputed", "", unsound, "dispute.go", "!step.producesTransit()", "step.kind == message.KindSettle"},

@@ -37,6 +37,7 @@ func (l *Ledger) handleSetPolicy(id receipt.OrderID, policy message.Policy) {
 	l.putAnnouncement(l.id, announcement{l.rulesVersion, policy})
 	l.completeRequest(&message.Event{Kind: message.EventPolicyChanged, ID: id, Policy: policy})
 	l.sendAnnouncements(l.knownLedgers)
+	l.demotePendingOrders(l.block.Time)
 	l.queueUnconfirmedOrders(0)
 }
 

@@ -16,57 +16,100 @@ type messagePosition struct{ batchIndex, index int }
 
 // prefetchMessages prefetches for the window that starts at position, and returns its end.
 func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosition) messagePosition {
-	settledOrders := make([]*receipt.Digest, 0, prefetchWindow)
-	for count := 0; count < prefetchWindow && position.batchIndex < len(batches); {
+	window := make([]messagePosition, 0, prefetchWindow)
+	for len(window) < prefetchWindow && position.batchIndex < len(batches) {
 		batch := &batches[position.batchIndex]
 		if position.index == len(batch.Encoded) {
 			position = messagePosition{batchIndex: position.batchIndex + 1}
 			continue
 		}
-		if orderID := l.prefetchMessage(batch, position.index); orderID != nil {
-			settledOrders = append(settledOrders, orderID)
-		}
-		count, position.index = count+1, position.index+1
+		l.prefetchMessage(batch, position.index)
+		window = append(window, position)
+		position.index++
 	}
 	l.store.FinishPrefetches()
-	// The IDs of these receipts are stored in the open exports, so they can be prefetched only now
-	// that those are loaded.
-	for _, orderID := range settledOrders {
-		l.prefetchExportedReceipts(orderID)
+	for _, current := range window {
+		l.prefetchOrderReceipts(&batches[current.batchIndex], current.index)
 	}
 	l.store.FinishPrefetches()
 	return position
 }
 
-// prefetchMessage returns the order ID of a message that closes an open export, or nil.
-func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) (settledOrder *receipt.Digest) {
+func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) {
 	summary := batch.getSummary(index)
 	digests := batch.getDigests(summary)
+	if summary.isMalformed {
+		return
+	}
 	if summary.needsDecoding() {
 		table.PrefetchBytes(batch.Encoded[index])
 	}
 	if summary.isForIssuer {
-		l.prefetchRegistry(digests[1:])
-	}
-	if summary.isForIssuer && summary.kind == message.KindExport {
-		l.prefetchExportSlot(&summary.receiptID)
+		l.prefetchStatement(batch, summary)
 	}
 	switch {
 	case summary.kind == message.KindConfirm:
 		l.prefetchRecord(summary.receiptID[:])
+	case summary.kind == message.KindConfirmExport:
+		l.pendingOrders.Prefetch(digests[0][:])
+		l.orderDecisions.PrefetchAbsent(digests[0][:])
 	case summary.isForSource:
 		l.openExports.Prefetch(digests[0][:])
-		return &digests[0]
+		l.preparedSettles.Prefetch(digests[0][:])
 	case summary.isForDestination:
-		if summary.hasPlan {
-			prefetchPlan(batch.arena.exports[summary.exportIndex:])
-		}
-		l.waitingOrders.PrefetchAbsent(digests[0][:])
-		l.orderDecisions.PrefetchAbsent(digests[0][:])
-		l.prefetchArrival(&summary.receiptID)
-		l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
+		l.prefetchExport(batch, summary)
 	}
-	return nil
+}
+
+func (l *Ledger) prefetchStatement(batch *PreparedBatch, summary *messageSummary) {
+	digests := batch.getDigests(summary)
+	l.preparedSettles.PrefetchAbsent(digests[0][:])
+	if summary.kind == message.KindExport {
+		l.prefetchExportSlot(&summary.receiptID)
+	}
+	outputs := batch.getOutputs(summary)
+	if len(outputs) == 0 || !l.needsConfirmation(summary.mode, batch.Sender, summary.destination) {
+		l.prefetchRegistry(digests[1:])
+		return
+	}
+	table.PrefetchBytes(outputs)
+	for index := 1; index < len(digests); index += 2 { // The transit digests will not be registered.
+		l.registry.Prefetch(digests[index][:])
+	}
+}
+
+func (l *Ledger) prefetchExport(batch *PreparedBatch, summary *messageSummary) {
+	digests := batch.getDigests(summary)
+	l.pendingOrders.PrefetchAbsent(digests[0][:])
+	l.waitingOrders.PrefetchAbsent(digests[0][:])
+	l.orderDecisions.PrefetchAbsent(digests[0][:])
+	l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
+	if summary.hasPlan {
+		prefetchPlan(batch.arena.exports[summary.exportIndex:])
+	}
+	l.prefetchArrival(&summary.receiptID)
+}
+
+// prefetchOrderReceipts is for the messages that name only an order, whose records name the receipts.
+func (l *Ledger) prefetchOrderReceipts(batch *PreparedBatch, index int) {
+	summary := batch.getSummary(index)
+	digests := batch.getDigests(summary)
+	switch {
+	case summary.isMalformed:
+	case summary.kind == message.KindConfirmExport:
+		value, found := l.pendingOrders.Get(digests[0][:])
+		if found {
+			l.prefetchArrival(peekLastInputID(value))
+		}
+	case summary.isForSource:
+		l.prefetchExportedReceipts(&digests[0])
+		value, found := l.preparedSettles.Get(digests[0][:])
+		if found {
+			for output := range preparedOutputs(value[preparedPrefixSize:]).iterateOutputs {
+				l.registry.PrefetchAbsent(output.getDigest()[:])
+			}
+		}
+	}
 }
 
 // prefetchPlan loads the first of exports, and the slice headers that a later call reads.
@@ -77,7 +120,7 @@ func prefetchPlan(exports []plannedExport) {
 	table.PrefetchValue(&e.plan.inputs[0])
 	table.PrefetchValue(&e.plan.transits[0])
 	table.PrefetchBytes(e.plan.outputs)
-	table.PrefetchBytes(e.plan.encodedOrder)
+	table.PrefetchBytes(e.summary.encoded)
 }
 
 func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
@@ -128,6 +171,12 @@ func (l *Ledger) prefetchArrival(id *receipt.ID) {
 	l.tombstones.Prefetch(id[:])
 }
 
+func (l *Ledger) prefetchArrivals(inputs []message.SettledInput) {
+	for index := range inputs {
+		l.prefetchArrival(&inputs[index].ID)
+	}
+}
+
 // prefetchRegistry takes the digests of a statement, of which the last is a produced one.
 func (l *Ledger) prefetchRegistry(digests []receipt.Digest) {
 	for index := range digests {
@@ -154,8 +203,8 @@ func (l *Ledger) prefetchEarlyConfirms(orderID *receipt.OrderID, transit *receip
 
 // prefetchSettlement covers an order with several receipts, of which a summary names only the first.
 func (l *Ledger) prefetchSettlement(s *settlement) {
-	for index := range s.inputs {
-		l.prefetchArrival(&s.inputs[index].ID)
+	l.prefetchArrivals(s.inputs)
+	for index := range s.transits {
 		l.prefetchEarlyConfirms(&s.orderID, &s.transits[index].digest)
 	}
 	for index := range s.records {

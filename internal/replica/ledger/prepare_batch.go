@@ -38,6 +38,7 @@ type batchArena struct {
 	digests    []receipt.Digest
 	exports    []plannedExport
 	planMemory planLists
+	outputs    preparedOutputs
 	// unsignedSteps maps a message's index to its steps whose signature is invalid.
 	unsignedSteps map[int][]int
 }
@@ -49,12 +50,16 @@ type messageSummary struct {
 	isForSource, isForDestination, isForIssuer bool
 	// isSingleTransfer marks an Export or Settle of one transfer, if its step and signature are valid.
 	isSingleTransfer bool
-	// source, destination and mode are those of a single transfer.
+	// source, destination and mode are those of a statement's first state.
 	source, destination label.LedgerID
 	mode                receipt.Mode
+	// inputCount and source are those of a ConfirmExport.
+	inputCount uint16
+	// The arena's outputs in this range are those of an Export to this issuer.
+	outputStart, outputEnd uint32
 	// The arena's digests in this range are the order ID, and the statement's Digests or a Confirm's Transit.
 	digestStart, digestEnd uint32
-	// hasPlan marks a single transfer that is at exportIndex in the arena's exports.
+	// hasPlan marks an Export that is at exportIndex in the arena's exports.
 	hasPlan     bool
 	exportIndex uint32
 	// receiptID and version are those of the first receipt that the message names.
@@ -68,6 +73,7 @@ type workspace struct {
 	request    message.Request
 	signatures signatureBatch
 	planner    settlementPlanner
+	outputs    outputPreparer
 	hasher     transition.TransferHasher
 	unhashed   []unhashedTransfer
 }
@@ -82,7 +88,7 @@ var (
 // at most once among all copies of b.
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
-		arena.summaries, arena.digests = arena.summaries[:0], arena.digests[:0]
+		arena.summaries, arena.digests, arena.outputs = arena.summaries[:0], arena.digests[:0], arena.outputs[:0]
 		// The exports alias the block's payload, which the reused arena would keep from being
 		// collected.
 		clear(arena.exports)
@@ -137,7 +143,7 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
 
 func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *PreparedBatch, encoded []byte) messageSummary {
 	m := &work.message
-	isTransfer, err := m.ParseTransfer(p.genesis.Network, batch.Sender, encoded, &work.hasher)
+	isTransfer, err := m.ParseTransfer(p.genesis.Network, batch.Sender, encoded)
 	if err != nil {
 		return messageSummary{kind: m.Kind, isMalformed: true}
 	}
@@ -146,20 +152,29 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	summary := messageSummary{
 		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id),
 		isForSource: m.Kind == message.KindSettleNotice || (m.Kind == message.KindSettle && countInputs(&m.Order.Order, p.id) > 0),
-		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID,
+		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID, source: m.Source, inputCount: uint16(m.InputCount),
 	}
 	if len(m.States) > 0 {
 		summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
+		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
 	}
 	arena.digests = append(append(arena.digests, receipt.Digest(m.OrderID)), m.Digests()...)
 	if m.Kind == message.KindConfirm {
 		arena.digests = append(arena.digests, m.Transit)
 	}
 	summary.isSingleTransfer = isTransfer
+	summary.outputStart = uint32(len(arena.outputs))
+	needsOutputs := summary.isForIssuer && canPrepareSettle(&m.Message, m.Author, p.id)
 	if isTransfer {
-		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
+		hasOutput := work.hasher.AddStatement(p.genesis.Network, &m.Statement, needsOutputs)
+		if needsOutputs && hasOutput { // storeDigests completes it.
+			arena.outputs = arena.outputs.appendOutput(&receipt.Digest{}, &receipt.Digest{}, &summary.receiptID)
+		}
+	} else if needsOutputs {
+		arena.outputs = work.outputs.appendOutputs(arena.outputs, &m.Message, m.Steps, p.id)
 	}
-	if isTransfer && m.isForDestination {
+	summary.outputEnd = uint32(len(arena.outputs))
+	if m.isForDestination && m.Kind == message.KindExport && m.sources.Len() == 1 && !m.hasInvalidStep() {
 		summary.exportIndex = uint32(len(arena.exports))
 		summary.hasPlan = arena.planExport(&work.planner, heldExport{m, batch.SenderHeight})
 	}
@@ -172,6 +187,9 @@ func (a *batchArena) storeDigests(messageIndex int, digests *transition.Transfer
 	stored := a.digests[summary.digestStart:summary.digestEnd]
 	stored[0] = receipt.Digest(digests.OrderID)
 	stored[1], stored[2] = transition.SelectStepDigests(summary.kind, digests)
+	for output := range a.outputs[summary.outputStart:summary.outputEnd].iterateOutputs {
+		*output.getTransit(), *output.getDigest() = digests.Transit, digests.Output
+	}
 	if summary.hasPlan {
 		a.exports[summary.exportIndex].setDigests(digests)
 	}
@@ -184,6 +202,10 @@ func (b *PreparedBatch) getSummary(index int) *messageSummary {
 
 func (b *PreparedBatch) getDigests(summary *messageSummary) []receipt.Digest {
 	return b.arena.digests[summary.digestStart:summary.digestEnd]
+}
+
+func (b *PreparedBatch) getOutputs(summary *messageSummary) preparedOutputs {
+	return b.arena.outputs[summary.outputStart:summary.outputEnd]
 }
 
 // reloadStatement decodes the well-formed message at index into statement.

@@ -6,13 +6,13 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
-// plannedExport is the Export of a single transfer to this destination.
+// plannedExport is the only Export of an order to this destination.
 type plannedExport struct {
 	summary exportSummary
 	plan    settlementPlan
 }
 
-// planExport appends to a.exports, and reports whether the plan is valid. It still needs setDigests.
+// planExport appends to a.exports, and reports whether the plan is valid. That of a single transfer still needs setDigests.
 func (a *batchArena) planExport(planner *settlementPlanner, export heldExport) bool {
 	a.exports = extendSlice(a.exports)
 	planned := &a.exports[len(a.exports)-1]

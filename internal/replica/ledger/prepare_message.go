@@ -19,6 +19,9 @@ type preparedMessage struct {
 	isForDestination bool
 	// sources is set if isForDestination is.
 	sources label.Set
+	// An Export may have its plan at the destination, and its outputs at an issuer.
+	plan    *settlementPlan
+	outputs preparedOutputs
 }
 
 // messagePool holds the messages that are decoded outside a batch: held Exports and those to oneself.
@@ -33,6 +36,15 @@ func (p *preparer) parseOwnMessage(author label.LedgerID, encoded []byte) *prepa
 
 func (m *preparedMessage) release() { messagePool.Put(m) }
 
+func (m *preparedMessage) hasInvalidStep() bool {
+	for index := range m.Steps {
+		if m.Steps[index].Err != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // parseMessage does everything except signature verification.
 func (p *preparer) parseMessage(m *preparedMessage, author label.LedgerID, encoded []byte) error {
 	err := m.Parse(p.genesis.Network, author, encoded)
@@ -45,6 +57,7 @@ func (p *preparer) parseMessage(m *preparedMessage, author label.LedgerID, encod
 func (p *preparer) assignRoles(m *preparedMessage, encoded []byte) {
 	isExport := m.Kind == message.KindExport
 	m.encoded, m.issuers = encoded, collectIssuers(m.States)
+	m.plan, m.outputs = nil, nil
 	m.isForDestination = (isExport || m.Kind == message.KindDecline) && m.Order.Header.Destination == p.id && m.Order.IsComplete() &&
 		(!isExport || (len(m.Labels) == len(m.States) && len(m.States) == countInputs(&m.Order.Order, m.Author)))
 	if m.isForDestination {

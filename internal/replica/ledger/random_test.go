@@ -45,22 +45,51 @@ func TestRandomSchedules(t *testing.T) {
 				s.runStep()
 				s.maybeChangePolicy()
 			}
-			s.deliverMessages()
-			s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
-			s.requireNoError(s.checker.CheckDetection(s.honest))
-			s.checkHonestStatements()
-			if len(s.liars) == 0 {
-				s.checkConservation()
-			}
+			s.finishAndCheck()
 		})
 	}
 }
 
+// TestRandomSchedulesUnderRequireConfirmed starts all ledgers with that policy. With an odd seed
+// they start on rules version 1, and each upgrades at a random step, while orders are open.
+func TestRandomSchedulesUnderRequireConfirmed(t *testing.T) {
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScheduleWithPolicy(t, seed, ledger.LatestRulesVersion-uint8(seed%2), 1)
+			for range scheduleStepCount {
+				s.runStep()
+				if s.drawOneIn(10) {
+					s.nodes[s.drawLedger()].rulesVersion = ledger.LatestRulesVersion
+				}
+				if seed%2 == 0 {
+					s.maybeChangePolicy()
+				}
+			}
+			s.finishAndCheck()
+		})
+	}
+}
+
+func (s *schedule) finishAndCheck() {
+	s.deliverMessages()
+	s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
+	s.requireNoError(s.checker.CheckDetection(s.honest))
+	s.checkHonestStatements()
+	if len(s.liars) == 0 {
+		s.checkConservation()
+	}
+}
+
 func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
+	return newScheduleWithPolicy(t, seed, rulesVersion, 5)
+}
+
+// newScheduleWithPolicy gives require_confirmed to one in confirmedPeriod ledgers.
+func newScheduleWithPolicy(t *testing.T, seed uint64, rulesVersion uint8, confirmedPeriod int) *schedule {
 	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}}
 	policies := make([]proof.Policies, 4+s.random.IntN(2))
 	for index := range policies {
-		policies[index] = proof.Policies{ManualEndorsement: s.drawOneIn(4), RequireConfirmed: s.drawOneIn(5)}
+		policies[index] = proof.Policies{ManualEndorsement: s.drawOneIn(4), RequireConfirmed: s.drawOneIn(confirmedPeriod)}
 	}
 	s.liars = label.NewRangeSet(int(seed % 3)).Members()
 	s.network = newNetwork(t, policies, label.NewSet(s.liars...), drawElement(s.random, 0, 256))
@@ -231,6 +260,10 @@ func (s *schedule) sendLie(liar label.LedgerID) {
 	forgery := byzantine.ForgeNotice(kind, order.id, &order.states[0], label.Set{})
 	if kind.IsStatement() || kind == message.KindDecline {
 		forgery = byzantine.ForgeStatement(kind, order.request, states, label.Set{})
+	}
+	if kind == message.KindConfirm && s.nodes[liar].rulesVersion >= 2 && s.drawOneIn(2) {
+		confirm := message.Message{Kind: message.KindConfirmExport, OrderID: order.id, Source: states[0].Controller, InputCount: s.random.IntN(3)}
+		forgery.Encoded = confirm.AppendTo(nil)
 	}
 	sendTime := s.now.Add(drawElement(s.random, 0, 0, -time.Hour, time.Second))
 	for to := range label.NewRangeSet(len(s.nodes)).All() {

@@ -128,6 +128,7 @@ func (l *Ledger) ListIssuerTotals() []IssuerTotal {
 
 // RecordCounts holds the sizes of the ledger's tables.
 type RecordCounts struct {
+	// RegisteredDigests counts a prepared Settle as one digest.
 	Receipts, Tombstones, RegisteredDigests int
 	OpenExports, WaitingOrders              int
 	Decisions, EarlyConfirms                int
@@ -137,8 +138,8 @@ type RecordCounts struct {
 // CountRecords returns the sizes of the ledger's tables in constant time.
 func (l *Ledger) CountRecords() RecordCounts {
 	return RecordCounts{
-		Receipts: l.receipts.Len(), Tombstones: l.tombstones.Len(), RegisteredDigests: l.registry.Len(),
-		OpenExports: l.openExports.Len(), WaitingOrders: l.waitingOrders.Len(),
+		Receipts: l.receipts.Len(), Tombstones: l.tombstones.Len(), RegisteredDigests: l.registry.Len() + l.preparedSettles.Len(),
+		OpenExports: l.openExports.Len(), WaitingOrders: l.waitingOrders.Len() + l.pendingOrders.Len(),
 		Decisions: l.requestDecisions.Len() + l.orderDecisions.Len(), EarlyConfirms: l.earlyConfirms.Len(),
 		ParkedSteps: l.parkedSteps.Len(), RelayedSteps: l.relayedSteps.Len(),
 	}

@@ -30,14 +30,32 @@ type WaitingOrder struct {
 	MissingIssuers label.Set `json:"missing_issuers"`
 }
 
+// waitingCursorFlag marks a cursor of ScanWaitingOrders that is past the pending orders.
+const waitingCursorFlag = 1 << 48
+
 // ScanWaitingOrders visits this destination's undecided orders that are in memory, in the manner of ScanReceipts.
+// An order that is demoted during a resumed scan can be visited twice.
 func (l *Ledger) ScanWaitingOrders(cursor uint64, visit func(WaitingOrder) bool) (next uint64, done bool) {
-	return l.waitingOrders.Scan(cursor, func(key, value []byte) bool {
+	if cursor < waitingCursorFlag {
+		cursor, done = l.pendingOrders.Scan(cursor, func(key, value []byte) bool {
+			orderID, pending := receipt.OrderID(key), &l.pending
+			pending.decode(value)
+			return visit(WaitingOrder{OrderID: orderID, MissingIssuers: pending.awaited.Subtract(l.getPendingConfirms(&orderID, pending))})
+		})
+		if !done {
+			return cursor, false
+		}
+	}
+	next, done = l.waitingOrders.Scan(cursor&^waitingCursorFlag, func(key, value []byte) bool {
 		waiting := decodeWaitingOrder(value)
 		return hasKey(l.orderDecisions, key) || visit(WaitingOrder{
 			OrderID: receipt.OrderID(key), MissingSources: waiting.sources.Subtract(waiting.exported), MissingIssuers: waiting.missingIssuers,
 		})
 	})
+	if !done {
+		next |= waitingCursorFlag
+	}
+	return next, done
 }
 
 // ParkedStep is a step that waits in this issuer's registry for a digest.

@@ -40,12 +40,15 @@ type consumedDigest struct {
 type StepKey [1 + digestSize]byte
 
 func (s *registryStep) makeKey() StepKey {
-	key := StepKey{byte(s.kind)}
 	if s.kind == message.KindExport {
-		copy(key[1:], s.produced[0][:])
-	} else {
-		copy(key[1:], s.consumed[0].digest[:])
+		return makeStepKey(s.kind, &s.produced[0])
 	}
+	return makeStepKey(s.kind, &s.consumed[0].digest)
+}
+
+func makeStepKey(kind message.Kind, transit *receipt.Digest) StepKey {
+	key := StepKey{byte(kind)}
+	copy(key[1:], transit[:])
 	return key
 }
 
@@ -101,6 +104,13 @@ func (l *Ledger) registerStatement(statement *preparedMessage) {
 	if statement.Author != l.id {
 		l.indexStatement(statement)
 	}
+	if consumesTransit(statement.Kind) {
+		l.discardPreparedSettle(&statement.OrderID)
+	}
+	isPrepared := l.maybePrepareStatement(statement)
+	if isPrepared {
+		return
+	}
 	for index := range statement.Steps {
 		if l.selectStep(statement, &statement.Steps[index]) {
 			l.registerStep()
@@ -121,6 +131,9 @@ func (l *Ledger) registerStep() {
 // handleRelay applies the proven steps that can apply, as their authors'.
 func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) {
 	for _, statement := range statements {
+		if consumesTransit(statement.Kind) {
+			l.expandPreparedSettle(&statement.OrderID)
+		}
 		for index := range statement.Steps {
 			if l.selectStep(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
 				key := l.step.makeKey()
@@ -162,23 +175,33 @@ func (l *Ledger) registerOwnSettlement(s *settlement) {
 // applyStep replaces the step's consumed digests by its produced ones. If one
 // of them is not in the registry, it changes nothing and returns that one.
 func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
-	missing = l.findMissingDigest(step.consumed[1:])
+	missing = l.consumeDigests(step.consumed)
 	if missing != nil {
 		return missing
-	}
-	for index := range step.consumed {
-		if !l.registry.Delete(step.consumed[index].digest[:]) {
-			return &step.consumed[0] // the others were found above
-		}
 	}
 	l.registerDigests(step.produced)
 	if step.kind == message.KindExport {
 		l.secondSpends.recordExport(&step.consumed[0].state, l.registry.Len())
 	}
 	if step.kind == message.KindExport && step.holder == l.id {
-		l.countConfirmation(step.orderID)
+		l.countConfirmations(step.orderID, 1)
 	} else if step.producesTransit() {
 		l.notifyHolder(step, message.KindConfirm, step.produced[0], step.isAwaited)
+	}
+	return nil
+}
+
+// consumeDigests deletes all of consumed from the registry, or none if it returns one that is absent.
+func (l *Ledger) consumeDigests(consumed []consumedDigest) (missing *consumedDigest) {
+	missing = l.findMissingDigest(consumed[1:])
+	if missing != nil {
+		return missing
+	}
+	for index := range consumed {
+		wasRegistered := l.registry.Delete(consumed[index].digest[:])
+		if !wasRegistered {
+			return &consumed[0] // the others were found above
+		}
 	}
 	return nil
 }
@@ -195,9 +218,13 @@ func (l *Ledger) findMissingDigest(consumed []consumedDigest) *consumedDigest {
 // registerDigests adds unconsumed digests and queues the steps that are parked on them.
 func (l *Ledger) registerDigests(digests []receipt.Digest) {
 	for index := range digests {
-		l.registry.Put(digests[index][:], nil)
-		l.readySteps = l.stepWaiters.takeValues(l.readySteps, digests[index])
+		l.registerDigest(&digests[index])
 	}
+}
+
+func (l *Ledger) registerDigest(digest *receipt.Digest) {
+	l.registry.Put(digest[:], nil)
+	l.readySteps = l.stepWaiters.takeValues(l.readySteps, *digest)
 }
 
 func (l *Ledger) notifyHolder(step *registryStep, kind message.Kind, transit receipt.Digest, urgent bool) {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -19,6 +17,12 @@ type settlement struct {
 	records []record
 	// ownDigests are those of the outputs that carry this ledger's backing.
 	ownDigests []receipt.Digest
+
+	// confirmedBySource holds, for each source of the order, the issuers whose ConfirmExport has arrived.
+	confirmedBySource [label.MaxLedgers]label.Set
+	// unpreparedIssuers are the other ledgers that need a Settle instead of a SettleNotice.
+	unpreparedIssuers label.Set
+	basket            message.Message
 
 	// assignSlots sets the remaining fields. inputSlots is parallel to inputs.
 	inputSlots []slotAssignment
@@ -78,15 +82,19 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 // collectConfirmations sets the outputs' pending issuers, and the confirmations that waiting lacks.
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}
+	l.collectConfirmedGroups(s, waiting.confirmedBy)
 	for index := range s.inputs {
 		input, transit := &s.inputs[index], &s.transits[index]
-		pendingIssuers := transit.issuers.Subtract(l.getEarlyConfirms(&s.orderID, &transit.digest))
-		if input.Source == l.id && l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed() {
-			pendingIssuers = label.Set{}
-		}
+		pendingIssuers := transit.issuers.Subtract(s.confirmedBySource[input.Source])
 		// This ledger waits for no Confirm from itself: as an issuer, it can look the transit digest
 		// up in its own registry.
 		pendingIssuers.Remove(l.id)
+		if !pendingIssuers.IsEmpty() {
+			pendingIssuers = pendingIssuers.Subtract(l.getEarlyConfirms(makeEarlyConfirmKey(&s.orderID, &transit.digest)))
+		}
+		if input.Source == l.id && l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed() {
+			pendingIssuers = label.Set{}
+		}
 		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
 			waiting.addMissingIssuers(label.NewSet(l.id))
 		}
@@ -132,10 +140,22 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 		l.registerOwnSettlement(s)
 		issuers.Remove(l.id)
 	}
-	settle := &message.Message{Kind: message.KindSettle, OrderID: s.orderID}
-	l.sendToIssuers(cmp.Or(s.basket, settle), s.encodedOrder, issuers, false)
-	settle.Kind = message.KindSettleNotice
-	for source := range sources.Subtract(issuers).All() {
-		l.sendMessage(source, settle, false)
+	if !s.unpreparedIssuers.IsEmpty() {
+		l.sendSettle(s)
 	}
+	notice := message.Message{Kind: message.KindSettleNotice, OrderID: s.orderID}
+	for receiver := range sources.Union(issuers).Subtract(s.unpreparedIssuers).All() {
+		l.sendMessage(receiver, &notice, false)
+	}
+}
+
+func (l *Ledger) sendSettle(s *settlement) {
+	settle := &message.Message{Kind: message.KindSettle}
+	if s.isBasket { // Each issuer gets only its items.
+		var err error
+		settle, s.basket.Kind = &s.basket, message.KindSettle
+		s.basket.States, _, err = s.basket.Order.DecodeWithStates(s.encodedOrder, 0, s.basket.States, false)
+		checkStoredValue("planned order", err)
+	}
+	l.sendToIssuers(settle, s.encodedOrder, s.unpreparedIssuers, false)
 }

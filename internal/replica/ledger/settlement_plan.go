@@ -7,7 +7,7 @@ import (
 )
 
 // settlementPlan is what follows from an order's Exports alone, without the ledger's state.
-// PrepareBatches computes that of a single transfer, and execution that of any other order.
+// PrepareBatches computes that of an order with one source, and execution that of any other order.
 type settlementPlan struct {
 	planLists
 	// lastStateEnd is the offset in outputs of the last label.
@@ -16,8 +16,8 @@ type settlementPlan struct {
 	hasInvalidItem bool
 	// encodedOrder is the order with all its inputs' states, as a Settle encodes them.
 	encodedOrder []byte
-	// basket is the Settle of an order with several items, of which each issuer gets a part.
-	basket *message.Message
+	// isBasket means that the order has several items.
+	isBasket, hasMerge bool
 }
 
 // planLists is compact, so that another thread can read it for less than decoding the Export costs.
@@ -27,6 +27,7 @@ type planLists struct {
 	transits []inputTransit
 	// outputs holds the encoded state and label of each output.
 	outputs []byte
+	groups  []inputGroup
 }
 
 // inputTransit is the digest that an input's Export produces, and the issuers that confirm it.
@@ -38,7 +39,7 @@ type inputTransit struct {
 }
 
 func (p *planLists) reset() {
-	p.inputs, p.transits, p.outputs = p.inputs[:0], p.transits[:0], p.outputs[:0]
+	p.inputs, p.transits, p.outputs, p.groups = p.inputs[:0], p.transits[:0], p.outputs[:0], p.groups[:0]
 }
 
 // settlementPlanner holds the buffers of planSettlement.
@@ -47,27 +48,30 @@ type settlementPlanner struct {
 	mergedStates []receipt.State
 	mergedOrder  []byte
 	outputs      []receipt.State
-	settle       message.Message
+	// inputCounts, by issuer, is zero between calls of appendGroups.
+	inputCounts [label.MaxLedgers]uint16
 }
 
 // exportedInput locates an input's state among an order's Exports.
 type exportedInput struct{ exportIndex, stateIndex uint16 }
 
 // planSettlement fills plan from the Exports of all the order's sources, and modifies their
-// labels. The plan's lists are appended to memory. For one Export of one item, it refers
+// labels. The plan's lists are appended to memory. For one Export, it refers
 // to nothing else but that Export's encoding.
 func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLists, exports []heldExport) {
 	first := exports[0]
 	order, states := &first.Order.Order, p.collectStates(exports)
-	plan.mode, plan.encodedOrder, plan.basket = order.Header.Mode, first.EncodedOrder(), nil
+	plan.mode, plan.encodedOrder = order.Header.Mode, first.EncodedOrder()
+	plan.isBasket, plan.hasMerge = len(order.Items) > 1, order.HasItemType(receipt.Merge)
 	if len(exports) > 1 {
 		p.mergedOrder = first.Order.AppendWithStates(p.mergedOrder[:0], states)
 		plan.encodedOrder = p.mergedOrder
 	}
-	if len(order.Items) > 1 {
-		p.settle = message.Message{Kind: message.KindSettle, Order: first.Order, States: states}
-		plan.basket = &p.settle
+	groupStart := len(memory.groups)
+	for _, export := range exports {
+		memory.groups = p.appendGroups(memory.groups, export.preparedMessage)
 	}
+	plan.groups = memory.groups[groupStart:]
 	inputStart, outputStart, outputCount, exported := len(memory.inputs), len(memory.outputs), 0, p.exported
 	for index := range order.Items {
 		item := &order.Items[index]
@@ -89,6 +93,19 @@ func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLis
 		states, exported, outputCount = states[len(item.Inputs):], exported[len(item.Inputs):], outputCount+len(p.outputs)
 	}
 	plan.inputs, plan.transits, plan.outputs = memory.inputs[inputStart:], memory.transits[inputStart:], memory.outputs[outputStart:]
+}
+
+func (p *settlementPlanner) appendGroups(groups []inputGroup, export *preparedMessage) []inputGroup {
+	for index := range export.States {
+		for _, share := range export.States[index].Backing {
+			p.inputCounts[share.Issuer]++
+		}
+	}
+	for issuer := range export.issuers.All() {
+		groups = append(groups, inputGroup{export.Author, issuer, p.inputCounts[issuer]})
+		p.inputCounts[issuer] = 0
+	}
+	return groups
 }
 
 // collectStates returns the states of all the order's inputs, and sets p.exported.
@@ -113,10 +130,15 @@ func (p *settlementPlanner) collectStates(exports []heldExport) []receipt.State 
 	return p.mergedStates
 }
 
-func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutput, outputCount int) {
-	// Literals would be built on the stack and then copied.
+// extendInputs adds an input for the caller to fill. Literals would be built on the stack and then copied.
+func (p *planLists) extendInputs() (*message.SettledInput, *inputTransit) {
 	p.inputs, p.transits = extendSlice(p.inputs), extendSlice(p.transits)
-	input, transit, state := &p.inputs[len(p.inputs)-1], &p.transits[len(p.transits)-1], &export.States[stateIndex]
+	return &p.inputs[len(p.inputs)-1], &p.transits[len(p.transits)-1]
+}
+
+func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutput, outputCount int) {
+	input, transit := p.extendInputs()
+	state := &export.States[stateIndex]
 	input.ID, input.Version, input.Source = state.ID, state.Version, state.Controller
 	input.SourceHeight, input.FirstOutput, input.OutputCount = export.sourceHeight, firstOutput, outputCount
 	copy(input.OwnerPrefix[:], state.Owner[:])

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -18,6 +19,7 @@ type exportBuffers struct {
 	states       []receipt.State
 	labels       []label.Label
 	encodedOrder []byte
+	outputs      preparedOutputs
 	// ownStatement shares the slices above, so nothing is decoded into it.
 	ownStatement preparedMessage
 }
@@ -79,16 +81,28 @@ func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.Ledger
 
 // registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
 func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedRequest) {
-	if header, state := &export.Order.Header, &export.States[0]; export.Order.IsSingleTransfer() {
+	header, state := &export.Order.Header, &export.States[0]
+	if export.Order.IsSingleTransfer() {
+		steps := []transition.Step{{Item: &export.Order.Items[0], States: export.States, Produced: request.firstStepDigests[1:]}}
 		l.registerSingleTransfer(l.id, request.ID, &messageSummary{
 			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
-		}, &request.firstStepDigests)
+		}, &request.firstStepDigests, l.prepareOwnOutputs(export, steps))
 		return
 	}
 	own := &l.export.ownStatement
 	own.Author, own.Message = l.id, *export
 	own.ComputeSteps()
+	own.outputs = l.prepareOwnOutputs(export, own.Steps)
 	l.registerStatement(own)
+}
+
+func (l *Ledger) prepareOwnOutputs(export *message.Message, steps []transition.Step) preparedOutputs {
+	header := &export.Order.Header
+	if !canPrepareSettle(export, l.id, l.id) || !l.needsConfirmation(header.Mode, l.id, header.Destination) {
+		return nil
+	}
+	l.export.outputs = l.outputPreparer.appendOutputs(l.export.outputs[:0], export, steps, l.id)
+	return l.export.outputs
 }
 
 // loadOrderInputs fills l.export.records with this source's inputs as they

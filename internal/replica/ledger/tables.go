@@ -32,6 +32,7 @@ const (
 	settingRulesVersion
 	settingProbes
 	settingInformedPeers
+	settingPendingSweep
 )
 
 // tables is the replicated state. Each comment gives the key and the value.
@@ -55,8 +56,12 @@ type tables struct {
 	orderDecisions *table.Table // order ID at its destination -> decision
 	waitingOrders  *table.Table // order ID -> waitingOrder
 	heldExports    *table.Table // order ID, source -> source height, encoded Export
-	earlyConfirms  *table.Table // deadline, transit digest -> the ledgers that confirmed it
+	earlyConfirms  *table.Table // earlyConfirmKey -> the ledgers that confirmed it
 	blockedOrders  multimap     // open order ID -> waiting orders that need one of its receipt IDs
+
+	pendingOrders   *table.Table // order ID -> pendingOrder
+	pendingConfirms *table.Table // ID of a pending order -> the awaited issuers that have confirmed
+	preparedSettles *table.Table // order ID at an issuer -> see preparedPrefixSize
 
 	registry     *table.Table // unconsumed digest; the digest itself commits to its holder
 	totals       *table.Table // hash of a kind -> IssuerTotal
@@ -121,6 +126,10 @@ func declareTables(config *Config, store *table.Store) tables {
 		secondaryIssuers:     store.NewBlobTable("secondary_issuers", idSize).MarkOptional().SpillAbove(parkedBytes),
 		primarySlots:         store.NewTable("primary_slots", idSize, idSize).MarkOptional().SpillAbove(parkedBytes),
 		minSecondaryVersions: store.NewTable("min_secondary_versions", idSize, 8).MarkOptional().SpillAbove(parkedBytes),
+
+		pendingOrders:   store.NewBlobTable("pending_orders", orderIDSize).MarkOptional(),
+		pendingConfirms: store.NewBlobTable("pending_confirms", orderIDSize).MarkOptional(),
+		preparedSettles: store.NewBlobTable("prepared_settles", orderIDSize).MarkOptional().SpillAbove(parkedBytes),
 
 		announcements: store.NewBlobTable("announcements", 1).MarkOptional(),
 		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})).MarkOptional(),

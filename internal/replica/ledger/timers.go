@@ -35,6 +35,7 @@ const (
 	timerStepCheck                         // stepCheck
 	timerWaitingOrderScan                  // scan cursor
 	timerChallengeCheck                    // height that opened the challenge, its key
+	timerPendingSweep                      // none
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -79,6 +80,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.evaluateWaitingOrder(receipt.OrderID(argument))
 	case timerWaitingOrderScan:
 		l.queueUnconfirmedOrders(binary.BigEndian.Uint64(argument))
+	case timerPendingSweep:
+		l.sweepPendingOrders()
 	case timerDispute:
 		l.maybeDisputeStep(argument, due)
 	case timerStepCheck:

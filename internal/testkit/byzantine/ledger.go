@@ -140,11 +140,15 @@ func (d *dishonestLedger) SendMessage(to label.LedgerID, encoded []byte, urgent 
 		if policy.EraseLabels {
 			clear(sent.Labels)
 		}
-	case policy.WithholdFrom.Contains(to) && (sent.Kind.IsStatement() || sent.Kind == message.KindSettleNotice || sent.Kind == message.KindConfirm):
+	case policy.WithholdFrom.Contains(to) && isWithheldKind(sent.Kind):
 		d.withheld.Put(binary.BigEndian.AppendUint64(nil, uint64(d.withheld.Len())), append([]byte{byte(to)}, encoded...))
 		return
 	}
 	d.Output.SendMessage(to, sent.AppendTo(nil), urgent)
+}
+
+func isWithheldKind(kind message.Kind) bool {
+	return kind.IsStatement() || kind == message.KindSettleNotice || kind == message.KindConfirm || kind == message.KindConfirmExport
 }
 
 // Send implements replica.Host. A fork's victims get the batches up to the fork

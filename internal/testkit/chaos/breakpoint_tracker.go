@@ -43,9 +43,13 @@ func (t *blockTracker) isAboutOrder(author label.LedgerID, encoded []byte) bool 
 	return err == nil && statement.OrderID == t.OrderID
 }
 
+// shortForms maps a kind to the one that replaces it between ledgers that know each other's rules.
+var shortForms = map[message.Kind]message.Kind{message.KindConfirm: message.KindConfirmExport, message.KindSettle: message.KindSettleNotice}
+
 func (t *blockTracker) hasSelectedMessage(author label.LedgerID, messages [][]byte) bool {
 	return slices.ContainsFunc(messages, func(encoded []byte) bool {
-		return wire.PeekKind(encoded) == t.Block.Message && t.isAboutOrder(author, encoded)
+		kind := wire.PeekKind(encoded)
+		return (kind == t.Block.Message || kind == shortForms[t.Block.Message]) && t.isAboutOrder(author, encoded)
 	})
 }
 

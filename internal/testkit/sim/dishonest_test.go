@@ -44,7 +44,7 @@ func TestDishonestPlantedBugs(t *testing.T) {
 		{Name: "endorse_unconfirmed", File: "../../replica/ledger/endorsement.go", Old: " || !holder.isConfirmed() ||", New: " ||", ExpectedOutput: unsound},
 		{
 			Name: "registry_confirms_twice", File: "../../replica/ledger/registry.go", ExpectedOutput: unsound,
-			Old: "l.registry.Delete(step.", New: "hasKey(l.registry, step.",
+			Old: "l.registry.Delete(consumed[", New: "hasKey(l.registry, consumed[",
 		},
 		{
 			Name: "label_relies_on_sender", File: "../../replica/ledger/settlement_plan.go", ExpectedOutput: unsound,
