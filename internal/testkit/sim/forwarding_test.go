@@ -47,6 +47,7 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 		follower := s.listFollowers(issuer)[0]
 		removePartition := s.Partition(follower)
 		s.submitPadding(1, s.Replicas(issuer)...)
+		s.RunFor(time.Millisecond)
 		// A later request could be decided after the snapshot.
 		removeClientRule := s.DropPackets(func(p *Packet) bool { return p.From == nil && p.To == follower })
 		for range 30 {
