@@ -65,7 +65,7 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		Inputs: inputs, Events: events, time: block.Time, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
 
-	e.tables.Begin()
+	e.beginTransaction(inputs)
 	e.channels.BeginBlock(&e.committed.Header, block.Time)
 	e.prepareBatches(inputs, func() {
 		batches := e.applyDeliveries(inputs)

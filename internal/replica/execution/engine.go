@@ -57,6 +57,9 @@ type Engine struct {
 
 // New returns an Engine with the state at genesis.
 func New(loop *eventloop.Loop, config Config) *Engine {
+	// After a failed read, a query or a vote could report a record as absent.
+	config.Tables.HandleError = loop.Halt
+	config.Tables.Version1Names = version1TableNames
 	e := &Engine{loop: loop, config: config, tables: table.NewStore(config.Tables)}
 	e.ledger = ledger.New(config.Ledger, e.tables, config.Verifier)
 	e.executor = e.ledger

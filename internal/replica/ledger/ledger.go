@@ -27,7 +27,7 @@ type Config struct {
 	// VerifyAuditor verifies challenges, likewise.
 	VerifyAuditor challenge.AuditorVerifier
 	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
-	// tables; older records move to the store's overflow. 0 selects the default.
+	// tables; older records move to the disk. 0 selects the default.
 	// The limits of waiting orders, decisions, early confirmations and timers
 	// are multiples of ParkedStepMemoryBytes.
 	TombstoneMemoryBytes  int

@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// defaultHotRecordBytes is the size at which a checkpoint moves a table of permanent records to cold files.
+	defaultHotRecordBytes = 3 << 20
+	// defaultTombstoneMemoryBytes applies before the first checkpoint.
 	defaultTombstoneMemoryBytes  = 256 << 20
 	defaultParkedStepMemoryBytes = 64 << 20
 	// decisionMemoryFactor scales ParkedStepMemoryBytes for the tables that every order
@@ -87,6 +90,7 @@ type tables struct {
 func declareTables(config *Config, store *table.Store) tables {
 	parkedBytes := cmp.Or(config.ParkedStepMemoryBytes, defaultParkedStepMemoryBytes)
 	decisionBytes := decisionMemoryFactor * parkedBytes
+	hotBytes := cmp.Or(config.TombstoneMemoryBytes, defaultHotRecordBytes)
 	return tables{
 		store:    store,
 		settings: store.NewBlobTable("settings", 1),
@@ -95,7 +99,7 @@ func declareTables(config *Config, store *table.Store) tables {
 		receipts:     store.NewTable("receipts", idSize, recordHeadSize),
 		receiptTails: store.NewBlobTable("receipt_tails", idSize),
 		tombstones: store.NewTable("tombstones", idSize, tombstoneSize).
-			SpillAbove(cmp.Or(config.TombstoneMemoryBytes, defaultTombstoneMemoryBytes)),
+			SpillAbove(cmp.Or(config.TombstoneMemoryBytes, defaultTombstoneMemoryBytes)).MoveToColdFilesAbove(hotBytes),
 
 		requestDecisions: store.NewTable("request_decisions", orderIDSize, decisionSize),
 		openExports:      store.NewBlobTable("open_exports", orderIDSize),
@@ -107,7 +111,7 @@ func declareTables(config *Config, store *table.Store) tables {
 		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
 
 		registry:     store.NewTable("registry", digestSize, 0),
-		warrants:     declareWarrantTables(store),
+		warrants:     declareWarrantTables(store, hotBytes),
 		totals:       store.NewBlobTable("totals", digestSize),
 		parkedSteps:  store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
 		stepWaiters:  declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
@@ -122,17 +126,17 @@ func declareTables(config *Config, store *table.Store) tables {
 		deadlines: declareTimerQueue(store, "deadlines", deadlineResolution, decisionBytes, parkedBytes),
 		retention: declareTimerQueue(store, "retention", retentionResolution, decisionBytes, parkedBytes),
 
-		largeVersions:        store.NewTable("large_versions", idSize, 8).MarkOptional().SpillAbove(parkedBytes),
-		secondaryIssuers:     store.NewBlobTable("secondary_issuers", idSize).MarkOptional().SpillAbove(parkedBytes),
-		primarySlots:         store.NewTable("primary_slots", idSize, idSize).MarkOptional().SpillAbove(parkedBytes),
-		minSecondaryVersions: store.NewTable("min_secondary_versions", idSize, 8).MarkOptional().SpillAbove(parkedBytes),
+		largeVersions:        store.NewTable("large_versions", idSize, 8).SpillAbove(parkedBytes),
+		secondaryIssuers:     store.NewBlobTable("secondary_issuers", idSize).SpillAbove(parkedBytes),
+		primarySlots:         store.NewTable("primary_slots", idSize, idSize).SpillAbove(parkedBytes),
+		minSecondaryVersions: store.NewTable("min_secondary_versions", idSize, 8).SpillAbove(parkedBytes),
 
-		pendingOrders:   store.NewBlobTable("pending_orders", orderIDSize).MarkOptional(),
-		pendingConfirms: store.NewBlobTable("pending_confirms", orderIDSize).MarkOptional(),
-		preparedSettles: store.NewBlobTable("prepared_settles", orderIDSize).MarkOptional().SpillAbove(parkedBytes),
+		pendingOrders:   store.NewBlobTable("pending_orders", orderIDSize),
+		pendingConfirms: store.NewBlobTable("pending_confirms", orderIDSize),
+		preparedSettles: store.NewBlobTable("prepared_settles", orderIDSize).SpillAbove(parkedBytes),
 
-		announcements: store.NewBlobTable("announcements", 1).MarkOptional(),
-		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})).MarkOptional(),
+		announcements: store.NewBlobTable("announcements", 1),
+		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})),
 	}
 }
 

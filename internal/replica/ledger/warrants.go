@@ -32,12 +32,12 @@ type warrantTables struct {
 	migration  *table.Table // gapsAcceptedKey
 }
 
-func declareWarrantTables(store *table.Store) warrantTables {
+func declareWarrantTables(store *table.Store, hotBytes int) warrantTables {
 	return warrantTables{
 		raw:        store.NewTable("warrants", warrantKeySize, 0),
-		normalized: store.NewTable("normalized_warrants", warrantKeySize, 0).MarkOptional(),
-		spellings:  store.NewBlobTable("warrant_spellings", warrantKeySize).MarkOptional(),
-		migration:  store.NewTable("warrant_migration", len(gapsAcceptedKey), 0).MarkOptional(),
+		normalized: store.NewTable("normalized_warrants", warrantKeySize, 0).MoveToColdFilesAbove(hotBytes),
+		spellings:  store.NewBlobTable("warrant_spellings", warrantKeySize),
+		migration:  store.NewTable("warrant_migration", len(gapsAcceptedKey), 0),
 	}
 }
 

@@ -94,7 +94,7 @@ func (n *node) writeSnapshot(height uint64, content string) {
 	for index := range testChunkCount {
 		n.requireNoError(writer.AppendChunk(fmt.Appendf(nil, "%s %d %03d", content, height, index)))
 	}
-	n.requireNoError(errors.Join(writer.Commit(), writer.Close()))
+	n.requireNoError(errors.Join(writer.Commit(nil), writer.Close()))
 }
 
 func (c *cluster) scheduleEvent(delay time.Duration, action func()) {

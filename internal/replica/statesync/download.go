@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -18,12 +17,13 @@ const (
 	chunkWindow = 32
 )
 
-// download is the transfer of one snapshot from all peers that offer it.
+// download is the transfer of one snapshot from all peers that offer it, or of one damaged
+// data file from any peer.
 type download struct {
-	target       Offer
+	target       Offer // zero for a data file
 	pollCount    int
-	snapshot     *storagetypes.Snapshot // nil until a peer has described it
-	writer       storagetypes.SnapshotWriter
+	writer       *downloadWriter // nil until a peer has described the snapshot
+	isOpen       bool            // storedCount is known
 	isWriting    bool
 	storedCount  int
 	chunks       map[int][]byte // verified, not yet stored
@@ -42,8 +42,10 @@ type chunkSource struct {
 	hasTimedOut bool
 }
 
+func (d *download) isRepair() bool { return d.target.Height == 0 }
+
 func (d *download) computeWindowEnd() int {
-	return min(d.storedCount+chunkWindow, len(d.snapshot.ChunkHashes))
+	return min(d.storedCount+chunkWindow, len(d.writer.addresses))
 }
 
 // selectChunk returns the first missing chunk that nobody was asked for. An idle
@@ -68,7 +70,7 @@ func (f *fetcher) requestChunks(now clock.Instant) {
 	d := f.download
 	for peer := range f.iteratePeers {
 		source := &d.sources[peer]
-		if d.writer == nil || !slices.Contains(f.offers[peer], d.target) {
+		if !d.isOpen || (!d.isRepair() && !slices.Contains(f.offers[peer], d.target)) {
 			*source = chunkSource{}
 			continue
 		}
@@ -85,14 +87,15 @@ func (f *fetcher) requestChunks(now clock.Instant) {
 				break
 			}
 			source.inFlight = append(source.inFlight, index)
-			f.host.Send(peer, &Message{Kind: KindChunkRequest, Height: d.target.Height, Index: uint32(index)})
+			address := d.writer.addresses[index]
+			f.host.Send(peer, &Message{Kind: KindChunkRequest, Height: d.target.Height, Index: uint32(index), Digests: address.fileHashes, Count: address.index})
 		}
 	}
 }
 
 func (f *fetcher) handleChunk(now clock.Instant, from uint8, response *Message) {
 	d, index := f.download, int(response.Index)
-	if d == nil || d.writer == nil || index >= d.computeWindowEnd() || sha256.Sum256(response.Data) != d.snapshot.ChunkHashes[index] {
+	if d == nil || !d.isOpen || index >= d.computeWindowEnd() || sha256.Sum256(response.Data) != d.writer.addresses[index].hash {
 		return
 	}
 	source := &d.sources[from]
@@ -104,35 +107,22 @@ func (f *fetcher) handleChunk(now clock.Instant, from uint8, response *Message) 
 	}
 }
 
-// storeChunks opens the file, appends the chunks that are next in order, and
-// commits it after the last one.
+// storeChunks passes the chunks that are next in order to the writer.
 func (f *fetcher) storeChunks() {
 	d := f.download
-	if d.isWriting || (d.writer != nil && d.chunks[d.storedCount] == nil) {
+	if d.isWriting || (d.isOpen && d.chunks[d.storedCount] == nil) {
 		return
 	}
 	var chunks [][]byte
 	for index := d.storedCount; d.chunks[index] != nil; index++ {
 		chunks = append(chunks, d.chunks[index])
 	}
-	writer := d.writer
-	isComplete := func() bool { return writer.ChunkCount() == len(d.snapshot.ChunkHashes) }
-	f.writeInBackground(&d.isWriting, func() (err error) {
-		if writer == nil {
-			writer, err = f.store.ResumeSnapshot(d.snapshot)
-		}
-		for index := 0; err == nil && index < len(chunks); index++ {
-			err = writer.AppendChunk(chunks[index])
-		}
-		if err == nil && isComplete() {
-			err = writer.Commit()
-		}
-		return err
-	}, func(now clock.Instant) {
-		for d.writer, d.progressTime = writer, now; d.storedCount < writer.ChunkCount(); d.storedCount++ {
+	f.writeInBackground(&d.isWriting, func() error { return d.writer.appendChunks(chunks) }, func(now clock.Instant) {
+		d.isOpen, d.progressTime = true, now
+		for ; d.storedCount < d.writer.storedCount; d.storedCount++ {
 			delete(d.chunks, d.storedCount)
 		}
-		if isComplete() {
+		if d.writer.isComplete() {
 			f.closeDownload()
 		}
 	})

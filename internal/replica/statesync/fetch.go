@@ -56,27 +56,52 @@ func (f *fetcher) isUnavailable(now clock.Instant, d *download) bool {
 // advanceFetch ignores snapshots up to replayableHeight, which the replica reaches from its own log.
 func (f *fetcher) advanceFetch(now clock.Instant, minHeight, replayableHeight uint64) clock.Instant {
 	obsoleteHeight := max(replayableHeight, f.store.SnapshotHeight())
-	if d := f.download; d != nil && !d.isWriting && (d.target.Height <= obsoleteHeight || f.isUnavailable(now, d)) {
+	target := f.selectTarget()
+	isTargetUseful := minHeight > 0 && target.Height >= minHeight && target.Height > obsoleteHeight
+	if d := f.download; d != nil && !d.isWriting && f.isObsolete(now, d, obsoleteHeight, isTargetUseful) {
 		f.closeDownload()
 	}
-	if f.download == nil {
-		if minHeight == 0 {
-			clear(f.offers[:])
-			return clock.Never
-		}
-		if target := f.selectTarget(); target.Height >= minHeight && target.Height > obsoleteHeight {
-			f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now
-		}
+	if f.download == nil && isTargetUseful {
+		f.download, f.nextOfferTime = &download{target: target, progressTime: now, chunks: map[int][]byte{}}, now
+	}
+	f.maybeStartFileRepair()
+	needsOffers := minHeight > 0 || (f.download != nil && !f.download.isRepair())
+	if !needsOffers {
+		clear(f.offers[:])
+	}
+	if !needsOffers && f.download == nil {
+		return clock.Never
 	}
 	if now >= f.nextOfferTime {
 		f.nextOfferTime = now.Add(offerInterval)
-		f.pollPeers()
+		if needsOffers {
+			f.pollPeers()
+		}
 	}
-	if f.download != nil && f.download.snapshot != nil {
+	if f.download != nil && f.download.writer != nil {
 		f.storeChunks()
 		f.requestChunks(now)
 	}
 	return f.nextOfferTime
+}
+
+func (f *fetcher) isObsolete(now clock.Instant, d *download, obsoleteHeight uint64, isTargetUseful bool) bool {
+	if !d.isRepair() {
+		return d.target.Height <= obsoleteHeight || f.isUnavailable(now, d)
+	}
+	// Peers that have a later snapshot may have removed the file.
+	damaged := f.store.ListDamagedFiles()
+	return isTargetUseful || len(damaged) == 0 || damaged[0].ComputeHash() != d.writer.files[0].Description().ComputeHash()
+}
+
+// maybeStartFileRepair needs no quorum, because the replica's own snapshot has the file's hashes.
+func (f *fetcher) maybeStartFileRepair() {
+	if f.download != nil {
+		return
+	}
+	if damaged := f.store.ListDamagedFiles(); len(damaged) > 0 {
+		f.download = &download{writer: newDownloadWriter(f.store, nil, damaged[:1]), chunks: map[int][]byte{}}
+	}
 }
 
 func (f *fetcher) pollPeers() {
@@ -88,7 +113,7 @@ func (f *fetcher) pollPeers() {
 		f.host.Send(peer, &Message{Kind: KindOfferRequest, Height: height})
 	}
 	// A description contains a block, so it is requested at polls 1, 2, 4, 8, 16, 32, 48...
-	if d := f.download; d != nil && d.snapshot == nil {
+	if d := f.download; d != nil && d.writer == nil {
 		d.pollCount++
 		if d.pollCount&(d.pollCount-1) == 0 || d.pollCount%16 == 0 {
 			for peer := range f.iteratePeers {
@@ -100,13 +125,13 @@ func (f *fetcher) pollPeers() {
 
 func (f *fetcher) handleDescription(now clock.Instant, response *Message) {
 	d := f.download
-	if d == nil || d.snapshot != nil || response.Snapshot.Digest() != d.target.Digest {
+	if d == nil || d.writer != nil || response.Snapshot.Digest() != d.target.Digest {
 		return
 	}
 	var err error
 	response.Snapshot.EpochChain, err = f.host.AddEpochChain(response.Snapshot.EpochChain)
 	if err == nil && f.host.VerifyCertificates([]storagetypes.Entry{response.Snapshot.Entry}) == nil {
-		d.snapshot, d.progressTime = response.Snapshot, now
+		d.writer, d.progressTime = newDownloadWriter(f.store, response.Snapshot, response.Snapshot.Files), now
 	}
 }
 

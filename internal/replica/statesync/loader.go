@@ -65,6 +65,8 @@ type Loader struct {
 	config      LoaderConfig
 	syncer      *Syncer
 	isRestoring bool
+	// installCount counts the snapshots that were installed since the replica last kept up.
+	installCount uint64
 }
 
 // NewLoader returns a Loader that has installed nothing.
@@ -91,6 +93,9 @@ func (l *Loader) Progress() (height uint64, storedChunks, totalChunks int) {
 func (l *Loader) Advance(core Consensus) clock.Instant {
 	l.loop.Halt(l.config.Store.Err())
 	l.maybeRestoreFetched()
+	if core.CertifiedHeight() <= l.config.Target.CommittedHeight()+1 {
+		l.installCount = 0
+	}
 	next, err := l.syncer.Advance(l.loop.Now(), l.computeMinSnapshotHeight(core))
 	l.loop.Halt(err)
 	return next
@@ -99,7 +104,8 @@ func (l *Loader) Advance(core Consensus) clock.Instant {
 // computeMinSnapshotHeight returns the lowest height of a snapshot that is worth
 // fetching, or 0 if none is.
 func (l *Loader) computeMinSnapshotHeight(core Consensus) uint64 {
-	maxLag := l.config.MaxLagBlocks
+	// If a restore takes as long as MaxLagBlocks, a constant limit would start one after another.
+	maxLag := l.config.MaxLagBlocks * (1 + l.installCount)
 	if l.config.Store.SnapshotHeight() == 0 {
 		maxLag = min(maxLag, maxLagBlocksFromGenesis)
 	}
@@ -117,7 +123,7 @@ func (l *Loader) computeMinSnapshotHeight(core Consensus) uint64 {
 }
 
 // LoadSnapshot installs the latest snapshot at start. It discards a corrupt one;
-// the log or the peers then supply the state.
+// the log or the peers then supply the state. One with a damaged data file awaits its repair.
 func (l *Loader) LoadSnapshot() error {
 	height := l.config.Store.SnapshotHeight()
 	if height == 0 {
@@ -126,6 +132,10 @@ func (l *Loader) LoadSnapshot() error {
 	restorer := l.config.Target.Tables().NewRestorer()
 	defer restorer.Abort()
 	snapshot, err := l.restoreSnapshot(height, restorer)
+	if errors.Is(err, storagetypes.ErrDamagedFile) {
+		l.logDamagedFile(height, err)
+		return nil
+	}
 	if errors.Is(err, storagetypes.ErrCorrupt) {
 		l.loop.Logger().Error("discarding a corrupt snapshot", "height", height, "error", err)
 		return l.config.Store.DiscardSnapshot()
@@ -133,8 +143,28 @@ func (l *Loader) LoadSnapshot() error {
 	if err != nil {
 		return fmt.Errorf("load the snapshot at height %d: %w", height, err)
 	}
-	l.loop.Logger().Info("loaded a snapshot", "height", height, "bytes", snapshot.SizeBytes)
+	l.loop.Logger().Info("loaded a snapshot", "height", height, "bytes", snapshot.SumBytes())
 	return l.installSnapshot(snapshot, restorer)
+}
+
+func (l *Loader) logDamagedFile(height uint64, err error) {
+	l.loop.Logger().Error("the snapshot cannot be loaded until a peer has supplied a data file", "height", height, "error", err)
+}
+
+// listChunkReads returns a read for each chunk that a table.Restorer needs, in order.
+func listChunkReads(reader storagetypes.SnapshotReader, files []storagetypes.DataFile) (reads []func() ([]byte, error)) {
+	addReads := func(chunks *storagetypes.ChunkList, readChunk func(index int) ([]byte, error)) {
+		for index := range chunks.ChunkHashes {
+			reads = append(reads, func() ([]byte, error) { return readChunk(index) })
+		}
+	}
+	addReads(&reader.Snapshot().ChunkList, reader.ReadChunk)
+	for _, file := range files {
+		if file.Description().Access == storagetypes.AccessSequential {
+			addReads(&file.Description().ChunkList, file.ReadChunk)
+		}
+	}
+	return reads
 }
 
 // restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
@@ -148,8 +178,10 @@ func (l *Loader) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *st
 		chunk []byte
 		err   error
 	}
-	eventloop.RunPipeline(l.loop, len(reader.Snapshot().ChunkHashes), func(index int) (result readResult) {
-		result.chunk, result.err = reader.ReadChunk(index)
+	restorer.Files = l.config.Store.AcquireFiles(reader.Snapshot().Files)
+	reads := listChunkReads(reader, restorer.Files)
+	eventloop.RunPipeline(l.loop, len(reads), func(index int) (result readResult) {
+		result.chunk, result.err = reads[index]()
 		return result
 	}, func(result readResult) bool {
 		err = result.err
@@ -173,6 +205,7 @@ func (l *Loader) installSnapshot(snapshot *storagetypes.Snapshot, restorer *tabl
 	if err != nil {
 		return err
 	}
+	l.config.Snapshotter.abandonWrites()
 	err = l.config.Target.InstallSnapshot(restorer, snapshot.Entry.CertifiedHeader)
 	if err != nil {
 		return err
@@ -185,7 +218,7 @@ func (l *Loader) installSnapshot(snapshot *storagetypes.Snapshot, restorer *tabl
 // keep committing while its tables are built.
 func (l *Loader) maybeRestoreFetched() {
 	height := l.config.Store.SnapshotHeight()
-	if l.isRestoring || height <= l.config.Target.CommittedHeight() {
+	if l.isRestoring || height <= l.config.Target.CommittedHeight() || len(l.config.Store.ListDamagedFiles()) > 0 {
 		return
 	}
 	l.isRestoring = true
@@ -197,6 +230,8 @@ func (l *Loader) maybeRestoreFetched() {
 		l.isRestoring = false
 		switch {
 		case l.loop.Err() != nil || height <= l.config.Target.CommittedHeight() || height < l.config.Store.SnapshotHeight():
+		case errors.Is(err, storagetypes.ErrDamagedFile):
+			l.logDamagedFile(height, err)
 		case err != nil:
 			l.loop.Halt(fmt.Errorf("load the fetched snapshot at height %d: %w", height, err))
 		default:
@@ -211,6 +246,7 @@ func (l *Loader) continueFromSnapshot(snapshot *storagetypes.Snapshot, restorer 
 	if l.loop.Err() != nil {
 		return
 	}
+	l.installCount++
 	l.config.AfterInstall()
-	l.loop.Logger().Info("installed a snapshot from peers", "height", snapshot.Entry.Height, "bytes", snapshot.SizeBytes)
+	l.loop.Logger().Info("installed a snapshot from peers", "height", snapshot.Entry.Height, "bytes", snapshot.SumBytes())
 }

@@ -20,8 +20,10 @@ const (
 	KindDescriptionRequest // Height
 	KindDescription        // Snapshot
 
-	KindChunkRequest // Height, Index
-	KindChunk        // Height, Index, Data
+	// KindChunkRequest asks for chunk Index of the snapshot at Height or, if Digests has
+	// the hash of a data file, for chunk Count of that. The response repeats Index.
+	KindChunkRequest
+	KindChunk // Height, Index, Data
 
 	// KindEntriesRequest asks for up to Count entries, from Height downwards.
 	KindEntriesRequest

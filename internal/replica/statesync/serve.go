@@ -101,21 +101,23 @@ func (s *Syncer) renewLeases(peer *session, fetchedHeight uint64) (offers []Offe
 // readResponse runs in the background. reader is nil without a lease on the height.
 func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotReader) *Message {
 	response := &Message{Kind: request.Kind + 1, Height: request.Height, Index: request.Index}
+	var err error
 	switch {
 	case request.Kind == KindEntriesRequest || request.Kind == KindCompactEntriesRequest:
 		response.Entries = s.readEntries(request)
 	case request.Kind == KindDigestsRequest || request.Kind == KindCompactDigestsRequest:
 		response.Digests = computeDigests(s.readEntries(request))
+	case request.Kind == KindChunkRequest && len(request.Digests) > 0:
+		response.Data, err = s.store.ReadFileChunk(request.Digests[0], int(request.Count))
 	case reader == nil:
 		return nil
 	case request.Kind == KindDescriptionRequest:
 		response.Snapshot = reader.Snapshot()
 	default:
-		var err error
 		response.Data, err = reader.ReadChunk(int(request.Index))
-		if err != nil {
-			return nil
-		}
+	}
+	if err != nil {
+		return nil
 	}
 	return response
 }

@@ -1,19 +1,17 @@
 package statesync
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
 // A snapshot is written in small steps, so that it delays neither the log's
-// syncs nor the event loop. These are fractions of SnapshotOptions.Period.
+// syncs nor the event loop. These are fractions of a window.
 const (
 	// writeDurationDivisor gives the duration of a large snapshot's write.
 	writeDurationDivisor = 3
@@ -31,12 +29,13 @@ const maxChunksPerTask = 256
 // because syncs are then slow from waiting for a core.
 const minPauseIdleRatio = 0.25
 
-var errWriteAbandoned = errors.New("the snapshot write was abandoned")
-
-// snapshotWrite is a snapshot on its way to the disk. While isRunning is set, only
-// the background task uses the fields below it.
+// snapshotWrite paces a snapshotTask.
 type snapshotWrite struct {
-	height        uint64
+	task      *snapshotTask
+	sizeBytes int64
+
+	// window is 0 until the write starts.
+	window        time.Duration
 	startedAt     clock.Instant
 	nextStepAt    clock.Instant
 	stepInterval  time.Duration
@@ -45,53 +44,34 @@ type snapshotWrite struct {
 	pausedUntil    clock.Instant
 	pausedDuration time.Duration
 	isRunning      bool
-
-	captured   *table.Snapshot
-	pullChunk  func() ([]byte, error, bool)
-	stopChunks func()
-	file       storagetypes.SnapshotWriter
 }
 
-func (s *Snapshotter) startWrite() *snapshotWrite {
-	period, captured := s.config.Options.Period, s.captured
-	w := &snapshotWrite{
-		height: s.capturedHeight, startedAt: s.loop.Now(), captured: captured,
-		nextStepAt:    s.loop.Now().Add(period / replicaDelayDivisor * time.Duration(s.loop.ID().Index)),
-		stepInterval:  max(period/stepIntervalDivisor, time.Microsecond),
-		chunksPerStep: int(s.config.Source.Tables().SizeBytes()/table.ChunkSize)*writeDurationDivisor/stepIntervalDivisor + 1,
-	}
-	w.pullChunk, w.stopChunks = iter.Pull2(func(yield func([]byte, error) bool) {
-		err := captured.WriteChunks(func(data []byte) error {
-			if !yield(data, nil) {
-				return errWriteAbandoned
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errWriteAbandoned) {
-			yield(nil, err)
-		}
-	})
-	return w
+func (w *snapshotWrite) startPacing(now clock.Instant, window time.Duration, replicaIndex uint8) {
+	w.window, w.startedAt = window, now
+	w.nextStepAt = now.Add(window / replicaDelayDivisor * time.Duration(replicaIndex))
+	w.stepInterval = max(window/stepIntervalDivisor, time.Microsecond)
+	w.chunksPerStep = int(w.sizeBytes/table.ChunkSize)*writeDurationDivisor/stepIntervalDivisor + 1
 }
 
 // Advance starts all steps that are due, and returns when the next one
 // will be. One step per call would let the long rounds of an overloaded replica
 // delay the snapshot, and with it pruning, without bound.
 func (s *Snapshotter) Advance() clock.Instant {
-	if s.write == nil && s.captured != nil {
-		s.write, s.captured = s.startWrite(), nil
-	}
-	w := s.write
-	if w == nil || w.isRunning {
+	if len(s.writes) == 0 || s.writes[0].isRunning || s.loop.Err() != nil {
 		return clock.Never
 	}
-	isPaused := w.maybePause(s.loop.Now(), &s.config)
+	w := s.writes[0]
+	if w.window == 0 {
+		w.startPacing(s.loop.Now(), s.getWindowDuration(), s.loop.ID().Index)
+	}
+	// Pacing and pauses end if the next snapshot is waiting.
+	isPaced := len(s.writes) == 1
+	isPaused := isPaced && w.maybePause(s.loop.Now(), &s.config)
 	if isPaused {
 		return w.pausedUntil
 	}
-	// Pacing ends if the next snapshot is waiting.
 	chunkCount := maxChunksPerTask
-	if s.captured == nil {
+	if isPaced {
 		if s.loop.Now() < w.nextStepAt {
 			return w.nextStepAt
 		}
@@ -99,31 +79,22 @@ func (s *Snapshotter) Advance() clock.Instant {
 	}
 	w.isRunning = true
 	var isFinished bool
-	var err error
-	s.loop.RunInBackground(func() {
-		for range chunkCount {
-			isFinished, err = s.writeNextChunk(w)
-			if isFinished || err != nil {
-				isFinished, err = true, errors.Join(err, w.closeFile())
-				return
-			}
-		}
-	}, func() {
+	s.loop.RunInBackground(func() { isFinished = w.task.runSteps(chunkCount) }, func() {
 		w.isRunning = false
 		if isFinished {
-			s.finishWrite(err)
+			s.finishWrite(w)
 		}
 	})
 	return clock.Never
 }
 
 // maybePause leaves a congested disk to the log, and reports whether the write is paused.
-// Pauses delay pruning and lengthen a replay, so their sum is limited to one period.
+// Pauses delay pruning and lengthen a replay, so their sum is limited to one window.
 func (w *snapshotWrite) maybePause(now clock.Instant, config *SnapshotterConfig) bool {
 	if now < w.pausedUntil {
 		return true
 	}
-	if now < w.nextStepAt || w.pausedDuration >= config.Options.Period || !config.isDiskBottleneck() {
+	if now < w.nextStepAt || w.pausedDuration >= w.window || !config.isDiskBottleneck() {
 		return false
 	}
 	w.pausedUntil = now.Add(w.stepInterval)
@@ -143,48 +114,24 @@ func (w *snapshotWrite) takeDueChunkCount(now clock.Instant) (chunkCount int) {
 	return chunkCount
 }
 
-func (s *Snapshotter) finishWrite(err error) {
-	w := s.write
-	s.write = nil
-	switch {
-	case err == nil:
-		s.loop.Logger().Info("wrote a snapshot", "height", w.height, "duration", s.loop.Now().Sub(w.startedAt), "paused_duration", w.pausedDuration)
-	case errors.Is(err, storagetypes.ErrCorrupt) || errors.Is(err, storagetypes.ErrPruned):
-		s.loop.Logger().Warn("skipped a snapshot whose block is unreadable", "height", w.height, "error", err)
-	default:
-		s.loop.Halt(fmt.Errorf("write the snapshot at height %d: %w", w.height, err))
+// finishWrite has no effect if w was already finished or abandoned.
+func (s *Snapshotter) finishWrite(w *snapshotWrite) {
+	if len(s.writes) == 0 || s.writes[0] != w {
+		return
 	}
-}
-
-// writeNextChunk runs in the background.
-func (s *Snapshotter) writeNextChunk(w *snapshotWrite) (isFinished bool, err error) {
-	if w.file == nil {
-		entry, err := s.config.Store.ReadEntry(w.height)
-		if err == nil {
-			w.file, err = s.config.Store.CreateSnapshot(entry, s.config.Keyring.EncodeEpochChain(s.loop.ID().Ledger))
-		}
-		if err != nil {
-			return false, err
-		}
+	task := w.task
+	if task.err != nil {
+		s.loop.Halt(fmt.Errorf("write the snapshot at height %d: %w", task.height, task.err))
+		return
 	}
-	data, err, hasChunk := w.pullChunk()
-	if !hasChunk {
-		return true, w.file.Commit()
+	s.writes = slices.Delete(s.writes, 0, 1)
+	if task.checkpoint != nil {
+		s.config.Source.Tables().CompleteCheckpoint()
 	}
-	for chunk := range slices.Chunk(data, s.config.Options.ChunkBytes) {
-		if err := w.file.AppendChunk(chunk); err != nil {
-			return false, err
-		}
+	if task.skipCause != nil {
+		s.loop.Logger().Warn("skipped a snapshot whose block is unreadable", "height", task.height, "error", task.skipCause)
+		return
 	}
-	return false, err
-}
-
-// closeFile also releases the captured pages.
-func (w *snapshotWrite) closeFile() error {
-	w.stopChunks()
-	w.captured.Release()
-	if w.file == nil {
-		return nil
-	}
-	return w.file.Close()
+	s.loop.Logger().Info("wrote a snapshot", "height", task.height, "written_bytes", task.writtenBytes,
+		"duration", s.loop.Now().Sub(cmp.Or(w.startedAt, s.loop.Now())), "paused_duration", w.pausedDuration, "queued_count", len(s.writes))
 }

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -10,14 +11,22 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+const (
+	// checkpointsPerPeriod shortens replays. The cost of an incremental checkpoint hardly depends on its interval.
+	checkpointsPerPeriod = 3
+	// maxQueuedWrites bounds the captured checkpoints. Since none can be skipped, a commit
+	// beyond it waits for the oldest.
+	maxQueuedWrites = 16
+)
+
 // SnapshotOptions configures snapshots. The replicas of a ledger can vouch for
 // each other's snapshots only if their options are equal.
 type SnapshotOptions struct {
-	// Period is the length of the windows of block time whose first block may take
-	// a snapshot. It bounds the disk bandwidth of snapshots.
+	// Period is divided into checkpointsPerPeriod windows of block time, whose first block may
+	// take a snapshot. In format version 1 it is one window. It also delays pruning.
 	Period time.Duration
-	// A snapshot is due each time the log has grown by the size of the state,
-	// but at least MinLogBytes and at most MaxLogBytes, which bounds replay time.
+	// A snapshot is due each time the log has grown by MinLogBytes. In format version 1
+	// it is due after the size of the state, but at least MinLogBytes and at most MaxLogBytes.
 	MinLogBytes, MaxLogBytes int64
 	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
 	ChunkBytes int
@@ -39,6 +48,8 @@ type SnapshotSource interface {
 	CommittedTime() receipt.Timestamp
 	// LogBytes returns the total size of all blocks, which is equal on all replicas.
 	LogBytes() int64
+	// UsesFormatVersion1 selects whole snapshots instead of incremental checkpoints.
+	UsesFormatVersion1() bool
 }
 
 // SnapshotStore is the disk that a Snapshotter writes to. It is safe for concurrent use.
@@ -46,6 +57,7 @@ type SnapshotStore interface {
 	ReadEntry(height uint64) (storagetypes.Entry, error)
 	// CreateSnapshot starts the snapshot of the state after entry.
 	CreateSnapshot(entry storagetypes.Entry, epochChain []byte) (storagetypes.SnapshotWriter, error)
+	CreateDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error)
 	// SetPruneLimit protects the blocks from height on, and from time on, from pruning.
 	SetPruneLimit(height uint64, time int64)
 }
@@ -72,10 +84,8 @@ type Snapshotter struct {
 	// window is that of the last committed block, and windowLogBytes the log's size
 	// after its first block.
 	window, windowLogBytes int64
-	// captured awaits the end of the write in progress.
-	captured       *table.Snapshot
-	capturedHeight uint64
-	write          *snapshotWrite
+	// writes are stored one at a time, in order.
+	writes []*snapshotWrite
 }
 
 // NewSnapshotter returns a Snapshotter for the state at genesis.
@@ -83,11 +93,18 @@ func NewSnapshotter(loop *eventloop.Loop, config SnapshotterConfig) *Snapshotter
 	return &Snapshotter{loop: loop, config: config}
 }
 
+func (s *Snapshotter) getWindowDuration() time.Duration {
+	if s.config.Source.UsesFormatVersion1() {
+		return s.config.Options.Period
+	}
+	return s.config.Options.Period / checkpointsPerPeriod
+}
+
 // computeWindow returns the window of the committed block. Ledgers have
 // different phases, so that those on one disk do not write at once.
 func (s *Snapshotter) computeWindow() int64 {
 	const phaseStep = 157 // odd and near 256 divided by the golden ratio, so phases spread evenly
-	period := max(s.config.Options.Period.Microseconds(), 1)
+	period := max(s.getWindowDuration().Microseconds(), 1)
 	phase := period * int64(uint8(s.loop.ID().Ledger)*phaseStep) / 256
 	return (int64(s.config.Source.CommittedTime()) + phase) / period
 }
@@ -102,11 +119,37 @@ func (s *Snapshotter) HandleCommit() {
 	}
 	previousBytes := s.windowLogBytes
 	s.window, s.windowLogBytes = window, source.LogBytes()
-	interval := max(min(source.Tables().SizeBytes(), options.MaxLogBytes), options.MinLogBytes)
-	if s.windowLogBytes/interval != previousBytes/interval {
-		s.releaseCaptured()
-		s.captured, s.capturedHeight = source.Tables().Snapshot(), source.CommittedHeight()
+	interval := options.MinLogBytes
+	if source.UsesFormatVersion1() {
+		interval = max(min(source.Tables().SizeBytes(), options.MaxLogBytes), interval)
 	}
+	if s.windowLogBytes/interval != previousBytes/interval {
+		s.captureState()
+	}
+}
+
+func (s *Snapshotter) captureState() {
+	// A whole snapshot that has not started is superseded.
+	if len(s.writes) == 2 && s.writes[1].task.version1 != nil {
+		s.writes[1].task.abandonWrite()
+		s.writes = s.writes[:1]
+	}
+	if len(s.writes) == maxQueuedWrites {
+		s.writes[0].task.runSteps(math.MaxInt)
+		s.finishWrite(s.writes[0])
+	}
+	if s.loop.Err() != nil {
+		return
+	}
+	tables := s.config.Source.Tables()
+	w := &snapshotWrite{task: &snapshotTask{config: &s.config, ledger: s.loop.ID().Ledger, height: s.config.Source.CommittedHeight()}}
+	if s.config.Source.UsesFormatVersion1() {
+		w.task.version1, w.sizeBytes = tables.Snapshot(), tables.SizeBytes()
+	} else {
+		w.task.checkpoint = tables.Checkpoint()
+		w.sizeBytes = w.task.checkpoint.SizeBytes()
+	}
+	s.writes = append(s.writes, w)
 }
 
 // resetSchedule continues the schedule from an installed snapshot.
@@ -120,17 +163,13 @@ func (s *Snapshotter) updatePruneLimit() {
 	s.config.Store.SetPruneLimit(s.config.GetOldestNeededHeight(), int64(s.config.Source.CommittedTime().Add(-s.config.Options.Period)))
 }
 
-func (s *Snapshotter) releaseCaptured() {
-	if s.captured != nil {
-		s.captured.Release()
-		s.captured = nil
+// abandonWrites must precede the replacement of the tables' contents.
+func (s *Snapshotter) abandonWrites() {
+	for _, w := range s.writes {
+		w.task.abandonWrite()
 	}
+	s.writes = nil
 }
 
-// Close abandons unfinished snapshots. Background work must have ended.
-func (s *Snapshotter) Close() {
-	s.releaseCaptured()
-	if s.write != nil {
-		_ = s.write.closeFile() // The next start removes a partial file.
-	}
-}
+// Close abandons unfinished snapshots.
+func (s *Snapshotter) Close() { s.abandonWrites() }

@@ -17,6 +17,7 @@ import (
 // fakeSource is the source and the store of a Snapshotter, and its one snapshot file.
 type fakeSource struct {
 	storagetypes.SnapshotWriter
+	SnapshotStore
 	tables      *table.Store
 	records     *table.Table
 	blockTime   receipt.Timestamp
@@ -30,6 +31,7 @@ func (*fakeSource) CommittedHeight() uint64            { return 1 }
 func (f *fakeSource) CommittedTime() receipt.Timestamp { return f.blockTime }
 func (f *fakeSource) LogBytes() int64                  { return f.logBytes }
 func (*fakeSource) SetPruneLimit(uint64, int64)        {}
+func (*fakeSource) UsesFormatVersion1() bool           { return true }
 func (*fakeSource) Close() error                       { return nil }
 
 func (*fakeSource) ReadEntry(uint64) (storagetypes.Entry, error) { return storagetypes.Entry{}, nil }
@@ -43,7 +45,7 @@ func (f *fakeSource) AppendChunk([]byte) error {
 	return nil
 }
 
-func (f *fakeSource) Commit() error {
+func (f *fakeSource) Commit([]storagetypes.FileDescription) error {
 	f.isCommitted = true
 	return nil
 }
@@ -76,8 +78,8 @@ func TestSnapshotScheduleMatchesSecondRelease(t *testing.T) {
 	takesSnapshot := func(elapsed time.Duration, logBytes int64) bool {
 		source.blockTime, source.logBytes = source.blockTime.Add(elapsed), logBytes
 		snapshotter.HandleCommit()
-		defer snapshotter.releaseCaptured()
-		return snapshotter.captured != nil
+		defer snapshotter.abandonWrites()
+		return len(snapshotter.writes) > 0
 	}
 	for _, stateBytes := range []int64{0, 40 << 20, 100 << 20} {
 		source.growState(t, stateBytes)
@@ -98,10 +100,10 @@ func measureWriteDelay(t *testing.T, roundDuration, congestionDuration time.Dura
 	source.growState(t, 16<<20)
 	snapshotter.config.IsDiskCongested = func() bool { return host.Loop.Now().Sub(clock.Start) < congestionDuration }
 	snapshotter.config.GetIdleCPURatio = func() float64 { return idleRatio }
-	snapshotter.captured = source.tables.Snapshot()
+	snapshotter.captureState()
 	for {
 		snapshotter.Advance()
-		stepInterval := snapshotter.write.stepInterval
+		stepInterval := snapshotter.writes[0].stepInterval
 		host.FinishTasks()
 		if source.isCommitted {
 			return host.Loop.Now().Sub(clock.Start) - time.Duration(source.chunkCount)*stepInterval

@@ -30,6 +30,12 @@ type Store interface {
 	OpenSnapshot(height uint64) (storagetypes.SnapshotReader, error)
 	// ResumeSnapshot keeps the matching chunks of an interrupted download.
 	ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.SnapshotWriter, error)
+	// AcquireFiles returns a reference to each described data file, whether it exists or not.
+	AcquireFiles(descriptions []storagetypes.FileDescription) []storagetypes.DataFile
+	CreateDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error)
+	ReadFileChunk(hash storagetypes.FileHash, index int) ([]byte, error)
+	// ListDamagedFiles describes the data files of the latest snapshot that need a repair.
+	ListDamagedFiles() []storagetypes.FileDescription
 	// SetLeasedHeight delays the pruning of height and all higher ones.
 	SetLeasedHeight(height uint64)
 	ReadEntry(height uint64) (storagetypes.Entry, error)
@@ -110,8 +116,8 @@ func (s *Syncer) Advance(now clock.Instant, minSnapshotHeight uint64) (clock.Ins
 
 // Progress reports on the snapshot that is being fetched. Without one, height is 0.
 func (s *Syncer) Progress() (height uint64, storedChunks, totalChunks int) {
-	if d := s.fetcher.download; d != nil && d.snapshot != nil {
-		return d.target.Height, d.storedCount, len(d.snapshot.ChunkHashes)
+	if d := s.fetcher.download; d != nil && d.writer != nil {
+		return d.target.Height, d.storedCount, len(d.writer.addresses)
 	}
 	return 0, 0, 0
 }

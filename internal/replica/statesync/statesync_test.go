@@ -129,7 +129,8 @@ func TestRequestFloodIsBounded(t *testing.T) {
 }
 
 func FuzzHandleMessage(f *testing.F) {
-	snapshot := &storagetypes.Snapshot{SizeBytes: 3, ChunkBytes: 2, ChunkHashes: make([][32]byte, 2)}
+	chunks := storagetypes.ChunkList{SizeBytes: 3, ChunkBytes: 2, ChunkHashes: make([][32]byte, 2)}
+	snapshot := &storagetypes.Snapshot{ChunkList: chunks, Files: []storagetypes.FileDescription{{ChunkList: chunks}}}
 	for kind := KindOfferRequest; kind <= KindDigests; kind++ {
 		f.Add((&Message{Kind: kind, Height: 40, Count: 99, Snapshot: snapshot, Offers: []Offer{{}}, Entries: []storagetypes.Entry{{}}}).AppendTo(nil))
 	}

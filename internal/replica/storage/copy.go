@@ -49,12 +49,13 @@ func selectContentFiles(names []string) []string {
 			return false
 		}
 		name = strings.TrimSuffix(name, temporarySuffix)
-		for _, suffix := range []string{segmentSuffix, indexSuffix, snapshotSuffix} {
+		for _, suffix := range []string{segmentSuffix, indexSuffix, snapshotSuffix, dataSuffix} {
 			if len(parseFileHeights([]string{name}, suffix)) > 0 {
 				return false
 			}
 		}
-		return name != positionFileName && name != backupFileName
+		_, isDataFile := parseDataFileName(name)
+		return !isDataFile && name != positionFileName && name != backupFileName
 	})
 }
 
@@ -148,12 +149,5 @@ func (s *Store) loadAndVerify() (summary Summary, err error) {
 	if err != nil || s.snapshotHeight == 0 {
 		return summary, err
 	}
-	reader, err := s.OpenSnapshot(s.snapshotHeight)
-	if err != nil {
-		return summary, err
-	}
-	for index := 0; index < len(reader.Snapshot().ChunkHashes) && err == nil; index++ {
-		_, err = reader.ReadChunk(index)
-	}
-	return summary, errors.Join(err, reader.Close())
+	return summary, s.verifyLatestSnapshot()
 }

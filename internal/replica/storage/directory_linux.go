@@ -20,3 +20,7 @@ func syncFileData(file *os.File) error {
 	}
 	return nil
 }
+
+func (f directoryFile) Prefetch(offset int64, size int) {
+	_ = unix.Fadvise(int(f.Fd()), offset, int64(size), unix.FADV_WILLNEED)
+}

@@ -7,3 +7,5 @@ import "os"
 func bypassPageCache(*os.File) {}
 
 func syncFileData(file *os.File) error { return file.Sync() }
+
+func (directoryFile) Prefetch(int64, int) {}

@@ -12,8 +12,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// FormatVersion is the version of the files that this package reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of the files that this package writes. It reads earlier ones too.
+const FormatVersion = 2
 
 // Errors of a Store, for errors.Is.
 var (
@@ -99,8 +99,8 @@ func parseEnvelope(name, magic string, data []byte) ([]byte, error) {
 	if len(data) >= envelopeBytes && string(data[:len(magic)]) == magic {
 		size := min(envelopeBytes+int(binary.BigEndian.Uint32(data[8:])), len(data))
 		if envelope, valid := stripChecksum(data[:size]); valid {
-			if version := binary.BigEndian.Uint32(data[4:]); version != FormatVersion {
-				return nil, fmt.Errorf("%w: %s has version %d, expected %d", ErrVersion, name, version, FormatVersion)
+			if version := binary.BigEndian.Uint32(data[4:]); version == 0 || version > FormatVersion {
+				return nil, fmt.Errorf("%w: %s has version %d, expected 1 to %d", ErrVersion, name, version, FormatVersion)
 			}
 			return envelope[envelopePrefixBytes:], nil
 		}

@@ -45,6 +45,8 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable.
 	Sync() error
+	// Prefetch starts to load a range into the page cache. It is only a hint.
+	Prefetch(offset int64, size int)
 }
 
 // bufferedFS opens every file through the page cache.

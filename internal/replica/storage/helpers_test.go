@@ -133,7 +133,7 @@ func finishSnapshot(writer storagetypes.SnapshotWriter, height uint64) error {
 			return err
 		}
 	}
-	return writer.Commit()
+	return writer.Commit(nil)
 }
 
 func verifySnapshot(store *storage.Store, height uint64) error {

@@ -54,7 +54,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	if err := s.directory.SyncDirectory(); err != nil {
 		return err
 	}
-	if err := s.removeOldSnapshots(findSnapshotHeight(names)); err != nil {
+	if err := s.loadLatestSnapshot(names); err != nil {
 		return err
 	}
 	if slices.Contains(names, recoveryFileName) {

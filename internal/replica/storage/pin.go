@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // maxPinAttempts bounds the listings of a directory. Each further one takes a
 // snapshot or pruning between a listing and the opening of its files.
 const maxPinAttempts = 16
 
-// pinnedDirectory holds open the files that a restart needs: the latest snapshot and
+// pinnedDirectory holds open the files that a restart needs: the latest snapshot, its data files and
 // the segments from its height on. They stay readable if a running replica removes them.
 type pinnedDirectory struct {
 	source FS
@@ -44,19 +46,58 @@ func (p *pinnedDirectory) openFiles() (isConsistent bool, err error) {
 	if len(neededNames) == 0 {
 		return false, fmt.Errorf("the source directory has no log segment: %w", fs.ErrNotExist)
 	}
-	for _, name := range neededNames {
-		file, err := p.source.Open(name, ModeDirect)
-		if errors.Is(err, fs.ErrNotExist) {
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
-		p.files[name] = file
+	err = p.openNamedFiles(neededNames)
+	if err == nil {
+		err = p.openDataFiles(listed)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
 	}
 	// A listing is not atomic, so it may have missed both a new snapshot and the segments pruned after it.
 	relisted, err := p.source.List()
 	return findSnapshotHeight(relisted) == findSnapshotHeight(listed), err
+}
+
+func (p *pinnedDirectory) openNamedFiles(names []string) error {
+	for _, name := range names {
+		file, err := p.source.Open(name, ModeDirect)
+		if err != nil {
+			return err
+		}
+		p.files[name] = file
+	}
+	return nil
+}
+
+// openDataFiles adds the files of the latest snapshot to names.
+func (p *pinnedDirectory) openDataFiles(listed []string) error {
+	height := findSnapshotHeight(listed)
+	if height == 0 {
+		return nil
+	}
+	reader, err := openSnapshotFile(p.source, height)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, description := range reader.snapshot.Files {
+		hash := description.ComputeHash()
+		name := formatDataFileName(hash, dataSuffix)
+		if !slices.Contains(listed, name) && slices.Contains(listed, formatDataFileName(hash, damagedSuffix)) {
+			err = fmt.Errorf("%w: %s; let the replica repair it first", storagetypes.ErrDamagedFile, name)
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	p.names = append(p.names, names...)
+	if err == nil {
+		err = p.openNamedFiles(names)
+	}
+	return errors.Join(err, reader.Close())
 }
 
 // selectNames sets names, and returns those that a restart needs.

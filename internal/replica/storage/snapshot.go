@@ -1,36 +1,21 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"github.com/klauspost/compress/s2"
+	"io/fs"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// A snapshot file has a header page, which locates the description; the chunks;
-// and the description. A chunk is stored as its compressed size and an S2 block.
-// Its hash covers the plain bytes, because S2's output differs between platforms.
-const (
-	firstChunkOffset = pageBytes
-	chunkPrefixBytes = 4
-)
-
 type snapshotWriter struct {
+	chunkFileWriter
 	store    *Store
-	name     string
-	output   *appender
 	snapshot storagetypes.Snapshot
-	// chunkEnds has the encoded end offset of each chunk.
-	chunkEnds []byte
 }
 
 func (s *Store) newSnapshotWriter(entry storagetypes.Entry, epochChain []byte, name string, file File) *snapshotWriter {
-	output := &appender{file: file, bufferOffset: firstChunkOffset, writtenBytes: firstChunkOffset}
-	return &snapshotWriter{store: s, name: name, output: output, snapshot: storagetypes.Snapshot{Entry: entry, EpochChain: epochChain}}
+	return &snapshotWriter{newChunkFileWriter(s.directory, name, file, true), s, storagetypes.Snapshot{Entry: entry, EpochChain: epochChain}}
 }
 
 // CreateSnapshot starts the snapshot of the state after entry. It is concurrent.
@@ -57,14 +42,16 @@ func (s *Store) ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.Sn
 		return nil, err
 	}
 	writer := s.newSnapshotWriter(expected.Entry, expected.EpochChain, downloadFileName, file)
-	reader, validBytes := newSnapshotReader(file, downloadFileName, expected), int64(firstChunkOffset)
-	for index, hash := range expected.ChunkHashes {
+	reader, validBytes := newChunkFileReader(file, downloadFileName, &expected.ChunkList, true), int64(firstChunkOffset)
+	for index := range expected.ChunkHashes {
 		chunk := reader.discoverChunk()
 		if chunk == nil {
 			break
 		}
 		validBytes = reader.chunkOffsets[index+1]
-		writer.describeChunk(len(chunk), hash, validBytes)
+		if err := writer.describeChunk(chunk, validBytes); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
 	writer.output, err = resumeAppender(file, firstChunkOffset, validBytes)
 	if err != nil {
@@ -73,53 +60,95 @@ func (s *Store) ResumeSnapshot(expected *storagetypes.Snapshot) (storagetypes.Sn
 	return writer, nil
 }
 
-func (w *snapshotWriter) describeChunk(size int, hash [32]byte, endOffset int64) {
-	w.chunkEnds = binary.BigEndian.AppendUint64(w.chunkEnds, uint64(endOffset))
-	w.snapshot.ChunkBytes = max(w.snapshot.ChunkBytes, uint64(size))
-	w.snapshot.SizeBytes += uint64(size)
-	w.snapshot.ChunkHashes = append(w.snapshot.ChunkHashes, hash)
-}
-
-func (w *snapshotWriter) ChunkCount() int { return len(w.snapshot.ChunkHashes) }
-
-func (w *snapshotWriter) AppendChunk(chunk []byte) error {
-	count, limit := uint64(w.ChunkCount()), w.snapshot.ChunkBytes
-	if count == 0 {
-		limit = storagetypes.MaxChunkBytes
-	} else if count == storagetypes.MaxChunkCount || w.snapshot.SizeBytes != count*limit {
-		limit = 0
-	}
-	if len(chunk) == 0 || uint64(len(chunk)) > limit {
-		return fmt.Errorf("%s: chunk %d has %d bytes, limit is %d", w.name, count, len(chunk), limit)
-	}
-	w.output.reserveBytes(chunkPrefixBytes + s2.MaxEncodedLen(len(chunk)))
-	buffer := w.output.buffer
-	compressedSize := len(s2.Encode(buffer[len(buffer)+chunkPrefixBytes:cap(buffer)], chunk))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(compressedSize))
-	w.output.buffer = buffer[:len(buffer)+compressedSize]
-	w.describeChunk(len(chunk), sha256.Sum256(chunk), w.output.size())
-	return w.output.flushBuffer()
-}
-
-func (w *snapshotWriter) Commit() error {
-	description := encodeEnvelope(snapshotMagic, append(w.snapshot.AppendTo(nil), w.chunkEnds...))
-	location := binary.BigEndian.AppendUint64(nil, uint64(w.output.size()))
-	headerPage := allocateAligned(pageBytes)
-	copy(headerPage, encodeEnvelope(snapshotMagic, binary.BigEndian.AppendUint32(location, uint32(len(description)))))
-	if _, err := w.output.file.WriteAt(headerPage, 0); err != nil {
+func (w *snapshotWriter) Commit(descriptions []storagetypes.FileDescription) error {
+	s, height := w.store, w.snapshot.Entry.Height
+	w.snapshot.ChunkList, w.snapshot.Files = w.chunks, descriptions
+	if err := w.syncWithDescription(snapshotMagic, w.snapshot.AppendTo(nil)); err != nil {
 		return err
 	}
-	w.output.appendBytes(description)
-	height := w.snapshot.Entry.Height
-	if err := w.output.publishFile(w.store.directory, w.name, formatFileName(height, snapshotSuffix)); err != nil {
+	if err := renameDurably(s.directory, w.name, formatFileName(height, snapshotSuffix)); err != nil {
 		return err
 	}
-	return w.store.removeOldSnapshots(height)
+	files := s.AcquireFiles(descriptions)
+	scrubFiles(height, files)
+	s.dataFiles.setLatestFiles(height, files)
+	return errors.Join(s.removeOldSnapshots(height), s.dataFiles.removeUnusedFiles())
 }
 
-// Close removes an uncommitted file. Only an interrupted process leaves one.
-func (w *snapshotWriter) Close() error {
-	return errors.Join(w.output.file.Close(), removeFiles(w.store.directory, w.name))
+type snapshotReader struct {
+	*chunkFileReader
+	snapshot *storagetypes.Snapshot
+	files    []storagetypes.DataFile
+}
+
+// OpenSnapshot opens the snapshot at height. It is concurrent, and fails with
+// fs.ErrNotExist if a later snapshot has just replaced that one.
+func (s *Store) OpenSnapshot(height uint64) (storagetypes.SnapshotReader, error) {
+	reader, err := openSnapshotFile(s.directory, height)
+	if err != nil {
+		return nil, err
+	}
+	reader.files = s.AcquireFiles(reader.snapshot.Files)
+	if s.SnapshotHeight() > height {
+		return nil, errors.Join(fmt.Errorf("data files of %s: %w", reader.name, fs.ErrNotExist), reader.Close())
+	}
+	return reader, nil
+}
+
+func openSnapshotFile(directory FS, height uint64) (*snapshotReader, error) {
+	name := formatFileName(height, snapshotSuffix)
+	file, err := directory.Open(name, ModeDirect)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &storagetypes.Snapshot{}
+	reader := &snapshotReader{chunkFileReader: newChunkFileReader(file, name, &snapshot.ChunkList, true), snapshot: snapshot}
+	err = reader.readDescription(snapshotMagic, snapshot.Decode)
+	if err == nil && snapshot.Entry.Height != height {
+		err = fmt.Errorf("%w: %s describes a snapshot at height %d", ErrCorrupt, name, snapshot.Entry.Height)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return reader, nil
+}
+
+func (r *snapshotReader) Snapshot() *storagetypes.Snapshot { return r.snapshot }
+
+func (r *snapshotReader) Close() error {
+	storagetypes.ReleaseFiles(r.files)
+	return r.file.Close()
+}
+
+// loadLatestSnapshot finds the snapshot and the data files among names.
+func (s *Store) loadLatestSnapshot(names []string) error {
+	s.dataFiles.registerFiles(names)
+	height := findSnapshotHeight(names)
+	// The caller of OpenSnapshot handles a snapshot that cannot be read.
+	reader, _ := openSnapshotFile(s.directory, height)
+	if reader == nil {
+		return s.removeOldSnapshots(height)
+	}
+	s.dataFiles.setLatestFiles(height, s.AcquireFiles(reader.snapshot.Files))
+	return errors.Join(reader.Close(), s.removeOldSnapshots(height))
+}
+
+// verifyLatestSnapshot reads every chunk. No other goroutine may be using the Store.
+func (s *Store) verifyLatestSnapshot() error {
+	reader, err := openSnapshotFile(s.directory, s.snapshotHeight)
+	if err != nil {
+		return err
+	}
+	verifyChunks := func(chunks *storagetypes.ChunkList, readChunk func(int) ([]byte, error)) {
+		for index := 0; index < len(chunks.ChunkHashes) && err == nil; index++ {
+			_, err = readChunk(index)
+		}
+	}
+	verifyChunks(reader.chunks, reader.ReadChunk)
+	for _, file := range s.dataFiles.latestFiles {
+		verifyChunks(&file.Description().ChunkList, file.ReadChunk)
+	}
+	return errors.Join(err, reader.Close())
 }
 
 // removeOldSnapshots records a durable snapshot and keeps only the latest.
@@ -144,10 +173,11 @@ func (s *Store) SnapshotHeight() uint64 {
 	return s.snapshotHeight
 }
 
-// DiscardSnapshot removes the latest snapshot, because it is corrupt. No other
-// goroutine may be using the Store.
+// DiscardSnapshot removes the latest snapshot, because it is corrupt. Its data files stay,
+// so that a download need not fetch them. No other goroutine may be using the Store.
 func (s *Store) DiscardSnapshot() error {
 	name := formatFileName(s.snapshotHeight, snapshotSuffix)
-	s.snapshotHeight = 0
+	s.snapshotHeight, s.dataFiles.latestHeight = 0, 0
+	s.dataFiles.setLatestFiles(0, nil)
 	return removeFiles(s.directory, name)
 }

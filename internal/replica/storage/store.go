@@ -52,6 +52,7 @@ type Store struct {
 	options            Options
 	logger             *slog.Logger
 	lock               io.Closer
+	dataFiles          *dataFileSet
 
 	// Only the writer uses these fields.
 	positionFile   File
@@ -106,9 +107,10 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Store{
 		directory: dataVolume, volumes: directory, options: options, lock: lock, mayHaveTask: true, archiveCache: newArchiveCache(),
-		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		logger: logger, dataFiles: newDataFileSet(dataVolume, logger),
 		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
 }
@@ -198,5 +200,6 @@ func (s *Store) closeFiles() error {
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.Close())
 	}
+	s.dataFiles.closeReaders()
 	return errors.Join(err, s.lock.Close())
 }

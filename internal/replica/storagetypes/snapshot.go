@@ -2,16 +2,16 @@ package storagetypes
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
-// Limits of a snapshot.
-const (
-	MaxChunkBytes = 1 << 20
-	MaxChunkCount = 1 << 18
-)
+// MaxFileCount bounds the data files of a snapshot.
+const MaxFileCount = 1 << 14
+
+// fileListMarker precedes a list of files. No snapshot of format version 1, whose
+// encoding must stay the same, has this value as its size.
+const fileListMarker = 0
 
 // Snapshot describes the replicated state after one block.
 type Snapshot struct {
@@ -19,41 +19,61 @@ type Snapshot struct {
 	Entry Entry
 	// EpochChain proves the keys of its certificate. Digest does not cover it.
 	EpochChain []byte
-	// SizeBytes is the length of all chunks.
-	SizeBytes uint64
-	// ChunkBytes is the length of every chunk but the last, which may be shorter.
-	ChunkBytes uint64
-	// ChunkHashes has the SHA-256 of each chunk.
-	ChunkHashes [][32]byte
+	// ChunkList describes the part of the state that is in the snapshot's own file.
+	ChunkList
+	// Files hold the rest.
+	Files []FileDescription
 }
 
-func (s *Snapshot) appendChunkList(buffer []byte) []byte {
-	return codec.AppendHashes(binary.AppendUvarint(binary.AppendUvarint(buffer, s.SizeBytes), s.ChunkBytes), s.ChunkHashes)
+func (s *Snapshot) appendContents(buffer []byte) []byte {
+	if len(s.Files) > 0 {
+		buffer = codec.AppendCount(append(buffer, fileListMarker), len(s.Files))
+	}
+	for index := range s.Files {
+		buffer = s.Files[index].AppendTo(buffer)
+	}
+	return s.appendChunkList(buffer)
 }
 
 // AppendTo appends the canonical encoding.
 func (s *Snapshot) AppendTo(buffer []byte) []byte {
-	return s.appendChunkList(codec.AppendBytes(s.Entry.AppendTo(buffer), s.EpochChain))
+	return s.appendContents(codec.AppendBytes(s.Entry.AppendTo(buffer), s.EpochChain))
 }
 
 // Decode reads the canonical encoding. Entry aliases the input.
 func (s *Snapshot) Decode(r *codec.Reader) {
 	s.Entry.Decode(r)
-	s.EpochChain = r.ReadBytes()
-	s.SizeBytes, s.ChunkBytes, s.ChunkHashes = r.ReadUvarint(), r.ReadUvarint(), r.ReadHashes(nil, "digest", MaxChunkCount)
-	capacity := s.ChunkBytes * uint64(len(s.ChunkHashes))
-	if s.ChunkBytes > MaxChunkBytes || s.SizeBytes > capacity || s.SizeBytes+s.ChunkBytes <= capacity {
-		r.Failf("%d chunks of %d bytes cannot hold exactly %d bytes", len(s.ChunkHashes), s.ChunkBytes, s.SizeBytes)
+	s.EpochChain, s.Files = r.ReadBytes(), nil
+	sizeBytes := r.ReadUvarint()
+	if sizeBytes == fileListMarker {
+		s.Files = make([]FileDescription, r.ReadCount("file", MaxFileCount))
+		for index := range s.Files {
+			s.Files[index].Decode(r)
+		}
+		sizeBytes = r.ReadUvarint()
+		if len(s.Files) == 0 {
+			r.Failf("the list of files is empty")
+		}
 	}
+	s.decodeChunkList(r, sizeBytes)
+}
+
+// SumBytes returns the uncompressed size of the snapshot with its files.
+func (s *Snapshot) SumBytes() uint64 {
+	sizeBytes := s.SizeBytes
+	for _, file := range s.Files {
+		sizeBytes += file.SizeBytes
+	}
+	return sizeBytes
 }
 
 // Digest is equal on all honest replicas that have a snapshot at this height.
 func (s *Snapshot) Digest() [32]byte {
 	entryDigest := s.Entry.Digest()
-	return sha256.Sum256(s.appendChunkList(append([]byte("tessera/snapshot"), entryDigest[:]...)))
+	return sha256.Sum256(s.appendContents(append([]byte("tessera/snapshot"), entryDigest[:]...)))
 }
 
-// SnapshotReader is an open snapshot. It stays readable until Close, even after
+// SnapshotReader is an open snapshot. It and its files stay readable until Close, even after
 // a later snapshot has replaced it, and is safe for concurrent use.
 type SnapshotReader interface {
 	Snapshot() *Snapshot
@@ -67,8 +87,8 @@ type SnapshotWriter interface {
 	// ChunkCount returns the number of chunks that the snapshot has so far.
 	ChunkCount() int
 	AppendChunk(chunk []byte) error
-	// Commit makes the snapshot durable and removes all but the latest.
-	Commit() error
+	// Commit makes the snapshot durable and removes all but the latest. Its files must be durable.
+	Commit(files []FileDescription) error
 	// Close must be called, with or without Commit.
 	Close() error
 }

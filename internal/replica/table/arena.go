@@ -17,7 +17,7 @@ const (
 	prefaultSize       = 2 << 20
 )
 
-// arena allocates zeroed memory that is freed all at once, when the store and
+// arena allocates zeroed memory that is freed all at once, when its tables and
 // every snapshot have dropped their references.
 type arena struct {
 	referenceCount atomic.Int32
@@ -29,6 +29,7 @@ type arena struct {
 	// expectedBytes is a size that the arena will soon reach. Up to it, each mapping
 	// is made resident at once, by concurrent page faults.
 	expectedBytes int
+	released      map[int][][]byte // by size
 }
 
 func newArena() *arena {
@@ -38,6 +39,10 @@ func newArena() *arena {
 }
 
 func (a *arena) allocateBytes(size int) []byte {
+	if released := a.released[size]; len(released) > 0 {
+		a.released[size] = released[:len(released)-1]
+		return released[len(released)-1]
+	}
 	if a.heapBytes+size <= maxHeapBytes {
 		a.heapBytes += size
 		return make([]byte, size)
@@ -59,6 +64,15 @@ func (a *arena) allocateBytes(size int) []byte {
 		a.unfaulted = a.unfaulted[prefaultSize:]
 	}
 	return data
+}
+
+// releaseBytes returns the memory of data to the kernel, and its addresses to the arena.
+func (a *arena) releaseBytes(data []byte) {
+	offheap.Discard(data)
+	if a.released == nil {
+		a.released = map[int][][]byte{}
+	}
+	a.released[len(data)] = append(a.released[len(data)], data)
 }
 
 func (a *arena) addReference() { a.referenceCount.Add(1) }

@@ -13,7 +13,7 @@ func TestIndexFindsKeysBehindSaturatedOverflowCount(t *testing.T) {
 	}
 	table.index = hashIndex{}
 	for number := range keyCount {
-		table.index.insertEntry(makeIndexEntry(keyHash, location(number)), store.memory)
+		table.index.insertEntry(makeIndexEntry(keyHash, location(number)), store.initialMemory)
 	}
 	for removedCount := range keyCount {
 		for number := range keyCount {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 )
 
@@ -71,13 +72,22 @@ func (c *pageCapture) saveRange(offset, size int) {
 func (c *pageCapture) appendOriginal(buffer []byte) []byte {
 	buffer = append(buffer, c.data...)
 	original := buffer[len(buffer)-len(c.data):]
+	for offset, oldBytes := range c.iteratePatches {
+		copy(original[offset:], oldBytes)
+	}
+	return buffer
+}
+
+// iteratePatches yields the patches, newest first. Each covers the start of one slot.
+func (c *pageCapture) iteratePatches(yield func(offset int, oldBytes []byte) bool) {
 	for end := len(c.patches) - patchTrailerSize; end >= 0; {
 		trailer := binary.BigEndian.Uint64(c.patches[end:])
 		start := end - int(uint32(trailer))
-		copy(original[trailer>>32:], c.patches[start:end])
+		if !yield(int(trailer>>32), c.patches[start:end]) {
+			return
+		}
 		end = start - patchTrailerSize
 	}
-	return buffer
 }
 
 // appendPage appends the captured bytes to buffer.
@@ -85,6 +95,22 @@ func (c *pageCapture) appendPage(buffer []byte) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.appendOriginal(buffer)
+}
+
+// appendSlots appends the captured bytes of slots, which must be ascending.
+func (c *pageCapture) appendSlots(buffer []byte, slots []int, slotSize int) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start := len(buffer)
+	for _, slot := range slots {
+		buffer = append(buffer, c.data[slot*slotSize:][:slotSize]...)
+	}
+	for offset, oldBytes := range c.iteratePatches {
+		if position, found := slices.BinarySearch(slots, offset/slotSize); found {
+			copy(buffer[start+position*slotSize:], oldBytes)
+		}
+	}
+	return buffer
 }
 
 func (c *pageCapture) releasePage() {

@@ -23,13 +23,14 @@ func newFixture() *fixture {
 		maps: []*Table{
 			s.NewTable("fixed", 2, 900), s.NewTable("set", 2, 0), s.NewBlobTable("blob", 2),
 			s.NewTable("spilled set", 2, 0).SpillAbove(100), s.NewBlobTable("spilled blob", 2).SpillAbove(4000),
+			s.NewTable("cold", 2, 200).SpillAbove(2000).MoveToColdFilesAbove(100),
 		},
 	}
 }
 
 // model is the expected contents of a fixture.
 type model struct {
-	maps [5]map[string]string
+	maps [6]map[string]string
 }
 
 func (m model) cloneContents() model {
@@ -92,7 +93,8 @@ func (f *fixture) applyWrites(t testing.TB, writes []func(*fixture)) [32]byte {
 func (f *fixture) checkContents(t *testing.T, expected model) {
 	t.Helper()
 	for index, table := range f.maps {
-		if actual := scanInPages(t, table); !maps.Equal(actual, expected.maps[index]) || table.Len() != len(actual) {
+		// A scan omits cold records.
+		if actual := scanInPages(t, table); table.coldCount == 0 && !maps.Equal(actual, expected.maps[index]) || table.Len() != len(expected.maps[index]) {
 			t.Fatalf("%s: scan has %d records, Len is %d; expected the model's %d",
 				table.name, len(actual), table.Len(), len(expected.maps[index]))
 		}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -31,6 +32,43 @@ func appendOverflowKey(buffer []byte, namespace, tableID uint32, key []byte) []b
 
 func deleteNamespace(overflow Overflow, namespace uint32) error {
 	return overflow.DeleteRange(appendOverflowKey(nil, namespace, 0, nil), appendOverflowKey(nil, namespace+1, 0, nil))
+}
+
+// getTableRange returns the bounds of a table's keys in the overflow.
+func getTableRange(namespace, tableID uint32) (start, end []byte) {
+	return appendOverflowKey(nil, namespace, tableID, nil), appendOverflowKey(nil, namespace, tableID+1, nil)
+}
+
+// overflowView is the spilled records at one time.
+type overflowView struct {
+	namespace uint32
+	scan      func(start, end []byte, visit func(key, value []byte) bool) error
+	release   func()
+}
+
+func (s *Store) newOverflowView() overflowView {
+	scan, release := s.overflow.NewView()
+	return overflowView{s.namespace, scan, release}
+}
+
+// scanTable visits a table's records in key order, until visit fails.
+func (v overflowView) scanTable(tableID uint32, visit func(key, value []byte) error) error {
+	start, end := getTableRange(v.namespace, tableID)
+	var visitErr error
+	err := v.scan(start, end, func(key, value []byte) bool {
+		visitErr = visit(key[overflowPrefixSize:], value)
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
+}
+
+func (v overflowView) getRecord(tableID uint32, key []byte) (value []byte, found bool, err error) {
+	end := append(appendOverflowKey(nil, v.namespace, tableID, key), 0)
+	err = v.scan(end[:len(end)-1], end, func(_, stored []byte) bool {
+		value, found = slices.Clone(stored), true
+		return false
+	})
+	return value, found, err
 }
 
 // overflowBatch collects copies of the arguments of one Overflow.Apply.

@@ -13,7 +13,7 @@ func TestPlantedBugs(t *testing.T) {
 			ExpectedOutput: "snapshot differs",
 		},
 		{
-			Name: "rollback_keeps_size_classes", File: "snapshot.go", Old: "for count > 0 &&", New: "for false &&",
+			Name: "rollback_keeps_size_classes", File: "frame.go", Old: "for count > 0 &&", New: "for false &&",
 			ExpectedOutput: "snapshot differs",
 		},
 		{
@@ -22,12 +22,20 @@ func TestPlantedBugs(t *testing.T) {
 			ExpectedOutput: "visited twice|scan has",
 		},
 		{
+			Name: "increment_sees_later_writes", File: "capture.go", Old: "copy(buffer[start+position*slotSize:], oldBytes)", New: "_, _, _ = start, position, oldBytes",
+			ExpectedOutput: "checkpoint differs",
+		},
+		{
+			Name: "merge_drops_needed_deletions", File: "cold/update.go", Old: "firstMerged > 0 || u.Tree.hasRunsBelow(node)", New: "firstMerged > 0",
+			ExpectedOutput: `Get\(|Delete\(|Len is|write digest is`,
+		},
+		{
 			Name: "index_removal_breaks_probe_sequence", File: "bucket.go", Old: "current.control -= overflowUnit", New: "current.control %= overflowUnit",
 			ExpectedOutput: `Get\(|Delete\(|visited twice|differs from the model|write digest is`,
 		},
 	}
 	for index := range bugs {
-		bugs[index].TestArguments = []string{"-run", "TestStoreMatchesModel|TestRollbackRestoresLayout", "."}
+		bugs[index].TestArguments = []string{"-run", "TestStoreMatchesModel|TestCheckpointsMatchModel|TestRollbackRestoresLayout", "."}
 	}
 	planted.Run(t, bugs)
 }

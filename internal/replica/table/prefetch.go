@@ -28,6 +28,9 @@ func (t *Table) PrefetchAbsentNow(key []byte) {
 }
 
 func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
+	if t.coldCount > 0 {
+		t.queueColdPrefetch(key)
+	}
 	if t.residentCount == 0 {
 		return
 	}
@@ -57,7 +60,10 @@ func (s *Store) FinishPrefetches() {
 	for _, t := range s.prefetchedTables {
 		t.prefetchSlots()
 	}
-	s.prefetchedTables = s.prefetchedTables[:0]
+	for _, t := range s.prefetchedColdTables {
+		t.prefetchColdBlocks()
+	}
+	s.prefetchedTables, s.prefetchedColdTables = s.prefetchedTables[:0], s.prefetchedColdTables[:0]
 }
 
 func (t *Table) prefetchBuckets() {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 var (
@@ -17,37 +18,44 @@ var (
 	ErrRestorerState = errors.New("restorer is in the wrong state")
 )
 
-// Restorer builds a store's contents from a snapshot's chunks. It does not affect
+// frameDecoder reads the frames of one format version into a Restorer.
+type frameDecoder interface {
+	decodeHeader(reader *codec.Reader)
+	decodeBody(kind byte, reader *codec.Reader)
+	finishDecoding() error
+}
+
+// Restorer builds a store's contents from a Checkpoint or a Snapshot. It does not affect
 // the store until Install, so it may run on another goroutine. Its errors are
 // sticky. The caller must call Store.Install or Abort.
 type Restorer struct {
 	// RunParallel calls work for each index below count, possibly concurrently, and
 	// returns when all calls have. The default uses only the caller's thread.
 	RunParallel func(count int, work func(index int))
+	// Files are those of a checkpoint, in order. The Restorer takes the references.
+	Files []storagetypes.DataFile
 
 	schemas   []schema
 	tables    []contents
-	memory    *arena // nil after Install or Abort
 	hasher    keyHasher
 	overflow  Overflow
 	namespace uint32
+	sequence  uint64
+	stored    *fileSet // nil after Install or Abort
 
-	unparsed              []byte
-	tableIDs              []int // by index in the header
-	hasHeader             bool
-	incompleteSlabs       []*slab
-	expectedSpilledCounts []uint64
-	lastSpilledKey        []byte
-	batch                 overflowBatch
-	isFinished            bool
-	err                   error
+	unparsed   []byte
+	decoder    frameDecoder // nil before the header
+	tableIDs   []int        // in the header's order
+	batch      overflowBatch
+	isFinished bool
+	err        error
 }
 
-// NewRestorer returns a Restorer for snapshots of a store with the same tables.
+// NewRestorer returns a Restorer for the store's tables. Those that the stored data lacks will be empty.
 func (s *Store) NewRestorer() *Restorer {
 	s.lastNamespace++
 	r := &Restorer{
-		tables: make([]contents, len(s.tables)), memory: newArena(), RunParallel: runSerially,
+		tables: s.makeEmptyContents(), stored: newFileSet(), RunParallel: runSerially,
 		hasher: s.hasher, overflow: s.overflow, namespace: s.lastNamespace,
 	}
 	for _, t := range s.tables {
@@ -62,45 +70,62 @@ func runSerially(count int, work func(index int)) {
 	}
 }
 
-// AddChunk adds the snapshot's next chunk. It does not retain chunk.
+// AddChunk adds the next chunk. For a checkpoint, those of the root are followed by those
+// of each file with sequential access. It does not retain chunk.
 func (r *Restorer) AddChunk(chunk []byte) error {
 	if err := r.checkState("AddChunk", false); err != nil {
 		return err
 	}
-	r.unparsed = append(r.unparsed, chunk...)
-	remaining := r.unparsed
-	for len(remaining) >= frameSizeBytes {
-		size := int(binary.BigEndian.Uint32(remaining))
+	for len(chunk) > 0 {
+		// Only a frame that spans chunks is copied.
+		frame := chunk[:min(getFrameSize(chunk), len(chunk))]
+		if len(r.unparsed) > 0 || len(frame) < getFrameSize(frame) {
+			count := min(getFrameSize(r.unparsed)-len(r.unparsed), len(chunk))
+			r.unparsed = append(r.unparsed, chunk[:count]...)
+			frame, chunk = r.unparsed, chunk[count:]
+		} else {
+			chunk = chunk[len(frame):]
+		}
+		size := getFrameSize(frame)
 		if size > maxFrameSize {
 			return r.rejectSnapshot(fmt.Errorf("frame size is %d, limit is %d", size, maxFrameSize))
 		}
-		if len(remaining) < frameSizeBytes+size {
-			break
+		if len(frame) < size {
+			continue
 		}
-		if err := r.decodeFrame(remaining[frameSizeBytes:][:size]); err != nil {
+		r.unparsed = r.unparsed[:0]
+		if err := r.decodeFrame(frame[frameSizeBytes:]); err != nil {
 			return r.rejectSnapshot(err)
 		}
-		remaining = remaining[frameSizeBytes+size:]
 	}
-	r.unparsed = append(r.unparsed[:0], remaining...)
 	if err := r.batch.flushTo(r.overflow); err != nil {
 		r.err = fmt.Errorf("restore table overflow: %w", err)
 	}
 	return r.err
 }
 
-// Finish checks that the snapshot is complete and builds the hash indexes.
+// getFrameSize returns the size of the frame that starts with prefix, as far as prefix shows it.
+func getFrameSize(prefix []byte) int {
+	if len(prefix) < frameSizeBytes {
+		return frameSizeBytes
+	}
+	return frameSizeBytes + int(binary.BigEndian.Uint32(prefix))
+}
+
+// Finish checks that the data is complete, and builds the indexes.
 func (r *Restorer) Finish() error {
 	if err := r.checkState("Finish", false); err != nil {
 		return err
 	}
-	if !r.hasHeader || len(r.unparsed) > 0 || len(r.incompleteSlabs) > 0 {
-		return r.rejectSnapshot(fmt.Errorf("truncated with %d unparsed bytes and %d incomplete size classes",
-			len(r.unparsed), len(r.incompleteSlabs)))
+	if r.decoder == nil || len(r.unparsed) > 0 {
+		return r.rejectSnapshot(fmt.Errorf("truncated with %d unparsed bytes", len(r.unparsed)))
+	}
+	if err := r.decoder.finishDecoding(); err != nil {
+		return r.rejectSnapshot(err)
 	}
 	builder := &indexBuilder{restorer: r}
 	for id := range r.tables {
-		if err := r.finishTable(&r.schemas[id], &r.tables[id], builder); err != nil {
+		if err := finishTable(&r.schemas[id], &r.tables[id], builder); err != nil {
 			return r.rejectSnapshot(fmt.Errorf("table %s: %w", r.schemas[id].name, err))
 		}
 	}
@@ -110,31 +135,36 @@ func (r *Restorer) Finish() error {
 
 // Abort frees what the restorer has built. It has no effect after Install.
 func (r *Restorer) Abort() {
-	if r.memory != nil {
-		r.memory.dropReference()
-		r.memory, r.tables = nil, nil
-		// The namespace is never read again, so a failure only leaves scratch space in use.
-		_ = deleteNamespace(r.overflow, r.namespace)
+	if r.stored == nil {
+		return
 	}
+	for id := range r.tables {
+		r.tables[id].memory.dropReference()
+	}
+	storagetypes.ReleaseFiles(r.Files)
+	r.stored.releaseFiles()
+	r.stored, r.tables = nil, nil
+	// The namespace is never read again, so a failure only leaves scratch space in use.
+	_ = deleteNamespace(r.overflow, r.namespace)
 }
 
-// Install replaces the store's contents by those of restorer, whose Finish must
-// have succeeded. No transaction may be open. Open snapshots stay valid.
+// Install replaces the store's contents by those of restorer, whose Finish must have succeeded. No
+// transaction may be open, and no Checkpoint may be in WriteFiles. Open snapshots stay valid.
 func (s *Store) Install(restorer *Restorer) error {
 	s.requireTransaction("Install", false)
 	if err := restorer.checkState("Install", true); err != nil {
 		return err
 	}
-	s.replaceContents(restorer.tables, restorer.memory)
-	restorer.memory, restorer.tables = nil, nil
+	s.replaceContents(restorer.tables, restorer.stored, restorer.sequence)
+	restorer.stored, restorer.tables = nil, nil
 	s.recordError(deleteNamespace(s.overflow, s.namespace))
 	s.namespace = restorer.namespace
 	return s.err
 }
 
 func (r *Restorer) checkState(operation string, expectFinished bool) error {
-	if r.err == nil && (r.memory == nil || r.isFinished != expectFinished) {
-		return fmt.Errorf("%w: %s with finished=%t, released=%t", ErrRestorerState, operation, r.isFinished, r.memory == nil)
+	if r.err == nil && (r.stored == nil || r.isFinished != expectFinished) {
+		return fmt.Errorf("%w: %s with finished=%t, released=%t", ErrRestorerState, operation, r.isFinished, r.stored == nil)
 	}
 	return r.err
 }
@@ -146,25 +176,28 @@ func (r *Restorer) rejectSnapshot(cause error) error {
 
 func (r *Restorer) decodeFrame(frame []byte) error {
 	reader := codec.NewReader(frame)
-	switch kind := reader.ReadUint8(); {
-	case kind == frameHeader && !r.hasHeader:
-		r.decodeHeader(&reader)
-	case kind == framePage && len(r.incompleteSlabs) > 0:
-		r.decodePage(&reader)
-	case kind == frameSpilled && r.hasHeader && len(r.incompleteSlabs) == 0:
-		r.decodeSpilled(&reader)
-	default:
-		reader.Failf("unexpected frame kind %d", kind)
+	kind := reader.ReadUint8()
+	if r.decoder != nil {
+		r.decoder.decodeBody(kind, &reader)
+		return reader.Finish()
 	}
+	version := reader.ReadUint8()
+	switch {
+	case kind != frameHeader:
+		return fmt.Errorf("the first frame has kind %d, expected %d", kind, frameHeader)
+	case version == formatVersion1:
+		r.decoder = &version1Decoder{Restorer: r}
+	case version == formatVersion:
+		r.decoder = &checkpointDecoder{Restorer: r}
+	default:
+		return fmt.Errorf("format version is %d, this binary supports up to %d; upgrade the binary", version, formatVersion)
+	}
+	r.decoder.decodeHeader(&reader)
 	return reader.Finish()
 }
 
-func (r *Restorer) decodeHeader(reader *codec.Reader) {
-	r.hasHeader = true
-	if version := reader.ReadUint8(); version != snapshotFormatVersion {
-		reader.Failf("format version is %d, expected %d", version, snapshotFormatVersion)
-	}
-	r.expectedSpilledCounts = make([]uint64, len(r.tables))
+// decodeTableList reads a count and that many declarations. decodeTable reads what follows each.
+func (r *Restorer) decodeTableList(reader *codec.Reader, decodeTable func(*schema, *contents)) {
 	// A count above len(r.tables) ends at an unknown or repeated declaration.
 	for range reader.ReadUvarint() {
 		declaration := reader.ReadBytes()
@@ -178,72 +211,31 @@ func (r *Restorer) decodeHeader(reader *codec.Reader) {
 			return
 		}
 		r.tableIDs = append(r.tableIDs, id)
-		layout, target := &r.schemas[id], &r.tables[id]
-		if reserved := reader.ReadUint8(); reserved != 0 {
-			reader.Failf("reserved byte of table %d is %d, expected 0", id, reserved)
-		}
-		r.expectedSpilledCounts[id] = reader.ReadUvarint()
-		target.slabs = make([]slab, reader.ReadCount("size class", layout.getClass(MaxValueSize)+1))
-		for class := range target.slabs {
-			restored := &target.slabs[class]
-			*restored = newSlab(layout.getSlotSize(class))
-			restored.slotCount = uint32(reader.ReadBounded("slotCount", uint64(layout.getMaxSlotCount())))
-			restored.freeLink = uint32(reader.ReadBounded("freeLink", uint64(restored.slotCount)))
-			restored.spillCursor = uint32(reader.ReadBounded("spillCursor", uint64(restored.slotCount)))
-			if restored.slotCount > 0 {
-				r.incompleteSlabs = append(r.incompleteSlabs, restored)
-				r.memory.expectedBytes += int(restored.slotCount) * restored.slotSize
-			}
-		}
-	}
-	for id, layout := range r.schemas {
-		if !layout.isOptional && !slices.Contains(r.tableIDs, id) {
-			reader.Failf("table %s is missing", layout.name)
-		}
+		decodeTable(&r.schemas[id], &r.tables[id])
 	}
 }
 
-func (r *Restorer) decodePage(reader *codec.Reader) {
-	target := r.incompleteSlabs[0]
-	data := reader.ReadFixed(target.getUsedSize(len(target.pages)))
-	copy(target.appendPage(len(data), r.memory), data)
-	if target.getUsedSize(len(target.pages)) == 0 {
-		r.incompleteSlabs = r.incompleteSlabs[1:]
-	}
-}
-
-func (r *Restorer) decodeSpilled(reader *codec.Reader) {
-	index := reader.ReadUvarint()
-	if index >= uint64(len(r.tableIDs)) {
-		reader.Failf("table index is %d, table count is %d", index, len(r.tableIDs))
-		return
-	}
-	id := r.tableIDs[index]
-	layout := &r.schemas[id]
-	key, valueSize := reader.ReadFixed(layout.keySize), layout.valueSize
+// decodeSpilledRecord adds the rest of a frame to the overflow.
+func (r *Restorer) decodeSpilledRecord(layout *schema, reader *codec.Reader) (key []byte, valueSize int) {
+	key, valueSize = reader.ReadFixed(layout.keySize), layout.valueSize
 	if valueSize == variableSize {
 		valueSize = min(reader.Len(), MaxValueSize)
 	}
 	r.batch.addPut(r.namespace, layout.id, key, reader.ReadFixed(valueSize))
-	overflowKey := r.batch.keys[len(r.batch.keys)-1]
-	if bytes.Compare(overflowKey, r.lastSpilledKey) <= 0 {
-		reader.Failf("table %s: spilled key %x is out of order", layout.name, key)
-	}
-	r.lastSpilledKey = overflowKey
-	r.tables[id].countSpilled(r.hasher.hashKey(key), len(key)+valueSize)
+	r.tables[layout.id].spillFilter.addHash(r.hasher.hashKey(key))
+	return key, valueSize
 }
 
-func (r *Restorer) finishTable(layout *schema, target *contents, builder *indexBuilder) error {
-	if expected := r.expectedSpilledCounts[layout.id]; uint64(target.spilledCount) != expected {
-		return fmt.Errorf("spilled record count is %d, expected %d", target.spilledCount, expected)
-	}
+func finishTable(layout *schema, target *contents, builder *indexBuilder) error {
 	for class := range target.slabs {
 		restored := &target.slabs[class]
 		freeCount, err := restored.countFreeSlots()
 		if err != nil {
 			return err
 		}
-		restored.liveCount = restored.slotCount - freeCount
+		if restored.reuseLimit == 0 { // Otherwise the list lacks some free slots.
+			restored.liveCount = restored.slotCount - freeCount
+		}
 		target.residentCount += int(restored.liveCount)
 		target.residentBytes += int64(restored.liveCount) * int64(restored.slotSize)
 	}

@@ -28,7 +28,7 @@ type indexBuilder struct {
 }
 
 func (b *indexBuilder) buildIndex(layout *schema, target *contents) error {
-	target.index.reserveEntries(target.residentCount, b.restorer.memory)
+	target.index.reserveEntries(target.residentCount, target.memory)
 	b.layout, b.target, b.partitionBits = layout, target, min(target.index.depth, indexPartitionBits)
 	for class := range target.slabs {
 		source, liveCount := &target.slabs[class], 0
@@ -66,7 +66,7 @@ func (b *indexBuilder) runRound(class, start int) (recordCount int, err error) {
 			if err := b.checkKeyIsNew(entry); err != nil {
 				return 0, err
 			}
-			b.target.index.insertEntry(entry, b.restorer.memory)
+			b.target.index.insertEntry(entry, b.target.memory)
 		}
 		for task := range ranges {
 			recordCount += len(ranges[task][partition])

@@ -41,9 +41,12 @@ type schema struct {
 	headerSize int
 	classBits  uint8
 	spillLimit int64 // 0: never spill
-	// digestID identifies the table in the write digest.
-	digestID   uint32
-	isOptional bool
+	coldLimit  int64 // 0: never move records to cold files
+	// hasOwnArena lets the table's memory be freed when its records have become cold.
+	hasOwnArena bool
+	// nameHash identifies the table in write digests and checkpoints. id, its index in the store, is never stored.
+	nameHash   uint32
+	version1ID uint32
 }
 
 // location identifies a slot: its index in a slab, then classBits of size class.

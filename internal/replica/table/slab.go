@@ -17,7 +17,13 @@ type slab struct {
 	slotSize    int
 	pageBits    uint8  // log2 of the slots per page
 	spillCursor uint32 // the next slot to consider for spilling
-	pages       []page
+	// reuseLimit, unless 0, keeps the free slots from that index on out of the free list.
+	reuseLimit uint32
+	pages      []page
+	// changed has the slots that commits have written since the last checkpoint.
+	changed slotSet
+	// copySequences has, for each page, the last checkpoint that wrote all of it.
+	copySequences []uint64
 }
 
 type page struct {
@@ -39,6 +45,10 @@ func (s *slab) getSlot(index uint32) []byte {
 	offset := s.getOffset(index)
 	return s.getPage(index).data[offset : offset+s.slotSize]
 }
+
+func (s *slab) getSizeBytes() int { return int(s.slotCount) * s.slotSize }
+
+func (s *slab) countUsedPages() int { return (int(s.slotCount) + 1<<s.pageBits - 1) >> s.pageBits }
 
 // getUsedSize returns how many bytes of a page belong to the first slotCount slots.
 func (s *slab) getUsedSize(pageIndex int) int {
@@ -90,12 +100,28 @@ func (s *slab) fillSlot(record []byte, memory *arena) uint32 {
 
 // freeSlot erases a record of up to size bytes and makes its slot the first free one.
 func (s *slab) freeSlot(index uint32, size int) {
+	if !s.isReusable(index) {
+		s.overwriteSlot(index, nil, size)
+		s.liveCount--
+		return
+	}
 	target, slot := s.beginOverwrite(index, max(size, freeHeaderSize))
 	clear(slot)
 	binary.BigEndian.PutUint32(slot[1:], s.freeLink)
 	target.endOverwrite()
 	s.freeLink = index + 1
 	s.liveCount--
+}
+
+func (s *slab) isReusable(index uint32) bool { return s.reuseLimit == 0 || index < s.reuseLimit }
+
+// revertFreeSlot undoes the last freeSlot.
+func (s *slab) revertFreeSlot(index uint32, record []byte) {
+	if s.isReusable(index) {
+		s.freeLink = getFreeLink(s.getSlot(index))
+	}
+	s.liveCount++
+	s.overwriteSlot(index, record, freeHeaderSize)
 }
 
 func (s *slab) removeLastSlot() {

@@ -18,7 +18,7 @@ func TestSnapshotIsStableUnderConcurrentWrites(t *testing.T) {
 		table.Put(encodeNumber(number), encodeNumber(number))
 	}
 	requireNoError(t, store.Commit())
-	if len(store.memory.mappings) == 0 || table.index.depth == 0 {
+	if len(store.initialMemory.mappings) == 0 || table.index.depth == 0 {
 		t.Fatal("the table uses no mapped memory or only one index segment")
 	}
 	expected := encodeSnapshot(t, store.Snapshot())
@@ -80,8 +80,8 @@ func newPopulatedFixture(t testing.TB) *fixture {
 func TestInvalidSnapshotChangesNothing(t *testing.T) {
 	f := newPopulatedFixture(t)
 	valid := encodeSnapshot(t, f.Snapshot())
-	otherSchema := newFixture()
-	otherSchema.maps[0].valueSize++
+	otherSchema := newPopulatedFixture(t)
+	otherSchema.maps[3].valueSize++
 	invalid := [][]byte{append(bytes.Clone(valid), 0), bytes.Repeat(valid, 2), encodeSnapshot(t, otherSchema.Snapshot())}
 	for size := range valid {
 		invalid = append(invalid, valid[:size])
@@ -142,32 +142,24 @@ func TestRollbackRestoresLayout(t *testing.T) {
 	}
 }
 
-func TestOptionalTableChangesNothingUntilItIsWritten(t *testing.T) {
-	earlier, later := NewStore(Options{}), NewStore(Options{})
-	optional := later.NewTable("optional", 8, 8).SpillAbove(1).MarkOptional()
+func TestVersion1IgnoresLaterTablesAndDeclarationOrder(t *testing.T) {
 	var digests [2][32]byte
-	for index, store := range []*Store{earlier, later} {
-		records := store.NewTable("records", 8, 8).SpillAbove(1)
-		store.Begin()
-		records.Put(encodeNumber(1), encodeNumber(2))
+	var snapshots [2][]byte
+	for index, names := range [][]string{{"unused", "records"}, {"records", "later", "unused"}} {
+		store, tables := NewStore(Options{Version1Names: []string{"unused", "records"}}), map[string]*Table{}
+		for _, name := range names {
+			tables[name] = store.NewTable(name, 8, 8).SpillAbove(1)
+		}
+		store.BeginVersion1()
+		tables["records"].Put(encodeNumber(1), encodeNumber(2))
 		digests[index], _ = store.WriteDigest()
 		requireNoError(t, store.Commit())
+		snapshots[index] = encodeSnapshot(t, store.Snapshot())
 	}
-	earlierSnapshot := encodeSnapshot(t, earlier.Snapshot())
-	if digests[0] != digests[1] || !bytes.Equal(earlierSnapshot, encodeSnapshot(t, later.Snapshot())) {
-		t.Fatal("an unwritten optional table changed the write digest or the snapshot")
+	if digests[0] != digests[1] || !bytes.Equal(snapshots[0], snapshots[1]) {
+		t.Fatal("the declarations changed the write digest or the snapshot")
 	}
-	requireNoError(t, restoreSnapshot(later, earlierSnapshot))
-
-	later.Begin()
-	optional.Put(encodeNumber(3), encodeNumber(4))
-	requireNoError(t, later.Commit())
-	laterSnapshot := encodeSnapshot(t, later.Snapshot())
-	requireNoError(t, restoreSnapshot(later, laterSnapshot))
-	if value, _ := optional.Get(encodeNumber(3)); !bytes.Equal(value, encodeNumber(4)) {
-		t.Errorf("restored value is %x, expected 4", value)
-	}
-	if err := restoreSnapshot(earlier, laterSnapshot); !errors.Is(err, ErrInvalidSnapshot) {
+	if err := restoreSnapshot(newFixture().Store, snapshots[0]); !errors.Is(err, ErrInvalidSnapshot) {
 		t.Errorf("restoring an unknown table returned %v, expected ErrInvalidSnapshot", err)
 	}
 }

@@ -34,10 +34,18 @@ func (t *Table) ScanSpilled(afterKey []byte, visit func(key, value []byte) bool)
 }
 
 func (t *Table) getSpilled(keyHash uint64, key []byte) ([]byte, bool) {
-	if t.spilledCount == 0 || !t.spillFilter.mayContain(keyHash) {
+	if t.spilledCount == 0 {
 		return nil, false
 	}
 	if _, isShadowed := t.shadowedKeys[string(key)]; isShadowed {
+		return nil, false
+	}
+	return t.readOverflow(&t.contents, keyHash, key)
+}
+
+// readOverflow looks for key among the spilled records of source, the table's current or frozen contents.
+func (t *Table) readOverflow(source *contents, keyHash uint64, key []byte) ([]byte, bool) {
+	if source.spilledCount == 0 || !source.spillFilter.mayContain(keyHash) {
 		return nil, false
 	}
 	s := t.store
@@ -70,20 +78,33 @@ func (t *Table) spillRecords(batch *overflowBatch) {
 	// Deletions of distinct keys commute, so the map order has no effect.
 	for key := range t.shadowedKeys {
 		batch.addDelete(t.store.namespace, t.id, []byte(key))
+		t.markSpilledKeyChanged(key)
 	}
 	if t.spilledCount == 0 {
 		t.spillFilter = bloomFilter{}
 	}
-	for t.spillLimit > 0 && t.residentBytes > t.spillLimit {
+	usesColdFiles := t.cold != nil && t.store.sequence > 0
+	for !usesColdFiles && t.spillLimit > 0 && t.residentBytes > t.spillLimit {
 		class := t.findLargestClass()
 		index := t.slabs[class].advanceSpillCursor()
 		slot := t.slabs[class].getSlot(index)
 		key, value := t.getKey(slot), t.getValue(slot)
 		keyHash := t.hashKey(key)
 		batch.addPut(t.store.namespace, t.id, key, value)
+		t.markSpilledKeyChanged(string(key))
 		t.countSpilled(keyHash, len(key)+len(value))
 		t.removeRecord(makeIndexEntry(keyHash, t.makeLocation(class, index)), slot)
 	}
+}
+
+func (t *Table) markSpilledKeyChanged(key string) {
+	if t.store.sequence == 0 {
+		return // The first checkpoint writes all spilled records.
+	}
+	if t.changedSpilledKeys == nil {
+		t.changedSpilledKeys = map[string]struct{}{}
+	}
+	t.changedSpilledKeys[key] = struct{}{}
 }
 
 func (c *contents) countSpilled(keyHash uint64, size int) {

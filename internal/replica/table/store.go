@@ -1,8 +1,8 @@
 // Package table holds replicated state in pointer-free hash tables,
-// with transactions, a digest of each transaction's writes, and snapshots.
+// with transactions, a digest of each transaction's writes, and incremental checkpoints.
 //
 // The position of every record is a function of the committed writes alone, so
-// scans and snapshots are identical on all replicas. Only the hash indexes are
+// scans and checkpoints are identical on all replicas. Only the hash indexes are
 // local: they are randomly seeded, and no result depends on them.
 package table
 
@@ -23,49 +23,62 @@ type Options struct {
 	// Overflow receives spilled records and must be empty. If it is nil, they
 	// stay in a map in memory.
 	Overflow Overflow
+	// Version1Names lists the tables of format version 1, in its order.
+	Version1Names []string
+	// HandleError, unless nil, gets the error of Err before the failed call returns.
+	HandleError func(err error)
 }
 
 // Store is a set of tables that change in one transaction. It is not
-// safe for concurrent use; a Snapshot or Restorer may run on another goroutine.
+// safe for concurrent use; a Checkpoint, Snapshot or Restorer may run on another goroutine.
 type Store struct {
 	tables     []*Table
-	memory     *arena
+	options    Options
 	hasher     keyHasher
 	generation uint64
 	err        error
 	// prefetchedTables holds the tables that have queued prefetches.
-	prefetchedTables []*Table
+	prefetchedTables, prefetchedColdTables []*Table
+	// initialMemory is the arena that tables get when they are declared.
+	initialMemory *arena
+
+	// sequence counts the checkpoints since genesis.
+	sequence    uint64
+	checkpoints []*Checkpoint // not complete, oldest first
+	stored      *fileSet
 
 	overflow      Overflow
 	namespace     uint32 // prefix of the current contents' keys in overflow
 	lastNamespace uint32
 
-	isOpen      bool
-	undo        undoLog
-	writeHash   xxhash.Digest
-	writeBuffer []byte
-	slotBuffer  []byte
-	keyBuffer   []byte
+	isOpen            bool
+	hasVersion1Digest bool
+	undo              undoLog
+	writeHash         xxhash.Digest
+	writeBuffer       []byte
+	slotBuffer        []byte
+	keyBuffer         []byte
 }
 
-// NewStore returns a Store without tables. Every replica must declare the same
-// tables in the same order, before it takes or restores a snapshot.
+// NewStore returns a Store without tables. They must all be declared before the first
+// restore. Their order, and any table that is never written, affects no write digest.
 func NewStore(options Options) *Store {
 	if options.Overflow == nil {
 		options.Overflow = &memoryOverflow{}
 	}
-	return &Store{memory: newArena(), hasher: newKeyHasher(), overflow: options.Overflow}
+	return &Store{options: options, initialMemory: &arena{}, stored: newFileSet(), hasher: newKeyHasher(), overflow: options.Overflow}
 }
 
 // Begin opens a transaction. Every write needs one.
 func (s *Store) Begin() {
 	s.requireTransaction("Begin", false)
-	s.isOpen = true
+	s.isOpen, s.hasVersion1Digest = true, false
 	s.writeHash.Reset()
 	s.writeBuffer = s.writeBuffer[:0]
 }
 
-// WriteDigest returns a zero-padded 64-bit checksum of the writes since Begin. It
+// WriteDigest returns a zero-padded 64-bit checksum of the writes since Begin: their
+// table names, keys and values, but not where the records are kept. It
 // detects a replica that diverged by accident, and proves nothing to anyone else.
 // If it returns an error (see Err), the transaction may have missed records.
 func (s *Store) WriteDigest() (digest [32]byte, err error) {
@@ -83,6 +96,7 @@ func (s *Store) Commit() error {
 		saved.table.spillRecords(&batch)
 	}
 	s.recordError(batch.flushTo(s.overflow))
+	s.undo.markChangedSlots(s.tables)
 	s.undo.discardEntries()
 	s.isOpen = false
 	return s.err
@@ -91,7 +105,7 @@ func (s *Store) Commit() error {
 // Rollback closes the transaction and reverts its writes exactly.
 func (s *Store) Rollback() {
 	s.requireTransaction("Rollback", true)
-	s.undo.revertEntries(s.tables, s.memory)
+	s.undo.revertEntries(s.tables)
 	s.isOpen = false
 	s.generation++
 }
@@ -100,35 +114,55 @@ func (s *Store) Rollback() {
 // contents are valid for one generation.
 func (s *Store) Generation() uint64 { return s.generation }
 
-// Err returns the first error of the Overflow. After one, reads may have missed
-// spilled records, so the caller must discard their results and stop.
+// Err returns the first error of the Overflow or a cold file. After one, reads may have missed
+// records, so the caller must discard their results and stop.
 func (s *Store) Err() error { return s.err }
 
-// SizeBytes returns the approximate size of a snapshot, equal on all replicas.
+// SizeBytes returns the size of all records but the cold ones, equal on all replicas.
 func (s *Store) SizeBytes() int64 {
 	var size int64
 	for _, t := range s.tables {
 		size += t.spilledBytes
 		for class := range t.slabs {
-			size += int64(t.slabs[class].slotCount) * int64(t.slabs[class].slotSize)
+			size += int64(t.slabs[class].getSizeBytes())
 		}
 	}
 	return size
 }
 
 // Close empties the store. Its memory outside the Go heap is freed once every
-// Snapshot is released.
+// Snapshot is released. No Checkpoint may be in WriteFiles.
 func (s *Store) Close() {
 	s.undo.discardEntries()
-	s.replaceContents(make([]contents, len(s.tables)), newArena())
+	s.replaceContents(s.makeEmptyContents(), newFileSet(), 0)
 }
 
-func (s *Store) replaceContents(replacements []contents, memory *arena) {
+func (s *Store) makeEmptyContents() []contents {
+	empty, commonMemory := make([]contents, len(s.tables)), &arena{}
 	for index, t := range s.tables {
-		t.contents = replacements[index]
+		empty[index].memory = commonMemory
+		if t.hasOwnArena {
+			empty[index].memory = &arena{}
+		}
+		empty[index].memory.addReference()
 	}
-	s.memory.dropReference()
-	s.memory, s.prefetchedTables = memory, nil
+	return empty
+}
+
+func (s *Store) replaceContents(replacements []contents, stored *fileSet, sequence uint64) {
+	for _, incomplete := range s.checkpoints {
+		incomplete.releaseResources()
+	}
+	s.stored.releaseFiles()
+	s.checkpoints, s.stored, s.sequence, s.prefetchedTables = nil, stored, sequence, nil
+	for index, t := range s.tables {
+		t.memory.dropReference()
+		t.contents = replacements[index]
+		if t.cold != nil {
+			t.cold.frozen = nil
+			t.adoptColdFiles(nil)
+		}
+	}
 	s.generation++
 }
 
@@ -139,8 +173,12 @@ func (s *Store) requireTransaction(operation string, expected bool) {
 }
 
 func (s *Store) recordError(err error) {
-	if err != nil && s.err == nil {
-		s.err = fmt.Errorf("table overflow: %w", err)
+	if err == nil || s.err != nil {
+		return
+	}
+	s.err = fmt.Errorf("table records on disk: %w", err)
+	if s.options.HandleError != nil {
+		s.options.HandleError(s.err)
 	}
 }
 
@@ -150,7 +188,11 @@ const (
 	operationDelete
 )
 
-func (s *Store) hashWrite(tableID uint32, operation uint64, key, value []byte) {
+func (s *Store) hashWrite(layout *schema, operation uint64, key, value []byte) {
+	tableID := layout.nameHash
+	if s.hasVersion1Digest {
+		tableID = layout.version1ID
+	}
 	buffer := binary.AppendUvarint(s.writeBuffer, uint64(tableID)<<1|operation)
 	s.writeBuffer = codec.AppendBytes(append(buffer, key...), value)
 	if len(s.writeBuffer) >= writeBufferSize {

@@ -11,6 +11,7 @@ type Table struct {
 	store *Store
 	schema
 	contents
+	cold *coldRecords // nil without MoveToColdFilesAbove
 
 	isWritten bool // in the open transaction
 	// shadowedKeys are the spilled keys that the open transaction replaced or deleted.
@@ -24,6 +25,9 @@ type contents struct {
 	index       hashIndex
 	spillFilter bloomFilter
 	queued      prefetchQueue
+	memory      *arena // The contents hold one reference.
+	// changedSpilledKeys have entered or left the overflow since the last checkpoint.
+	changedSpilledKeys map[string]struct{}
 }
 
 type counters struct {
@@ -31,6 +35,7 @@ type counters struct {
 	residentBytes int64
 	spilledCount  int
 	spilledBytes  int64
+	coldCount     int
 }
 
 // NewTable declares a table whose values have valueSize bytes.
@@ -47,26 +52,21 @@ func (s *Store) NewBlobTable(name string, keySize int) *Table {
 
 func (s *Store) addTable(declaration schema) *Table {
 	declaration.id = uint32(len(s.tables))
+	declaration.nameHash = uint32(xxhash.Sum64String(declaration.name))
+	declaration.version1ID = s.findVersion1ID(&declaration)
 	for _, earlier := range s.tables {
-		if !earlier.isOptional {
-			declaration.digestID++
+		if earlier.nameHash == declaration.nameHash {
+			panic(fmt.Sprintf("table names %q and %q have the same hash", earlier.name, declaration.name))
 		}
 	}
-	t := &Table{store: s, schema: declaration}
+	s.initialMemory.addReference()
+	t := &Table{store: s, schema: declaration, contents: contents{memory: s.initialMemory}}
 	s.tables = append(s.tables, t)
 	return t
 }
 
-// MarkOptional marks the table that was just declared as one that stored data may
-// lack. Snapshots omit it until it is written, and the write digest identifies it by
-// name. So adding it changes neither the snapshots nor the digests of earlier blocks.
-func (t *Table) MarkOptional() *Table {
-	t.isOptional, t.digestID = true, uint32(xxhash.Sum64String(t.name))|1<<31
-	return t
-}
-
-// Len returns the number of records, including spilled ones.
-func (t *Table) Len() int { return t.residentCount + t.spilledCount }
+// Len returns the number of records, including spilled and cold ones.
+func (t *Table) Len() int { return t.residentCount + t.spilledCount + t.coldCount }
 
 // Get returns the value of key. The caller must not modify it. It is valid until
 // the next write to this table, Commit, Rollback, Install or Close.
@@ -77,6 +77,9 @@ func (t *Table) Get(key []byte) ([]byte, bool) {
 	keyHash := t.hashKey(key)
 	if _, slot := t.findSlot(&t.schema, keyHash, key); slot != nil {
 		return t.getValue(slot), true
+	}
+	if t.coldCount > 0 {
+		return t.getCold(keyHash, key)
 	}
 	return t.getSpilled(keyHash, key)
 }
@@ -90,7 +93,7 @@ func (t *Table) Put(key, value []byte) {
 	s := t.store
 	keyHash := t.hashKey(key)
 	t.beginWrite()
-	s.hashWrite(t.digestID, operationPut, key, value)
+	s.hashWrite(&t.schema, operationPut, key, value)
 	// The arguments may alias the slot, so the record is assembled elsewhere.
 	record := t.appendRecord(s.slotBuffer[:0], key, value)
 	if cap(record) > cap(s.slotBuffer) {
@@ -101,7 +104,7 @@ func (t *Table) Put(key, value []byte) {
 	at, slot := t.findSlot(&t.schema, keyHash, key)
 	switch oldClass, index := t.splitLocation(at); {
 	case slot == nil:
-		t.deleteSpilled(keyHash, key)
+		t.deleteFromDisk(keyHash, key)
 	case oldClass == class:
 		oldSize := t.getRecordSize(slot)
 		s.undo.saveChange(t, changeUpdated, makeIndexEntry(keyHash, at), slot[:oldSize])
@@ -118,14 +121,23 @@ func (t *Table) Delete(key []byte) bool {
 	keyHash := t.hashKey(key)
 	t.beginWrite()
 	at, slot := t.findSlot(&t.schema, keyHash, key)
-	if slot == nil && !t.deleteSpilled(keyHash, key) {
+	found := slot != nil || t.deleteFromDisk(keyHash, key)
+	if !found {
 		return false
 	}
-	t.store.hashWrite(t.digestID, operationDelete, key, nil)
+	t.store.hashWrite(&t.schema, operationDelete, key, nil)
 	if slot != nil {
 		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
 	return true
+}
+
+// deleteFromDisk reports whether key had a cold or spilled record. A table never has both kinds.
+func (t *Table) deleteFromDisk(keyHash uint64, key []byte) bool {
+	if t.coldCount > 0 {
+		return t.deleteCold(keyHash, key)
+	}
+	return t.spilledCount > 0 && t.deleteSpilled(keyHash, key)
 }
 
 // Scan calls visit for the records in memory from cursor (0 at first) until visit
@@ -134,10 +146,14 @@ func (t *Table) Delete(key []byte) bool {
 // visited exactly once, unless its value changes size or it spills meanwhile.
 // visit may write to the table, which invalidates its arguments.
 func (t *Table) Scan(cursor uint64, visit func(key, value []byte) bool) (next uint64, done bool) {
-	for class, index := int(cursor>>32), uint32(cursor); class < len(t.slabs); class, index = class+1, 0 {
-		for ; index < t.slabs[class].slotCount && t.slabs[class].liveCount > 0; index++ {
-			slot := t.slabs[class].getSlot(index)
-			if slot[0] == tagLive && !visit(t.getKey(slot), t.getValue(slot)) {
+	return t.scanSlots(&t.schema, cursor, visit)
+}
+
+func (c *contents) scanSlots(layout *schema, cursor uint64, visit func(key, value []byte) bool) (next uint64, done bool) {
+	for class, index := int(cursor>>32), uint32(cursor); class < len(c.slabs); class, index = class+1, 0 {
+		for ; index < c.slabs[class].slotCount && c.slabs[class].liveCount > 0; index++ {
+			slot := c.slabs[class].getSlot(index)
+			if slot[0] == tagLive && !visit(layout.getKey(slot), layout.getValue(slot)) {
 				return uint64(class)<<32 | uint64(index+1), false
 			}
 		}
@@ -192,6 +208,11 @@ func (c *contents) findSlot(layout *schema, keyHash uint64, key []byte) (locatio
 	return 0, nil
 }
 
+func (c *contents) hasResident(layout *schema, keyHash uint64, key []byte) bool {
+	_, slot := c.findSlot(layout, keyHash, key)
+	return slot != nil
+}
+
 func (t *Table) beginWrite() {
 	if !t.isWritten {
 		t.store.undo.saveCounters(t)
@@ -209,9 +230,9 @@ func (t *Table) insertRecord(keyHash uint64, class int, record []byte) {
 			panic(fmt.Sprintf("table %s: size class %d is at its limit of %d records", t.name, class, target.slotCount))
 		}
 	}
-	entry := makeIndexEntry(keyHash, t.makeLocation(class, target.fillSlot(record, t.store.memory)))
+	entry := makeIndexEntry(keyHash, t.makeLocation(class, target.fillSlot(record, t.memory)))
 	t.store.undo.saveChange(t, kind, entry, nil)
-	t.index.insertEntry(entry, t.store.memory)
+	t.index.insertEntry(entry, t.memory)
 	t.residentCount++
 	t.residentBytes += int64(target.slotSize)
 }

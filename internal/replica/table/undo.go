@@ -53,7 +53,7 @@ func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRec
 	}
 }
 
-func (u *undoLog) revertEntries(tables []*Table, memory *arena) {
+func (u *undoLog) revertEntries(tables []*Table) {
 	data := u.data
 	for _, change := range slices.Backward(u.changes) {
 		t, oldRecord := tables[change.tableID], data[len(data)-int(change.oldSize):]
@@ -69,8 +69,8 @@ func (u *undoLog) revertEntries(tables []*Table, memory *arena) {
 		case changeUpdated:
 			target.overwriteSlot(index, oldRecord, target.slotSize)
 		case changeRemoved:
-			target.fillSlot(oldRecord, memory)
-			t.index.insertEntry(change.entry, memory)
+			target.revertFreeSlot(index, oldRecord)
+			t.index.insertEntry(change.entry, t.memory)
 		}
 	}
 	for _, saved := range u.tables {

@@ -53,7 +53,8 @@ var (
 		"internal/common/wire",
 		"message api internal/replica/clock",
 		"receipt",
-		"label internal/common/preimage internal/common/merkle internal/common/signature internal/replica/table internal/replica/storagetypes",
+		"label internal/common/preimage internal/common/merkle internal/common/signature internal/replica/table",
+		"internal/replica/storagetypes",
 		"signing internal/common/codec internal/common/hashing internal/common/identifier internal/common/quote",
 	}
 	// baseLayers may make system calls, but only to allocate memory.

@@ -54,6 +54,12 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 			s.Issue(issuer, 20)
 			s.RunFor(100 * time.Millisecond)
 		}
+		// The follower may hold the last issue too, so the snapshot must cover that.
+		peer, decidedHeight := s.listFollowers(issuer)[1], s.Height(issuer)
+		for peer.store.SnapshotHeight() < decidedHeight {
+			s.submitPadding(1, peer)
+			s.RunFor(time.Second)
+		}
 		s.expect(follower.Status().PendingRequests > 0, "expected a pending request")
 		remove := s.DropPackets(carries[*consensus.FetchResponse])
 		removePartition()

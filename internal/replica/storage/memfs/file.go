@@ -170,3 +170,5 @@ func (f *file) Close() error {
 		return nil
 	})
 }
+
+func (*file) Prefetch(int64, int) {}

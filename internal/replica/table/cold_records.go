@@ -1,0 +1,172 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table/cold"
+)
+
+const (
+	// coldNodeFactor is the size of a full node of cold files, relative to the table's limit.
+	coldNodeFactor = 32
+	// maxColdRecordSize keeps many records in each block of a cold file.
+	maxColdRecordSize = 256
+)
+
+// coldRecords holds the records that checkpoints have taken out of a table. The table's
+// own records and deletions hide them, and later frozen records hide earlier ones and the tree's.
+type coldRecords struct {
+	// deletions has the keys of cold records that were replaced or deleted. It is not in the write digest.
+	deletions *Table
+	frozen    []*frozenRecords // oldest first
+	tree      cold.Tree
+
+	buffer     cold.BlockBuffer
+	queuedKeys []byte // for FinishPrefetches
+}
+
+// frozenRecords are read-only contents that wait for a checkpoint to write them to the tree.
+type frozenRecords struct{ records, deletions contents }
+
+// MoveToColdFilesAbove makes a Checkpoint move all records to immutable files, once they occupy
+// memoryBytes. Later checkpoints do not write them again, a start does not load them, and scans
+// omit them. It is for permanent records of a small, fixed size. From the first checkpoint on it
+// replaces SpillAbove. Replicas need equal limits for equal checkpoints. It returns t.
+func (t *Table) MoveToColdFilesAbove(memoryBytes int) *Table {
+	if t.valueSize == variableSize || t.keySize+t.valueSize > maxColdRecordSize {
+		panic(fmt.Sprintf("table %s: cold records need a fixed size of at most %d bytes", t.name, maxColdRecordSize))
+	}
+	t.coldLimit = int64(memoryBytes)
+	t.cold = &coldRecords{deletions: t.store.NewTable(t.name+".deletions", t.keySize, 0)}
+	for _, freezable := range []*Table{t, t.cold.deletions} {
+		freezable.memory.dropReference()
+		freezable.memory, freezable.hasOwnArena = newArena(), true
+	}
+	return t
+}
+
+func (s *schema) getColdLayout() cold.Layout {
+	return cold.Layout{KeySize: s.keySize, ValueSize: s.valueSize}
+}
+
+func (t *Table) getCold(keyHash uint64, key []byte) ([]byte, bool) {
+	deletions := t.cold.deletions
+	if deletions.hasResident(&deletions.schema, keyHash, key) {
+		return nil, false
+	}
+	for _, frozen := range slices.Backward(t.cold.frozen) {
+		if _, slot := frozen.records.findSlot(&t.schema, keyHash, key); slot != nil {
+			return t.getValue(slot), true
+		}
+		value, found := t.readOverflow(&frozen.records, keyHash, key)
+		if found || frozen.deletions.hasResident(&deletions.schema, keyHash, key) {
+			return value, found
+		}
+	}
+	// The copy keeps key from escaping to the heap in every lookup.
+	t.store.keyBuffer = append(t.store.keyBuffer[:0], key...)
+	value, found, err := t.cold.tree.Get(t.store.keyBuffer, &t.cold.buffer)
+	t.store.recordError(err)
+	if !found {
+		return nil, false
+	}
+	return bytes.Clone(value), true
+}
+
+// deleteCold hides a cold record, and reports whether key had one.
+func (t *Table) deleteCold(keyHash uint64, key []byte) bool {
+	_, found := t.getCold(keyHash, key)
+	if found {
+		deletions := t.cold.deletions
+		deletions.beginWrite()
+		deletions.insertRecord(keyHash, 0, deletions.appendRecord(t.cold.buffer[:0], key, nil))
+		t.coldCount--
+	}
+	return found
+}
+
+// queueColdPrefetch loads the filters for key now, so that prefetchColdBlocks finds them in the cache.
+func (t *Table) queueColdPrefetch(key []byte) {
+	switch len(t.cold.queuedKeys) {
+	case 0:
+		t.store.prefetchedColdTables = append(t.store.prefetchedColdTables, t)
+	case maxQueuedPrefetches * t.keySize:
+		t.prefetchColdBlocks()
+	}
+	t.cold.queuedKeys = append(t.cold.queuedKeys, key...)
+	t.cold.tree.VisitFilterLines(key, PrefetchBytes)
+}
+
+func (t *Table) prefetchColdBlocks() {
+	for key := range slices.Chunk(t.cold.queuedKeys, t.keySize) {
+		t.cold.tree.PrefetchBlock(key)
+	}
+	t.cold.queuedKeys = t.cold.queuedKeys[:0]
+}
+
+// maybeFreezeRecords takes all records out of a table that has reached its limit, in constant time.
+func (t *Table) maybeFreezeRecords() *frozenRecords {
+	if t.cold == nil || (t.residentBytes+t.cold.deletions.residentBytes < t.coldLimit && t.spilledCount == 0) {
+		return nil
+	}
+	frozen := &frozenRecords{t.contents, t.cold.deletions.contents}
+	t.contents = contents{memory: newArena(), counters: counters{coldCount: t.Len()}}
+	t.cold.deletions.contents = contents{memory: newArena()}
+	t.cold.frozen = append(t.cold.frozen, frozen)
+	return frozen
+}
+
+func (c *Checkpoint) writeColdRecords(t *tableCheckpoint, createFile storagetypes.CreateFileFunc) error {
+	layout := &t.table.schema
+	if layout.coldLimit == 0 {
+		return nil
+	}
+	update := &cold.Update{Tree: c.stored.getTree(layout), CreateFile: createFile, MaxNodeBytes: coldNodeFactor * int(layout.coldLimit)}
+	defer func() { t.replacedRuns = update.Replaced }()
+	if t.frozen != nil {
+		if err := c.addFrozenRecords(t.table, t.frozen, update); err != nil {
+			return err
+		}
+	}
+	return update.Flush()
+}
+
+// addFrozenRecords uses only the constant fields of t.
+func (c *Checkpoint) addFrozenRecords(t *Table, frozen *frozenRecords, update *cold.Update) (err error) {
+	frozen.records.scanSlots(&t.schema, 0, func(key, value []byte) bool {
+		err = update.AddRecord(cold.TagLive, key, value)
+		return err == nil
+	})
+	frozen.deletions.scanSlots(&t.cold.deletions.schema, 0, func(key, _ []byte) bool {
+		if err == nil && !frozen.records.hasResident(&t.schema, t.hashKey(key), key) {
+			err = update.AddRecord(cold.TagDeleted, key, nil)
+		}
+		return err == nil
+	})
+	if err != nil || frozen.records.spilledCount == 0 {
+		return err
+	}
+	return c.spilled.scanTable(t.id, func(key, value []byte) error { return update.AddRecord(cold.TagLive, key, value) })
+}
+
+// adoptColdFiles switches to the files of the last written checkpoint, which has added written, unless that is nil.
+func (t *Table) adoptColdFiles(written *frozenRecords) {
+	s := t.store
+	t.cold.tree = *s.stored.getTree(&t.schema)
+	if written == nil {
+		return
+	}
+	t.cold.frozen = slices.Delete(t.cold.frozen, 0, 1)
+	if written.records.spilledCount > 0 {
+		s.recordError(s.overflow.DeleteRange(getTableRange(s.namespace, t.id)))
+	}
+}
+
+func closeRuns(runs []*cold.Run) {
+	for _, run := range runs {
+		run.Close()
+	}
+}
