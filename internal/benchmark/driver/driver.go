@@ -101,12 +101,14 @@ func (d *Driver) IssueReceipts(ctx context.Context, issuer label.LedgerID, count
 }
 
 // SignTransfer returns a signed order that moves states to destination, for the owner of the first.
+// It is sent even if destination is down, since fault tests expect it to wait.
 func (d *Driver) SignTransfer(states []receipt.State, destination label.LedgerID, options client.Options) (*client.Request, error) {
 	request, err := d.Client.BuildTransfer(states, destination, states[0].Owner, options)
 	if err != nil {
 		return nil, err
 	}
 	request.Sign(d.Owner)
+	request.AllowUnavailable = true
 	return request, nil
 }
 

@@ -47,7 +47,9 @@ func TestSchedules(t *testing.T) {
 	}{
 		{name: "process_faults", ledgerCount: 3, seconds: 8, faultCount: 4, expectsRetries: true},
 		{name: "unreachable_peer_ledger", ledgerCount: 3, seconds: 6, faultCount: 1, expectsRetries: true, expectsIsolation: true},
+		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true},
 		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true, isFast: true},
+		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5},
 		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5, isFast: true},
 		{name: "lying_replicas", ledgerCount: 3, seconds: 8, faultCount: 1},
 		{name: "provable_lies", ledgerCount: 8, seconds: 3},
@@ -55,7 +57,11 @@ func TestSchedules(t *testing.T) {
 		{name: "parked_step_flood", ledgerCount: 4, seconds: 3},
 		{name: "collusion", ledgerCount: 5, seconds: 3},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		name := test.name
+		if test.isFast {
+			name += "_fast"
+		}
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var result chaos.Result
 			arguments := []string{

@@ -76,9 +76,8 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 		return errors.Join(runErr, err)
 	}
 	result.Outcome, result.ReadCount = run.outcome.Status.String(), verdict.ReadCount
-	if verdict.ViolationCount > 0 {
-		first := verdict.Violations[0]
-		err = fmt.Errorf("the history has %d violations, first at %s: %v: %s", verdict.ViolationCount, first.Location, first.Promise, first.Description)
+	for _, found := range verdict.Violations {
+		err = errors.Join(err, fmt.Errorf("the history has a violation at %s: %v: %s", found.Location, found.Promise, found.Description))
 	}
 	return errors.Join(runErr, err)
 }
