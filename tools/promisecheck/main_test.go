@@ -17,6 +17,11 @@ func TestShortRun(t *testing.T) {
 	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl", "-outages=false", "-require-confirmed=false")
 }
 
+func TestShortRunUnderRequireConfirmed(t *testing.T) {
+	requirePassingRun(t, "-ledgers=3", "-seconds=8", "-schedule=testdata/short.jsonl", "-outages=false", "-require-confirmed")
+}
+
+// Only a fast destination saves the second copy, whose taint this run checks.
 func TestLateStartAndDoubleSpend(t *testing.T) {
 	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-late-start", "-double-spend", "-schedule="+os.DevNull,
 		"-outages=false", "-require-confirmed=false")
