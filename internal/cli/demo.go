@@ -80,6 +80,7 @@ func (d *demo) runOnTemporaryNetwork(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.Close()
+	d.wallet.InfersSeller = true
 	for _, name := range []string{"alice", "bob", "carol"} {
 		if _, err := d.profile.CreateKey(name); err != nil {
 			return err
