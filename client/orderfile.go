@@ -43,8 +43,17 @@ func EncodeOrderFile(network receipt.NetworkID, request *Request) ([]byte, error
 	} else {
 		file.Format, file.Order = orderFileFormat, request.Order.AppendTo(nil)
 	}
+	return encodeFile(file)
+}
+
+func encodeFile(file any) ([]byte, error) {
 	encoded, err := json.MarshalIndent(file, "", "  ")
 	return append(encoded, '\n'), err
+}
+
+// decodeFile accepts the byte-order mark that some editors add.
+func decodeFile(encoded []byte, file any) error {
+	return json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), file)
 }
 
 // ParseOrderFile decodes a file from an untrusted party, offline. It checks that
@@ -60,7 +69,7 @@ func ParseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) 
 
 func parseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) {
 	var file orderFile
-	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), &file); err != nil {
+	if err := decodeFile(encoded, &file); err != nil {
 		return nil, err
 	}
 	content, err := file.decodeContent()

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/label"
@@ -48,48 +47,59 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 	case views[0].TaintedBy.Contains(ledger) && (len(outcome.Receipts) != 1 || !outcome.Receipts[0].TaintedBy.Contains(ledger)):
 		return nil, fmt.Errorf("%w: ledger %d is faulty, but certifies receipt %v without that taint", ErrDishonestLedger, ledger, id)
 	}
+	return encodeFile(c.newProofFile(proofFileFormat, &outcome))
+}
+
+func (c *Client) newProofFile(format string, outcome *Outcome) proofFile {
 	eventProof := outcome.Proof()
-	file := proofFile{Format: proofFileFormat, EpochChain: c.keyring.EncodeEpochChain(ledger), EventProof: eventProof.AppendTo(nil)}
-	encoded, err := json.MarshalIndent(file, "", "  ")
-	return append(encoded, '\n'), err
+	return proofFile{Format: format, EpochChain: c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), EventProof: eventProof.AppendTo(nil)}
 }
 
 // VerifyProof checks a file from ExportProof against manifest, which the caller
 // trusts. It needs no connection.
 func VerifyProof(manifest *proof.Manifest, encoded []byte) (ProvenReceipt, error) {
-	proven, err := verifyProofFile(proof.NewKeyring(manifest, nil), encoded)
+	proven, err := verifyProofFile(manifest, encoded)
 	if err != nil {
 		return ProvenReceipt{}, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
 	return proven, nil
 }
 
-func verifyProofFile(keyring *proof.Keyring, encoded []byte) (proven ProvenReceipt, err error) {
+// verifyEvent returns the certified event of a file that has expectedFormat.
+func (f *proofFile) verifyEvent(manifest *proof.Manifest, expectedFormat string) (event message.Event, header *proof.Header, err error) {
+	if f.Format != expectedFormat {
+		return event, nil, fmt.Errorf("format is %.64q, expected %q", f.Format, expectedFormat)
+	}
+	keyring := proof.NewKeyring(manifest, nil)
+	err = keyring.AddEpochChain(f.EpochChain)
+	if err != nil {
+		return event, nil, err
+	}
+	eventProof, err := proof.ParseEventProof(f.EventProof)
+	if err != nil {
+		return event, nil, err
+	}
+	err = eventProof.Verify(keyring)
+	if err != nil {
+		return event, nil, err
+	}
+	event, err = message.ParseEvent(eventProof.Event)
+	return event, &eventProof.Certified.Header, err
+}
+
+func verifyProofFile(manifest *proof.Manifest, encoded []byte) (proven ProvenReceipt, err error) {
 	var file proofFile
-	if err := json.Unmarshal(encoded, &file); err != nil {
-		return proven, err
-	}
-	if file.Format != proofFileFormat {
-		return proven, fmt.Errorf("format is %.64q, expected %q", file.Format, proofFileFormat)
-	}
-	if err := keyring.AddEpochChain(file.EpochChain); err != nil {
-		return proven, err
-	}
-	eventProof, err := proof.ParseEventProof(file.EventProof)
+	err = decodeFile(encoded, &file)
 	if err != nil {
 		return proven, err
 	}
-	if err := eventProof.Verify(keyring); err != nil {
-		return proven, err
-	}
-	event, err := message.ParseEvent(eventProof.Event)
+	event, header, err := file.verifyEvent(manifest, proofFileFormat)
 	if err != nil {
 		return proven, err
 	}
 	if event.Kind != message.EventReadResult || len(event.Receipts) != 1 {
 		return proven, fmt.Errorf("event is %v with %d receipts, expected ReadResult with 1", event.Kind, len(event.Receipts))
 	}
-	header := &eventProof.Certified.Header
 	record := Receipt{ReceiptView: event.Receipts[0], Ledger: header.Ledger}
 	return ProvenReceipt{record, header.Height, header.Time}, checkView(header.Ledger, &event.Receipts[0])
 }

@@ -45,7 +45,7 @@ const (
 	EventLedgerFaulty
 	// EventAlreadyFaulty answers every later such request: ID, Ledger.
 	EventAlreadyFaulty
-	// EventRelayed answers a Relay, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
+	// EventRelayed answers a Relay, AuthorityRelay, Retire, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
 	EventRelayed
 
 	// EventExported is the first of the history events, which answer no
@@ -62,6 +62,9 @@ const (
 
 	// EventPolicyChanged is the outcome event of a SetPolicy request: ID, Policy.
 	EventPolicyChanged
+	// EventReclaimed is the outcome event of a Reclaim request: ID, Receipts (the new ones), Inputs (for
+	// each, the stranded state that it replaces) and Ledgers (their removed set, which this event endorses).
+	EventReclaimed
 	eventKindCount
 )
 
@@ -103,6 +106,7 @@ var eventSchemas = [eventKindCount]struct {
 	EventEndorsed:        {"Endorsed", fieldVersions | fieldLedgers | fieldConfirmedBy},
 	EventDisputed:        {"Disputed", fieldVersions | fieldLedger},
 	EventPolicyChanged:   {"PolicyChanged", fieldID | fieldPolicy},
+	EventReclaimed:       {"Reclaimed", fieldID | fieldReceipts | fieldInputs | fieldLedgers},
 }
 
 func (k EventKind) isValid() bool { return k != 0 && k < eventKindCount }
@@ -116,7 +120,9 @@ func (k EventKind) String() string {
 }
 
 // IsOutcome reports whether an event of kind k answers a request.
-func (k EventKind) IsOutcome() bool { return (k != 0 && k < EventExported) || k == EventPolicyChanged }
+func (k EventKind) IsOutcome() bool {
+	return (k != 0 && k < EventExported) || k == EventPolicyChanged || k == EventReclaimed
+}
 
 // ReceiptVersion identifies one state of a receipt.
 type ReceiptVersion struct {

@@ -47,12 +47,15 @@ const (
 	// KindConfirmExport goes from an issuer to a destination, in place of the Confirms for the
 	// InputCount inputs of OrderID that are from Source and carry the issuer's backing.
 	KindConfirmExport
+	// KindSealed follows the sender's last statement about a receipt that was on its way to or
+	// from a retired ledger: Accused (that ledger), Payload (an encoded proof.Retirement).
+	KindSealed
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
-	"Announcement", "ConfirmExport",
+	"Announcement", "ConfirmExport", "Sealed",
 }
 
 // String returns the name of k, such as "Export".
@@ -127,6 +130,8 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		buffer = codec.AppendCount(append(append(buffer, m.OrderID[:]...), byte(m.Source)), m.InputCount)
 	case KindFault:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
+	case KindSealed:
+		buffer = codec.AppendBytes(append(buffer, byte(m.Accused)), m.Payload)
 	case KindProbe, KindProbeReply:
 		buffer = binary.AppendUvarint(buffer, m.Height)
 	case KindAnnouncement:
@@ -183,6 +188,8 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 			reader.Failf("fault kind is %v, expected Evidence or DeclareFaulty", m.FaultKind)
 		}
 		m.Payload = reader.ReadFixed(reader.ReadCount("payload byte", MaxPayloadSize))
+	case KindSealed:
+		m.Accused, m.Payload = label.LedgerID(reader.ReadUint8()), reader.ReadBytes()
 	case KindProbe, KindProbeReply:
 		m.Height = reader.ReadUvarint()
 	case KindAnnouncement:

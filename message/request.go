@@ -70,13 +70,19 @@ const (
 	RequestChallenge
 	// RequestAnswer has Payload: that ledger's answer.
 	RequestAnswer
+	// RequestRetire has Payload: an encoded proof.Retirement.
+	RequestRetire
+	// RequestAuthorityRelay has Payload, which lists statements of retired ledgers, and the authority's OperatorSignature.
+	RequestAuthorityRelay
+	// RequestReclaim has Payload, which lists preimages of stranded digests, and the authority's OperatorSignature.
+	RequestReclaim
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
-	"SetPolicy", "Challenge", "Answer",
+	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim",
 }
 
 // String returns the name of k, such as "Issue".
@@ -93,9 +99,14 @@ func (k RequestKind) NeedsOperatorSignature() bool {
 		k == RequestSetPolicy
 }
 
+// NeedsAuthoritySignature reports whether the network authority signs requests of kind k, in place of an operator.
+func (k RequestKind) NeedsAuthoritySignature() bool {
+	return k == RequestAuthorityRelay || k == RequestReclaim
+}
+
 // HasPayload reports whether requests of kind k have a Payload.
 func (k RequestKind) HasPayload() bool {
-	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants || k == RequestChallenge || k == RequestAnswer
+	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants || k >= RequestChallenge && k <= RequestReclaim
 }
 
 // ReplicaKeys holds the public keys of a ledger's replicas, by replica index.
@@ -202,7 +213,7 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 		return appendSignatures(r.Order.AppendTo(append(buffer, byte(r.Kind))), &r.Order, r.Signatures)
 	}
 	buffer = r.appendUnsigned(buffer)
-	if r.Kind.NeedsOperatorSignature() {
+	if r.Kind.NeedsOperatorSignature() || r.Kind.NeedsAuthoritySignature() {
 		buffer = append(buffer, r.OperatorSignature[:]...)
 	}
 	if r.Kind == RequestRedeem {
@@ -252,7 +263,7 @@ func (r *Request) decode(reader *codec.Reader) {
 		r.Signatures = decodeSignatures(reader, &r.Order, r.Signatures)
 	default:
 		r.decodeUnsigned(reader)
-		if r.Kind.NeedsOperatorSignature() {
+		if r.Kind.NeedsOperatorSignature() || r.Kind.NeedsAuthoritySignature() {
 			reader.ReadInto(r.OperatorSignature[:])
 		}
 		if r.Kind == RequestRedeem {

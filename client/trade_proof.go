@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const tradeProofFormat = "tessera-trade-proof/1"
+
+type tradeProofFile struct {
+	proofFile
+	// SignedOrder is an order file.
+	SignedOrder json.RawMessage `json:"signed_order"`
+}
+
+// ProvenTrade is an order that all its owners signed, and that its destination settled in
+// the block at Height and Time. The outputs may have moved or been tainted since.
+type ProvenTrade struct {
+	// Request has the order, its InputStates and its Signatures.
+	Request *Request
+	Outputs []message.ReceiptView
+	Height  uint64
+	Time    receipt.Timestamp
+}
+
+// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof. It is also
+// a claim if the destination is retired. request must have its InputStates and all
+// signatures. It sends nothing, and does not verify the signatures again.
+func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, error) {
+	if request.Kind != message.RequestOrder || outcome.Status != Saved || outcome.OrderID != request.ID {
+		return nil, fmt.Errorf("%w: request %v has kind %v and outcome %v is %v, expected one order that is SAVED",
+			ErrInvalidRequest, request.ID, request.Kind, outcome.OrderID, outcome.Status)
+	}
+	err := request.checkSignersComplete()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	signedOrder, err := EncodeOrderFile(c.Network(), request)
+	if err != nil {
+		return nil, err
+	}
+	return encodeFile(tradeProofFile{c.newProofFile(tradeProofFormat, outcome), signedOrder})
+}
+
+func (r *Request) checkSignersComplete() error {
+	missing := r.ListMissingSigners()
+	if len(missing) > 0 {
+		return fmt.Errorf("order %v lacks the signature of %v", r.ID, missing[0].Address())
+	}
+	return nil
+}
+
+// ExportTradeProof is EncodeTradeProof for a caller that has only the order ID. It reads
+// the order, its signatures and its input states from the archives of the order's sources.
+func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]byte, error) {
+	outcome, err := c.GetOutcome(ctx, id)
+	event := outcome.Event()
+	switch {
+	case err != nil:
+		return nil, err
+	case outcome.IsUnknownID:
+		return nil, fmt.Errorf("%w: no ledger has order %v", ErrNotFound, id)
+	case event.Kind != message.EventSettled || len(event.Inputs) == 0:
+		return nil, fmt.Errorf("%w: request %v is %v, expected an order that is SAVED", ErrInvalidRequest, id, outcome.Status)
+	}
+	idsBySource := map[label.LedgerID][]receipt.ID{}
+	for _, input := range event.Inputs {
+		idsBySource[input.Source] = append(idsBySource[input.Source], input.ID)
+	}
+	request, states := &Request{ID: id}, map[receipt.Digest]receipt.State{}
+	for source, ids := range idsBySource {
+		err = c.fetchSignedOrder(ctx, source, request)
+		if err != nil {
+			return nil, err
+		}
+		err = c.collectArchivedStates(ctx, source, ids, states)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, input := range request.Order.Inputs {
+		state, found := states[input.Digest]
+		if !found {
+			return nil, fmt.Errorf("%w: ledger %d lacks the state of input %v", ErrPruned, input.Source, input.ID)
+		}
+		request.InputStates = append(request.InputStates, state)
+	}
+	return c.EncodeTradeProof(request, &outcome)
+}
+
+// fetchSignedOrder sets the order of request from its ID, and adds the signatures for the inputs at source.
+func (c *Client) fetchSignedOrder(ctx context.Context, source label.LedgerID, request *Request) error {
+	return c.Query(ctx, source, api.QueryRequest, request.ID[:], func(answer []byte) error {
+		content, err := message.ParseRequest(answer)
+		if err != nil || content.ComputeID(c.Network()) != request.ID {
+			return fmt.Errorf("%w: a replica of ledger %d returned another request than %v", ErrNotFound, source, request.ID)
+		}
+		request.Kind, request.Order = content.Kind, content.Order
+		for index := range content.Signatures {
+			_ = request.addVerifiedSignatures(content.Signatures[index : index+1]) // A source checks only those for its own inputs.
+		}
+		for _, input := range request.Order.Inputs {
+			if input.Source == source && message.FindSignature(request.Signatures, &input.Owner) < 0 {
+				return fmt.Errorf("%w: ledger %d lacks the signature for input %v", ErrNotFound, source, input.ID)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Client) collectArchivedStates(ctx context.Context, ledger label.LedgerID, ids []receipt.ID, states map[receipt.Digest]receipt.State) error {
+	history, err := c.readHistory(ctx, ledger, ids)
+	for _, event := range history.events {
+		for _, view := range event.Details.Receipts {
+			states[view.State.Digest()] = view.State
+		}
+	}
+	return err
+}
+
+// IsTradeProof reports whether encoded names the format of EncodeTradeProof. It verifies nothing.
+func IsTradeProof(encoded []byte) bool {
+	var file proofFile
+	err := decodeFile(encoded, &file)
+	return err == nil && file.Format == tradeProofFormat
+}
+
+// VerifyTradeProof checks a file from EncodeTradeProof against manifest, which the
+// caller trusts. It needs no connection.
+func VerifyTradeProof(manifest *proof.Manifest, encoded []byte) (ProvenTrade, error) {
+	trade, err := verifyTradeProofFile(manifest, encoded)
+	if err != nil {
+		return ProvenTrade{}, fmt.Errorf("%w: %w", ErrInvalidFile, err)
+	}
+	return trade, nil
+}
+
+func verifyTradeProofFile(manifest *proof.Manifest, encoded []byte) (ProvenTrade, error) {
+	var file tradeProofFile
+	err := decodeFile(encoded, &file)
+	if err != nil {
+		return ProvenTrade{}, err
+	}
+	event, header, err := file.verifyEvent(manifest, tradeProofFormat)
+	if err != nil {
+		return ProvenTrade{}, err
+	}
+	request, err := parseOrderFile(manifest, file.SignedOrder)
+	if err != nil {
+		return ProvenTrade{}, fmt.Errorf("signed_order: %w", err)
+	}
+	destination := request.Order.Header.Destination
+	if request.Kind != message.RequestOrder || event.Kind != message.EventSettled || event.ID != request.ID || header.Ledger != destination {
+		return ProvenTrade{}, fmt.Errorf("event is %v of %v at ledger %d, expected Settled of order %v at ledger %d",
+			event.Kind, event.ID, header.Ledger, request.ID, destination)
+	}
+	outputs, _ := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates) // parseOrderFile has applied it.
+	isOutput := func(view message.ReceiptView, output receipt.State) bool {
+		return view.State.Equal(&output) && checkView(destination, &view) == nil
+	}
+	if !slices.EqualFunc(event.Receipts, outputs, isOutput) {
+		return ProvenTrade{}, fmt.Errorf("%w: ledger %d certified other outputs than those of order %v", ErrDishonestLedger, destination, request.ID)
+	}
+	return ProvenTrade{request, event.Receipts, header.Height, header.Time}, request.checkSignersComplete()
+}
