@@ -57,7 +57,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
 	events.SetCertifiedHeader(certified)
 	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)
-	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, result.ListIndexKeys())
+	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, result.ListIndexKeys(), result.OwnerKeys...)
 	a.engine.CommitBlock()
 	if a.loop.Err() != nil {
 		return progress

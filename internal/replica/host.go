@@ -27,7 +27,7 @@ type Store interface {
 	statesync.LoaderStore
 	statesync.RepairStore
 	// AppendCommit commits the latest block appended at height.
-	AppendCommit(height uint64, time int64, certified, events []byte, indexKeys []uint64)
+	AppendCommit(height uint64, time int64, certified, events []byte, indexKeys []uint64, ownerKeys ...uint64)
 	// SyncIdle makes the last appends and the synced offset durable.
 	SyncIdle() error
 }

@@ -5,6 +5,7 @@ package indexkey
 import (
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -38,3 +39,47 @@ func ForWarrant(number string) uint64 {
 
 // ForWarrantHash is ForWarrant for a result of HashWarrantNumber.
 func ForWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// ForOwner returns the archive index key of an owner, from at least the first 8 bytes of its public key.
+func ForOwner(prefix []byte) uint64 { return binary.BigEndian.Uint64(prefix) }
+
+// AppendEventKeys appends the keys of the order and of the receipts that event changed.
+func AppendEventKeys(keys []uint64, event *message.Event) []uint64 {
+	if event.ID != (receipt.OrderID{}) {
+		keys = append(keys, ForOrder(event.ID))
+	}
+	if event.Kind == message.EventReadResult {
+		return keys
+	}
+	for index := range event.Receipts {
+		keys = append(keys, ForReceipt(event.Receipts[index].State.ID))
+	}
+	for index := range event.Versions {
+		keys = append(keys, ForReceipt(event.Versions[index].ID))
+	}
+	for index := range event.Inputs {
+		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
+			keys = append(keys, ForReceipt(input.ID))
+		}
+	}
+	return keys
+}
+
+// AppendStatementKeys appends the keys of the order and of the receipts that statement consumes or produces.
+func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint64 {
+	keys = append(keys, ForOrder(statement.OrderID))
+	for index := range statement.States {
+		keys = append(keys, ForReceipt(statement.States[index].ID))
+	}
+	if statement.Kind != message.KindSettle {
+		return keys
+	}
+	for index := range statement.Steps {
+		if step := &statement.Steps[index]; step.Item.Type != receipt.Transfer {
+			for outputIndex := range step.Outputs {
+				keys = append(keys, ForReceipt(step.Outputs[outputIndex].ID))
+			}
+		}
+	}
+	return keys
+}

@@ -25,6 +25,8 @@ type Store interface {
 	FindHeights(indexKey uint64) ([]uint64, error)
 	// FindHeightsSince is FindHeights without the blocks before minTime.
 	FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error)
+	// FindHeightsFrom returns the first limit results of FindHeights from fromHeight on.
+	FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error)
 }
 
 // CoversSince reports whether store has every block from the time since on, and its first height.
@@ -107,19 +109,28 @@ func ReadStatements(store Store, height uint64) (deliveries []*proof.Delivery, r
 		return nil, nil, err
 	}
 	for _, encoded := range payload.Requests {
-		if len(encoded) == 0 || message.RequestKind(encoded[0]) != message.RequestRelay {
-			continue
-		}
-		request, err := message.ParseRequest(encoded)
+		statements, err := parseRelayedStatements(encoded)
 		if err != nil {
 			return nil, nil, err
 		}
-		relay, err := proof.ParseRelay(request.Payload)
-		if err != nil {
-			return nil, nil, err
-		}
-		relayed = append(relayed, relay.Statements...)
+		relayed = append(relayed, statements...)
 	}
 	deliveries, err = payload.ParseDeliveries()
 	return deliveries, relayed, err
+}
+
+// parseRelayedStatements returns nothing unless encodedRequest is a Relay.
+func parseRelayedStatements(encodedRequest []byte) ([]proof.StatementProof, error) {
+	if len(encodedRequest) == 0 || message.RequestKind(encodedRequest[0]) != message.RequestRelay {
+		return nil, nil
+	}
+	request, err := message.ParseRequest(encodedRequest)
+	if err != nil {
+		return nil, err
+	}
+	relay, err := proof.ParseRelay(request.Payload)
+	if err != nil {
+		return nil, err
+	}
+	return relay.Statements, nil
 }

@@ -22,6 +22,7 @@ func IterateEntries(firstHeight, lastHeight uint64, readEntry func(height uint64
 				remover.startWindow()
 			}
 			entry.IsCompact, entry.Block = true, remover.compactBlock(entry.Block)
+			entry.Fingerprints = nil // The index derives its keys from the contents.
 			if height <= lastHeight && !yield(entry, nil) {
 				return
 			}

@@ -66,6 +66,7 @@ type Ledger struct {
 	record          record
 	valueBuffer     []byte
 	encodeBuffer    []byte
+	indexKeys       []uint64
 	views           []message.ReceiptView
 	versions        []message.ReceiptVersion
 	export          exportBuffers

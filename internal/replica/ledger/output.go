@@ -4,7 +4,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Output receives the effects of a block. It must copy its arguments.
@@ -46,21 +45,13 @@ func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 	}
 	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
-	if event.ID != (receipt.OrderID{}) {
-		l.output.AddIndexKey(indexkey.ForOrder(event.ID))
-	}
-	if event.Kind == message.EventReadResult {
-		return
-	}
-	for index := range event.Receipts {
-		l.output.AddIndexKey(indexkey.ForReceipt(event.Receipts[index].State.ID))
-	}
-	for index := range event.Versions {
-		l.output.AddIndexKey(indexkey.ForReceipt(event.Versions[index].ID))
-	}
-	for index := range event.Inputs {
-		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
-			l.output.AddIndexKey(indexkey.ForReceipt(input.ID))
-		}
+	l.addIndexKeys(indexkey.AppendEventKeys(l.indexKeys[:0], event))
+}
+
+// addIndexKeys keeps the memory of keys as l.indexKeys.
+func (l *Ledger) addIndexKeys(keys []uint64) {
+	l.indexKeys = keys
+	for _, key := range keys {
+		l.output.AddIndexKey(key)
 	}
 }

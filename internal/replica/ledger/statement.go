@@ -66,18 +66,5 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set
 // indexStatement lets the archive find a received statement by its order and
 // by the receipts that it consumes or produces.
 func (l *Ledger) indexStatement(statement *preparedMessage) {
-	l.output.AddIndexKey(indexkey.ForOrder(statement.OrderID))
-	for index := range statement.States {
-		l.output.AddIndexKey(indexkey.ForReceipt(statement.States[index].ID))
-	}
-	if statement.Kind != message.KindSettle {
-		return
-	}
-	for index := range statement.Steps {
-		if step := &statement.Steps[index]; step.Item.Type != receipt.Transfer {
-			for outputIndex := range step.Outputs {
-				l.output.AddIndexKey(indexkey.ForReceipt(step.Outputs[outputIndex].ID))
-			}
-		}
-	}
+	l.addIndexKeys(indexkey.AppendStatementKeys(l.indexKeys[:0], &statement.Statement))
 }

@@ -40,8 +40,9 @@ func (s *Store) AppendBlock(height uint64, block, lock []byte) {
 }
 
 // AppendCommit commits the latest block at height, which must follow
-// CommittedHeight. FindHeights returns height for each of indexKeys.
-func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, indexKeys []uint64) {
+// CommittedHeight. FindHeights returns height for each of indexKeys and ownerKeys. Only
+// indexKeys become Entry.Fingerprints.
+func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, indexKeys []uint64, ownerKeys ...uint64) {
 	if _, hasBlock := s.pendingBlocks[height]; !hasBlock || height != s.active.endHeight() {
 		_ = s.recordError(fmt.Errorf("%w: commit height is %d (block appended: %t), expected %d",
 			ErrSequence, height, hasBlock, s.active.endHeight()))
@@ -54,6 +55,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(r)}, r)
+	s.indexCommit(height, time, indexKeys, ownerKeys)
 	delete(s.pendingBlocks, height)
 	s.mayHaveTask = s.mayHaveTask || height == s.scrubHeight
 }

@@ -54,10 +54,9 @@ func parseArchiveNames(names []string) (archived []*segment) {
 
 // archiveWriter appends entries in descending order, the order in which compaction produces them.
 type archiveWriter struct {
-	created  segment
-	output   *appender
-	encoder  compaction.FrameEncoder
-	postings postingsWriter
+	created segment
+	output  *appender
+	encoder compaction.FrameEncoder
 	// frameTable has the lowest height and the extent of each frame.
 	frameTable []byte
 }
@@ -103,7 +102,6 @@ func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
 	w.created.firstHeight, w.created.firstTime = entry.Height, entry.Time
 	w.created.commitCount++
 	w.encoder.AddEntry(entry)
-	w.postings.addEntry(entry)
 }
 
 // writeFrame flushes each frame, so that no large write delays a sync of the log.
@@ -121,7 +119,7 @@ func (w *archiveWriter) finishFile() error {
 	if err := w.writeFrame(); err != nil {
 		return err
 	}
-	table := record{kind: recordFrameTable, fields: [3][]byte{w.frameTable, w.postings.appendPages(w.output, w.created.salt)}}
+	table := record{kind: recordFrameTable, fields: [3][]byte{w.frameTable}}
 	w.output.appendBytes(appendRecord(w.output, w.created.salt, table).appendTo(nil))
 	if err := w.output.flushBuffer(); err != nil {
 		return err

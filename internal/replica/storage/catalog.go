@@ -86,7 +86,7 @@ func (c *catalog) findSuffixIndex() int {
 func (s *Store) replaceClosedSegments(removed []*segment, added ...*segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.mayHaveTask = true
+	s.mayHaveTask, s.index.mayHaveTask = true, true
 	s.replaceSegments(removed, added)
 }
 

@@ -61,7 +61,8 @@ func selectContentFiles(names []string) []string {
 
 func removeContentFiles(directory FS) error {
 	names, err := directory.List()
-	return errors.Join(err, removeFiles(directory, selectContentFiles(names)...), directory.SyncDirectory())
+	runNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isRunName(name) })
+	return errors.Join(err, removeFiles(directory, append(runNames, selectContentFiles(names)...)...), directory.SyncDirectory())
 }
 
 // copyDirectory copies the latest snapshot, the log and the archive. It copies the newest files

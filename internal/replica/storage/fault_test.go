@@ -12,7 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 )
 
-var smallRetention = storage.Options{SegmentBytes: 16 << 10, RetentionBytes: 40 << 10}
+var smallRetention = storage.Options{SegmentBytes: 16 << 10, RetentionBytes: 40 << 10, ListIndexKeys: listIndexKeys}
 
 // workload rolls over, indexes, snapshots and prunes, and records what the Store
 // has confirmed as durable.

@@ -61,13 +61,18 @@ const temporarySuffix = ".tmp"
 // readRange reads size bytes at offset, or fewer if the file ends first.
 func readRange(file File, offset int64, size int) ([]byte, error) {
 	skipped := int(offset % pageBytes)
-	buffer := allocateAligned(skipped + size)
-	count, err := file.ReadAt(buffer, offset-int64(skipped))
+	data, err := readInto(file, offset-int64(skipped), allocateAligned(skipped+size))
+	end := min(len(data), skipped+size)
+	return data[min(skipped, end):end:end], err
+}
+
+// readInto returns the part of buffer that the file fills from offset on.
+func readInto(file File, offset int64, buffer []byte) ([]byte, error) {
+	count, err := file.ReadAt(buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	end := min(count, skipped+size)
-	return buffer[min(skipped, end):end:end], nil
+	return buffer[:count], nil
 }
 
 // readFileRange is readRange on a file that is not open.

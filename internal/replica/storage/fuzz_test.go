@@ -34,7 +34,7 @@ func FuzzParseIndexHeader(f *testing.F) {
 	f.Add(append(binary.BigEndian.AppendUint64(nil, 1), make([]byte, 36)...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		indexed, err := parseIndexHeader(encodeEnvelope(indexMagic, body), 1)
-		if err == nil && (indexed.firstHeight != 1 || indexed.fileIndex.postingsOffset < int64(len(body))) {
+		if err == nil && (indexed.firstHeight != 1 || indexed.fileIndex.locationsOffset < int64(len(body))) {
 			t.Fatalf("accepted the inconsistent index %+v", indexed)
 		}
 	})

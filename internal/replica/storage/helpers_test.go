@@ -15,7 +15,9 @@ import (
 
 const sharedIndexKey = 1 << 40
 
-var smallSegments = storage.Options{SegmentBytes: 16 << 10, Identity: "test ledger"}
+var smallSegments = storage.Options{SegmentBytes: 16 << 10, Identity: "test ledger", ListIndexKeys: listIndexKeys}
+
+func listIndexKeys(entry *storagetypes.Entry) []uint64 { return []uint64{entry.Height, sharedIndexKey} }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -44,6 +46,7 @@ func createStore(t testing.TB, directory storage.FS, options storage.Options) *s
 
 func openStore(t testing.TB, directory storage.FS, options storage.Options) *storage.Store {
 	t.Helper()
+	options.ListIndexKeys = listIndexKeys
 	store, err := storage.Open(directory, options)
 	requireNoError(t, err)
 	return store

@@ -37,10 +37,18 @@ func (s *Store) sumSegmentBytes() int64 {
 
 // NextTask returns pending maintenance (indexing, compaction, pruning, scrubbing,
 // repair), or nil. The caller must run it once, on any goroutine; until it has
-// returned there is no other. Sync and Err report its failure.
+// returned there is no other, except one for the index. Sync and Err report its failure.
 func (s *Store) NextTask() func() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	task := s.selectSegmentTask()
+	if task != nil {
+		return task
+	}
+	return s.selectIndexTask()
+}
+
+func (s *Store) selectSegmentTask() func() {
 	if s.taskRunning || !s.mayHaveTask {
 		return nil
 	}
@@ -67,7 +75,7 @@ func (s *Store) runSteps() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.taskRunning, s.mayHaveTask = false, true
+	s.taskRunning, s.mayHaveTask, s.index.mayHaveTask = false, true, true
 }
 
 // selectStep requires the mutex; the step that it returns runs without it.

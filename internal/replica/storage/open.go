@@ -71,6 +71,10 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	if err := s.loadArchiveFiles(names); err != nil {
 		return err
 	}
+	s.index.loadRuns(names, s.active.endHeight())
+	if err := s.removeObsoleteRuns(); err != nil {
+		return err
+	}
 	if s.damage != "" {
 		s.logger.Error("the consensus state is discarded; the replica must recover from its peers", "cause", s.damage)
 	}

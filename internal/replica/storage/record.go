@@ -18,8 +18,7 @@ const (
 	recordCommit            // fields: certified header, events, fingerprints
 	// The other kinds are in archive files.
 	recordFrame      // fields: compressed entries; the height is the lowest one
-	recordFrameTable // fields: frame table, page table
-	recordPostings   // fields: postings
+	recordFrameTable // fields: frame table
 )
 
 const (

@@ -1,56 +1,145 @@
 package storage
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"math"
 
+	"github.com/tevora-clearing/tessera/internal/replica/storage/postings"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// FindHeights returns, in ascending order, the archived heights that were
-// committed with indexKey, and rarely others. It is concurrent.
+// A search indexes missing blocks itself within these limits, which exceed what a restart leaves.
+const (
+	defaultSearchBuildBytes = 256 << 20
+	maxSearchBuildSteps     = 4096
+)
+
+// indexQuery selects the first limit blocks with a hash from fromHeight on. Those before minTime are optional.
+type indexQuery struct {
+	hash, fromHeight uint64
+	minTime          int64
+	limit            int
+}
+
+func newIndexQuery(indexKey uint64) indexQuery {
+	return indexQuery{hash: postings.HashKey(indexKey), minTime: math.MinInt64, limit: math.MaxInt}
+}
+
+// FindHeights returns, in ascending order, the archived heights that have indexKey, and rarely
+// others. If some of the archive is not indexed yet, it returns those that it knows together
+// with storagetypes.ErrIndexIncomplete. It is concurrent.
 func (s *Store) FindHeights(indexKey uint64) ([]uint64, error) {
-	return s.FindHeightsSince(indexKey, math.MinInt64)
+	return s.searchIndex(newIndexQuery(indexKey))
 }
 
-// FindHeightsSince is FindHeights, but may omit blocks whose time is before
-// minTime. Its cost is one page read per segment searched.
+// FindHeightsSince is FindHeights, but may omit blocks whose time is before minTime.
 func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error) {
-	return retryRead(func() ([]uint64, error) { return s.searchIndexes(indexKey, minTime) })
+	query := newIndexQuery(indexKey)
+	query.minTime = minTime
+	return s.searchIndex(query)
 }
 
-func (s *Store) searchIndexes(indexKey uint64, minTime int64) ([]uint64, error) {
-	var views []segmentView
-	s.mutex.Lock()
-	for _, closed := range s.closedSegments {
-		if closed.lastTime >= minTime {
-			views = append(views, newSegmentView(closed))
-		}
-	}
-	views = append(views, newSegmentView(s.active))
-	s.mutex.Unlock()
+// FindHeightsFrom is FindHeights for the first limit heights from fromHeight on.
+func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error) {
+	query := newIndexQuery(indexKey)
+	query.fromHeight, query.limit = fromHeight, limit
+	return s.searchIndex(query)
+}
 
-	var heights []uint64
-	for _, view := range views {
-		positions, err := s.findPositions(view, storagetypes.ComputeFingerprint(indexKey))
-		if err != nil {
-			return nil, s.classifyReadError(view.original, err)
-		}
-		for _, position := range positions {
-			if position < view.commitCount {
-				heights = append(heights, view.firstHeight+uint64(position))
+func (s *Store) searchIndex(query indexQuery) ([]uint64, error) {
+	return retryRead(func() (heights []uint64, err error) {
+		views, incompleteErr := s.prepareRuns(query)
+		for _, view := range views {
+			if len(heights) >= query.limit {
+				break
+			}
+			heights, err = s.searchRun(heights, view, query)
+			if s.discardDamagedRun(view.original, err) {
+				return nil, fmt.Errorf("%w: %w", errReplaced, err)
+			}
+			if err != nil {
+				return nil, err
 			}
 		}
-	}
-	return heights, nil
+		return heights, incompleteErr
+	})
 }
 
-func (s *Store) findPositions(view segmentView, fingerprint uint32) ([]int, error) {
-	switch {
-	case view.isArchived():
-		return s.findArchivedPositions(view, fingerprint)
-	case view.memoryIndex != nil:
-		return view.memoryIndex.findPositions(fingerprint), nil
-	default:
-		return view.fileIndex.findPositions(s.directory, fingerprint)
+func (s *Store) getSearchBuildBytes() int64 {
+	return cmp.Or(s.options.SearchBuildBytes, defaultSearchBuildBytes)
+}
+
+// runView is a copy of a run, for use without the mutex.
+type runView struct {
+	indexRun
+	original *indexRun
+	// lowestHeight is the first height of the archive. A run keeps the postings of pruned blocks.
+	lowestHeight uint64
+}
+
+// prepareRuns returns the runs to search for query, after it has indexed the heights that they lack.
+func (s *Store) prepareRuns(query indexQuery) ([]runView, error) {
+	for range maxSearchBuildSteps {
+		views, unindexedBytes := s.listRuns(query)
+		if unindexedBytes == 0 {
+			return views, nil
+		}
+		if unindexedBytes > s.getSearchBuildBytes() {
+			break
+		}
+		err := s.buildNextRun(query)
+		if err != nil {
+			return views, fmt.Errorf("%w: %w", storagetypes.ErrIndexIncomplete, err)
+		}
 	}
+	views, _ := s.listRuns(query)
+	return views, storagetypes.ErrIndexIncomplete
+}
+
+func (s *Store) listRuns(query indexQuery) (views []runView, unindexedBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for unindexed := range s.iterateUnindexed(query) {
+		unindexedBytes += unindexed.estimateBytes()
+		if unindexedBytes > s.getSearchBuildBytes() {
+			break
+		}
+	}
+	for _, run := range s.index.runs[s.index.searchRuns(query.fromHeight):] {
+		if run.lastTime >= query.minTime {
+			views = append(views, runView{*run, run, s.getLowestHeight()})
+		}
+	}
+	return views, unindexedBytes
+}
+
+// getLowestHeight returns the first height of the archive, below any gap. It requires the mutex.
+func (s *Store) getLowestHeight() uint64 {
+	if len(s.closedSegments) > 0 {
+		return s.closedSegments[0].firstHeight
+	}
+	return s.active.firstHeight
+}
+
+func (s *Store) searchRun(heights []uint64, view runView, query indexQuery) ([]uint64, error) {
+	from := postings.Posting{Hash: query.hash, Height: max(query.fromHeight, view.lowestHeight)}
+	if view.pageCount == 0 {
+		return view.buffer.AppendHeights(heights, view.FirstHeight, from, query.limit), nil
+	}
+	file, err := s.volumes.Open(view.formatName(), 0)
+	if err != nil {
+		return nil, err
+	}
+	page := allocateAligned(postings.PageBytes)
+	reader := view.newReader(func(offset int64) ([]byte, error) { return readInto(file, offset, page) })
+	heights, err = reader.AppendHeights(heights, from, query.limit)
+	return heights, errors.Join(err, file.Close())
+}
+
+func (r *indexRun) newReader(readAt func(offset int64) ([]byte, error)) *postings.Reader {
+	return &postings.Reader{Range: r.Range, PageCount: r.pageCount, ReadPages: func(pageNumber uint64) ([]byte, error) {
+		return readAt(int64(pageNumber) * postings.PageBytes)
+	}}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
-// MaxSegmentCommits limits a segment, so that its index can use 16-bit positions.
+// MaxSegmentCommits limits a segment, and so the memory of its index.
 const MaxSegmentCommits = 1 << 16
 
 // segment describes one log or archive file, which commits consecutive heights. Once
@@ -49,7 +49,7 @@ func (s *segment) addCommit(location commitLocation, commit record) {
 	}
 	s.lastTime = commit.time
 	s.commitCount++
-	s.memoryIndex.addCommit(location, commit.fields[2])
+	s.memoryIndex.locations = append(s.memoryIndex.locations, location)
 }
 
 // createSegment starts a segment under its temporary name.

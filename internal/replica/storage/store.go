@@ -15,6 +15,8 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 const (
@@ -39,6 +41,12 @@ type Options struct {
 	Identity string
 	// BufferedIO opens no file with ModeDirect. Formats and syncs are the same.
 	BufferedIO bool
+	// IndexBufferBlocks is the most blocks whose postings stay in memory. Zero selects 4,096.
+	IndexBufferBlocks int
+	// SearchBuildBytes bounds the blocks that a search indexes itself instead of failing. Zero selects 256 MiB.
+	SearchBuildBytes int64
+	// ListIndexKeys returns at least the keys that entry was committed with. Nil selects archive.ListIndexKeys.
+	ListIndexKeys func(entry *storagetypes.Entry) []uint64
 	// Logger gets what the Store repairs or discards. It may be nil.
 	Logger *slog.Logger
 }
@@ -68,6 +76,7 @@ type Store struct {
 	// alone changes active, output and pendingBlocks, so it reads them without it.
 	mutex sync.Mutex
 	catalog
+	index archiveIndex
 	// deferredArchives are ahead of the log, as after the loss of the data volume alone. They ascend.
 	deferredArchives []*segment
 	damagedArchives  []*segment
@@ -187,7 +196,11 @@ func (s *Store) recordError(err error) error {
 // Close syncs the log and releases the directory. Background tasks and
 // snapshot writers must have returned.
 func (s *Store) Close() error {
-	err := errors.Join(s.SyncIdle(), s.closeFiles())
+	err := s.SyncIdle()
+	if err == nil {
+		err = s.writeBufferedRuns()
+	}
+	err = errors.Join(err, s.closeFiles())
 	_ = s.recordError(fs.ErrClosed)
 	return err
 }
@@ -196,6 +209,9 @@ func (s *Store) closeFiles() error {
 	var err error
 	if s.output != nil {
 		err = s.output.file.Close()
+	}
+	for _, merge := range s.index.merges {
+		err = errors.Join(err, merge.closeOutput())
 	}
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.Close())

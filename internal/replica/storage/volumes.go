@@ -10,9 +10,11 @@ import (
 // volumesFS presents a data directory and an archive directory as one.
 type volumesFS struct{ data, archive FS }
 
-// JoinVolumes returns a directory that creates its archive files in archive, and all
-// others in data. Archive files that are in data stay usable.
+// JoinVolumes returns a directory that creates its archive files and their index in archive,
+// and all others in data. Archive files that are in data stay usable.
 func JoinVolumes(data, archive FS) FS { return volumesFS{data, archive} }
+
+func isOnArchiveVolume(name string) bool { return isRunName(name) || isArchiveName(name) }
 
 // getDataVolume returns a directory whose listing does not grow with the archive.
 func getDataVolume(directory FS) FS {
@@ -24,7 +26,7 @@ func getDataVolume(directory FS) FS {
 }
 
 func (v volumesFS) Open(name string, mode OpenMode) (File, error) {
-	if isArchiveName(name) {
+	if isOnArchiveVolume(name) {
 		file, err := v.archive.Open(name, mode)
 		if mode&ModeWrite != 0 || !errors.Is(err, fs.ErrNotExist) {
 			return file, err
@@ -39,20 +41,20 @@ func (v volumesFS) List() ([]string, error) {
 		return nil, err
 	}
 	names, err := v.data.List()
-	names = append(names, slices.DeleteFunc(archiveNames, func(name string) bool { return !isArchiveName(name) })...)
+	names = append(names, slices.DeleteFunc(archiveNames, func(name string) bool { return !isOnArchiveVolume(name) })...)
 	slices.Sort(names)
 	return slices.Compact(names), err
 }
 
 func (v volumesFS) Rename(oldName, newName string) error {
-	if isArchiveName(newName) {
+	if isOnArchiveVolume(newName) {
 		return renameDurably(v.archive, oldName, newName)
 	}
 	return v.data.Rename(oldName, newName)
 }
 
 func (v volumesFS) Remove(name string) error {
-	if !isArchiveName(name) {
+	if !isOnArchiveVolume(name) {
 		return v.data.Remove(name)
 	}
 	return errors.Join(removeFiles(v.data, name), removeFiles(v.archive, name), v.archive.SyncDirectory())

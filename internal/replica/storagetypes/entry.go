@@ -15,6 +15,8 @@ var (
 	ErrCorrupt  = errors.New("stored data is corrupt")
 	ErrNotFound = errors.New("height is not stored yet")
 	ErrPruned   = errors.New("height is not in this replica's archive")
+	// ErrIndexIncomplete is temporary: a search may have missed blocks that are still being indexed.
+	ErrIndexIncomplete = errors.New("the archive is not fully indexed yet")
 )
 
 // Entry is everything that the archive holds for one committed height. Replicas

@@ -10,12 +10,16 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/message"
 )
 
 // migrationRetryInterval is the pause after a pass that found no number. A repair of the
 // archive can add blocks meanwhile.
 const migrationRetryInterval = 10 * time.Minute
+
+// indexRetryInterval is the pause while the archive is being indexed.
+const indexRetryInterval = time.Second
 
 var (
 	errIssuancePaused  = errors.New("issuance is paused while the ledger upgrades its rules and migrates its warrant numbers")
@@ -32,10 +36,11 @@ type warrantMigrator struct {
 	foundCount int
 	// exhaustedAt is when the last pass ended if it found no number, and otherwise 0.
 	exhaustedAt clock.Instant
+	retryAt     clock.Instant
 }
 
 func (m *warrantMigrator) isDue(now clock.Instant) bool {
-	return !m.isSearching && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt) >= migrationRetryInterval)
+	return !m.isSearching && now >= m.retryAt && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt) >= migrationRetryInterval)
 }
 
 func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastRange bool) {
@@ -64,6 +69,10 @@ func (u *Upgrader) maybeMigrateWarrants() {
 		if u.loop.Err() != nil {
 			return
 		}
+		if isIndexing(err) {
+			migrator.isSearching, migrator.retryAt = false, u.loop.Now().Add(indexRetryInterval)
+			return
+		}
 		if err != nil {
 			u.loop.Logger().Warn("the migration of warrant numbers could not read part of the archive", "error", err)
 		}
@@ -76,6 +85,11 @@ func (u *Upgrader) maybeMigrateWarrants() {
 				"unmigrated_count", progress.UnmigratedCount)
 		}
 	})
+}
+
+// isIndexing reports whether a search failed only because the index is still being built.
+func isIndexing(err error) bool {
+	return errors.Is(err, storagetypes.ErrIndexIncomplete) && !errors.Is(err, storagetypes.ErrCorrupt)
 }
 
 // findWarrantNumbers returns the archived numbers that have one of indexKeys, in an

@@ -76,8 +76,8 @@ func (s trackedStore) Sync() error {
 	return nil
 }
 
-func (s trackedStore) AppendCommit(height uint64, time int64, certified, events []byte, indexKeys []uint64) {
-	s.Store.AppendCommit(height, time, certified, events, indexKeys)
+func (s trackedStore) AppendCommit(height uint64, time int64, certified, events []byte, indexKeys []uint64, ownerKeys ...uint64) {
+	s.Store.AppendCommit(height, time, certified, events, indexKeys, ownerKeys...)
 	s.slot.updateTracker(func(t *blockTracker) { t.recordCommit(height) })
 }
 

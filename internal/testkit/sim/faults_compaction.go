@@ -30,7 +30,7 @@ var compactionFaults = slices.Concat(faults, slices.Repeat([]fault{
 // WithFrequentCompactions compacts each segment as soon as a snapshot and the later blocks allow.
 func (o Options) WithFrequentCompactions() Options {
 	o = o.WithFrequentSnapshots()
-	o.Storage.CompactionBlocks = 1
+	o.Storage.CompactionBlocks, o.Storage.IndexBufferBlocks = 1, 8
 	return o
 }
 
@@ -89,6 +89,7 @@ func (t target) damageArchive() func() {
 		return nil
 	}
 	t.Tracef("  corrupts %s on %s", name, node)
+	node.Disk.FlipRandomBit(runSuffix)
 	node.ReplaceDisk(node.Disk)
 	store, err := storage.Open(node.Disk, t.options.Storage)
 	if err == nil {
@@ -111,6 +112,9 @@ func (s *Simulation) checkArchives(ledger label.LedgerID) {
 	for _, node := range s.Replicas(ledger) {
 		for height := uint64(1); !node.IsFaulty && node.IsRunning() && height <= node.store.CommittedHeight(); height++ {
 			entry, err := node.store.ReadEntry(height)
+			if err == nil {
+				s.checkIndex(node, &entry)
+			}
 			if err != nil || !entry.IsCompact {
 				continue // The monitor reports an unreadable block.
 			}

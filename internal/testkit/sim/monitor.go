@@ -58,6 +58,7 @@ func (s *Simulation) observeNode(node *Node) {
 			return
 		}
 		node.observedHeight = height
+		s.checkDerivedKeys(node, height)
 		s.observeCommit(node, encodedHeader, encodedEvents)
 	}
 }

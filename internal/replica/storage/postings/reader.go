@@ -1,0 +1,175 @@
+package postings
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// endPosting is after every posting.
+var endPosting = Posting{math.MaxUint64, math.MaxUint64}
+
+// Reader decodes one run, for one search or merge. Damage causes storagetypes.ErrCorrupt.
+type Reader struct {
+	Range
+	PageCount uint64
+	// ReadPages returns the bytes of the run from a page on: at least that page, unless the file is truncated.
+	ReadPages func(pageNumber uint64) ([]byte, error)
+
+	nextPage    uint64
+	unread      []byte // the bytes from nextPage on that ReadPages has returned
+	page        *[PageBytes]byte
+	offset, end int
+	current     Posting
+	err         error
+}
+
+// loadNextPage returns the page's level.
+func (r *Reader) loadNextPage() (level uint8, err error) {
+	if len(r.unread) < PageBytes {
+		r.unread, err = r.ReadPages(r.nextPage)
+		if err != nil {
+			return 0, err
+		}
+	}
+	if len(r.unread) < PageBytes {
+		return 0, fmt.Errorf("%w: page %d of %d is missing", storagetypes.ErrCorrupt, r.nextPage, r.PageCount)
+	}
+	page := (*[PageBytes]byte)(r.unread)
+	if r.computeChecksum(r.nextPage, page) != binary.LittleEndian.Uint32(page[checksumOffset:]) {
+		return 0, fmt.Errorf("%w: checksum mismatch in page %d", storagetypes.ErrCorrupt, r.nextPage)
+	}
+	r.page, r.unread = page, r.unread[PageBytes:]
+	r.nextPage++
+	r.offset, r.end = headerBytes, int(binary.LittleEndian.Uint16(page[1:]))
+	r.current = Posting{0, r.FirstHeight}
+	return page[0], nil
+}
+
+// loadNextLeaf reports false at the end of the run and after an error.
+func (r *Reader) loadNextLeaf() bool {
+	for r.err == nil && r.nextPage < r.PageCount {
+		var level uint8
+		level, r.err = r.loadNextPage()
+		if r.err == nil && level == 0 && r.offset < r.end {
+			return true
+		}
+	}
+	r.offset = r.end
+	return false
+}
+
+// advance sets current to the next posting, or to endPosting.
+func (r *Reader) advance() {
+	if r.offset >= r.end && !r.loadNextLeaf() {
+		r.current = endPosting
+		return
+	}
+	entry := r.page[r.offset:]
+	hashBytes, heightBytes := uint(entry[0]>>4), uint(entry[0]&15)
+	hashDelta := binary.LittleEndian.Uint64(entry[1:]) & (1<<(8*hashBytes) - 1)
+	heightDelta := binary.LittleEndian.Uint64(entry[1+hashBytes:]) & (1<<(8*heightBytes) - 1)
+	r.offset += int(1 + hashBytes + heightBytes)
+	baseHeight := r.FirstHeight
+	if hashDelta == 0 {
+		baseHeight = r.current.Height
+	}
+	r.current = Posting{r.current.Hash + hashDelta, baseHeight + heightDelta}
+}
+
+// seek sets current to the first posting that is not before target.
+func (r *Reader) seek(target Posting) error {
+	for r.nextPage = r.PageCount - 1; ; r.nextPage = r.findChild(target) {
+		r.unread = nil
+		level, err := r.loadNextPage()
+		if err != nil {
+			return err
+		}
+		if level == 0 {
+			break
+		}
+	}
+	r.advance()
+	for r.current.isBefore(target) {
+		r.advance()
+	}
+	return r.err
+}
+
+// findChild returns the last child of the loaded inner page that does not start after target, or else the first.
+func (r *Reader) findChild(target Posting) (pageNumber uint64) {
+	readField := func(index, field int) uint64 {
+		return binary.LittleEndian.Uint64(r.page[headerBytes+index*innerEntryBytes+field*8:])
+	}
+	after := sort.Search((r.end-headerBytes)/innerEntryBytes, func(index int) bool {
+		return target.isBefore(Posting{readField(index, 0), readField(index, 1)})
+	})
+	return readField(max(after-1, 0), 2)
+}
+
+// AppendHeights appends the heights with from.Hash, ascending from from.Height, until heights has limit elements.
+func (r *Reader) AppendHeights(heights []uint64, from Posting, limit int) ([]uint64, error) {
+	if err := r.seek(from); err != nil {
+		return heights, err
+	}
+	for r.current.Hash == from.Hash && len(heights) < limit {
+		heights = append(heights, r.current.Height)
+		r.advance()
+	}
+	return heights, r.err
+}
+
+// Merger combines runs in steps of bounded duration.
+type Merger struct{ inputs []*Reader }
+
+// NewMerger reads the first page of inputs, whose ranges must ascend.
+func NewMerger(inputs []*Reader) *Merger {
+	for _, input := range inputs {
+		input.advance()
+	}
+	return &Merger{inputs}
+}
+
+// MergePostings adds up to count postings to output, and reports whether none remain.
+func (m *Merger) MergePostings(output *Writer, count int) (isComplete bool, err error) {
+	// Each head is a hash and the index of its input, so that a minimum without branches selects
+	// the next posting: of equal hashes, the earlier input has the lower heights.
+	heads := make([]uint64, len(m.inputs))
+	for index, input := range m.inputs {
+		heads[index] = input.packHead(index)
+	}
+	for ; count > 0; count-- {
+		least := uint64(math.MaxUint64)
+		for _, head := range heads {
+			least = min(least, head)
+		}
+		if least == math.MaxUint64 {
+			isComplete = true
+			break
+		}
+		index := int(least % MaxBufferBlocks)
+		input := m.inputs[index]
+		output.AddPosting(input.current)
+		input.advance()
+		heads[index] = input.packHead(index)
+	}
+	for _, input := range m.inputs {
+		if input.err != nil {
+			return false, input.err
+		}
+	}
+	return isComplete, nil
+}
+
+func (r *Reader) packHead(index int) uint64 {
+	if r.current.Hash == endPosting.Hash {
+		return math.MaxUint64
+	}
+	return r.current.Hash<<positionBits | uint64(index)
+}
+
+// Err returns the error that ended a merge of this run, or nil.
+func (r *Reader) Err() error { return r.err }
