@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/following"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
@@ -77,10 +78,13 @@ type Client struct {
 	inFlight    atomic.Int64
 	limiter     *tracking.Limiter
 	faults      *faultMonitor
+	feedWatcher *following.Watcher
 
 	profile       identity.Profile
 	handleWarning func(error)
 	manifestMutex sync.Mutex // serializes adoptManifest
+	// manifestRefreshedAt is when the latest RefreshManifest started, or nil.
+	manifestRefreshedAt atomic.Pointer[time.Time]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -113,6 +117,7 @@ func New(config Config) (*Client, error) {
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		limiter: tracking.NewLimiter(cmp.Or(config.MaxQueueDelay, DefaultMaxQueueDelay)), faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
 	}
+	c.feedWatcher = following.NewWatcher(ctx, activitySource{c})
 	subject, _ := identity.ParseCertificate(config.Certificate) // The replicas report an invalid certificate.
 	c.identity.Store(&clientIdentity{identity.Credentials{Certificate: config.Certificate, Key: config.Key}, subject})
 	c.runPeriodically(monitorInterval, c.monitorLedgers)

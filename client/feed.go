@@ -62,7 +62,21 @@ func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set,
 	case isBound && position.Owner != owner.PublicKey:
 		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to the feed of another owner", ErrInvalidRequest)
 	}
-	page, err := c.readLedgerFeeds(ctx, owner, ledgers, position)
+	skippedCount := 0
+	for _, offset := range position.Offsets {
+		skippedCount += offset
+	}
+	isFull := func(page *FeedPage) bool { return page.HasMore || len(page.Events)-skippedCount > limit }
+	return c.advanceFeed(owner, position, limit, func(page *FeedPage) error { return c.readChangedFeeds(ctx, owner, ledgers, page, isFull) })
+}
+
+// advanceFeed lets readEvents fill a page that starts at position, and advances position past limit of its events.
+func (c *Client) advanceFeed(owner Owner, position *FeedPosition, limit int, readEvents func(*FeedPage) error) (FeedPage, error) {
+	page := FeedPage{Next: maps.Clone(position.Heights)}
+	if page.Next == nil {
+		page.Next = FeedCursor{}
+	}
+	err := readEvents(&page)
 	if err != nil {
 		return FeedPage{}, err
 	}
@@ -103,14 +117,17 @@ func (p *FeedPage) selectEvents(skippedCounts map[label.LedgerID]int, limit int,
 	p.Events = selected
 }
 
-func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label.Set, position *FeedPosition) (FeedPage, error) {
+// readLedgerFeeds adds to page the events of ledgers after page.Next.
+func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label.Set, page *FeedPage) error {
+	if ledgers.IsEmpty() {
+		return nil
+	}
+	cursor := maps.Clone(page.Next)
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
-		return c.readLedgerFeed(ctx, owner, ledger, position.Heights[ledger])
+		return c.readLedgerFeed(ctx, owner, ledger, cursor[ledger])
 	})
-	page := FeedPage{Next: FeedCursor{}}
-	maps.Copy(page.Next, position.Heights)
 	var err error
 	for range cap(responses) {
 		response := <-responses
@@ -124,7 +141,7 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 			maps.Copy(page.Next, response.value.Next)
 		}
 	}
-	return page, err
+	return err
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {

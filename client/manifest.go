@@ -20,10 +20,24 @@ const (
 	manifestGracePeriod = 300 * time.Millisecond
 )
 
+type maxManifestAgeKey struct{}
+
+// WithMaxManifestAge returns a context under which RefreshManifest, and so ListLedgers,
+// asks no ledger if another refresh has started within maxAge.
+func WithMaxManifestAge(ctx context.Context, maxAge time.Duration) context.Context {
+	return context.WithValue(ctx, maxManifestAgeKey{}, maxAge)
+}
+
 // RefreshManifest asks a quorum of every ledger for a newer manifest, verifies it, and
 // saves it in Config.ProfileDirectory. It returns the latest one known. It skips ledgers
 // that do not answer, and uses at most half of the time that ctx has left.
 func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
+	maxAge, _ := ctx.Value(maxManifestAgeKey{}).(time.Duration)
+	refreshedAt := c.manifestRefreshedAt.Load()
+	if refreshedAt != nil && time.Since(*refreshedAt) < maxAge {
+		return c.Manifest()
+	}
+	c.manifestRefreshedAt.Store(new(time.Now()))
 	ctx, cancelHalf := listing.WithHalfTimeout(ctx)
 	defer cancelHalf()
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)

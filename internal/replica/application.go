@@ -69,6 +69,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	a.counters.DisputesSent += result.DisputeCount
 	a.counters.PayloadBytesCommitted += uint64(len(block.Payload))
 
+	a.queries.RecordActivity(block.Height, result.OwnerKeys)
 	a.watches.HandleCommit(events)
 	a.pool.RemoveCommitted()
 	// Consensus may execute the next block before it returns to Advance.

@@ -29,7 +29,10 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 }
 
 // HandleClientClose forgets a client stream. Its submitted requests stay pending.
-func (r *Replica) HandleClientClose(client session.ClientID) { r.sessions.CloseSession(client) }
+func (r *Replica) HandleClientClose(client session.ClientID) {
+	r.sessions.CloseSession(client)
+	r.queries.EndSubscription(client)
+}
 
 // refuseOutcomeRequests responds to the submits and watches of batch and removes them.
 // A replay resolves no watch, which would then report a decided order as unknown.

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/detection"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/query"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
 )
@@ -22,7 +22,7 @@ type Host interface {
 // it. Its read methods are safe for concurrent use.
 type Store interface {
 	consensus.Log
-	archive.Store
+	query.Store
 	statesync.SnapshotStore
 	statesync.LoaderStore
 	statesync.RepairStore

@@ -150,7 +150,7 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()
-	return min(next, r.pool.NextAdmissionTime(), r.core.NextTimer()), r.loop.Err()
+	return min(next, r.pool.NextAdmissionTime(), r.queries.NextServeTime(), r.core.NextTimer()), r.loop.Err()
 }
 
 // followView hands pending input to the leader of a new view.

@@ -129,6 +129,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.queries = query.New(r.loop, query.Config{
 		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store,
 		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsRunning,
+		GetIdleCPURatio: config.GetIdleCPURatio,
 	})
 	return nil
 }

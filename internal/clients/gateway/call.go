@@ -56,11 +56,15 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	if err != nil {
 		return nil, err
 	}
+	slots := g.slots
+	if request.Pattern == feedPath {
+		slots = g.feedSlots
+	}
 	select {
-	case g.slots <- struct{}{}:
-		defer func() { <-g.slots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	default:
-		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, maxConcurrentRequests)
+		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, cap(slots))
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()

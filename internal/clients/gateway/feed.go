@@ -11,14 +11,16 @@ import (
 )
 
 const (
+	feedPath = "/v1/owners/{owner}/events"
 	// maxPageDuration ends a page of a sparse feed before it is full.
-	maxPageDuration  = 5 * time.Second
-	feedPollInterval = 500 * time.Millisecond
+	maxPageDuration = 5 * time.Second
+	// feedManifestAge is how late a feed may learn of a new ledger. Its cursor then starts at that ledger's first block.
+	feedManifestAge = 5 * time.Second
 )
 
 func (g *gateway) readFeed(request *http.Request) (any, error) {
 	ctx, startedAt := request.Context(), time.Now()
-	owner, ledgers, err := parseScope(request)
+	owner, ledgers, err := parseScope(request.WithContext(client.WithMaxManifestAge(ctx, feedManifestAge)))
 	if err != nil {
 		return nil, err
 	}
@@ -30,20 +32,9 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	position, err := g.parseFeedPosition(request, ledgers)
 	var feed client.FeedPage
 	for err == nil && ctx.Err() == nil {
-		feed, err = g.client.ResumeFeed(ctx, owner, ledgers, &position, limit)
-		if err != nil || len(feed.Events) > 0 {
+		feed, err = g.client.WaitForFeed(ctx, owner, ledgers, &position, limit, wait-time.Since(startedAt))
+		if len(feed.Events) > 0 || !feed.HasMore || time.Since(startedAt) >= max(wait, maxPageDuration) {
 			break
-		}
-		elapsed := time.Since(startedAt)
-		if feed.HasMore && elapsed < maxPageDuration {
-			continue
-		}
-		if elapsed >= wait {
-			break
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(feedPollInterval):
 		}
 	}
 	return map[string]any{

@@ -18,6 +18,8 @@ import (
 const (
 	// maxConcurrentRequests bounds the API requests in progress. Further ones get status 429.
 	maxConcurrentRequests = 4096
+	// maxConcurrentFeeds is a separate bound for feed requests, which mostly wait.
+	maxConcurrentFeeds = 1 << 15
 	// defaultTimeout outlasts an order's default deadline.
 	defaultTimeout = client.DefaultLifetime + 15*time.Second
 	maxTimeout     = 5 * time.Minute
@@ -37,6 +39,7 @@ type gateway struct {
 	limitedTokens TokenStore
 	bufferedBytes atomic.Int64
 	slots         chan struct{}
+	feedSlots     chan struct{}
 	requests      requestStore
 	histories     snapshotCache[summarizedHistory]
 	holdings      snapshotCache[holdingsList]
@@ -48,6 +51,7 @@ type gateway struct {
 func NewHandler(w *wallet.Wallet, token string) http.Handler {
 	g := &gateway{
 		wallet: w, client: w.Client, tokenDigest: sha256.Sum256([]byte(token)), slots: make(chan struct{}, maxConcurrentRequests),
+		feedSlots:     make(chan struct{}, maxConcurrentFeeds),
 		limitedTokens: NewTokenStore(w.Profile),
 		requests:      requestStore{directory: filepath.Join(w.Profile.Directory, "gateway", "requests"), network: w.Client.Network()},
 		histories:     snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},

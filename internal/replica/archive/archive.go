@@ -59,6 +59,15 @@ func ReadCommit(store Store, height uint64) (*blockdata.Events, error) {
 	return &blockdata.Events{Certified: certified, EncodedHeader: encodedHeader, Encoded: encoded}, err
 }
 
+// ReadEventList is ReadCommit, and also sets the List of the result.
+func ReadEventList(store Store, height uint64) (*blockdata.Events, error) {
+	events, err := ReadCommit(store, height)
+	if err == nil {
+		events.List, err = blockdata.SplitEvents(events.Encoded)
+	}
+	return events, err
+}
+
 // ReadEvents returns the events at height, ready for proofs.
 func ReadEvents(store Store, height uint64) (*blockdata.Events, error) {
 	events, err := ReadCommit(store, height)

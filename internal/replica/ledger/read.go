@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -98,18 +98,21 @@ func (l *Ledger) ScanReceiptRange(start, end uint64, visit func(*message.Receipt
 
 // AppendOwnedIDs appends the keys of owner's live receipts in the table slots from
 // start up to end, and reports whether no slot follows.
-func (l *Ledger) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool) {
+// readCount is the number of records that it read.
+func (l *Ledger) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool, readCount int) {
 	var buffer record
-	isLastRange = l.receipts.ScanRange(start, end, func(key, head []byte) {
-		if head[0]&flagHasTail == 0 && !bytes.Contains(head, owner[:]) {
-			return
-		}
+	// The owner may be in the tail, but storeRecord always writes the head too.
+	summarize := func(key, head []byte) uint16 {
+		l.decodeRecord(receipt.ID(key), head, &buffer)
+		return binary.BigEndian.Uint16(buffer.state.Owner[:])
+	}
+	isLastRange, readCount = l.receipts.ScanMatching(start, end, binary.BigEndian.Uint16(owner[:]), summarize, func(key, head []byte) {
 		l.decodeRecord(receipt.ID(key), head, &buffer)
 		if buffer.state.Owner == owner {
 			ids = append(ids, key...)
 		}
 	})
-	return ids, isLastRange
+	return ids, isLastRange, readCount
 }
 
 // IsRegistered reports whether digest is unconsumed in this issuer's registry.

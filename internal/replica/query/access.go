@@ -4,6 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
 )
 
@@ -26,12 +27,18 @@ func (s *Service) checkOwnerSignature(q request) error {
 	if err != nil {
 		return err
 	}
-	ledgerID, now := s.loop.ID().Ledger, s.loop.WallTime()
+	ledgerID := s.loop.ID().Ledger
+	q.meter.work += signatureCost
 	item := signing.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
-	if now <= access.Expiry && access.Expiry <= now.Add(message.MaxLifetime) && signature.Verify(s.config.Verifier, item) {
+	if s.isCurrentExpiry(access.Expiry) && signature.Verify(s.config.Verifier, item) {
 		return nil
 	}
 	return newError(api.ErrorCode_PERMISSION_DENIED,
 		"listing or following owner %v needs a current signature of that key, or the certificate of an auditor or of the operator of ledger %d",
 		access.Owner, ledgerID)
+}
+
+func (s *Service) isCurrentExpiry(expiry receipt.Timestamp) bool {
+	now := s.loop.WallTime()
+	return now <= expiry && expiry <= now.Add(message.MaxLifetime)
 }

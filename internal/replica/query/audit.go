@@ -37,19 +37,20 @@ func (s *Service) handleTotals(request) (response, error) {
 	return newJSONResponse(totals), nil
 }
 
-func (s *Service) handleDecisions(_ request, subject proof.Subject) (response, error) {
+func (s *Service) handleDecisions(q request, subject proof.Subject) (response, error) {
+	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, maxDecisionBlocks)}
 		return relay.AppendTo(nil), nil
 	}}, nil
 }
 
-func (s *Service) handleSettlements(_ request, orders []receipt.OrderID) (response, error) {
+func (s *Service) handleSettlements(q request, orders []receipt.OrderID) (response, error) {
 	if len(orders) > auditquery.MaxSettlementOrders {
 		return response{}, newError(api.ErrorCode_INVALID, "order count is %d, limit is %d", len(orders), auditquery.MaxSettlementOrders)
 	}
 	return response{build: func() ([]byte, error) {
-		heights, err := archive.FindSettlementHeights(s.config.Store, orders)
+		heights, err := archive.FindSettlementHeights(q.meter, orders)
 		if err != nil {
 			return nil, classifyArchiveError(err)
 		}
@@ -57,14 +58,16 @@ func (s *Service) handleSettlements(_ request, orders []receipt.OrderID) (respon
 	}}, nil
 }
 
-func (s *Service) handleMoves(_ request, id receipt.ID) (response, error) {
+func (s *Service) handleMoves(q request, id receipt.ID) (response, error) {
+	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		statements, err := s.config.Evidence.FindMoves(id, maxDecisionBlocks)
 		return (&proof.Relay{Statements: statements}).AppendTo(nil), classifyArchiveError(err)
 	}}, nil
 }
 
-func (s *Service) handleAnswer(_ request, gap challenge.Gap) (response, error) {
+func (s *Service) handleAnswer(q request, gap challenge.Gap) (response, error) {
+	q.meter.work += evidenceReadCost
 	if gap.Exporter != s.loop.ID().Ledger {
 		return response{}, newError(api.ErrorCode_INVALID, "exporter is %d, this is ledger %d", gap.Exporter, s.loop.ID().Ledger)
 	}

@@ -2,53 +2,115 @@ package query
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// One page of a feed reads at most about this many blocks and bytes.
 const (
-	maxFeedPageBlocks = 4096
-	maxFeedPageBytes  = 32 << 20
+	// A page of a feed ends after this many blocks with events, or after this many that the index lists.
+	maxFeedPageBlocks      = 64
+	maxFeedCandidateBlocks = 4096
+	// The owners of one block read it at about the same time, so a few small blocks stay in memory.
+	feedCacheBlocks        = 32
+	maxFeedCacheBlockBytes = 512 << 10
 )
 
-func (s *Service) handleFeed(_ request, parameters api.FeedQuery) (response, error) {
+func (s *Service) handleFeed(q request, parameters api.FeedQuery) (response, error) {
 	err := s.checkHeight(parameters.ToHeight)
 	if err != nil {
 		return response{}, err
 	}
-	firstHeight, _ := s.config.Store.FirstHeight()
-	if parameters.FromHeight < firstHeight {
-		return response{}, newError(api.ErrorCode_PRUNED, "from_height is %d, but the archive starts at %d", parameters.FromHeight, firstHeight)
+	err = checkArchiveStart(q.meter, parameters.FromHeight)
+	if err != nil {
+		return response{}, attachCode(api.ErrorCode_PRUNED, err)
 	}
-	network := s.config.Keyring.Network()
-	return newEventsResponse(func(result *api.EventsResult) error { return scanFeed(s.config.Store, network, &parameters, result) }), nil
+	return newEventsResponse(func(result *api.EventsResult) error { return s.searchFeed(q.meter, &parameters, result) }), nil
 }
 
-func scanFeed(store archive.Store, network receipt.NetworkID, parameters *api.FeedQuery, result *api.EventsResult) error {
-	filter, byteCount := ownerFilter{owner: parameters.Owner}, 0
-	for height := parameters.FromHeight; height <= parameters.ToHeight; height++ {
-		if len(result.Events) >= maxPageEvents || byteCount >= maxFeedPageBytes || height-parameters.FromHeight >= maxFeedPageBlocks {
-			result.NextHeight = height
-			break
-		}
-		payload, err := archive.ReadPayload(store, height)
-		if err != nil {
-			return err
-		}
-		filter.selectRequests(network, payload.Requests)
-		eventBytes, err := appendMatchingEvents(store, height, filter.matches, result)
-		if err != nil {
-			return err
-		}
-		byteCount += eventBytes + blockdata.MeasureList(payload.Requests) + blockdata.MeasureList(payload.Deliveries)
+func checkArchiveStart(store archive.Store, fromHeight uint64) error {
+	firstHeight, _ := store.FirstHeight()
+	if fromHeight < firstHeight {
+		return fmt.Errorf("from_height is %d, but the archive starts at %d", fromHeight, firstHeight)
 	}
 	return nil
+}
+
+// findOwnerHeights fails unless the archive had every block from fromHeight on throughout the search.
+func findOwnerHeights(store archive.Store, ownerKey, fromHeight uint64, limit int) ([]uint64, error) {
+	if err := checkArchiveStart(store, fromHeight); err != nil {
+		return nil, err
+	}
+	heights, err := store.FindHeightsFrom(ownerKey, fromHeight, limit)
+	return heights, cmp.Or(err, checkArchiveStart(store, fromHeight))
+}
+
+// searchFeed is safe on any thread.
+func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *api.EventsResult) error {
+	heights, err := findOwnerHeights(store, indexkey.ForOwner(parameters.Owner[:]), parameters.FromHeight, maxFeedCandidateBlocks)
+	if err != nil {
+		return err
+	}
+	filter, blockCount := ownerFilter{owner: parameters.Owner}, 0
+	for index, height := range heights {
+		if height > parameters.ToHeight {
+			break
+		}
+		block, err := s.readFeedBlock(store, height)
+		if err != nil {
+			return err
+		}
+		filter.selectRequests(s.config.Keyring.Network(), block.requests)
+		eventCount := len(result.Events)
+		if err := appendMatchingEvents(&block.events.Certified.Header, filter.selectEvents(block.events.List), filter.matches, result); err != nil {
+			return err
+		}
+		// Only blocks with events count, because the false positives of the index differ between replicas.
+		if len(result.Events) > eventCount {
+			blockCount++
+		}
+		isFull := len(result.Events) >= maxPageEvents || blockCount == maxFeedPageBlocks || index+1 == maxFeedCandidateBlocks
+		if isFull && height < parameters.ToHeight {
+			result.NextHeight = height + 1
+			break
+		}
+	}
+	return nil
+}
+
+// feedBlock is the part of a block that feeds use. It is immutable.
+type feedBlock struct {
+	requests  [][]byte
+	events    *blockdata.Events
+	sizeBytes int
+}
+
+func (s *Service) readFeedBlock(store *meter, height uint64) (*feedBlock, error) {
+	block, isCached := s.feedBlocks.Get(height)
+	if isCached {
+		store.addWork(block.sizeBytes/8, blockByteCost) // A search for a key is that much faster than a read.
+		return block, nil
+	}
+	payload, err := archive.ReadPayload(store, height)
+	if err != nil {
+		return nil, err
+	}
+	events, err := archive.ReadEventList(store, height)
+	if err != nil {
+		return nil, err
+	}
+	block = &feedBlock{payload.Requests, events, len(events.Encoded) + blockdata.MeasureList(payload.Requests)}
+	if block.sizeBytes+blockdata.MeasureList(payload.Deliveries) <= maxFeedCacheBlockBytes {
+		s.feedBlocks.Add(height, block)
+	}
+	return block, nil
 }
 
 // ownerFilter selects the events of one block that concern an owner.
@@ -63,14 +125,11 @@ func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byt
 	f.inputs = map[receipt.OrderID][]receipt.ID{}
 	var request message.Request
 	for _, encoded := range requests {
-		if !bytes.Contains(encoded, f.owner[:]) || request.Parse(encoded) != nil {
+		if !bytes.Contains(encoded, f.owner[:]) {
 			continue
 		}
 		var ids []receipt.ID
-		if request.Kind == message.RequestRedeem && request.Input.Owner == f.owner {
-			ids = append(ids, request.Input.ID)
-		}
-		for _, input := range request.Order.Inputs {
+		for input := range archive.IterateInputs(&request, encoded) {
 			if input.Owner == f.owner {
 				ids = append(ids, input.ID)
 			}
@@ -81,6 +140,20 @@ func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byt
 	}
 }
 
+// selectEvents returns the events that may match, without decoding them: those
+// that contain the owner's prefix, and those that start with the ID of one of its requests.
+func (f *ownerFilter) selectEvents(events [][]byte) (selected [][]byte) {
+	const idEnd = 1 + len(receipt.OrderID{})
+	prefix := f.owner[:len(message.SettledInput{}.OwnerPrefix)]
+	for _, encoded := range events {
+		if bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.inputs[receipt.OrderID(encoded[1:])] != nil) {
+			selected = append(selected, encoded)
+		}
+	}
+	return selected
+}
+
+// matches must select only events for which archive.AppendOwnerKeys lists the owner.
 func (f *ownerFilter) matches(part *message.Event) bool {
 	switch part.Kind {
 	case message.EventIssued:

@@ -10,8 +10,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
-	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -37,7 +37,7 @@ func (s *Service) handleHistory(q request, parameters api.HistoryQuery) (respons
 		warrantKeys = s.config.Ledger.ListWarrantIndexKeys(parameters.Warrant)
 	}
 	return newEventsResponse(func(result *api.EventsResult) error {
-		return searchHistory(s.config.Store, &parameters, warrantKeys, showsOrderIDs, result)
+		return searchHistory(q.meter, &parameters, warrantKeys, showsOrderIDs, result)
 	}), nil
 }
 
@@ -85,7 +85,11 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 		if height < max(parameters.FromHeight, firstHeight) {
 			continue
 		}
-		if _, err := appendMatchingEvents(store, height, matches, result); err != nil {
+		events, err := archive.ReadEventList(store, height)
+		if err != nil {
+			return err
+		}
+		if err := appendMatchingEvents(&events.Certified.Header, events.List, matches, result); err != nil {
 			return err
 		}
 		// The page's end must not depend on the index, whose false positives differ between replicas.
@@ -103,31 +107,22 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 	return nil
 }
 
-// appendMatchingEvents adds the matching parts of the events at height to result,
-// and returns the size of all its events. matches may redact its argument.
-func appendMatchingEvents(store archive.Store, height uint64, matches func(*message.Event) bool, result *api.EventsResult) (byteCount int, err error) {
-	commit, err := archive.ReadCommit(store, height)
-	if err != nil {
-		return 0, err
-	}
-	encodedEvents, err := blockdata.SplitEvents(commit.Encoded)
-	if err != nil {
-		return 0, err
-	}
+// appendMatchingEvents adds the matching parts of a block's events to result. matches may redact its argument.
+func appendMatchingEvents(header *proof.Header, encodedEvents [][]byte, matches func(*message.Event) bool, result *api.EventsResult) error {
 	var event, part message.Event
 	for _, encoded := range encodedEvents {
 		reader := codec.NewReader(encoded)
 		reader.Advance(event.DecodeAt(reader.Position()))
 		if reader.Finish() != nil {
-			return 0, reader.Err()
+			return reader.Err()
 		}
 		divideEvent(&event, &part, func() {
 			if matches(&part) {
-				result.Events = append(result.Events, api.ArchivedEvent{Height: height, Time: commit.Certified.Header.Time, Event: part.AppendTo(nil)})
+				result.Events = append(result.Events, api.ArchivedEvent{Height: header.Height, Time: header.Time, Event: part.AppendTo(nil)})
 			}
 		})
 	}
-	return len(commit.Encoded), nil
+	return nil
 }
 
 // divideEvent sets part to each receipt or settled item of event in turn, and

@@ -9,7 +9,7 @@ import (
 func (s *Service) handleIssuance(q request) (response, error) {
 	number := string(q.body)
 	indexKeys := s.config.Ledger.ListWarrantIndexKeys(number)
-	return response{build: func() ([]byte, error) { return findIssuanceDigests(s.config.Store, number, indexKeys) }}, nil
+	return response{build: func() ([]byte, error) { return findIssuanceDigests(q.meter, number, indexKeys) }}, nil
 }
 
 func (s *Service) handleWarrantMigration(request) (response, error) {

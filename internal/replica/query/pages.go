@@ -56,8 +56,8 @@ func encodeObservations(writer *auditquery.ObservationWriter, deliveries []*proo
 }
 
 // readObservations is safe on any thread.
-func (s *Service) readObservations(height uint64) ([]byte, error) {
-	deliveries, err := archive.ReadDeliveries(s.config.Store, height)
+func (s *Service) readObservations(store archive.Store, height uint64) ([]byte, error) {
+	deliveries, err := archive.ReadDeliveries(store, height)
 	var batches []ledger.PreparedBatch
 	for _, delivery := range deliveries {
 		for _, batch := range delivery.Batches {
@@ -91,23 +91,23 @@ func newPageResponse(pageHeight uint64, heights auditquery.HeightRange, readItem
 	}}
 }
 
-func (s *Service) handleObservations(_ request, heights auditquery.HeightRange) (response, error) {
+func (s *Service) handleObservations(q request, heights auditquery.HeightRange) (response, error) {
 	heights = s.clampHeights(heights)
 	cache, committedHeight := &s.observations, s.config.Engine.CommittedHeight()
 	cache.queriedAt = s.loop.Now()
 	beforeCache := cache.lastHeight - uint64(len(cache.blocks))
 	if heights.After < heights.Through && (heights.After < beforeCache || heights.Through > cache.lastHeight) {
-		return newPageResponse(committedHeight, heights, s.readObservations), nil
+		return newPageResponse(committedHeight, heights, func(height uint64) ([]byte, error) { return s.readObservations(q.meter, height) }), nil
 	}
 	result := newPageResponse(committedHeight, heights, func(height uint64) ([]byte, error) { return cache.blocks[height-beforeCache-1], nil })
 	result.isCached = true
 	return result, nil
 }
 
-func (s *Service) handleEvents(_ request, heights auditquery.HeightRange) (response, error) {
+func (s *Service) handleEvents(q request, heights auditquery.HeightRange) (response, error) {
 	heights = s.clampHeights(heights)
 	return newPageResponse(heights.Through, heights, func(height uint64) ([]byte, error) {
-		_, events, err := s.config.Store.ReadCommit(height)
+		_, events, err := q.meter.ReadCommit(height)
 		if heights.EventKind != 0 {
 			events = auditquery.SelectEvents(events, heights.EventKind)
 		}

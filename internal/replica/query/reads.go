@@ -1,32 +1,19 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// readTimeout is how long a read waits for the commit of the replica's last vote.
-const readTimeout = 5 * time.Second
-
 const receiptIDBytes = len(receipt.ID{})
 
-// deferredRead is a read or query that waits for a commit.
-type deferredRead struct {
-	session.Reply
-	// height is that of the last vote that the replica had cast on arrival.
-	height    uint64
-	arrivedAt clock.Instant
-	size      int
-	serve     func()
-}
+// maxSmallReadReceipts is the size above which a read is bulk work.
+const maxSmallReadReceipts = 1024
 
 // HandleRead responds with the committed views of the receipts whose IDs are concatenated in ids.
 func (s *Service) HandleRead(to session.Reply, ids []byte) {
@@ -35,54 +22,14 @@ func (s *Service) HandleRead(to session.Reply, ids []byte) {
 			"receipt_ids has %d bytes, expected at most %d IDs of %d bytes", len(ids), api.MaxReadReceipts, receiptIDBytes))
 		return
 	}
-	s.readCommittedState(to, len(ids), func() { s.serveRead(to, ids) })
-}
-
-// readCommittedState calls serve once the tables hold exactly the committed
-// state, including every block that the replica has voted for so far. A quorum
-// of such answers includes one from an honest voter of each certified block.
-func (s *Service) readCommittedState(to session.Reply, size int, serve func()) {
-	read := deferredRead{Reply: to, height: s.config.Consensus.LastVotedHeight(), arrivedAt: s.loop.Now(), size: size + session.EntryOverheadBytes, serve: serve}
-	switch {
-	case !s.config.Consensus.CanServeReads():
-		to.SendError(api.ErrorCode_UNAVAILABLE, cmp.Or(s.config.Consensus.CheckReady(), consensus.ErrNotReady))
-	case s.canServe(&read):
-		serve()
-	default:
-		isReserved := to.ReserveMemory(read.size)
-		if isReserved {
-			s.deferred = append(s.deferred, read)
-		}
+	idCount, class := len(ids)/receiptIDBytes, costState
+	if idCount > maxSmallReadReceipts {
+		class |= costScan
 	}
-}
-
-func (s *Service) canServe(read *deferredRead) bool {
-	return !s.config.Engine.HasUncommittedBlock() && s.config.Engine.CommittedHeight() >= read.height && s.config.Consensus.CanServeReads()
-}
-
-// ServeDeferred answers the reads and queries whose commit has arrived.
-func (s *Service) ServeDeferred() {
-	s.deferred = slices.DeleteFunc(s.deferred, func(read deferredRead) bool {
-		if !s.canServe(&read) {
-			return false
-		}
-		read.Session.ChargeMemory(-read.size)
-		read.serve()
-		return true
-	})
-}
-
-// Sweep fails the reads and queries that have waited for readTimeout.
-func (s *Service) Sweep() {
-	s.deferred = slices.DeleteFunc(s.deferred, func(read deferredRead) bool {
-		if s.loop.Now().Sub(read.arrivedAt) < readTimeout {
-			return false
-		}
-		read.Session.ChargeMemory(-read.size)
-		read.SendError(api.ErrorCode_UNAVAILABLE,
-			fmt.Errorf("height %d did not commit within %s", s.config.Engine.CommittedHeight()+1, readTimeout))
-		return true
-	})
+	s.submitJob(job{Reply: to, class: class, size: len(ids), serve: func() time.Duration {
+		s.serveRead(to, ids)
+		return readCost + time.Duration(idCount)*receiptCost
+	}})
 }
 
 func (s *Service) serveRead(to session.Reply, ids []byte) {
@@ -99,9 +46,6 @@ func (s *Service) serveRead(to session.Reply, ids []byte) {
 	batch := to.Session.GetResponse(len(buffer))
 	batch.Reads = append(batch.Reads, &api.ReadResult{Tag: to.Tag, Views: views})
 }
-
-// DeferredCount returns the number of reads and queries that wait for a commit.
-func (s *Service) DeferredCount() int { return len(s.deferred) }
 
 // ReceiptsRead returns how many receipt views HandleRead has served.
 func (s *Service) ReceiptsRead() uint64 { return s.receiptsRead }

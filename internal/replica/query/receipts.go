@@ -10,10 +10,11 @@ import (
 // scanStepSize is the number of table slots between two checks of a page's size.
 const scanStepSize = auditquery.ScanRangeSize / 128
 
-func (s *Service) handleReceiptScan(_ request, scan auditquery.ReceiptScan) (response, error) {
+func (s *Service) handleReceiptScan(q request, scan auditquery.ReceiptScan) (response, error) {
 	page := auditquery.Page{Height: s.config.Engine.CommittedHeight(), Cursor: scan.Cursor}
 	var buffer []byte
 	addView := func(view *message.ReceiptView) {
+		q.meter.work += recordCost
 		if start := len(buffer); scan.Ledger == nil || view.Label.Ledgers().Contains(*scan.Ledger) {
 			buffer = view.AppendTo(buffer)
 			page.Items = append(page.Items, buffer[start:])
@@ -28,15 +29,16 @@ func (s *Service) handleReceiptScan(_ request, scan auditquery.ReceiptScan) (res
 	return response{build: func() ([]byte, error) { return page.Encode(), nil }}, nil
 }
 
-func (s *Service) handleHoldings(_ request, parameters api.HoldingsQuery) (response, error) {
+func (s *Service) handleHoldings(q request, parameters api.HoldingsQuery) (response, error) {
 	err := s.checkHeight(parameters.MinHeight)
 	if err != nil {
 		return response{}, err
 	}
-	var result api.HoldingsResult
 	start := uint64(parameters.RangeIndex) * api.HoldingsRangeSize
-	result.ReceiptIDs, result.IsLastRange = s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, start, start+api.HoldingsRangeSize)
-	return newJSONResponse(result), nil
+	ids, isLastRange, readCount := s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, start, start+api.HoldingsRangeSize)
+	q.meter.work += holdingsRangeCost
+	q.meter.addWork(readCount, recordCost)
+	return newJSONResponse(api.HoldingsResult{ReceiptIDs: ids, IsLastRange: isLastRange}), nil
 }
 
 // handleRegistration needs no role: only a client that knows a whole state can compute its digest.

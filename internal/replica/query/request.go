@@ -13,7 +13,7 @@ func (s *Service) handleRequest(q request) (response, error) {
 	}
 	id, network := receipt.OrderID(q.body), s.config.Keyring.Network()
 	return response{build: func() ([]byte, error) {
-		encoded, err := archive.FindRequest(s.config.Store, network, id)
+		encoded, err := archive.FindRequest(q.meter, network, id)
 		if encoded == nil && err == nil {
 			return nil, newError(api.ErrorCode_NOT_FOUND, "request %v is not in the archive", id)
 		}

@@ -4,6 +4,9 @@ package query
 
 import (
 	"fmt"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
@@ -45,6 +48,13 @@ type Evidence interface {
 	FindAnswer(gap challenge.Gap) []byte
 }
 
+// Store is the archive.
+type Store interface {
+	archive.Store
+	// IsCompact reports whether reading the block at height decodes a whole frame of blocks.
+	IsCompact(height uint64) bool
+}
+
 // Config is what New needs.
 type Config struct {
 	Consensus Consensus
@@ -53,77 +63,79 @@ type Config struct {
 	Evidence  Evidence
 	// Ledger is only read.
 	Ledger    *ledger.Ledger
-	Store     archive.Store
+	Store     Store
 	Keyring   *proof.Keyring
 	Verifier  signing.Verifier
 	GetStatus func() api.StatusResult
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
 	IsUpgradeRunning func() bool
+	// GetIdleCPURatio is that of the replica. Nil means 0.
+	GetIdleCPURatio func() float64
 }
 
 // Service serves the reads and queries of one replica. It is not safe for concurrent use.
 type Service struct {
-	loop   *eventloop.Loop
-	config Config
+	scheduler
+	subscriptionTable
 
-	deferred     []deferredRead
-	limiter      archiveLimiter
+	feedBlocks   *lru.Cache[uint64, *feedBlock]
 	observations observationCache
 	receiptsRead uint64
 }
 
 // New returns an idle Service.
 func New(loop *eventloop.Loop, config Config) *Service {
-	return &Service{loop: loop, config: config, limiter: archiveLimiter{counts: map[receipt.PublicKey]int{}}}
+	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks) // It fails only for a size below 1.
+	return &Service{scheduler: scheduler{loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}}, feedBlocks: feedBlocks}
 }
 
 // request is one api.Query entry.
 type request struct {
 	client session.Client
 	body   []byte
+	meter  *meter
 }
 
 // HandleQuery responds to a query exactly once, now or later. It keeps body.
 func (s *Service) HandleQuery(to session.Reply, kind string, body []byte) {
 	definition, found := definitions[kind]
-	switch {
-	case !found:
+	if !found {
 		to.SendError(api.ErrorCode_INVALID, fmt.Errorf("query kind %.64q is unknown", kind))
-	case definition.cost&costState != 0:
-		s.readCommittedState(to, len(body), func() { s.runQuery(to, definition, body) })
-	default:
-		s.runQuery(to, definition, body)
+		return
 	}
+	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), serve: func() time.Duration {
+		q := request{client: to.Session.Client(), body: body, meter: &meter{Store: s.config.Store, work: queryCost}}
+		q.meter.addWork(len(body), bodyByteCost)
+		return s.runQuery(to, definition, q)
+	}})
 }
 
-func (s *Service) runQuery(to session.Reply, definition definition, body []byte) {
-	q := request{client: to.Session.Client(), body: body}
+// runQuery returns the work that it did on the event loop.
+func (s *Service) runQuery(to session.Reply, definition definition, q request) time.Duration {
 	var result response
 	err := s.checkRole(q, definition.role)
 	if err == nil {
 		result, err = definition.handle(s, q)
 	}
-	switch {
-	case err != nil:
-		sendResult(to, nil, err)
-	case definition.cost&costArchive != 0 && !result.isCached:
-		s.respondInBackground(to, result)
-	default:
-		encoded, err := result.build()
-		sendResult(to, encoded, err)
-	}
-}
-
-func (s *Service) respondInBackground(to session.Reply, result response) {
-	key := to.Session.Client().Key
-	err := s.limiter.acquireSlot(key)
 	if err != nil {
-		to.SendError(api.ErrorCode_OVERLOADED, err)
-		return
+		sendResult(to, nil, err)
+		return q.meter.takeWork()
 	}
 	var body []byte
-	s.loop.RunInBackground(func() { body, err = result.build() }, func() {
-		s.limiter.releaseSlot(key)
+	build := func() { body, err = result.build() }
+	respond := func() time.Duration {
+		if result.finish != nil {
+			body, err = result.finish()
+		}
 		sendResult(to, body, err)
-	})
+		q.meter.addWork(len(body), bodyByteCost)
+		return q.meter.takeWork()
+	}
+	if definition.cost&costArchive == 0 || result.isCached {
+		build()
+		return respond()
+	}
+	work := q.meter.takeWork()
+	s.runInBackground(to, build, respond)
+	return work
 }

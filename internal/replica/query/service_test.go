@@ -25,6 +25,7 @@ type fakeReplica struct {
 }
 
 func (*fakeReplica) CanServeReads() bool                        { return true }
+func (*fakeReplica) IsCompact(uint64) bool                      { return false }
 func (*fakeReplica) CheckReady() error                          { return nil }
 func (*fakeReplica) HasUncommittedBlock() bool                  { return false }
 func (r *fakeReplica) LastVotedHeight() uint64                  { return r.votedHeight }
@@ -102,18 +103,5 @@ func TestOnlyPrunedBlocksAreReportedAsPruned(t *testing.T) {
 		client := queryFirstEvents(t, service, 1)
 		host.FinishTasks()
 		client.ExpectError(t, expected)
-	}
-}
-
-func TestArchiveQueryLimitIsPerCertificate(t *testing.T) {
-	service, host := newTestService(&fakeReplica{committedHeight: 1})
-	for range maxArchiveQueries {
-		queryFirstEvents(t, service, 1).Sessions.CloseSession(0)
-	}
-	queryFirstEvents(t, service, 1).ExpectError(t, api.ErrorCode_OVERLOADED)
-	queryFirstEvents(t, service, 2)
-	taskCount := host.FinishTasks()
-	if taskCount != maxClientArchiveQueries+1 || len(service.limiter.counts) != 0 {
-		t.Errorf("%d queries ran and %d certificates remain, expected %d and 0", taskCount, len(service.limiter.counts), maxClientArchiveQueries+1)
 	}
 }

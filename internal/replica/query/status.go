@@ -37,9 +37,10 @@ func (s *Service) handleKeys(_ request, known api.KeysQuery) (response, error) {
 	return newJSONResponse(result), nil
 }
 
-func (s *Service) handleBacklog(request) (response, error) {
+func (s *Service) handleBacklog(q request) (response, error) {
 	records := s.config.Ledger.CountRecords()
 	openOrders, openOrderCount := s.sampleOpenOrders(records)
+	q.meter.addWork(min(openOrderCount, 2*maxScannedOpenOrders), receiptCost)
 	return newJSONResponse(api.BacklogResult{
 		Channels: s.ListChannelBacklogs(), OpenOrderCount: openOrderCount,
 		OpenOrders: openOrders, ParkedStepCount: records.ParkedSteps, FaultyLedgers: s.config.Ledger.FaultyLedgers(),

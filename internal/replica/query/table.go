@@ -26,9 +26,15 @@ const (
 	costState cost = 1 << iota
 	// costArchive builds the response on a background thread, within the limits on archive queries.
 	costArchive
+	// costScan reads many records on the event loop.
+	costScan
+	costLimit
 
 	costNone cost = 0
 )
+
+// isBulk reports whether the work may be large, and so yields to that of other queries.
+func (c cost) isBulk() bool { return c&(costArchive|costScan) != 0 }
 
 // handler runs on the event loop. It validates a query and captures what the response needs.
 type handler func(*Service, request) (response, error)
@@ -48,16 +54,17 @@ var definitions = map[string]definition{
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
-	api.QueryHoldings:         {roleOwner, costState, decodeJSON((*Service).handleHoldings)},
+	api.QueryHoldings:         {roleOwner, costState | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
-	api.QueryBacklog:          {roleOperator, costState, (*Service).handleBacklog},
+	api.QueryActivity:         {roleAny, costState | costArchive, decodeJSON((*Service).handleActivity)},
+	api.QueryBacklog:          {roleOperator, costState | costScan, (*Service).handleBacklog},
 	api.QueryWarrantMigration: {roleOperator, costState, (*Service).handleWarrantMigration},
 	api.QueryIssuance:         {roleOperator, costState | costArchive, (*Service).handleIssuance},
 
 	auditquery.QueryFaults:       {roleAny, costNone, (*Service).handleFaults},
 	auditquery.QueryFault:        {roleAny, costState, decodeJSON((*Service).handleFault)},
 	auditquery.QueryTotals:       {roleOperator, costState, (*Service).handleTotals},
-	auditquery.QueryReceipts:     {roleOperator, costState, decodeJSON((*Service).handleReceiptScan)},
+	auditquery.QueryReceipts:     {roleOperator, costState | costScan, decodeJSON((*Service).handleReceiptScan)},
 	auditquery.QueryDecisions:    {roleOperator, costArchive, decodeJSON((*Service).handleDecisions)},
 	auditquery.QuerySettlements:  {roleOperator, costArchive, decodeJSON((*Service).handleSettlements)},
 	auditquery.QueryMoves:        {roleOperator, costArchive, decodeJSON((*Service).handleMoves)},

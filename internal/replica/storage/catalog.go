@@ -111,3 +111,11 @@ func (s *Store) removeSegmentFiles(removed ...*segment) error {
 	}
 	return s.volumes.SyncDirectory()
 }
+
+// IsCompact reports whether an archive file has the block at height. It is concurrent.
+func (s *Store) IsCompact(height uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found := s.findSegment(height)
+	return found != nil && found.isArchived()
+}

@@ -24,6 +24,8 @@ type slab struct {
 	changed slotSet
 	// copySequences has, for each page, the last checkpoint that wrote all of it.
 	copySequences []uint64
+	// summaries caches a value per slot for ScanMatching. A write resets it to unknownSummary.
+	summaries []uint16
 }
 
 type page struct {
@@ -143,6 +145,9 @@ func (s *slab) overwriteSlot(index uint32, data []byte, oldSize int) {
 // beginOverwrite returns the first size bytes of a slot, which the caller may change until endOverwrite.
 func (s *slab) beginOverwrite(index uint32, size int) (*page, []byte) {
 	target, offset := s.getPage(index), s.getOffset(index)
+	if int(index) < len(s.summaries) {
+		s.summaries[index] = unknownSummary
+	}
 	if target.captures != nil {
 		target.lockCaptures(offset, size)
 	}

@@ -19,10 +19,13 @@ const archiveSuffix = ".archive"
 // compactionFaults makes about one fault in three hit a compaction or its result.
 var compactionFaults = slices.Concat(faults, slices.Repeat([]fault{
 	{"PowerLossInCompaction", func(t target) func() {
-		return t.failCompactions(func(disk *memfs.FS) { disk.FailAfter(t.Random.IntN(16)) })
+		return t.failFileWrites(archiveSuffix, func(disk *memfs.FS) { disk.FailAfter(t.Random.IntN(16)) })
 	}},
 	{"FullDiskInCompaction", func(t target) func() {
-		return t.failCompactions(func(disk *memfs.FS) { disk.SetSpaceLimit(disk.UsedBytes() + t.Random.Int64N(16<<10)) })
+		return t.failFileWrites(archiveSuffix, func(disk *memfs.FS) { disk.SetSpaceLimit(disk.UsedBytes() + t.Random.Int64N(16<<10)) })
+	}},
+	{"PowerLossInIndexWrite", func(t target) func() {
+		return t.failFileWrites(runSuffix, func(disk *memfs.FS) { disk.FailAfter(t.Random.IntN(16)) })
 	}},
 	{"DamagedArchive", target.damageArchive},
 }, len(faults)/6))
@@ -57,15 +60,15 @@ func RunCompactionSeed(seed uint64, trace io.Writer) (Coverage, error) {
 	})
 }
 
-// failCompactions calls fail when a replica next starts an archive file, which may be in the
+// failFileWrites calls fail when a replica next starts a file with suffix, which may be in the
 // healed phase. A power loss and a restart follow.
-func (t target) failCompactions(fail func(*memfs.FS)) func() {
+func (t target) failFileWrites(suffix string, fail func(*memfs.FS)) func() {
 	for _, node := range t.drawNodes() {
 		node.onCreateFile = func(name string) {
-			if !strings.Contains(name, archiveSuffix) {
+			if !strings.Contains(name, suffix) {
 				return
 			}
-			t.Coverage["archive.FailedCompaction"]++
+			t.Coverage.countIf("archive.FailedCompaction", suffix == archiveSuffix)
 			node.onCreateFile = nil
 			fail(node.Disk)
 			t.Schedule(t.DrawDuration(0, 100*time.Millisecond), func() {

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/following"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// emptyReadPause paces a waiting reader whose ledgers are reported as changed without an event.
+const emptyReadPause = 300 * time.Millisecond
+
+// WaitForFeed is ResumeFeed, but waits up to wait for an event. All waiting calls of a
+// Client share one query per replica, so it can follow thousands of owners.
+func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set, position *FeedPosition, limit int, wait time.Duration) (FeedPage, error) {
+	waitContext, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	page, err := c.ResumeFeed(ctx, owner, ledgers, position, limit)
+	for err == nil && len(page.Events) == 0 && !page.HasMore && waitContext.Err() == nil {
+		var follower *following.Follower
+		follower, err = c.followOwner(owner, ledgers, position.Heights)
+		if err != nil {
+			break
+		}
+		changed := c.feedWatcher.WaitForChange(waitContext, follower, ledgers, position.Heights)
+		unavailable := page.Unavailable.Subtract(changed)
+		page, err = c.advanceFeed(owner, position, limit, func(page *FeedPage) error { return c.readLedgerFeeds(ctx, owner, changed, page) })
+		page.Unavailable = page.Unavailable.Union(unavailable)
+		if err == nil && len(page.Events) == 0 && !page.HasMore {
+			select {
+			case <-time.After(emptyReadPause):
+			case <-waitContext.Done():
+			}
+		}
+	}
+	return page, err
+}
+
+// readChangedFeeds reads only those of ledgers that may have an event after page.Next, and advances that cursor on the others.
+func (c *Client) readChangedFeeds(ctx context.Context, owner Owner, ledgers label.Set, page *FeedPage, isFull func(*FeedPage) bool) error {
+	if !c.canFollow(owner, ledgers) || ctx.Value(failFastKey{}) != nil {
+		return c.readLedgerFeeds(ctx, owner, ledgers, page)
+	}
+	follower, err := c.followOwner(owner, ledgers, page.Next)
+	if err != nil {
+		return err
+	}
+	// A reader that pages through old events does not wait for a round each time.
+	known, _ := c.feedWatcher.ListChangedLedgers(follower, ledgers, page.Next)
+	err = c.readLedgerFeeds(ctx, owner, known, page)
+	if err != nil || isFull(page) {
+		return err
+	}
+	roundContext, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	changed, unavailable := c.feedWatcher.AdvanceCursor(roundContext, follower, ledgers.Subtract(known), page.Next)
+	page.Unavailable = page.Unavailable.Union(unavailable)
+	return c.readLedgerFeeds(ctx, owner, changed, page)
+}
+
+// canFollow is false for a reader that the replicas would deny, or that names an unknown ledger. It must get
+// that error even if another reader of the same owner has a subscription.
+func (c *Client) canFollow(owner Owner, ledgers label.Set) bool {
+	subject := c.identity.Load().subject
+	switch {
+	case !ledgers.Subtract(label.NewRangeSet(c.keyring.LedgerCount())).IsEmpty():
+		return false
+	case owner.Signer != nil:
+		return owner.Signer.PublicKey() == owner.PublicKey
+	default:
+		return subject.Role == identity.RoleAuditor || (subject.Role == identity.RoleOperator && ledgers == label.NewSet(subject.Ledger))
+	}
+}
+
+func (c *Client) followOwner(owner Owner, ledgers label.Set, cursor FeedCursor) (*following.Follower, error) {
+	var sign func(*api.FollowedOwner) receipt.Signature
+	if owner.Signer != nil {
+		sign = func(access *api.FollowedOwner) receipt.Signature {
+			return owner.Signer.Sign(access.Digest(c.Network(), c.identity.Load().subject.PublicKey))
+		}
+	}
+	follower, err := c.feedWatcher.FollowOwner(owner.PublicKey, sign, ledgers, cursor)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOverloaded, err)
+	}
+	return follower, nil
+}
+
+// activitySource implements following.Source.
+type activitySource struct{ *Client }
+
+func (s activitySource) QueryActivity(ctx context.Context, replica proof.ReplicaID, query *api.ActivityQuery) (result api.ActivityResult, isLost bool, err error) {
+	answer, err := s.QueryReplica(ctx, replica, api.QueryActivity, encodeQuery(query))
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, errors.Is(err, ErrNotFound), err
+}
+
+func (s activitySource) GetHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
+	return s.getHeight(ctx, ledger)
+}
+
+func (activitySource) IsUnavailable(err error) bool { return errors.Is(err, ErrUnavailable) }

@@ -1,0 +1,116 @@
+package query
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+)
+
+// Work is charged as estimated time. Measured time would include the waits of a busy
+// machine, and would not replay in the simulator.
+const (
+	readCost          = 500 * time.Nanosecond
+	receiptCost       = 300 * time.Nanosecond
+	recordCost        = 100 * time.Nanosecond // in a scan
+	holdingsRangeCost = 20 * time.Microsecond
+	queryCost         = 10 * time.Microsecond
+	bodyByteCost      = 4 * time.Nanosecond // of a query or its response
+	signatureCost     = 30 * time.Microsecond
+	indexLookupCost   = 50 * time.Microsecond
+	blockReadCost     = 100 * time.Microsecond
+	blockByteCost     = time.Nanosecond
+	frameReadCost     = 3 * time.Millisecond // of an archive file
+	evidenceReadCost  = 2 * time.Millisecond
+)
+
+const (
+	// A certificate earns this fraction of one core: the first on a saturated machine, the second on an idle one.
+	minWorkRate = 0.1
+	maxWorkRate = 0.5
+	// burstWork is the small work that a certificate can have done at once, and so bounds the delay that it causes.
+	burstWork = 10 * time.Millisecond
+	// maxBulkDebt is the unpaid bulk work at which a certificate starts no more of it.
+	maxBulkDebt = 50 * time.Millisecond
+)
+
+// budget is a token bucket for all streams of one certificate. Bulk work is paid from what small
+// work leaves, so that a gateway's scans do not delay its reads. The zero value is a full bucket.
+type budget struct {
+	smallDebt, bulkDebt time.Duration
+	refilledAt          clock.Instant
+}
+
+func (b *budget) refill(now clock.Instant, rate float64) {
+	income := time.Duration(rate * float64(now.Sub(b.refilledAt)))
+	payment := min(income, b.smallDebt)
+	b.smallDebt -= payment
+	b.bulkDebt -= min(income-payment, b.bulkDebt)
+	b.refilledAt = now
+}
+
+func (b *budget) permitsWork(class cost) bool {
+	return b.smallDebt < burstWork && (!class.isBulk() || b.bulkDebt < maxBulkDebt)
+}
+
+func (b *budget) chargeWork(class cost, work time.Duration) {
+	if class.isBulk() {
+		b.bulkDebt += work
+	} else {
+		b.smallDebt += work
+	}
+}
+
+// meter sums the work of one query. It is also that query's view of the archive.
+type meter struct {
+	Store
+	work time.Duration
+	// frameNumber estimates which frame the last compact block was in.
+	frameNumber uint64
+}
+
+func (m *meter) addWork(count int, unitCost time.Duration) { m.work += time.Duration(count) * unitCost }
+
+// takeWork returns the work since the last call.
+func (m *meter) takeWork() time.Duration {
+	work := m.work
+	m.work = 0
+	return work
+}
+
+func (m *meter) addRead(height uint64, byteCount int) {
+	const typicalFrameBlocks = 32
+	m.work += blockReadCost
+	m.addWork(byteCount, blockByteCost)
+	frameNumber := 1 + height/typicalFrameBlocks
+	if frameNumber != m.frameNumber && m.IsCompact(height) {
+		m.frameNumber = frameNumber
+		m.work += frameReadCost
+	}
+}
+
+func (m *meter) ReadArchivedBlock(height uint64) ([]byte, error) {
+	block, err := m.Store.ReadArchivedBlock(height)
+	m.addRead(height, len(block))
+	return block, err
+}
+
+func (m *meter) ReadCommit(height uint64) (certified, events []byte, err error) {
+	certified, events, err = m.Store.ReadCommit(height)
+	m.addRead(height, len(events))
+	return certified, events, err
+}
+
+func (m *meter) FindHeights(indexKey uint64) ([]uint64, error) {
+	m.work += indexLookupCost
+	return m.Store.FindHeights(indexKey)
+}
+
+func (m *meter) FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error) {
+	m.work += indexLookupCost
+	return m.Store.FindHeightsSince(indexKey, minTime)
+}
+
+func (m *meter) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error) {
+	m.work += indexLookupCost
+	return m.Store.FindHeightsFrom(indexKey, fromHeight, limit)
+}

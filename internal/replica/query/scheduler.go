@@ -1,0 +1,227 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// readTimeout is how long a job waits for a commit or for its budget.
+	readTimeout = 5 * time.Second
+	// maxArchiveQueries bounds the queries that read the archive at one time, and
+	// maxClientArchiveQueries those of one certificate.
+	maxArchiveQueries       = 32
+	maxClientArchiveQueries = 4
+	// After this much work of all certificates on the event loop, the rest waits for a
+	// later step, so that consensus runs first. Bulk work stops earlier.
+	maxStepWork     = 2 * burstWork
+	maxStepBulkWork = 2 * time.Millisecond
+	// throttleInterval is the time until that step, if nothing else causes one.
+	throttleInterval = 2 * time.Millisecond
+)
+
+var errBudgetExhausted = fmt.Errorf("the reads and queries of this certificate have exceeded its budget for %s", readTimeout)
+
+// job is one read or query.
+type job struct {
+	session.Reply
+	class cost
+	// size is the memory that the job holds while it waits.
+	size int
+	// serve responds or calls runInBackground, and returns the work that it did on the event loop.
+	serve func() time.Duration
+
+	// height is that of the last vote that the replica had cast on arrival. A quorum of answers
+	// at that height includes one from an honest voter of each certified block.
+	height    uint64
+	arrivedAt clock.Instant
+}
+
+// account holds the budget and the waiting jobs of one certificate.
+type account struct {
+	budget
+	key receipt.PublicKey
+	// Each class has its own queue, because each waits for something else.
+	queues          [costLimit][]job
+	backgroundCount int
+}
+
+// scheduler decides when each job runs: once the tables hold the committed state if
+// it reads them, and within the budget of its certificate.
+type scheduler struct {
+	loop   *eventloop.Loop
+	config *Config
+
+	// accounts has the certificates with a job or a debt. rotation has the same in the order of service.
+	accounts               map[receipt.PublicKey]*account
+	rotation               []*account
+	waitingCount           int
+	backgroundCount        int
+	stepWork, stepBulkWork time.Duration
+}
+
+func (s *scheduler) getAccount(to session.Reply) *account {
+	key := to.Session.Client().Key
+	found := s.accounts[key]
+	if found == nil {
+		found = &account{key: key, budget: budget{refilledAt: s.loop.Now()}}
+		s.accounts[key], s.rotation = found, append(s.rotation, found)
+	}
+	return found
+}
+
+// submitJob serves or fails j exactly once, now or later.
+func (s *scheduler) submitJob(j job) {
+	if j.class&costState != 0 && !s.config.Consensus.CanServeReads() {
+		j.SendError(api.ErrorCode_UNAVAILABLE, cmp.Or(s.config.Consensus.CheckReady(), consensus.ErrNotReady))
+		return
+	}
+	j.height, j.arrivedAt = s.config.Consensus.LastVotedHeight(), s.loop.Now()
+	payer := s.getAccount(j.Reply)
+	if len(payer.queues[j.class]) == 0 && s.isStateReady(&j) && s.hasSlot(payer, j.class) && s.hasBudget(payer, j.class) {
+		s.serveJob(payer, &j)
+		return
+	}
+	j.size += session.EntryOverheadBytes
+	isReserved := j.ReserveMemory(j.size)
+	if isReserved {
+		payer.queues[j.class] = append(payer.queues[j.class], j)
+		s.waitingCount++
+	}
+}
+
+func (s *scheduler) isStateReady(j *job) bool {
+	engine := s.config.Engine
+	return j.class&costState == 0 || (!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height && s.config.Consensus.CanServeReads())
+}
+
+func (s *scheduler) hasSlot(payer *account, class cost) bool {
+	return class&costArchive == 0 || (s.backgroundCount < maxArchiveQueries && payer.backgroundCount < maxClientArchiveQueries)
+}
+
+func (s *scheduler) hasBudget(payer *account, class cost) bool {
+	return payer.permitsWork(class) && s.stepWork < maxStepWork && (!class.isBulk() || s.stepBulkWork < maxStepBulkWork)
+}
+
+func (s *scheduler) serveJob(payer *account, j *job) {
+	work := j.serve()
+	payer.chargeWork(j.class, work)
+	s.stepWork += work
+	if j.class.isBulk() {
+		s.stepBulkWork += work
+	}
+}
+
+// runInBackground continues a job of costArchive. done returns the work of both functions.
+func (s *scheduler) runInBackground(to session.Reply, work func(), done func() time.Duration) {
+	payer := s.getAccount(to)
+	payer.backgroundCount++
+	s.backgroundCount++
+	s.loop.RunInBackground(work, func() {
+		payer.backgroundCount--
+		s.backgroundCount--
+		payer.chargeWork(costArchive, done())
+	})
+}
+
+func (s *scheduler) takeFirstJob(queue *[]job) job {
+	first := (*queue)[0]
+	(*queue)[0], *queue = job{}, (*queue)[1:]
+	first.Session.ChargeMemory(-first.size)
+	s.waitingCount--
+	return first
+}
+
+// ServeDeferred starts a step, and serves the waiting reads and queries that can run in it.
+func (s *scheduler) ServeDeferred() {
+	s.stepWork, s.stepBulkWork = 0, 0
+	if len(s.rotation) == 0 {
+		return
+	}
+	rate, firstThrottled := s.computeWorkRate(), -1
+	for index, payer := range s.rotation {
+		payer.refill(s.loop.Now(), rate)
+		if firstThrottled < 0 && (s.stepWork >= maxStepWork || s.stepBulkWork >= maxStepBulkWork) {
+			firstThrottled = index
+		}
+		s.serveAccount(payer)
+	}
+	if firstThrottled > 0 {
+		s.rotation = slices.Concat(s.rotation[firstThrottled:], s.rotation[:firstThrottled])
+	}
+	s.rotation = slices.DeleteFunc(s.rotation, s.maybeDeleteAccount)
+}
+
+func (s *scheduler) computeWorkRate() float64 {
+	if s.config.GetIdleCPURatio == nil {
+		return minWorkRate
+	}
+	return minWorkRate + (maxWorkRate-minWorkRate)*s.config.GetIdleCPURatio()
+}
+
+// waitsOnlyForBudget reports whether queue has a job that neither a commit nor a background task has to release.
+func (s *scheduler) waitsOnlyForBudget(payer *account, queue []job) bool {
+	return len(queue) > 0 && s.isStateReady(&queue[0]) && s.hasSlot(payer, queue[0].class)
+}
+
+func (s *scheduler) serveAccount(payer *account) {
+	for class := range costLimit {
+		for s.waitsOnlyForBudget(payer, payer.queues[class]) && s.hasBudget(payer, class) {
+			j := s.takeFirstJob(&payer.queues[class])
+			if j.Session.IsOpen() {
+				s.serveJob(payer, &j)
+			}
+		}
+	}
+}
+
+func (s *scheduler) maybeDeleteAccount(payer *account) (isDeleted bool) {
+	hasJob := slices.ContainsFunc(payer.queues[:], func(queue []job) bool { return len(queue) > 0 })
+	if hasJob || payer.backgroundCount > 0 || payer.smallDebt+payer.bulkDebt > 0 {
+		return false
+	}
+	delete(s.accounts, payer.key)
+	return true
+}
+
+// NextServeTime returns when to call ServeDeferred if no commit and no other event precedes it.
+func (s *scheduler) NextServeTime() clock.Instant {
+	for _, payer := range s.rotation {
+		if slices.ContainsFunc(payer.queues[:], func(queue []job) bool { return s.waitsOnlyForBudget(payer, queue) }) {
+			return s.loop.Now().Add(throttleInterval)
+		}
+	}
+	return clock.Never
+}
+
+// Sweep fails the reads and queries that have waited for readTimeout.
+func (s *scheduler) Sweep() {
+	for _, payer := range s.rotation {
+		for class := range costLimit {
+			queue := &payer.queues[class]
+			for len(*queue) > 0 && s.loop.Now().Sub((*queue)[0].arrivedAt) >= readTimeout {
+				s.failJob(s.takeFirstJob(queue))
+			}
+		}
+	}
+}
+
+func (s *scheduler) failJob(j job) {
+	if s.isStateReady(&j) || s.config.Engine.CommittedHeight() > j.height {
+		j.SendError(api.ErrorCode_OVERLOADED, errBudgetExhausted)
+		return
+	}
+	j.SendError(api.ErrorCode_UNAVAILABLE, fmt.Errorf("height %d did not commit within %s", s.config.Engine.CommittedHeight()+1, readTimeout))
+}
+
+// DeferredCount returns the number of reads and queries that wait.
+func (s *scheduler) DeferredCount() int { return s.waitingCount }

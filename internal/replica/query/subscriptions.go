@@ -1,0 +1,129 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxFollowers bounds the followed owners of all clients, which take about 200 bytes each.
+const maxFollowers = 8 * api.MaxFollowedOwners
+
+// follower is one owner in one subscription.
+type follower struct {
+	subscription *subscription
+	owner        receipt.PublicKey
+	// activeHeight is the latest unreported block that may concern the owner, or 0.
+	activeHeight uint64
+}
+
+func (f *follower) markActive(height uint64) {
+	if f.activeHeight == 0 && height > 0 {
+		f.subscription.active = append(f.subscription.active, f)
+	}
+	f.activeHeight = max(f.activeHeight, height)
+}
+
+// subscription is the set of owners that one stream follows.
+type subscription struct {
+	client session.Client
+	// nextSequence is 0 while a query is in progress.
+	nextSequence uint64
+	followers    map[receipt.PublicKey]*follower
+	active       []*follower
+}
+
+func (s *subscription) takeActivity() []api.OwnerActivity {
+	activity := make([]api.OwnerActivity, len(s.active))
+	for index, f := range s.active {
+		activity[index], f.activeHeight = api.OwnerActivity{Owner: f.owner, Height: f.activeHeight}, 0
+	}
+	s.active = nil
+	return activity
+}
+
+// subscriptionTable finds the followers of a block's owners, so that an idle owner costs no time.
+type subscriptionTable struct {
+	// height is that of the last recorded block.
+	height         uint64
+	byClient       map[session.ClientID]*subscription
+	byOwnerKey     map[uint64][]*follower
+	followerCounts map[receipt.PublicKey]int // by certificate
+	followerCount  int
+}
+
+// skipTo ends all subscriptions unless the last recorded block is at height: a snapshot has replaced blocks that they missed.
+func (t *subscriptionTable) skipTo(height uint64) {
+	if t.height != height || t.byClient == nil {
+		*t = subscriptionTable{
+			height: height, byClient: map[session.ClientID]*subscription{},
+			byOwnerKey: map[uint64][]*follower{}, followerCounts: map[receipt.PublicKey]int{},
+		}
+	}
+}
+
+// RecordActivity takes the owner keys of each committed block, before any query sees that block.
+func (t *subscriptionTable) RecordActivity(height uint64, ownerKeys []uint64) {
+	t.skipTo(height - 1)
+	t.height = height
+	for _, key := range ownerKeys {
+		for _, f := range t.byOwnerKey[key] {
+			f.markActive(height)
+		}
+	}
+}
+
+func (t *subscriptionTable) startSubscription(client session.Client) *subscription {
+	t.EndSubscription(client.ID)
+	t.byClient[client.ID] = &subscription{client: client, followers: map[receipt.PublicKey]*follower{}}
+	return t.byClient[client.ID]
+}
+
+// EndSubscription forgets the owners that a stream follows, if any.
+func (t *subscriptionTable) EndSubscription(client session.ClientID) {
+	ended := t.byClient[client]
+	if ended == nil {
+		return
+	}
+	for owner := range ended.followers {
+		t.removeFollower(ended, owner)
+	}
+	delete(t.byClient, client)
+}
+
+// addFollower returns a follower that is not in the table if a limit is reached.
+func (t *subscriptionTable) addFollower(s *subscription, owner receipt.PublicKey) (added *follower, isFollowed bool) {
+	added, isFollowed = s.followers[owner]
+	if isFollowed {
+		return added, true
+	}
+	added = &follower{subscription: s, owner: owner}
+	if t.followerCount >= maxFollowers || t.followerCounts[s.client.Key] >= api.MaxFollowedOwners {
+		return added, false
+	}
+	key := indexkey.ForOwner(owner[:])
+	s.followers[owner], t.byOwnerKey[key] = added, append(t.byOwnerKey[key], added)
+	t.followerCounts[s.client.Key]++
+	t.followerCount++
+	return added, true
+}
+
+func (t *subscriptionTable) removeFollower(s *subscription, owner receipt.PublicKey) {
+	removed, key := s.followers[owner], indexkey.ForOwner(owner[:])
+	if removed == nil {
+		return
+	}
+	delete(s.followers, owner)
+	t.byOwnerKey[key] = slices.DeleteFunc(t.byOwnerKey[key], func(f *follower) bool { return f == removed })
+	if len(t.byOwnerKey[key]) == 0 {
+		delete(t.byOwnerKey, key)
+	}
+	t.followerCount--
+	t.followerCounts[s.client.Key]--
+	if t.followerCounts[s.client.Key] == 0 {
+		delete(t.followerCounts, s.client.Key)
+	}
+}
