@@ -101,6 +101,7 @@ func (s *script) buildMessage(a *arguments) []byte {
 		OrderID: order.id, Order: receipt.PartialOrder{Order: order.request.Order},
 		Signatures: order.request.Signatures, Reason: message.ReasonUntrusted, ReceiptID: order.states[0].ID,
 		Transit: receipt.TransitDigest(order.states[0].Digest(), order.id, receipt.Position{}),
+		Source:  order.states[0].Controller, InputCount: len(order.states),
 	}
 	for built.Kind.String() != a.values[0] {
 		built.Kind++
