@@ -74,13 +74,14 @@ func (e *Engine) DecodePayload(encoded []byte) *Inputs {
 }
 
 // VerifyPayload decodes a proposed payload, or reports why no honest leader would have proposed it.
+// It leaves some signatures to the other replicas, so only a quorum's acceptance makes the requests valid.
 func (e *Engine) VerifyPayload(encoded []byte, verifyDeliveries func([]*proof.Delivery) error) (*Inputs, error) {
 	inputs, requests, err := parsePayload(encoded)
 	if err != nil {
 		return nil, err
 	}
 	e.runBlockTasks(encoded,
-		func() { inputs.Requests = e.PrepareRequests(requests, true) },
+		func() { inputs.Requests = e.prepareProposedRequests(requests) },
 		func() { err = verifyDeliveries(inputs.Deliveries) })
 	return inputs, cmp.Or(checkRequests(inputs.Requests), err)
 }
@@ -113,14 +114,24 @@ func (e *Engine) runBlockTasks(payload []byte, tasks ...func()) {
 
 // PrepareRequests is ledger.Ledger.PrepareRequests in parallel chunks. It is safe on any thread.
 func (e *Engine) PrepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest {
+	return e.prepareInChunks(encoded, func(chunk [][]byte) []ledger.PreparedRequest { return e.ledger.PrepareRequests(chunk, verify) })
+}
+
+func (e *Engine) prepareProposedRequests(encoded [][]byte) []ledger.PreparedRequest {
+	return e.prepareInChunks(encoded, func(chunk [][]byte) []ledger.PreparedRequest {
+		return e.ledger.PrepareProposedRequests(chunk, e.config.ReplicaIndex)
+	})
+}
+
+func (e *Engine) prepareInChunks(encoded [][]byte, prepare func([][]byte) []ledger.PreparedRequest) []ledger.PreparedRequest {
 	chunkCount := len(encoded) / ParallelChunkSize
 	if chunkCount < 2 {
-		return e.ledger.PrepareRequests(encoded, verify)
+		return prepare(encoded)
 	}
 	requests := make([]ledger.PreparedRequest, len(encoded))
 	e.loop.RunParallel(chunkCount, func(chunk int) {
 		start, end := chunk*len(encoded)/chunkCount, (chunk+1)*len(encoded)/chunkCount
-		copy(requests[start:], e.ledger.PrepareRequests(encoded[start:end], verify))
+		copy(requests[start:], prepare(encoded[start:end]))
 	})
 	return requests
 }

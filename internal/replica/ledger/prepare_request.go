@@ -68,6 +68,17 @@ func (r *PreparedRequest) Request() *message.Request { return &r.body.Request }
 // their signatures, in one call of the verifier, and their proofs. Without it,
 // the result depends only on encoded, as the replay of certified blocks needs.
 func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequest {
+	return p.prepareRequests(encoded, verify, noReplica)
+}
+
+// PrepareProposedRequests is PrepareRequests with verify, for a replica that is about to vote.
+// Each replica skips a different quarter of the signatures. A quorum has two honest replicas,
+// so one of them has checked each signature of a committed block.
+func (p *preparer) PrepareProposedRequests(encoded [][]byte, replicaIndex uint8) []PreparedRequest {
+	return p.prepareRequests(encoded, true, replicaIndex)
+}
+
+func (p *preparer) prepareRequests(encoded [][]byte, verify bool, replicaIndex uint8) []PreparedRequest {
 	requests := make([]PreparedRequest, len(encoded))
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
@@ -99,6 +110,7 @@ func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequ
 		}
 	}
 	work.hashTransfers(storeDigests)
+	work.signatures.removeSkippedItems(replicaIndex)
 	items := work.signatures.items
 	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
 		request := &requests[use.inputIndex]
