@@ -18,7 +18,7 @@ type waitingOrder struct {
 	// is evaluated again when missingConfirmCount reaches 0.
 	missingConfirmCount uint32
 	missingIssuers      label.Set
-	// confirmedBy is not stored. It holds the issuers whose ConfirmExport a pending order has received.
+	// confirmedBy is not stored. It holds the issuers whose ConfirmExport is known without earlyConfirms.
 	confirmedBy label.Set
 }
 
@@ -85,7 +85,8 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		if plan == nil {
 			plan = l.planSettlement([]heldExport{getStatement()})
 		}
-		isPending := l.maybeAddPendingOrder(export, plan)
+		waiting.confirmedBy = l.peekConfirmExport(&orderID, plan.groups)
+		isPending := waiting.confirmedBy.IsEmpty() && l.maybeAddPendingOrder(export, plan)
 		if isPending {
 			return
 		}

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,6 +15,10 @@ import (
 type inputGroup struct {
 	source, issuer label.LedgerID
 	inputCount     uint16
+}
+
+func (g inputGroup) makeConfirmExport(orderID *receipt.OrderID) *message.Message {
+	return &message.Message{Kind: message.KindConfirmExport, OrderID: *orderID, Source: g.source, InputCount: int(g.inputCount)}
 }
 
 // makeEarlyConfirmKey returns the key of a ConfirmExport. Its value names the issuer.
@@ -41,6 +47,20 @@ func (l *Ledger) handleConfirmExport(orderID *receipt.OrderID, group inputGroup)
 
 func (l *Ledger) hasConfirmExport(orderID *receipt.OrderID, group inputGroup) bool {
 	return l.rulesVersion >= rulesVersion2 && group.issuer != l.id && l.getEarlyConfirms(group.makeEarlyConfirmKey(orderID)).Contains(group.issuer)
+}
+
+// peekConfirmExport returns the source if it is the only issuer, and its ConfirmExport is the next
+// message. The order can then settle without becoming pending.
+func (l *Ledger) peekConfirmExport(orderID *receipt.OrderID, groups []inputGroup) (confirmedBy label.Set) {
+	group := groups[0]
+	if l.rulesVersion < rulesVersion2 || len(groups) > 1 || group.issuer != group.source || group.source == l.id || len(l.laterMessages) == 0 {
+		return confirmedBy
+	}
+	l.encodeBuffer = group.makeConfirmExport(orderID).AppendTo(l.encodeBuffer[:0])
+	if bytes.Equal(l.laterMessages[0], l.encodeBuffer) {
+		confirmedBy.Add(group.issuer)
+	}
+	return confirmedBy
 }
 
 // collectConfirmedGroups sets s.confirmedBySource and s.unpreparedIssuers. The ledgers

@@ -54,6 +54,8 @@ type Ledger struct {
 	output Output
 	// localMessages holds the encoded messages to this ledger that are not yet applied.
 	localMessages [][]byte
+	// laterMessages follow the current message in its batch.
+	laterMessages [][]byte
 	// readyOrders holds the waiting orders to evaluate again.
 	readyOrders []receipt.OrderID
 	// pinChanges holds the block's changes to archivePins, sorted by height.
@@ -123,6 +125,7 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 				next = l.prefetchMessages(batches, next)
 			}
 			messageCount++
+			l.laterMessages = batch.Encoded[index+1:]
 			switch summary := batch.getSummary(index); {
 			case summary.isMalformed:
 				if summary.kind.IsStatement() {
@@ -136,6 +139,7 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 			l.drainLocalWork()
 		}
 	}
+	l.laterMessages = nil
 	return messageCount
 }
 

@@ -131,8 +131,8 @@ func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
 		l.openExports.PrefetchAbsent(request.ID[:])
 		l.prefetchRecord(request.firstInputID[:])
 		// Only the record tells whether this ledger is an issuer.
-		l.prefetchRegistry(request.firstStepDigests[:])
-		l.prefetchExportSlot(&request.firstInputID)
+		l.registry.Prefetch(request.firstStepDigests[0][:])
+		l.preparedSettles.PrefetchAbsent(request.ID[:])
 	}
 	l.store.FinishPrefetches()
 }

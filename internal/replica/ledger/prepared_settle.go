@@ -47,8 +47,8 @@ func (l *Ledger) maybePrepareSettle(step *registryStep, consumed []consumedDiges
 	}
 	l.valueBuffer = append(append(l.valueBuffer[:0], value...), outputs...)
 	l.preparedSettles.Put(step.orderID[:], l.valueBuffer)
-	confirm := message.Message{Kind: message.KindConfirmExport, OrderID: step.orderID, Source: step.author, InputCount: len(consumed)}
-	l.sendMessage(step.holder, &confirm, true)
+	group := inputGroup{source: step.author, issuer: l.id, inputCount: uint16(len(consumed))}
+	l.sendMessage(step.holder, group.makeConfirmExport(&step.orderID), true)
 	return true
 }
 

@@ -50,7 +50,8 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set
 	}
 	selector := receipt.ItemSelector{Order: &statement.Order.Order}
 	part := message.Message{Kind: statement.Kind, Signatures: statement.Signatures, Reason: statement.Reason}
-	var indexes []int
+	indexes := make([]int, 0, len(items))
+	part.States = make([]receipt.State, 0, len(statement.States))
 	for issuer := range issuers.All() {
 		indexes, part.States = indexes[:0], part.States[:0]
 		for index, states := range itemStates {
