@@ -62,9 +62,10 @@ func BenchmarkWorkload(b *testing.B) {
 	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, benchmarkRoundSize) })
 	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, benchmarkRoundSize) })
 	b.Run("baskets", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 10}, benchmarkRoundSize/4) })
-	b.Run("merges", func(b *testing.B) {
-		runWorkloadBenchmark(b, workloadMix{transferItemCount: 1, mergePeriod: 1}, benchmarkRoundSize/50)
-	})
+	for _, inputCount := range []int{10, 20, 40} {
+		mix := workloadMix{transferItemCount: 1, mergePeriod: 1, mergeInputCount: inputCount}
+		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/5/inputCount) })
+	}
 }
 
 func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {

@@ -51,6 +51,13 @@ func TestPlantedBugs(t *testing.T) {
 		{"backlog_causes_dispute", "backlogged_issuer_version0", different, "dispute_version0.go", " || l.hasBacklog(l.step.sentAt)", ""},
 		{"dispute_without_probe", "probe_before_dispute", different, "dispute.go", "l.maybeSendProbe(missing.source, step.height)", ""},
 		{"restore_awaits_its_author", "delayed_return", different, "registry.go", "step.consumed[0].source = header.Destination", ""},
+		{"pending_order_ignores_count", "prepared_settle_lies", unsound, "pending_record.go", "slices.Contains(p.plan.groups, group)", "!slices.Equal(p.plan.groups, nil)"},
+		{"early_confirm_ignores_count", "prepared_settle_lies", unsound, "export_confirmation.go", "+1:], g.inputCount)", "+1:], 0)"},
+		{"any_ledger_applies_prepared_settle", "prepared_settle_lies", different, "prepared_settle.go", " || label.LedgerID(value[0]) != author", ""},
+		{"relayed_settle_applies_twice", "prepared_settle_lies", different, "prepared_settle.go", "isUnconsumed = l.registry", "_ = l.registry"},
+		{"expansion_confirms_nothing", "prepared_settle_fast_destination", different, "prepared_settle.go", "Kind: message.KindConfirm,", "Kind: message.KindTick,"},
+		{"pending_order_ignores_faults", "prepared_settle_lies", different, "pending_order.go", "l.faulty.Union(l.disputed)", "l.disputed"},
+		{"pending_order_expires_late", "prepared_settle", different, "pending_order.go", " || l.isNearDeadline(&orderID)", ""},
 
 		{"label_omits_source", "", unsound, "settlement_plan.go", "joined.AddEdge(state.Controller, destination)", "joined.AddLedger(destination)"},
 		{"label_omits_issuer", "", unsound, "settlement_plan.go", "joined.AddLedgers(state.Backing.Issuers())", ""},

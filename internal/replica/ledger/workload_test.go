@@ -20,7 +20,6 @@ const (
 	workloadLifetime = 3 * time.Second
 	// settlementRounds is how long a receipt waits between two orders.
 	settlementRounds = 4
-	mergeInputCount  = 10
 	basketItemCount  = 5
 	issueSize        = 500
 )
@@ -57,9 +56,10 @@ type workloadMix struct {
 	// transferItemCount is the number of receipts in each transfer. They come from one source.
 	transferItemCount         int
 	basketPeriod, mergePeriod int
+	mergeInputCount           int
 }
 
-var standardMix = workloadMix{transferItemCount: 1, basketPeriod: 1000, mergePeriod: 200}
+var standardMix = workloadMix{transferItemCount: 1, basketPeriod: 1000, mergePeriod: 200, mergeInputCount: 10}
 
 // workloadMerge is a merged receipt, at indexes[0], that is transferred three times and then split.
 type workloadMerge struct {
@@ -191,7 +191,7 @@ func (w *workload) submitOrders(transferCount int) {
 			w.submitTransfers(w.reserveReceipts(basketItemCount, settlementRounds)...)
 		}
 		if w.drawOneIn(w.mix.mergePeriod) {
-			indexes := w.reserveReceipts(mergeInputCount, splitAge+settlementRounds)
+			indexes := w.reserveReceipts(w.mix.mergeInputCount, splitAge+settlementRounds)
 			w.submitOrder([]receipt.Item{receipt.NewMerge(w.getStates(indexes), w.drawOwner())}, indexes, indexes[:1])
 			w.merges = append(w.merges, workloadMerge{indexes, w.round})
 		}
