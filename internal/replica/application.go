@@ -17,6 +17,8 @@ func (a application) Send(to uint8, frame []byte) { a.loop.SendToPeer(to, frame)
 
 func (a application) RunParallel(first, second func()) { a.loop.RunTasks(first, second) }
 
+func (a application) RunInBackground(work, done func()) { a.loop.RunInBackground(work, done) }
+
 func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded any) {
 	return a.buildPayload()
 }

@@ -8,16 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-const (
-	// maxFetchBytes limits a fetch response, unless its first block is larger.
-	maxFetchBytes = 4 << 20
-	// maxServedBytes limits the fetch responses to one peer in one status
-	// interval. Past it, requests are ignored.
-	maxServedBytes = 512 << 20
-	// blockReadCost is charged to maxServedBytes for each block besides its size.
-	blockReadCost = 8 << 10
-)
-
 // fetchState tracks the latest FetchRequest of catch-up.
 type fetchState struct {
 	isPending bool
@@ -155,50 +145,4 @@ func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
 	// link to this replica are busy with the new blocks.
 	f.failed |= 1 << c.Leader()
 	c.maybeFetchBlocks()
-}
-
-func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
-	sender := &c.peers[from]
-	if sender.servedBytes > maxServedBytes {
-		return
-	}
-	firstHeight, _ := c.log.FirstHeight()
-	response := &FetchResponse{Pruned: request.Height < firstHeight}
-	size := 0
-	for height := request.Height; !response.Pruned && len(response.Blocks) < maxBufferedHeights; height++ {
-		fetched, found := c.readBlock(height)
-		if !found {
-			// A damaged block is reported as pruned too, because in both cases the requester must get it
-			// from another peer or install a snapshot.
-			response.Pruned = size == 0 && height <= c.CommittedHeight()
-			break
-		}
-		blockSize := len(fetched.Block.Encoded())
-		if size > 0 && size+blockSize > maxFetchBytes {
-			break
-		}
-		size += blockSize
-		response.Blocks = append(response.Blocks, fetched)
-	}
-	sender.servedBytes += size + len(response.Blocks)*blockReadCost
-	c.sendMessage(from, response)
-}
-
-// readBlock returns a committed block or the locked one: the only honest
-// replicas that have a certified block may not have seen its certificate.
-func (c *Core) readBlock(height uint64) (fetched FetchedBlock, found bool) {
-	if height > c.CommittedHeight() {
-		return FetchedBlock{Block: c.lockedBlock}, c.lock != nil && height == c.lock.Height
-	}
-	encodedBlock, _, err := c.log.ReadBlock(height)
-	if err != nil {
-		return fetched, false
-	}
-	encodedHeader, _, err := c.log.ReadCommit(height)
-	if err != nil {
-		return fetched, false
-	}
-	block, blockErr := ParseBlock(encodedBlock)
-	certified, headerErr := proof.ParseCertifiedHeader(encodedHeader)
-	return FetchedBlock{Certified: &certified, Block: block}, blockErr == nil && headerErr == nil
 }

@@ -33,6 +33,7 @@ type Log interface {
 	HighestHeight() uint64
 	// FirstHeight returns the lowest height from which all blocks are stored.
 	FirstHeight() (height uint64, time int64)
+	// ReadBlock and ReadCommit are safe on any thread.
 	ReadBlock(height uint64) (block, lock []byte, err error)
 	ReadCommit(height uint64) (certified, events []byte, err error)
 }
@@ -61,6 +62,8 @@ type Application interface {
 	DecodeAhead(blocks []*Block, commitNext func() bool)
 	// RunParallel calls first and second, possibly concurrently, and waits for both.
 	RunParallel(first, second func())
+	// RunInBackground calls work on any thread, and afterwards done on that of the Core.
+	RunInBackground(work, done func())
 	// RevertBlock undoes the last ExecuteBlock.
 	RevertBlock()
 	// CommitBlock makes the last ExecuteBlock final and appends the commit to

@@ -81,7 +81,7 @@ type peer struct {
 	// reachableUntil is on the monotonic clock.
 	reachableUntil time.Duration
 	transfer       transferState
-	servedBytes    int // of fetch responses since the last periodic status
+	serving        servingState
 }
 
 // New returns the Core of a replica that has replayed its committed blocks.

@@ -91,6 +91,8 @@ type listApplication struct {
 	isOpen    bool
 	isCorrupt bool
 	onCommit  func(*proof.CertifiedHeader)
+	// delayTask, unless nil, gets each background task. Otherwise it runs at once.
+	delayTask func(task func())
 }
 
 func (a *listApplication) hasCommitted(name string) bool {
@@ -159,6 +161,14 @@ func (a *listApplication) OldestPendingTime() (clock.Instant, bool) {
 		return 0, false
 	}
 	return a.pending[0].since, true
+}
+
+func (a *listApplication) RunInBackground(work, done func()) {
+	if a.delayTask != nil {
+		a.delayTask(func() { a.RunParallel(work, done) })
+		return
+	}
+	a.RunParallel(work, done)
 }
 
 func (a *listApplication) RunParallel(first, second func()) {

@@ -42,7 +42,9 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	sender.transfer.recordResponse(status.Response)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
-	if status.Challenge != 0 {
+	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.
+	isPing := status.Challenge%2 == 0
+	if status.Challenge != 0 && (!isPing || !sender.serving.isReading) {
 		reply := c.buildStatus()
 		reply.Response = status.Challenge
 		if status.Response == 0 && !c.start.isFinished {

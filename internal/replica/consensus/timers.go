@@ -139,7 +139,7 @@ func (c *Core) maybeResend() {
 		t.statusAt = t.elapsed + c.options.StatusInterval
 		c.observeKeyChange()
 		for index := range c.peers {
-			c.peers[index].servedBytes = 0
+			c.peers[index].serving.servedBytes = 0
 		}
 	}
 	if isResendDue || isStatusDue {

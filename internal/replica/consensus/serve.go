@@ -1,0 +1,91 @@
+package consensus
+
+import "github.com/tevora-clearing/tessera/proof"
+
+const (
+	// maxFetchBytes limits a fetch response, unless its first block is larger.
+	maxFetchBytes = 4 << 20
+	// maxServedBytes limits the fetch responses to one peer in one status
+	// interval. Past it, requests are ignored.
+	maxServedBytes = 512 << 20
+	// blockReadCost is charged to maxServedBytes for each block besides its size.
+	blockReadCost = 8 << 10
+)
+
+// servingState tracks the answers to one peer's FetchRequests.
+type servingState struct {
+	servedBytes int // since the last periodic status
+	isReading   bool
+	// next is the latest request that arrived during the read.
+	next *FetchRequest
+}
+
+// handleFetchRequest reads the log on another thread, so that a peer that catches up delays no vote.
+func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
+	serving := &c.peers[from].serving
+	firstHeight, _ := c.log.FirstHeight()
+	switch {
+	case serving.servedBytes > maxServedBytes:
+	case serving.isReading:
+		serving.next = request
+	case request.Height < firstHeight:
+		c.sendMessage(from, &FetchResponse{Pruned: true})
+	case request.Height > c.CommittedHeight():
+		c.sendBlocks(from, request.Height, nil, 0)
+	default:
+		serving.isReading = true
+		var blocks []FetchedBlock
+		size, lastHeight := 0, c.CommittedHeight()
+		c.application.RunInBackground(func() { blocks, size = readBlocks(c.log, request.Height, lastHeight) }, func() {
+			c.sendBlocks(from, request.Height, blocks, size)
+			next := serving.next
+			serving.isReading, serving.next = false, nil
+			if next != nil {
+				c.handleFetchRequest(from, next)
+			}
+		})
+	}
+}
+
+// sendBlocks sends the committed blocks from firstHeight on, which have size bytes. It adds the locked block
+// if that is next: the only honest replicas that have a certified block may not have seen its certificate.
+func (c *Core) sendBlocks(to uint8, firstHeight uint64, blocks []FetchedBlock, size int) {
+	nextHeight := firstHeight + uint64(len(blocks))
+	if nextHeight > c.CommittedHeight() && c.lock != nil && c.lock.Height == nextHeight && fitsResponse(blocks, size, c.lockedBlock) {
+		blocks, size = append(blocks, FetchedBlock{Block: c.lockedBlock}), size+len(c.lockedBlock.Encoded())
+	}
+	c.peers[to].serving.servedBytes += size + len(blocks)*blockReadCost
+	// A damaged block is reported as pruned too, because in both cases the requester must get it
+	// from another peer or install a snapshot.
+	c.sendMessage(to, &FetchResponse{Blocks: blocks, Pruned: len(blocks) == 0 && firstHeight <= c.CommittedHeight()})
+}
+
+func fitsResponse(blocks []FetchedBlock, size int, added *Block) bool {
+	return len(blocks) == 0 || (len(blocks) < maxBufferedHeights && size+len(added.Encoded()) <= maxFetchBytes)
+}
+
+// readBlocks returns the committed blocks of one response, up to the first unreadable one. It is safe on any thread.
+func readBlocks(log Log, firstHeight, lastHeight uint64) (blocks []FetchedBlock, size int) {
+	for height := firstHeight; height <= lastHeight; height++ {
+		fetched, found := readCommittedBlock(log, height)
+		if !found || !fitsResponse(blocks, size, fetched.Block) {
+			break
+		}
+		blocks, size = append(blocks, fetched), size+len(fetched.Block.Encoded())
+	}
+	return blocks, size
+}
+
+func readCommittedBlock(log Log, height uint64) (fetched FetchedBlock, found bool) {
+	encodedBlock, _, err := log.ReadBlock(height)
+	if err != nil {
+		return fetched, false
+	}
+	encodedHeader, _, err := log.ReadCommit(height)
+	if err != nil {
+		return fetched, false
+	}
+	block, blockErr := ParseBlock(encodedBlock)
+	certified, headerErr := proof.ParseCertifiedHeader(encodedHeader)
+	return FetchedBlock{Certified: &certified, Block: block}, blockErr == nil && headerErr == nil
+}
