@@ -102,9 +102,10 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 	}
 	defer trace.Close()
 	stopSampling := n.startSampling(ctx)
-	var disturbance errgroup.Group
+	// A failed disturbance ends the generator, which might otherwise wait for a network that is down.
+	disturbance, generatorContext := errgroup.WithContext(ctx)
 	var initialViews int
-	output, err := runGenerator(ctx, trace, "", func() {
+	output, err := runGenerator(generatorContext, trace, "", func() {
 		disturbance.Go(func() error {
 			initialViews = n.sumViews(ctx)
 			if disturb == nil {

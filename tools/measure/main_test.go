@@ -64,7 +64,7 @@ func TestScenariosShareOneNetwork(t *testing.T) {
 	*binaryPath, *ledgerCount, *receiptCount, *defaultRate, *defaultSeconds = filepath.Join(*parentDirectory, "tessera"), 2, 5000, 100, 3
 	arguments := []string{
 		"age:ids=2000", "slow-disk-leader", "slow-cpu-leader", "overload:capacity=100,normal-seconds=1",
-		"readers:feeds=2,baskets=1,key-queries=1", "lookups",
+		"readers:feeds=2,baskets=1,key-queries=1", "lookups", "gateway:connections=2,seconds=1",
 	}
 	var output bytes.Buffer
 	if err := runScenarios(t.Context(), arguments, &output); err != nil {
@@ -78,7 +78,8 @@ func TestScenariosShareOneNetwork(t *testing.T) {
 			t.Fatalf("output is %s with error %v, expected a line of %s", text, err, argument)
 		}
 	}
-	if all.Aging.ConsumedIDs < 2000 || all.Fault.WorstSecondP99 == 0 || all.Overload.Capacity != 100 || all.Lookups.Milliseconds["start"] == 0 || all.ReplicaExits > 0 {
+	if all.Aging.ConsumedIDs < 2000 || all.Fault.WorstSecondP99 == 0 || all.Overload.Capacity != 100 || all.Lookups.Milliseconds["start"] == 0 ||
+		all.Gateway.TransfersPerSecond == 0 || all.ReplicaExits > 0 {
 		t.Errorf("a figure is missing from, or a replica exited in:\n%s", text)
 	}
 }

@@ -23,6 +23,7 @@ type parameters struct {
 	capacity, factor, normalSeconds int
 	feedCount, scanCount            int
 	keyQueryCount, basketCount      int
+	connectionCount                 int
 	freeMiB, consumedIDCount        int
 }
 
@@ -42,6 +43,7 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.basketCount, "baskets", 69, "readers: maximum baskets per burst")
 	set.IntVar(&p.freeMiB, "free-mib", 256, "short-disk: free space at the start of the fault")
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
+	set.IntVar(&p.connectionCount, "connections", 8000, "gateway: concurrent requests")
 	return set
 }
 
@@ -50,6 +52,7 @@ var scenarios = map[string]scenario{
 	"search":     runSearch,
 	"age":        runAging,
 	"lookups":    runLookups,
+	"gateway":    runGateway,
 	"overload":   runOverload,
 	"readers":    runReaders,
 	"short-disk": runShortDisk,

@@ -28,6 +28,7 @@ type summary struct {
 	Fault    *faultFigures    `json:"fault,omitempty"`
 	Overload *overloadFigures `json:"overload,omitempty"`
 	Readers  map[string]int   `json:"readers,omitempty"`
+	Gateway  *gatewayFigures  `json:"gateway,omitempty"`
 	Search   *searchFigures   `json:"search,omitempty"`
 	Aging    *agingFigures    `json:"age,omitempty"`
 	Lookups  *lookupFigures   `json:"lookups,omitempty"`

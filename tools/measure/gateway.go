@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// gatewayThreadLimit gives the gateway the 8 cores of its target.
+const gatewayThreadLimit = "GOMAXPROCS=8"
+
+type gatewayFigures struct {
+	TransfersPerSecond float64 `json:"transfers_per_second"`
+	P99                float64 `json:"p99_ms"`
+	// CPUPerTransfer is that of the gateway process alone.
+	CPUPerTransfer float64 `json:"cpu_us_per_transfer"`
+}
+
+// gatewayClient calls a gateway. Its exported fields are what the gateway prints at its start.
+type gatewayClient struct {
+	URL       string `json:"url"`
+	TokenFile string `json:"token_file"`
+	token     string
+	transport http.Transport
+}
+
+func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destination int) error {
+	body := fmt.Sprintf(`{"receipts":["%v"],"to_ledger":%d}`, id, destination)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.URL+"/v1/transfer", strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+g.token)
+	request.Header.Set("Idempotency-Key", rand.Text())
+	response, err := g.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var outcome struct{ Status string }
+	content, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusTooManyRequests {
+		return client.ErrOverloaded
+	}
+	err = errors.Join(err, json.Unmarshal(content, &outcome))
+	if outcome.Status != client.Saved.String() {
+		return errors.Join(err, fmt.Errorf("the response is %s %.300s, expected SAVED", response.Status, content))
+	}
+	return nil
+}
+
+// moveUntil passes state from ledger to ledger until end, and returns the latencies.
+func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, end time.Time) (latencies []time.Duration, err error) {
+	for ledger := int(state.Controller); err == nil && time.Now().Before(end); {
+		start := time.Now()
+		ledger = (ledger + 1) % *ledgerCount
+		err = g.postTransfer(ctx, state.ID, ledger)
+		for errors.Is(err, client.ErrOverloaded) && sleepFor(ctx, pollInterval) {
+			err = g.postTransfer(ctx, state.ID, ledger)
+		}
+		latencies = append(latencies, time.Since(start))
+	}
+	return latencies, err
+}
+
+// issueForGateway returns about count receipts, equally many of each ledger, whose owner's key is in the profile.
+func (n *network) issueForGateway(ctx context.Context, count int) (states []receipt.State, err error) {
+	key, err := identity.Profile{Directory: n.Directory}.EnsureKey("gateway-owner")
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := n.newParticipant("gateway-issuer")
+	if err != nil {
+		return nil, err
+	}
+	defer issuer.Client.Close()
+	issuer.Owner = client.NewSigner(key)
+	for ledger := 0; len(states) < count; ledger = (ledger + 1) % *ledgerCount {
+		issued, err := issuer.IssueReceipts(ctx, label.LedgerID(ledger), min((count-1) / *ledgerCount + 1, receipt.MaxOutputs), client.Options{})
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, driver.ListStates(issued)...)
+	}
+	return states, nil
+}
+
+// runGateway sends single transfers with idempotency keys through one gateway. The load is closed-loop.
+func runGateway(ctx context.Context, n *network, p parameters, result *summary) error {
+	ctx, cancel := context.WithTimeout(ctx, convertSeconds(p.seconds)+recoveryTimeout)
+	defer cancel()
+	states, err := n.issueForGateway(ctx, max(p.connectionCount, 1))
+	if err != nil {
+		return err
+	}
+	command := newCommand(ctx, "gateway --json --listen 127.0.0.1:0")
+	command.Env = append(os.Environ(), gatewayThreadLimit)
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	start := time.Now()
+	latencies, err := loadGateway(ctx, output, states, convertSeconds(p.seconds))
+	elapsed := time.Since(start)
+	cancel()
+	_ = command.Wait() // It reports the signal that cancel has sent.
+	if err != nil {
+		return err
+	}
+	slices.Sort(latencies)
+	count, cpuTime := float64(len(latencies)), command.ProcessState.UserTime()+command.ProcessState.SystemTime()
+	result.Gateway = &gatewayFigures{
+		TransfersPerSecond: computeRatio(count, elapsed.Seconds()), P99: float64(latencies[len(latencies)*99/100].Milliseconds()),
+		CPUPerTransfer: computeRatio(float64(cpuTime.Microseconds()), count),
+	}
+	return nil
+}
+
+func loadGateway(ctx context.Context, gatewayOutput io.Reader, states []receipt.State, duration time.Duration) ([]time.Duration, error) {
+	gateway := &gatewayClient{transport: http.Transport{MaxIdleConnsPerHost: len(states)}}
+	if err := json.NewDecoder(gatewayOutput).Decode(gateway); err != nil {
+		return nil, fmt.Errorf("start the gateway: %w", err)
+	}
+	token, err := os.ReadFile(gateway.TokenFile)
+	if err != nil {
+		return nil, err
+	}
+	gateway.token = strings.TrimSpace(string(token))
+	end, latencies := time.Now().Add(duration), make([][]time.Duration, len(states))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, state := range states {
+		group.Go(func() (err error) {
+			latencies[index], err = gateway.moveUntil(ctx, state, end)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(latencies...), err
+}
