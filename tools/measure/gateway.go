@@ -53,13 +53,13 @@ func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destina
 		return err
 	}
 	defer response.Body.Close()
-	var outcome struct{ Status string }
+	var answer struct{ Outcome string }
 	content, err := io.ReadAll(response.Body)
 	if response.StatusCode == http.StatusTooManyRequests {
 		return client.ErrOverloaded
 	}
-	err = errors.Join(err, json.Unmarshal(content, &outcome))
-	if outcome.Status != client.Saved.String() {
+	err = errors.Join(err, json.Unmarshal(content, &answer))
+	if answer.Outcome != client.Saved.String() {
 		return errors.Join(err, fmt.Errorf("the response is %s %.300s, expected SAVED", response.Status, content))
 	}
 	return nil

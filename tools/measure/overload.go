@@ -61,7 +61,7 @@ func prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error)
 		return nil, err
 	}
 	source, generated := io.Pipe()
-	go func() { generated.CloseWithError(workload.Generate(generated, load)) }()
+	go func() { generated.CloseWithError(writePaddedTrace(generated, load)) }()
 	b := &burst{source: source, lines: bufio.NewReaderSize(source, workload.MaxLineSize), trace: trace}
 	b.generator.Go(func() (err error) {
 		defer input.Close()
@@ -76,6 +76,18 @@ func prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error)
 		return nil, errors.Join(err, b.finishBurst())
 	}
 	return b, nil
+}
+
+// writePaddedTrace appends reads to load, because the generator starts a line
+// of an open trace only once it has read loadgen.LookaheadCount more.
+func writePaddedTrace(output io.Writer, load workload.Parameters) error {
+	err := workload.Generate(output, load)
+	var padding []byte
+	for index := range loadgen.LookaheadCount {
+		padding = fmt.Appendf(padding, timedLinePrefix+`%d,"op":"read","receipt":%d}`+"\n", load.Seconds*1e6, index%(load.ReceiptCount/2))
+	}
+	_, writeErr := output.Write(padding)
+	return errors.Join(err, writeErr)
 }
 
 func (b *burst) copyLinesWhile(shouldContinue func() bool) error {
@@ -107,9 +119,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
 	}
 	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds)
-	// The generator starts a line only once it has read LookaheadCount more, so the trace outlasts the burst.
-	burstRate := p.factor*capacity - p.rate
-	added, err := prepareBurst(ctx, n.getNextWorkload(burstRate, p.seconds+loadgen.LookaheadCount/burstRate+1))
+	added, err := prepareBurst(ctx, n.getNextWorkload(p.factor*capacity-p.rate, p.seconds))
 	if err != nil {
 		return err
 	}
@@ -118,11 +128,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 		sleepFor(ctx, convertSeconds(p.normalSeconds))
 		start = time.Now()
 		end = start.Add(convertSeconds(p.seconds))
-		remainingLines := workload.CountTimedLines(burstRate*p.seconds) + loadgen.LookaheadCount
-		return added.copyLinesWhile(func() bool {
-			remainingLines--
-			return remainingLines >= 0 && time.Now().Before(end)
-		})
+		return added.copyLinesWhile(func() bool { return time.Now().Before(end) })
 	})
 	err = errors.Join(err, added.finishBurst())
 	if output == nil || added.output == nil || start.IsZero() {

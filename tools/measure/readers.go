@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// pollInterval separates two pages of a feed, or two scans. burstInterval separates two bursts.
 	pollInterval  = time.Second
 	burstInterval = 5 * time.Second
+	// feedWait is how long a feed waits for an event before it returns an empty page.
+	feedWait = 5 * time.Second
 )
 
 // readers is the work of other participants beside the standard workload.
@@ -60,14 +63,14 @@ func newOwner(signer client.Signer) client.Owner {
 	return client.Owner{PublicKey: signer.PublicKey(), Signer: signer}
 }
 
-// followFeed polls the feed of owner on all ledgers, from cursor on.
+// followFeed waits for the events of owner on all ledgers, from cursor on.
 func (r *readers) followFeed(ctx context.Context, sdk *client.Client, owner client.Owner, cursor client.FeedCursor, firstDelay time.Duration) {
+	position := &client.FeedPosition{Heights: cursor}
 	r.repeatCall(ctx, "feed_pages", firstDelay, pollInterval, func() error {
-		page, err := sdk.ReadFeed(ctx, owner, r.ledgers, cursor)
+		page, err := sdk.WaitForFeed(ctx, owner, r.ledgers, position, math.MaxInt, feedWait)
 		if err != nil {
 			return err
 		}
-		cursor = page.Next
 		r.addCount("feed_events", len(page.Events))
 		if !page.Unavailable.IsEmpty() {
 			return client.ErrUnavailable

@@ -43,7 +43,7 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.basketCount, "baskets", 69, "readers: maximum baskets per burst")
 	set.IntVar(&p.freeMiB, "free-mib", 256, "short-disk: free space at the start of the fault")
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
-	set.IntVar(&p.connectionCount, "connections", 8000, "gateway: concurrent requests")
+	set.IntVar(&p.connectionCount, "connections", 4000, "gateway: concurrent requests")
 	return set
 }
 

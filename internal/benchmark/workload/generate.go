@@ -68,11 +68,6 @@ func (w Parameters) countBaskets() (total, hot int) {
 	return total, cmp.Or(w.hotBasketCount, max(total/hotReceiptDivisor, 1))
 }
 
-// CountTimedLines returns the number of lines that come with transferCount transfers of Parameters.Rate.
-func CountTimedLines(transferCount int) int {
-	return transferCount + transferCount/transfersPerRead + transferCount/transfersPerMerge*(mergedHopCount+2)
-}
-
 // ReduceColdSet returns the workload for a network that already holds ReceiptCount
 // receipts. It has the same hot set, and one cold receipt for each cold transfer.
 func (w Parameters) ReduceColdSet() Parameters {
