@@ -34,7 +34,11 @@ type Payload struct {
 
 // Encode returns the canonical encoding of p.
 func (p *Payload) Encode() []byte {
-	buffer := make([]byte, 0, MeasureList(p.Requests)+MeasureList(p.Deliveries))
+	return p.AppendTo(make([]byte, 0, MeasureList(p.Requests)+MeasureList(p.Deliveries)))
+}
+
+// AppendTo appends the canonical encoding of p.
+func (p *Payload) AppendTo(buffer []byte) []byte {
 	buffer = AppendList(AppendList(buffer, p.Requests), p.Deliveries)
 	if p.RulesVersion > 0 {
 		buffer = append(buffer, p.RulesVersion)

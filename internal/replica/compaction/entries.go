@@ -9,6 +9,7 @@ import (
 // IterateEntries yields the compact entries from lastHeight down to firstHeight, which
 // is at least 1, or up to the first error. They are equal on all replicas, whichever form
 // readEntry returns. It also reads the heights up to GetWindowEnd(lastHeight).
+// The Block of an entry is valid until the next iteration.
 func IterateEntries(firstHeight, lastHeight uint64, readEntry func(height uint64) (storagetypes.Entry, error)) iter.Seq2[storagetypes.Entry, error] {
 	return func(yield func(storagetypes.Entry, error) bool) {
 		var remover proofRemover

@@ -2,58 +2,170 @@ package compaction
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// The first byte of a frame names its codec.
-const codecS2 = 1
+// frameCodec is the first byte of a frame. The size and the checksum of the text, the
+// length-prefixed zstd streams and the literals follow.
+const frameCodec = 2
 
-// FrameEncoder compresses compact entries without loss. The zero value is ready for use, and its memory is reused.
+// ErrRoundTrip reports a frame that does not decode to its entries, which is a bug or a memory error.
+var ErrRoundTrip = errors.New("a compressed frame does not decode to its input")
+
+// The options are valid, so the constructors cannot fail.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		return compressor
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(math.MaxUint32))
+		return decompressor
+	})
+)
+
+// FrameEncoder compresses entries without loss. The zero value is ready for use, and its memory is reused.
 type FrameEncoder struct {
-	entries, frame, decoded []byte
+	// entries has the encodings of the added entries, which start at entryOffsets.
+	entries      []byte
+	entryOffsets []int
+	fields       fieldEncoder
+	hasher       orderHasher
+	frame        []byte
+	checker      frameDecoder
 }
 
-// AddEntry copies entry into the frame.
-func (e *FrameEncoder) AddEntry(entry *storagetypes.Entry) { e.entries = entry.AppendTo(e.entries) }
+// AddEntry copies entry into the frame. Descending heights compress best.
+func (e *FrameEncoder) AddEntry(entry *storagetypes.Entry) {
+	e.entryOffsets = append(e.entryOffsets, len(e.entries))
+	e.entries = entry.AppendTo(e.entries)
+}
 
 // CountInputBytes returns the size of the added entries.
 func (e *FrameEncoder) CountInputBytes() int { return len(e.entries) }
 
-// FinishFrame removes the added entries and returns their frame, which it has
-// decoded and compared with them. The result is valid until the next call.
-func (e *FrameEncoder) FinishFrame() (frame []byte, err error) {
-	e.frame = codec.Resize(e.frame, 1+s2.MaxEncodedLen(len(e.entries)))
-	e.frame[0] = codecS2
-	compressed := s2.Encode(e.frame[1:], e.entries)
-	e.decoded, err = s2.Decode(e.decoded, compressed)
-	if err == nil && !bytes.Equal(e.decoded, e.entries) {
-		err = fmt.Errorf("a frame of %d bytes does not decode to its input", len(e.entries))
+// FinishFrame removes the added entries, at least one, and returns their frame, which it
+// has decoded and compared with them. The result is valid until the next call.
+func (e *FrameEncoder) FinishFrame() ([]byte, error) {
+	e.fields.reset()
+	e.fields.text = slices.Grow(e.fields.text, len(e.entries)+len(e.entries)/8)
+	for _, offset := range slices.Backward(e.entryOffsets) {
+		var entry storagetypes.Entry
+		entry.Decode(new(codec.NewReaderAt(e.entries, offset)))
+		e.encodeEntry(&entry)
 	}
-	e.entries = e.entries[:0]
-	return e.frame[:1+len(compressed)], err
+	e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0]
+	e.compressStreams()
+	return e.frame, e.verifyFrame()
 }
 
-// DecodeFrame returns the entries of frame in the order of AddEntry.
-func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
-	if len(frame) == 0 || frame[0] != codecS2 {
-		return nil, fmt.Errorf("frame codec is %v, expected %d", frame[:min(len(frame), 1)], codecS2)
+func (e *FrameEncoder) encodeEntry(entry *storagetypes.Entry) {
+	if len(e.fields.text) == 0 {
+		e.fields.text = append(e.fields.text, make([]byte, networkBytes)...)
+		copy(e.fields.text, entry.CertifiedHeader)
 	}
-	decoded, err := s2.Decode(nil, frame[1:])
+	e.fields.text = binary.AppendUvarint(binary.AppendUvarint(e.fields.text, entry.Height), uint64(entry.Time))
+	e.encodeRecord(entry.CertifiedHeader, (*fieldScanner).scanCertifiedHeader)
+	e.encodeRecord(entry.Block, (*fieldScanner).scanBlock)
+	e.fields.encodeOrderIDs(&e.hasher)
+	e.encodeRecord(entry.Events, (*fieldScanner).scanEvents)
+	e.encodeRecord(entry.Fingerprints, func(s *fieldScanner) { s.scanOpaque(s.Len()) })
+}
+
+func (e *FrameEncoder) encodeRecord(record []byte, scan func(*fieldScanner)) {
+	start := len(e.fields.text)
+	e.fields.text = codec.AppendBytes(e.fields.text, record)
+	scanner := fieldScanner{codec.NewReaderAt(e.fields.text, start), &e.fields}
+	scanner.scanRecord(scan)
+}
+
+func (e *FrameEncoder) compressStreams() {
+	text := e.fields.text
+	e.fields.addOperation(operationEnd, len(text), 0)
+	e.frame = binary.BigEndian.AppendUint32(append(e.frame[:0], frameCodec), uint32(len(text)))
+	e.frame = binary.BigEndian.AppendUint64(e.frame, xxhash.Sum64(text))
+	for _, stream := range e.fields.streams {
+		sizeOffset := len(e.frame)
+		e.frame = getCompressor().EncodeAll(stream, binary.BigEndian.AppendUint32(e.frame, 0))
+		binary.BigEndian.PutUint32(e.frame[sizeOffset:], uint32(len(e.frame)-sizeOffset-4))
+	}
+	e.frame = append(e.frame, e.fields.literals...)
+}
+
+// verifyFrame does not hash the orders again. It checks that a decoder would hash the same bytes.
+func (e *FrameEncoder) verifyFrame() error {
+	expected := &e.fields.frameState
+	e.checker.appendOrderIDs = func(text []byte, _ []transferRecord) []byte {
+		reader := codec.NewReaderAt(expected.text, min(len(text), len(expected.text)))
+		return codec.AppendBytes(text, reader.ReadBytes())
+	}
+	_, err := e.checker.decodeFrame(e.frame)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRoundTrip, err)
+	}
+	if !bytes.Equal(e.checker.text, expected.text) || !slices.Equal(e.checker.transfers, expected.transfers) {
+		return fmt.Errorf("%w: the input has %d bytes", ErrRoundTrip, len(expected.text))
+	}
+	return nil
+}
+
+type frameDecoder struct {
+	fieldDecoder
+	buffers [streamCount][]byte
+}
+
+func (d *frameDecoder) decodeFrame(frame []byte) (expectedChecksum uint64, err error) {
+	reader := codec.NewReader(frame)
+	actualCodec, textBytes, checksum := reader.ReadUint8(), int(reader.ReadUint32()), reader.ReadUint64()
+	if actualCodec != frameCodec {
+		return 0, fmt.Errorf("frame codec is %d, expected %d", actualCodec, frameCodec)
+	}
+	for index := range d.streams {
+		d.buffers[index], err = getDecompressor().DecodeAll(reader.ReadFixed(int(reader.ReadUint32())), d.buffers[index][:0])
+		if err != nil {
+			return 0, fmt.Errorf("frame stream %d: %w", index, err)
+		}
+		d.streams[index] = codec.NewReader(d.buffers[index])
+	}
+	d.literals = reader
+	return checksum, d.decodeText(textBytes)
+}
+
+// DecodeFrame returns the entries of frame in the order of AddEntry, as compact ones.
+func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
+	var decoder frameDecoder
+	decoder.appendOrderIDs = new(orderHasher).appendOrderIDs
+	expectedChecksum, err := decoder.decodeFrame(frame)
 	if err != nil {
 		return nil, err
 	}
+	// The checksum covers the derived order IDs, which depend on code outside this package.
+	checksum := xxhash.Sum64(decoder.text)
+	if checksum != expectedChecksum {
+		return nil, fmt.Errorf("the checksum of the decoded frame is %#x, expected %#x", checksum, expectedChecksum)
+	}
 	var entries []storagetypes.Entry
-	reader := codec.NewReader(decoded)
+	reader := codec.NewReader(decoder.text)
+	reader.ReadFixed(networkBytes)
 	for reader.Len() > 0 {
-		var entry storagetypes.Entry
-		entry.Decode(&reader)
-		entry.IsCompact = true
+		entry := storagetypes.Entry{Height: reader.ReadUvarint(), Time: int64(reader.ReadUvarint()), IsCompact: true}
+		entry.CertifiedHeader, entry.Block = reader.ReadBytes(), reader.ReadBytes()
+		reader.ReadBytes() // the derived order IDs
+		entry.Events, entry.Fingerprints = reader.ReadBytes(), reader.ReadBytes()
 		entries = append(entries, entry)
 	}
+	slices.Reverse(entries)
 	return entries, reader.Err()
 }

@@ -44,8 +44,8 @@ type channelPosition struct {
 // proofRemover compacts the blocks of a window in descending order. A block may be compact already.
 type proofRemover struct {
 	// successors has the start of each sender's next delivery, if the previous one may depend on it.
-	successors map[label.LedgerID]channelPosition
-	buffer     []byte
+	successors                 map[label.LedgerID]channelPosition
+	deliveries, payload, block []byte
 }
 
 func (r *proofRemover) startWindow() { r.successors = map[label.LedgerID]channelPosition{} }
@@ -60,13 +60,15 @@ func (r *proofRemover) compactBlock(encoded []byte) []byte {
 	if err != nil || len(payload.Deliveries) == 0 {
 		return encoded
 	}
-	r.buffer = slices.Grow(r.buffer[:0], len(encoded))
+	r.deliveries = slices.Grow(r.deliveries[:0], len(encoded))
 	for index, delivery := range slices.Backward(payload.Deliveries) {
 		payload.Deliveries[index] = r.compactDelivery(delivery)
 	}
 	payload.Deliveries = slices.DeleteFunc(payload.Deliveries, func(delivery []byte) bool { return delivery == nil })
-	block.Payload = payload.Encode()
-	return block.AppendTo(nil)
+	r.payload = payload.AppendTo(r.payload[:0])
+	block.Payload = r.payload
+	r.block = block.AppendTo(r.block[:0])
+	return r.block
 }
 
 // compactDelivery returns nil for a delivery that has only an acknowledgement.
@@ -92,9 +94,9 @@ func (r *proofRemover) compactDelivery(encoded []byte) []byte {
 	delivery.ChannelProof, delivery.Links = proof.ChannelProof{}, proof.Links{}
 	// A certificate decodes only if its signers are a quorum.
 	delivery.Certified.Header.Ledger, delivery.Certified.Certificate.Signers = sender, 1<<proof.QuorumSize-1
-	start := len(r.buffer)
-	r.buffer = delivery.AppendTo(r.buffer)
-	return r.buffer[start:]
+	start := len(r.deliveries)
+	r.deliveries = delivery.AppendTo(r.deliveries)
+	return r.deliveries[start:]
 }
 
 // endsAt reports whether the batches of a verified delivery lead to position. A receiver

@@ -97,6 +97,7 @@ func (h history) compactEntries(t *testing.T, lastHeight uint64) history {
 	compacted := slices.Clone(h)
 	for entry, err := range compaction.IterateEntries(1, lastHeight, func(height uint64) (storagetypes.Entry, error) { return h[height-1], nil }) {
 		requireNoError(t, err)
+		entry.Block = bytes.Clone(entry.Block)
 		compacted[entry.Height-1] = entry
 	}
 	return compacted

@@ -18,7 +18,7 @@ const (
 	// archiveNameFormat holds a whole segment description, so that Open reads no archive file for it.
 	archiveNameFormat = "%020d_%d_%d_%d_%d_%016x" + archiveSuffix
 	// defaultFrameBytes is the size at which a frame ends, before compression. A read decodes one frame.
-	defaultFrameBytes = 1 << 20
+	defaultFrameBytes = 4 << 20
 	// archiveTrailerBytes is the size of the extent of the frame table, which ends the file.
 	archiveTrailerBytes = 8
 )

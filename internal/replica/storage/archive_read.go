@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -12,7 +13,7 @@ import (
 
 // archiveCacheSize is the number of decoded frames, and of frame tables, that stay in
 // memory. That many concurrent scans decode each frame only once.
-const archiveCacheSize = 8
+const archiveCacheSize = 4
 
 type frameKey struct {
 	archived *segment
@@ -45,8 +46,9 @@ func (s *Store) readArchivedEntry(view segmentView, height uint64) (storagetypes
 		if err != nil {
 			return storagetypes.Entry{}, err
 		}
-		if height-lowestHeight < uint64(len(entries)) {
-			return entries[len(entries)-1-int(height-lowestHeight)], nil
+		index := slices.IndexFunc(entries, func(entry storagetypes.Entry) bool { return entry.Height == height })
+		if index >= 0 {
+			return entries[index], nil
 		}
 		break
 	}

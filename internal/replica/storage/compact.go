@@ -30,7 +30,7 @@ func (s *Store) selectCompaction() (selected []*segment) {
 		if closed.endHeight() > min(s.snapshotHeight, s.leasedHeight) || closed.lastTime >= s.pruneLimitTime {
 			break
 		}
-		isReady := s.hasHeights(closed.endHeight(), compaction.GetWindowEnd(closed.endHeight()-1))
+		isReady := !closed.skipsCompaction && s.hasHeights(closed.endHeight(), compaction.GetWindowEnd(closed.endHeight()-1))
 		if len(selected) > 0 && (!isReady || selected[len(selected)-1].endHeight() != closed.firstHeight) {
 			break
 		}
@@ -75,6 +75,12 @@ func (s *Store) compactSegments(sources []*segment) error {
 	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
 	scanner := &segmentScanner{store: s, sources: sources}
 	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry))
+	if errors.Is(err, compaction.ErrRoundTrip) {
+		// Stopping would halt the ledger, whose other replicas compact the same blocks.
+		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)
+		s.skipCompaction(sources)
+		return removeFiles(s.volumes, formatTemporaryArchiveName(lastHeight))
+	}
 	if errors.Is(err, ErrCorrupt) {
 		// The read has scheduled a repair of the log, after which the compaction is selected again.
 		return removeFiles(s.volumes, formatTemporaryArchiveName(lastHeight))
@@ -88,6 +94,14 @@ func (s *Store) compactSegments(sources []*segment) error {
 	s.logger.Debug("compacted the log", "first_height", firstHeight, "last_height", lastHeight,
 		"log_bytes", sumBytes(sources), "archive_bytes", created.sizeBytes)
 	return s.removeSegmentFiles(sources...)
+}
+
+func (s *Store) skipCompaction(sources []*segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, source := range sources {
+		source.skipsCompaction = true
+	}
 }
 
 // scanReadBytes bounds one read, so that it does not delay a sync of the log.

@@ -26,6 +26,8 @@ type segment struct {
 	fileIndex   *fileIndex
 	// needsRescan is set when a read finds damage in the segment or its index.
 	needsRescan bool
+	// skipsCompaction is set if a compaction of the segment has failed its verification.
+	skipsCompaction bool
 }
 
 // commitLocation locates the two records of a committed height.

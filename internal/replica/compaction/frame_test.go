@@ -1,0 +1,110 @@
+package compaction_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// readStoredFrame returns blocks of one ledger under the standard workload. Archives hold
+// frames like it permanently, so a change that makes it unreadable needs a new frame codec.
+func readStoredFrame(t testing.TB) ([]byte, []storagetypes.Entry) {
+	frame, err := os.ReadFile("testdata/workload.frame")
+	requireNoError(t, err)
+	entries, err := compaction.DecodeFrame(frame)
+	requireNoError(t, err)
+	return frame, entries
+}
+
+func requireRoundTrip(t testing.TB, encoder *compaction.FrameEncoder, entries []storagetypes.Entry) (frameBytes int) {
+	t.Helper()
+	for index := range entries {
+		encoder.AddEntry(&entries[index])
+	}
+	frame, err := encoder.FinishFrame()
+	requireNoError(t, err)
+	decoded, err := compaction.DecodeFrame(frame)
+	requireNoError(t, err)
+	if !slices.EqualFunc(decoded, entries, func(actual, expected storagetypes.Entry) bool {
+		return bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil))
+	}) {
+		t.Fatalf("the %d decoded entries differ from the %d encoded ones", len(decoded), len(entries))
+	}
+	return len(frame)
+}
+
+func TestStoredFrameHasTheCertifiedEvents(t *testing.T) {
+	_, entries := readStoredFrame(t)
+	for _, entry := range entries {
+		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+		requireNoError(t, err)
+		events := blockdata.Events{Certified: certified, Encoded: entry.Events}
+		requireNoError(t, events.BuildTree())
+		requireNoError(t, new(events.ProveEvent(0)).VerifyInclusion())
+	}
+}
+
+func TestWorkloadCompressesAsWellAsBefore(t *testing.T) {
+	stored, entries := readStoredFrame(t)
+	frameBytes, limitBytes := requireRoundTrip(t, new(compaction.FrameEncoder), entries), len(stored)*102/100
+	if frameBytes > limitBytes {
+		t.Errorf("the frame has %d bytes, expected at most %d", frameBytes, limitBytes)
+	}
+}
+
+// mutateBytes changes bytes, and repeats ranges so that fields overlap or equal other kinds of field.
+func mutateBytes(random *rand.Rand, original []byte) []byte {
+	mutated := bytes.Clone(original)
+	for range random.IntN(12) {
+		target := mutated[random.IntN(len(mutated)):]
+		target = target[:min(len(target), 1+random.IntN(80))]
+		switch random.IntN(3) {
+		case 0:
+			target[0] = byte(random.IntN(256) >> random.IntN(8))
+		case 1:
+			copy(target, mutated[random.IntN(len(mutated)):])
+		default:
+			clear(target)
+		}
+	}
+	return mutated
+}
+
+func TestMalformedRecordsSurviveTheRoundTrip(t *testing.T) {
+	_, original := readStoredFrame(t)
+	random, encoder := rand.New(rand.NewPCG(1, 0)), new(compaction.FrameEncoder)
+	for range 300 {
+		entries := slices.Clone(original)
+		for index := range entries {
+			entries[index].Block, entries[index].Events = mutateBytes(random, entries[index].Block), mutateBytes(random, entries[index].Events)
+		}
+		requireRoundTrip(t, encoder, entries)
+	}
+}
+
+func FuzzFrameRoundTrip(f *testing.F) {
+	_, entries := readStoredFrame(f)
+	f.Add(entries[0].CertifiedHeader, entries[0].Block, entries[0].Events)
+	f.Add([]byte{}, []byte{}, []byte{})
+	f.Fuzz(func(t *testing.T, header, block, events []byte) {
+		entry := storagetypes.Entry{CertifiedHeader: header, Block: block, Events: events}
+		requireRoundTrip(t, new(compaction.FrameEncoder), []storagetypes.Entry{entry, entry})
+	})
+}
+
+func TestDamagedFrameIsAnError(t *testing.T) {
+	frame, _ := readStoredFrame(t)
+	for _, damaged := range [][]byte{nil, {0}, frame[:20], frame[:len(frame)-1], append(slices.Clone(frame[:len(frame)-1]), ^frame[len(frame)-1])} {
+		entries, err := compaction.DecodeFrame(damaged)
+		if err == nil {
+			t.Errorf("%d damaged bytes decode to %d entries, expected an error", len(damaged), len(entries))
+		}
+	}
+}
