@@ -30,6 +30,8 @@ type StatusResult struct {
 	// BinaryVersion and RulesVersion, the execution rules in effect, are absent from older replicas' answers.
 	BinaryVersion string `json:"binary_version,omitempty"`
 	RulesVersion  *uint8 `json:"rules_version,omitempty"`
+	// SheddingCause is why the replica admits no new orders, or empty.
+	SheddingCause string `json:"shedding_cause,omitempty"`
 	// RequestsCommitted counts from the replica's start.
 	RequestsCommitted uint64 `json:"requests_committed"`
 }

@@ -43,6 +43,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of replica {{ $labels.ledger }}/{{ $labels.replica }} has under 4 GiB free, or will fill within a day."
+      - alert: TesseraStorageShedding
+        expr: tessera_storage_shedding == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} admits no new orders for lack of storage; see 'tessera status'."
       - alert: TesseraStepsParked
         expr: min_over_time(tessera_records{kind="parked_steps"}[10m]) > 1000
         labels: { severity: warning }

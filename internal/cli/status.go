@@ -117,6 +117,9 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 		if !replica.Ready {
 			problems = append(problems, fmt.Sprintf("replica %d is not ready: %s", replica.Index, replica.Cause))
 		}
+		if replica.SheddingCause != "" {
+			problems = append(problems, fmt.Sprintf("replica %d admits no new orders: %.200q", replica.Index, replica.SheddingCause))
+		}
 	}
 	for faulty := range ledger.FaultyLedgers.All() {
 		problems = append(problems, fmt.Sprintf("%s is known to be faulty", manifest.DescribeLedger(faulty)))

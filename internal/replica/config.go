@@ -38,6 +38,8 @@ type Config struct {
 	GetIdleCPURatio func() float64
 	// IsDiskCongested reports whether recent syncs were unusually slow. Nil means false.
 	IsDiskCongested func() bool
+	// CheckStorage, unless nil, returns why a replica with a state of stateBytes should admit no orders.
+	CheckStorage func(stateBytes int64) error
 	// BinaryVersion is only reported in Status.
 	BinaryVersion string
 	// ConfirmedTime, unless nil, holds the latest receipt.Timestamp at which the clock was

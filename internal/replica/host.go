@@ -43,6 +43,7 @@ const (
 	FrameRequests
 	FrameSnapshot
 	FrameDetection
+	FrameStorageShortage
 )
 
 // announcementPrefix starts a frame of package upgrade.

@@ -51,7 +51,7 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 		Requests: requests, Deliveries: r.backpressure.LimitDeliveries(r.endpoint, deliveries), RulesVersion: r.upgrader.SelectRulesVersion(),
 	}
 	payload := inputs.EncodePayload()
-	isFull := len(requests) < r.pool.QueuedCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
+	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
 	r.pacer.RecordProposal(r.loop.Now(), isFull)
 	return payload, inputs
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/detection"
+	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
@@ -46,6 +47,7 @@ type Replica struct {
 	backpressure channel.Backpressure
 	snapshotter  *statesync.Snapshotter
 	loader       *statesync.Loader
+	diskGuard    *diskguard.Guard
 	sessions     *session.Registry
 	pacer        *pacing.Pacer
 
@@ -96,6 +98,8 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 		r.core.HandleMessage(now, from.Index, body)
 	case kind == FrameRequests:
 		r.pool.HandleForwardedRequests(from.Index, body)
+	case kind == FrameStorageShortage:
+		r.diskGuard.HandleAnnouncement(from.Index)
 	case kind == FrameSnapshot:
 		r.loader.HandleFrame(from.Index, body)
 	}
@@ -146,7 +150,7 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 
 	next = min(next, r.loader.Advance(r.core), r.snapshotter.Advance(), r.detector.Advance())
 	r.upgrader.Advance()
-	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage())
+	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance())
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()
@@ -192,6 +196,13 @@ func (r *Replica) advanceStorage() clock.Instant {
 		r.loop.Halt(r.store.SyncIdle())
 	}
 	return r.idleSyncAt
+}
+
+func (r *Replica) checkStorage() error {
+	if r.config.CheckStorage == nil {
+		return nil
+	}
+	return r.config.CheckStorage(r.engine.Tables().SizeBytes())
 }
 
 // adoptState updates what is derived from replicated state, after a commit or a snapshot's installation.

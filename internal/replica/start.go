@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/detection"
+	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -56,6 +57,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		BeforeInstall: func() { r.core.RevertExecution() }, AfterInstall: r.adoptSnapshot,
 		FrameKind: FrameSnapshot, MaxLagBlocks: options.Snapshot.MaxLagBlocks,
 	})
+	r.diskGuard = diskguard.New(r.loop, r.checkStorage, FrameStorageShortage)
 	r.sessions = session.NewRegistry(options.MaxPendingBytes, r.sendResponse)
 	r.pacer = pacing.NewPacer(pacing.Config{
 		BlockInterval: options.BlockInterval, MaxBlockInterval: options.MaxBlockInterval, GetIdleCPURatio: config.GetIdleCPURatio,
@@ -109,7 +111,8 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.watches = watch.NewSet(r.loop, r.engine, state, r.store)
 	r.pool = mempool.New(r.loop, mempool.Config{
 		Consensus: core, Engine: r.engine, Ledger: state, Sessions: r.sessions,
-		FindCongestedPeers: r.endpoint.FindCongestedPeers, AddWatch: r.watches.AddWatch,
+		FindCongestedPeers: r.endpoint.FindCongestedPeers, FindFullPeers: r.endpoint.FindFullPeers,
+		CheckStorage: r.diskGuard.CheckAdmission, AddWatch: r.watches.AddWatch,
 		CheckAdmission: func(client session.Client, kind message.RequestKind) (api.ErrorCode, error) {
 			return r.upgrader.CheckAdmission(client, kind)
 		},

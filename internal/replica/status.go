@@ -40,6 +40,8 @@ type Status struct {
 	PendingBytes    int               `json:"pending_bytes"`
 	StateBytes      int64             `json:"state_bytes"`
 	BinaryVersion   string            `json:"binary_version"`
+	// SheddingCause is why the replica admits no new orders, or empty.
+	SheddingCause string `json:"shedding_cause,omitempty"`
 	// RulesVersion is that of the execution rules in effect.
 	RulesVersion uint8 `json:"rules_version"`
 	Counters
@@ -58,6 +60,10 @@ func (r *Replica) Status() Status {
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
+	_, shortage := r.diskGuard.CheckAdmission()
+	if shortage != nil {
+		status.SheddingCause = shortage.Error()
+	}
 	err := cmp.Or(r.loop.Err(), r.repair.CheckReady(), r.core.CheckReady(), r.detector.CheckReady(), r.checkBlockTime())
 	if err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
@@ -73,7 +79,7 @@ func (r *Replica) getStatusResult() api.StatusResult {
 	return api.StatusResult{
 		Ready: status.Ready, Cause: status.Cause, Leader: status.Leader, View: status.View,
 		Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
-		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion,
+		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion, SheddingCause: status.SheddingCause,
 		ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
 	}
 }

@@ -45,7 +45,7 @@ func (w *worker) startTasks(tasks []*task) {
 	w.attempts, w.signers, w.items, w.requests = w.attempts[:0], w.signers[:0], w.items[:0], w.requests[:0]
 	for _, current := range tasks {
 		if err := w.prepareTask(current); err != nil {
-			w.finishTask(current, err)
+			w.handleCallError(current, err)
 		}
 	}
 	signature.SignBatch(w.signers, w.items)
@@ -136,7 +136,7 @@ func (r *runner) buildRequest(current *task, request *client.Request) (err error
 		err = r.buildOperatorRequest(current, request)
 	default:
 		err = r.buildOrder(current, request)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrOverloaded) {
 			err = newTraceError(current.lineNumber, "%v", err)
 		}
 	}
@@ -181,6 +181,10 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 			return err
 		}
 		order.Items = append(order.Items, item)
+	}
+	err = r.client.CheckLoad(request)
+	if err != nil {
+		return err
 	}
 	if !r.Confirmed {
 		order.Header.Mode = order.DefaultMode()

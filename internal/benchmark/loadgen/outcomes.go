@@ -30,7 +30,7 @@ func (r *runner) handleCallError(current *task, err error) {
 		return
 	}
 	if errors.Is(err, client.ErrOverloaded) && r.shouldRepeatCall(err) {
-		time.AfterFunc(transientErrorDelay, func() { r.ready.pushTasks(current) })
+		r.queueShedTask(current)
 	} else {
 		r.finishTask(current, err)
 	}

@@ -54,6 +54,7 @@ type scheduler struct {
 	phase         string
 	finishedCount int
 	finishedTasks []*task
+	shed          shedQueue
 	measurements  *Measurements
 	// transferCounts is by ledger, as of the last updateWeightLimit.
 	transferCounts [label.MaxLedgers]uint64
@@ -258,6 +259,7 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.measurements.addSample(r.clockOrigin.Add(now), &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
+	r.shed.finishedCount++
 	r.finishedCount, r.finishedTasks = r.finishedCount+finished.countLines(), append(r.finishedTasks, finished)
 	if r.weight.Add(-finished.weight) <= r.awaitedWeight {
 		r.weightDropped.Signal()

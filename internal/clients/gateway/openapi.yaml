@@ -705,6 +705,7 @@ components:
         leader: {type: boolean}
         height: {type: integer}
         requests_committed: {type: integer}
+        shedding_cause: {type: string, description: Why the replica admits no new orders.}
         binary_version: {type: string}
         rules_version: {type: integer}
     ChannelBacklog:

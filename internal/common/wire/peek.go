@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -11,17 +10,6 @@ import (
 // encoded EventExported without decoding the rest.
 func PeekExported(encoded []byte) (id receipt.OrderID, destination label.LedgerID) {
 	return receipt.OrderID(encoded[1:]), label.LedgerID(encoded[1+len(id)])
-}
-
-// PeekDestination returns the destination of an encoded Request that starts as an order does.
-func PeekDestination(encoded []byte) (destination label.LedgerID, isOrder bool) {
-	reader := codec.NewReader(encoded)
-	if message.RequestKind(reader.ReadUint8()) != message.RequestOrder {
-		return 0, false
-	}
-	var header receipt.OrderHeader
-	reader.Advance(header.DecodeAt(reader.Position()))
-	return header.Destination, reader.Err() == nil
 }
 
 // PeekOutcome returns the kind and request ID of an encoded outcome event

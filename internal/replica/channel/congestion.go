@@ -26,3 +26,16 @@ func (e *Endpoint) FindCongestedPeers() (congested label.Set) {
 	}
 	return congested
 }
+
+// FindFullPeers returns the peers, other than silent ones, with so many unacknowledged
+// bytes that they acknowledge at once. More bytes in flight would only queue.
+func (e *Endpoint) FindFullPeers() (full label.Set) {
+	for index := range e.peers {
+		peer := &e.peers[index]
+		isSilent := e.certified.Header.Time.Sub(peer.waitingSince) > congestionDelay
+		if !isSilent && peer.sentBytes-peer.acknowledgedBytes >= uint64(e.options.WindowBytes/acknowledgementsPerWindow) {
+			full.Add(label.LedgerID(index))
+		}
+	}
+	return full
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -16,20 +15,12 @@ import (
 // waiting for its next proposal.
 const admissionBatchSize = 4 * execution.ParallelChunkSize
 
-// congestedWindowBytes is how much a client may have pending and still add an
-// order for a congested destination, so that only heavy clients are held back.
-const congestedWindowBytes = 8 << 10
-
-var errCongested = errors.New("the destination has a backlog of this ledger's messages")
-
 // HandleSubmit records an encoded request, and keeps it. The response is its outcome or an error.
 func (p *Pool) HandleSubmit(to session.Reply, encoded []byte) {
-	if !p.congestedPeers.IsEmpty() && !to.Session.IsReplica() && to.Session.PendingBytes() > congestedWindowBytes {
-		destination, isOrder := wire.PeekDestination(encoded)
-		if isOrder && p.congestedPeers.Contains(destination) {
-			to.SendError(api.ErrorCode_OVERLOADED, errCongested)
-			return
-		}
+	code, err := p.checkLoad(to.Session, encoded)
+	if err != nil {
+		to.SendError(code, err)
+		return
 	}
 	p.enqueueArrival(arrival{Reply: to, encoded: encoded})
 }

@@ -34,7 +34,7 @@ func selectQuota(requests []*pooledRequest) []*pooledRequest {
 }
 
 // selection marks the requests of one block.
-type selection struct{ count, weight, bytes, maxBytes int }
+type selection struct{ count, weight, largeWeight, bytes, maxBytes int }
 
 // addRequest reports false if request does not fit.
 func (s *selection) addRequest(request *pooledRequest) bool {
@@ -45,6 +45,9 @@ func (s *selection) addRequest(request *pooledRequest) bool {
 	if s.count > 0 && (s.count >= blockdata.MaxRequests || weight > blockdata.MaxRequestWeight || bytes > s.maxBytes) {
 		return false
 	}
+	if classifyRequest(request.Encoded) == largeClass {
+		s.largeWeight += weight - s.weight
+	}
 	request.isSelected, s.count, s.weight, s.bytes = true, s.count+1, weight, bytes
 	return true
 }
@@ -54,11 +57,14 @@ func (s *selection) addRequest(request *pooledRequest) bool {
 // followers' quotas come first, so that no honest leader looks like a censor, and
 // then light clients, so that a client over the sustainable rate delays only itself.
 func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, byteCount int) {
+	p.beginLargeSelection()
 	if len(p.queue) == 0 {
 		return nil, 0
 	}
 	selected := selection{maxBytes: maxBytes}
-	selected.addRequest(p.queue[0])
+	if !p.isHeld(p.queue[0]) {
+		selected.addRequest(p.queue[0])
+	}
 	// One request can exceed a quota, so the followers take turns to be first.
 	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
 	for offset := range p.forwarded {
@@ -69,10 +75,9 @@ func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, 
 	if len(p.queue) > blockdata.MaxRequests {
 		p.selectLightRequests(&selected)
 	}
-	for _, request := range p.queue {
-		if !selected.addRequest(request) {
-			break
-		}
+	p.selectInArrivalOrder(&selected)
+	if selected.largeWeight > 0 {
+		p.large.selectedAt[largeClass] = p.loop.Now()
 	}
 	requests = make([]ledger.PreparedRequest, 0, selected.count)
 	for index := 0; len(requests) < selected.count; index++ {

@@ -38,6 +38,7 @@ type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
 	CheckRequest(request *ledger.PreparedRequest, now receipt.Timestamp) error
 	FindRequestHeight(id receipt.OrderID) uint64
+	ListAwaitedLedgers(encoded []byte) label.Set
 }
 
 // Config is what New needs.
@@ -47,8 +48,12 @@ type Config struct {
 	Ledger    Ledger
 	// Sessions bounds the memory of the pool.
 	Sessions *session.Registry
-	// FindCongestedPeers returns the destinations that have a backlog of this ledger's messages.
+	// FindCongestedPeers returns the ledgers that have a backlog of this ledger's messages.
 	FindCongestedPeers func() label.Set
+	// FindFullPeers returns the ledgers for which a further large order would queue in the channel.
+	FindFullPeers func() label.Set
+	// CheckStorage returns why the ledger cannot store new orders.
+	CheckStorage func() (api.ErrorCode, error)
 	// CheckAdmission returns why a client may not submit a request of kind now.
 	CheckAdmission func(client session.Client, kind message.RequestKind) (api.ErrorCode, error)
 	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.
@@ -79,6 +84,8 @@ type pooledRequest struct {
 	forwardedAt clock.Instant
 	// session is charged for the request.
 	session *session.Session
+	// awaitedLedgers caches Ledger.ListAwaitedLedgers, or is nil.
+	awaitedLedgers *label.Set
 	// forwarders are the replicas in whose Pool.forwarded list it is.
 	forwarders                       proof.SignerSet
 	isTimed, isSelected, isCommitted bool
@@ -99,6 +106,9 @@ type Pool struct {
 	firstFollower   int
 	// congestedPeers have a backlog as of the last commit.
 	congestedPeers label.Set
+	backlogLimits  [sizeClassCount]backlogLimit
+	committedAt    clock.Instant
+	large          largeRequestLimit
 	invalidCount   uint64
 }
 
@@ -152,6 +162,7 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 
 // RemoveCommitted drops the marked requests after their block's commit.
 func (p *Pool) RemoveCommitted() {
+	p.updateBacklogLimits()
 	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
 }
 

@@ -42,6 +42,8 @@ func newFixture(t *testing.T, leader fixedLeader, maxPendingBytes int) *fixture 
 	f.Pool = New(f.host.Loop, Config{
 		Consensus: leader, Engine: engine, Ledger: engine.Ledger(), Sessions: f.client.Sessions,
 		FindCongestedPeers: func() label.Set { return label.Set{} },
+		FindFullPeers:      func() label.Set { return label.Set{} },
+		CheckStorage:       func() (api.ErrorCode, error) { return 0, nil },
 		CheckAdmission:     func(session.Client, message.RequestKind) (api.ErrorCode, error) { return 0, nil },
 		AddWatch: func(to session.Reply, _ receipt.OrderID) {
 			f.watchCount++

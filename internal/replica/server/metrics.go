@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sys/unix"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 )
@@ -46,6 +45,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	output.writeFlag("leader", "Whether the replica leads its view.", sample.Leader)
+	output.writeFlag("storage_shedding", "Whether the replica sheds new orders for lack of storage.", sample.SheddingCause != "")
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
 	output.write("build_info", "Always 1; the label is the binary's version.", prometheus.GaugeValue, 1, prometheus.Labels{"version": sample.BinaryVersion})
 	output.writeGauge("rules_version", "The version of the execution rules in effect.", float64(sample.RulesVersion))
@@ -87,9 +87,9 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 		output.write("client_certificate_expiry_timestamp_seconds", "The earliest expiry among the connected clients of a role.",
 			prometheus.GaugeValue, float64(client.Expiry.Unix()), prometheus.Labels{"role": string(role), "client_key": client.PublicKey.String()})
 	}
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(c.dataDirectory, &fileSystem) == nil {
-		output.writeGauge("disk_free_bytes", "Free space for the data directory.", float64(fileSystem.Bavail)*float64(fileSystem.Bsize))
+	freeBytes, _, err := measureDiskSpace(c.dataDirectory)
+	if err == nil {
+		output.writeGauge("disk_free_bytes", "Free space for the data directory.", float64(freeBytes))
 	}
 }
 

@@ -164,6 +164,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	idle := idleSampler{readTimes: readCPUTimes}
 	replicaConfig.GetIdleCPURatio = func() float64 { return idle.getIdleRatio(time.Now()) }
+	replicaConfig.CheckStorage = func(stateBytes int64) error {
+		return checkDiskSpace(stateBytes, config.DataDirectory, config.ArchiveDirectory)
+	}
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock())

@@ -26,9 +26,10 @@ type Registry struct {
 	accounts map[receipt.PublicKey]*account
 	clients  map[ClientID]*Session
 	// responding lists the sessions that may have an unsent response.
-	responding      []*Session
-	pendingBytes    int
-	overloadedCount uint64
+	responding         []*Session
+	pendingBytes       int
+	activeAccountCount int
+	overloadedCount    uint64
 	// faultyLedgers is ResponseBatch.FaultyLedgers. Queued batches alias it.
 	faultyLedgers []byte
 }
@@ -73,6 +74,9 @@ func (r *Registry) maybeDeleteAccount(s *Session) {
 
 // PendingBytes returns the memory that is charged to all sessions.
 func (r *Registry) PendingBytes() int { return r.pendingBytes }
+
+// MeanPendingBytes returns PendingBytes per certificate that has any.
+func (r *Registry) MeanPendingBytes() int { return r.pendingBytes / max(r.activeAccountCount, 1) }
 
 // OverloadedCount returns how many entries have failed with api.ErrorCode_OVERLOADED.
 func (r *Registry) OverloadedCount() uint64 { return r.overloadedCount }

@@ -52,6 +52,7 @@ func (s *Session) ChargeMemory(size int) {
 	s.pendingBytes += size
 	s.registry.pendingBytes += size
 	if !s.IsReplica() {
+		s.registry.activeAccountCount += min(s.account.pendingBytes+size, 1) - min(s.account.pendingBytes, 1)
 		s.account.pendingBytes += size
 		s.registry.maybeDeleteAccount(s)
 	}

@@ -39,6 +39,8 @@ type Client struct {
 	sessions  map[label.LedgerID]*clientSession
 	calls     []*Call
 	readCount int // of unanswered reads
+	// startsAtLeaders turns off the random choice of a request's first replica.
+	startsAtLeaders bool
 }
 
 // response is one replica's answer to one entry. At most one of its pointers is set.

@@ -72,7 +72,7 @@ func (s *clientSession) trackCall(call *Call, operation *tracking.Operation) {
 		s.detectBrokenStreams()
 	}
 	// Full queues make requests start at followers too.
-	hasFullQueues := s.simulation.drawOneIn(2)
+	hasFullQueues := !s.startsAtLeaders && s.simulation.drawOneIn(2)
 	if hasFullQueues {
 		s.fullQueues = tracking.AllReplicas
 		s.fullQueues.Remove(uint8(s.simulation.Random.IntN(proof.ReplicaCount)))

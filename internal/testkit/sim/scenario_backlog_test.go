@@ -102,11 +102,7 @@ func (s scenario) submitBaskets(basketCount int) (areSaved func() bool) {
 	}
 	savedCount := 0
 	for _, states := range orders {
-		var items []receipt.Item
-		for index := range states {
-			items = append(items, receipt.NewTransfer(&states[index], Owner(1)))
-		}
-		call := s.Client.Submit(s.NewOrder(issuer, time.Hour, items...), states)
+		call := s.submitBasket(states, issuer)
 		call.OnDone = func() {
 			if call.IsSaved() {
 				savedCount++

@@ -1,0 +1,99 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// Blocks and channels are FIFO, so small requests can overtake large ones only here. The leader
+// puts few large ones in a block, and holds back those for ledgers that have enough of them in flight.
+const (
+	// maxSmallRequestBytes holds an order of about 40 receipts.
+	maxSmallRequestBytes = 4 << 10
+	// largeWeightPerBlock is about one order of the maximum size. A block with a
+	// greater weight of small requests takes as much again of large ones.
+	largeWeightPerBlock = 64 << 10
+	// maxHoldTime bounds the time without any large request, in case small ones keep a channel full.
+	maxHoldTime = 250 * time.Millisecond
+	// A request that no other ledger executes is limited only within contentionTime of a small one.
+	contentionTime = time.Second
+)
+
+type sizeClass uint8
+
+const (
+	smallClass sizeClass = iota
+	largeClass
+	sizeClassCount
+)
+
+func classifyRequest(encoded []byte) sizeClass {
+	if len(encoded) > maxSmallRequestBytes && isSheddable(encoded) {
+		return largeClass
+	}
+	return smallClass
+}
+
+// largeRequestLimit decides which large requests wait for a later block.
+type largeRequestLimit struct {
+	// selectedAt is when a block last got a request of each class.
+	selectedAt [sizeClassCount]clock.Instant
+	// fullPeers and heldCount, the requests that wait for them, are those of the last selection.
+	fullPeers label.Set
+	heldCount int
+}
+
+func (p *Pool) beginLargeSelection() {
+	p.large.fullPeers, p.large.heldCount = label.Set{}, 0
+	if p.loop.Now().Sub(p.large.selectedAt[largeClass]) < maxHoldTime {
+		p.large.fullPeers = p.config.FindFullPeers()
+	}
+}
+
+// isHeld reports whether request is a large order that would queue in a channel.
+func (p *Pool) isHeld(request *pooledRequest) bool {
+	if p.large.fullPeers.IsEmpty() || classifyRequest(request.Encoded) == smallClass {
+		return false
+	}
+	if request.awaitedLedgers == nil {
+		request.awaitedLedgers = new(p.config.Ledger.ListAwaitedLedgers(request.Encoded))
+	}
+	return p.large.fullPeers.Intersects(*request.awaitedLedgers)
+}
+
+// exceedsLargeWeight reports whether request is large, and the block has enough of those.
+func (p *Pool) exceedsLargeWeight(selected *selection, request *pooledRequest, maxWeight int) bool {
+	return selected.largeWeight >= maxWeight && classifyRequest(request.Encoded) == largeClass &&
+		(request.Request().Kind == message.RequestOrder || p.loop.Now().Sub(p.large.selectedAt[smallClass]) < contentionTime)
+}
+
+// selectInArrivalOrder fills the rest of the block.
+func (p *Pool) selectInArrivalOrder(selected *selection) {
+	smallBytes := 0
+	for _, request := range p.queue[:min(len(p.queue), blockdata.MaxRequests)] {
+		if classifyRequest(request.Encoded) == smallClass {
+			smallBytes += request.getSize()
+			p.large.selectedAt[smallClass] = p.loop.Now()
+		}
+	}
+	for _, request := range p.queue {
+		switch {
+		case request.isSelected:
+		case p.isHeld(request):
+			p.large.heldCount++
+		case p.exceedsLargeWeight(selected, request, max(largeWeightPerBlock, smallBytes)):
+		default:
+			isAdded := selected.addRequest(request)
+			if !isAdded && classifyRequest(request.Encoded) == smallClass {
+				return
+			}
+		}
+	}
+}
+
+// SelectableCount returns the number of verified requests that wait only for room in a block.
+func (p *Pool) SelectableCount() int { return len(p.queue) - p.large.heldCount }

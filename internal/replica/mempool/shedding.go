@@ -1,0 +1,87 @@
+package mempool
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/message"
+)
+
+const (
+	// targetQueueDelay is how long a request waits in a pool that sheds. Shedding starts at half of it.
+	// It exceeds the delay at which an SDK sheds its own orders, which is cheaper.
+	targetQueueDelay = time.Second
+	// exemptPendingBytes is how much a certificate may have pending and never be shed for a backlog.
+	exemptPendingBytes = 8 << 10
+)
+
+var (
+	errBacklog   = errors.New("the ledger has a backlog of requests")
+	errCongested = errors.New("the destination or an issuer has a backlog of this ledger's messages")
+)
+
+// backlogLimit limits the arrivals of one size class while its queue is too long.
+type backlogLimit struct {
+	isActive bool
+	// allowance is how many more requests may arrive before the next commit.
+	allowance int
+}
+
+// checkLoad returns why a client's request is shed. It runs before the request is verified.
+func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode, error) {
+	if sender.IsReplica() || !isSheddable(encoded) {
+		return 0, nil
+	}
+	if message.RequestKind(encoded[0]) != message.RequestRead {
+		code, err := p.config.CheckStorage()
+		if err != nil {
+			return code, err
+		}
+	}
+	limit, pendingBytes := &p.backlogLimits[classifyRequest(encoded)], sender.PendingBytes()
+	switch {
+	case pendingBytes <= exemptPendingBytes:
+	case limit.isActive && limit.allowance <= 0 && len(p.queue) > 0 && 2*pendingBytes >= p.config.Sessions.MeanPendingBytes():
+		return api.ErrorCode_OVERLOADED, errBacklog
+	case !p.congestedPeers.IsEmpty() && p.congestedPeers.Intersects(p.config.Ledger.ListAwaitedLedgers(encoded)):
+		return api.ErrorCode_OVERLOADED, errCongested
+	}
+	limit.allowance--
+	return 0, nil
+}
+
+// isSheddable is false for the requests that report faults and administer the ledger.
+func isSheddable(encoded []byte) bool {
+	if len(encoded) == 0 {
+		return false
+	}
+	kind := message.RequestKind(encoded[0])
+	return kind == message.RequestOrder || kind == message.RequestIssue || kind == message.RequestRead
+}
+
+// updateBacklogLimits runs at a commit, before its requests are removed. It admits more
+// requests than the block has taken while the delay is below its target, and fewer above.
+func (p *Pool) updateBacklogLimits() {
+	var committedCounts [sizeClassCount]int
+	oldest := [sizeClassCount]clock.Instant{clock.Never, clock.Never}
+	for _, request := range p.queue {
+		class := classifyRequest(request.Encoded)
+		if request.isCommitted {
+			committedCounts[class]++
+		} else {
+			oldest[class] = min(oldest[class], request.pendingSince)
+		}
+	}
+	for class, since := range oldest {
+		// Only the wait before this block could start counts, so a slow disk or link is no backlog.
+		delay := p.committedAt.Sub(min(since, p.committedAt))
+		p.backlogLimits[class] = backlogLimit{}
+		if delay > targetQueueDelay/2 {
+			p.backlogLimits[class] = backlogLimit{isActive: true, allowance: int(time.Duration(committedCounts[class]) * targetQueueDelay / delay)}
+		}
+	}
+	p.committedAt = p.loop.Now()
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// diskReserveBytes holds the log of the orders in progress. A snapshot needs the size of the state besides.
+	diskReserveBytes = 2 << 30
+	// The reserve is at most this fraction of a small file system.
+	maxDiskReserveDivisor = 8
+)
+
+func measureDiskSpace(directory string) (freeBytes, totalBytes int64, err error) {
+	var fileSystem unix.Statfs_t
+	err = unix.Statfs(directory, &fileSystem)
+	blockBytes := uint64(fileSystem.Bsize)
+	return int64(fileSystem.Bavail * blockBytes), int64(fileSystem.Blocks * blockBytes), err
+}
+
+// checkDiskSpace returns an error if one of directories is down to its reserve. It
+// skips a directory that it cannot measure, whose first write reports any fault.
+func checkDiskSpace(stateBytes int64, directories ...string) error {
+	for _, directory := range directories {
+		freeBytes, totalBytes, err := measureDiskSpace(directory)
+		if err != nil {
+			continue
+		}
+		err = checkDiskReserve(stateBytes, freeBytes, totalBytes)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkDiskReserve(stateBytes, freeBytes, totalBytes int64) error {
+	reserveBytes := min(diskReserveBytes+stateBytes, totalBytes/maxDiskReserveDivisor)
+	if freeBytes < reserveBytes {
+		return fmt.Errorf("the disk has %d MiB free, expected at least %d MiB", freeBytes>>20, reserveBytes>>20)
+	}
+	return nil
+}
