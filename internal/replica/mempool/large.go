@@ -6,7 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 )
 
 // Blocks and channels are FIFO, so small requests can overtake large ones only here. The leader
@@ -14,13 +13,14 @@ import (
 const (
 	// maxSmallRequestBytes holds an order of about 40 receipts.
 	maxSmallRequestBytes = 4 << 10
-	// largeWeightPerBlock is about one order of the maximum size. A block with a
-	// greater weight of small requests takes as much again of large ones.
-	largeWeightPerBlock = 64 << 10
+	// Within contentionTime of a small request, a block takes large ones up to contendedLargeWeight,
+	// about one order of the maximum size, or up to the weight of its small ones if that is more.
+	contentionTime       = time.Second
+	contendedLargeWeight = 64 << 10
+	// Otherwise only the orders for other ledgers are limited, to about what fills a channel.
+	outgoingLargeWeight = 256 << 10
 	// maxHoldTime bounds the time without any large request, in case small ones keep a channel full.
 	maxHoldTime = 250 * time.Millisecond
-	// A request that no other ledger executes is limited only within contentionTime of a small one.
-	contentionTime = time.Second
 )
 
 type sizeClass uint8
@@ -54,21 +54,30 @@ func (p *Pool) beginLargeSelection() {
 	}
 }
 
+// listAwaitedPeers returns the other ledgers that a large order needs.
+func (p *Pool) listAwaitedPeers(request *pooledRequest) label.Set {
+	if request.awaitedPeers == nil {
+		request.awaitedPeers = new(p.config.Ledger.ListAwaitedLedgers(request.Encoded))
+		request.awaitedPeers.Remove(p.loop.ID().Ledger)
+	}
+	return *request.awaitedPeers
+}
+
 // isHeld reports whether request is a large order that would queue in a channel.
 func (p *Pool) isHeld(request *pooledRequest) bool {
-	if p.large.fullPeers.IsEmpty() || classifyRequest(request.Encoded) == smallClass {
-		return false
-	}
-	if request.awaitedLedgers == nil {
-		request.awaitedLedgers = new(p.config.Ledger.ListAwaitedLedgers(request.Encoded))
-	}
-	return p.large.fullPeers.Intersects(*request.awaitedLedgers)
+	return classifyRequest(request.Encoded) == largeClass && !p.large.fullPeers.IsEmpty() && p.large.fullPeers.Intersects(p.listAwaitedPeers(request))
 }
 
 // exceedsLargeWeight reports whether request is large, and the block has enough of those.
-func (p *Pool) exceedsLargeWeight(selected *selection, request *pooledRequest, maxWeight int) bool {
-	return selected.largeWeight >= maxWeight && classifyRequest(request.Encoded) == largeClass &&
-		(request.Request().Kind == message.RequestOrder || p.loop.Now().Sub(p.large.selectedAt[smallClass]) < contentionTime)
+func (p *Pool) exceedsLargeWeight(selected *selection, request *pooledRequest, smallBytes int) bool {
+	switch {
+	case classifyRequest(request.Encoded) == smallClass:
+		return false
+	case p.loop.Now().Sub(p.large.selectedAt[smallClass]) < contentionTime:
+		return selected.largeWeight >= max(contendedLargeWeight, smallBytes)
+	default:
+		return selected.largeWeight >= outgoingLargeWeight && !p.listAwaitedPeers(request).IsEmpty()
+	}
 }
 
 // selectInArrivalOrder fills the rest of the block.
@@ -85,7 +94,7 @@ func (p *Pool) selectInArrivalOrder(selected *selection) {
 		case request.isSelected:
 		case p.isHeld(request):
 			p.large.heldCount++
-		case p.exceedsLargeWeight(selected, request, max(largeWeightPerBlock, smallBytes)):
+		case p.exceedsLargeWeight(selected, request, smallBytes):
 		default:
 			isAdded := selected.addRequest(request)
 			if !isAdded && classifyRequest(request.Encoded) == smallClass {

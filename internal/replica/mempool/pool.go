@@ -84,8 +84,8 @@ type pooledRequest struct {
 	forwardedAt clock.Instant
 	// session is charged for the request.
 	session *session.Session
-	// awaitedLedgers caches Ledger.ListAwaitedLedgers, or is nil.
-	awaitedLedgers *label.Set
+	// awaitedPeers caches listAwaitedPeers, or is nil.
+	awaitedPeers *label.Set
 	// forwarders are the replicas in whose Pool.forwarded list it is.
 	forwarders                       proof.SignerSet
 	isTimed, isSelected, isCommitted bool

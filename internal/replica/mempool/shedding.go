@@ -13,7 +13,7 @@ import (
 const (
 	// targetQueueDelay is how long a request waits in a pool that sheds. Shedding starts at half of it.
 	// It exceeds the delay at which an SDK sheds its own orders, which is cheaper.
-	targetQueueDelay = time.Second
+	targetQueueDelay = 750 * time.Millisecond
 	// exemptPendingBytes is how much a certificate may have pending and never be shed for a backlog.
 	exemptPendingBytes = 8 << 10
 )
@@ -78,9 +78,11 @@ func (p *Pool) updateBacklogLimits() {
 	for class, since := range oldest {
 		// Only the wait before this block could start counts, so a slow disk or link is no backlog.
 		delay := p.committedAt.Sub(min(since, p.committedAt))
+		// Clients send in batches, which can be several blocks apart.
+		unused := max(p.backlogLimits[class].allowance, 0) * 3 / 4
 		p.backlogLimits[class] = backlogLimit{}
 		if delay > targetQueueDelay/2 {
-			p.backlogLimits[class] = backlogLimit{isActive: true, allowance: int(time.Duration(committedCounts[class]) * targetQueueDelay / delay)}
+			p.backlogLimits[class] = backlogLimit{isActive: true, allowance: unused + int(time.Duration(committedCounts[class])*targetQueueDelay/delay)}
 		}
 	}
 	p.committedAt = p.loop.Now()
