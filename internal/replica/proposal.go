@@ -19,6 +19,15 @@ func (r *Replica) updateLedgerTimer() {
 	}
 }
 
+// NextProposalTime returns the earliest time of the leader's next block, before which it has
+// no use for a delivery. It returns clock.Never on a follower.
+func (r *Replica) NextProposalTime() clock.Instant {
+	if !r.core.IsLeader() {
+		return clock.Never
+	}
+	return r.pacer.NextProposalTime()
+}
+
 // maybePropose proposes a block if one is due, and returns when to check again.
 func (r *Replica) maybePropose() clock.Instant {
 	next := clock.Never

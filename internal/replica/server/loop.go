@@ -33,6 +33,8 @@ type sourceQuota struct {
 type eventLoop struct {
 	readWallClock func() time.Time
 	startTime     time.Time
+	// beforeRound may add inputs to the round that is about to start.
+	beforeRound func(now clock.Reading)
 	// wakeup has an element whenever a round is due.
 	wakeup chan struct{}
 	// roundSeconds shows whether any input, such as a query, delays the others.
@@ -49,7 +51,7 @@ type eventLoop struct {
 }
 
 func newEventLoop(readWallClock func() time.Time) *eventLoop {
-	l := &eventLoop{readWallClock: readWallClock, startTime: time.Now(), wakeup: make(chan struct{}, 1)}
+	l := &eventLoop{readWallClock: readWallClock, startTime: time.Now(), beforeRound: func(clock.Reading) {}, wakeup: make(chan struct{}, 1)}
 	l.roundSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "tessera_loop_round_seconds", Help: "Duration of the rounds of the event loop, disk syncs included.",
 	})
@@ -64,6 +66,7 @@ func (l *eventLoop) run(advance func(now clock.Reading) (next clock.Instant, err
 	defer timer.Stop()
 	var inputs []input
 	for {
+		l.beforeRound(l.readClock())
 		var isStopped bool
 		inputs, isStopped = l.startRound(inputs[:0])
 		if isStopped {

@@ -52,6 +52,7 @@ type Machine interface {
 	HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch)
 	HandleClientClose(client session.ClientID)
 	Advance(now clock.Reading) (next clock.Instant, err error)
+	NextProposalTime() clock.Instant
 	Status() replica.Status
 	Statistics() replica.Statistics
 	Close()
@@ -104,6 +105,8 @@ type server struct {
 	keyringFile   keyringFile
 	threads       *threadGovernor
 	adaptsThreads bool
+	// collectAt is when to read the batched frames of other ledgers, or clock.Never.
+	collectAt clock.Instant
 }
 
 // Run serves as the configured replica until ctx ends or the replica fails. An
@@ -179,6 +182,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) (err err
 func (s *server) runMachine(ctx context.Context) (err error) {
 	s.logger.Info("replica started", "height", s.machine.Status().Height)
 	defer context.AfterFunc(ctx, s.loop.stop)()
+	s.loop.beforeRound = s.maybeCollectFrames
 	err = s.loop.run(s.advance)
 	if err != nil {
 		s.logger.Error("replica failed", "error", err)
@@ -191,7 +195,12 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 }
 
 func (s *server) advance(now clock.Reading) (clock.Instant, error) {
+	if now.Monotonic >= s.collectAt {
+		// The proposal became due during this round's inputs, and must not miss the batched frames.
+		return now.Monotonic, nil
+	}
 	next, err := s.machine.Advance(now)
+	next = min(next, s.scheduleCollection(now.Monotonic))
 	if s.adaptsThreads {
 		s.threads.adjustThreads()
 	}

@@ -216,6 +216,10 @@ func (p *peer) serveConnection(source *connection) {
 }
 
 func (p *peer) receiveFrames(source *connection) error {
+	if p.id.Ledger != p.transport.config.Identity.ID.Ledger {
+		leaveBatcher := source.socket.joinBatcher(p.transport.RemoteReads)
+		defer leaveBatcher()
+	}
 	for {
 		frame, err := readFrame(source.secured)
 		if err != nil {

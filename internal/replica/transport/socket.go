@@ -30,9 +30,13 @@ type socket struct {
 	tryRead func(descriptor uintptr) (isDone bool)
 	read    struct {
 		data      []byte
+		mayBlock  bool
 		byteCount int
 		err       error
 	}
+	// batch is nil unless the connection is to another ledger. isDrained is set if the last read emptied the socket.
+	batch     *batchMember
+	isDrained bool
 
 	// mutex is needed because crypto/tls also writes from Read, for a key update.
 	mutex       sync.Mutex
@@ -49,7 +53,7 @@ func newSocket(connection net.Conn) (*socket, error) {
 	s := &socket{Conn: connection, raw: raw}
 	s.tryRead = func(descriptor uintptr) bool {
 		s.read.byteCount, s.read.err = readDescriptor(descriptor, s.read.data)
-		return !errors.Is(s.read.err, syscall.EAGAIN)
+		return !s.read.mayBlock || !errors.Is(s.read.err, syscall.EAGAIN)
 	}
 	return s, err
 }
@@ -109,7 +113,35 @@ func (s *socket) flush() error {
 
 // Read implements net.Conn. crypto/tls serializes its calls.
 func (s *socket) Read(data []byte) (int, error) {
-	s.read.data = data
+	if s.batch == nil {
+		return s.readOnce(data, true)
+	}
+	for {
+		mayBlock := s.isDrained && !s.batch.waitForCollection()
+		byteCount, err := s.readOnce(data, mayBlock)
+		s.isDrained = byteCount < len(data)
+		if !errors.Is(err, syscall.EAGAIN) {
+			s.batch.recordRead(byteCount)
+			return byteCount, err
+		}
+	}
+}
+
+// joinBatcher must precede the first Read after the handshake.
+func (s *socket) joinBatcher(batcher *ReadBatcher) (leave func()) {
+	s.batch = batcher.newMember(func(byteCount int) {
+		err := setWakeupThreshold(s.raw, byteCount)
+		if err != nil {
+			// With a threshold that cannot be lowered, small frames would never be read.
+			_ = s.Close()
+		}
+	})
+	return s.batch.leaveBatch
+}
+
+// readOnce returns EAGAIN if there is no data and mayBlock is false.
+func (s *socket) readOnce(data []byte, mayBlock bool) (int, error) {
+	s.read.data, s.read.mayBlock = data, mayBlock
 	err := s.raw.Read(s.tryRead)
 	s.read.data = nil
 	switch {

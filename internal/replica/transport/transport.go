@@ -61,6 +61,8 @@ type Counters struct {
 // Transport connects one replica to all others. It is safe for concurrent use.
 type Transport struct {
 	Counters Counters
+	// RemoteReads controls when frames from other ledgers are read. It starts disabled.
+	RemoteReads *ReadBatcher
 
 	config            Config
 	pendingHandshakes *connlimit.Pool
@@ -75,7 +77,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
+		RemoteReads: newReadBatcher(), config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
 		ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer),
 	}
 }
@@ -87,6 +89,7 @@ func (t *Transport) Send(to proof.ReplicaID, frame []byte) { t.getPeer(to).sendF
 // Close closes the listener and all connections to replicas.
 func (t *Transport) Close() error {
 	t.cancel()
+	t.RemoteReads.SetEnabled(false)
 	return t.config.Listener.Close()
 }
 
