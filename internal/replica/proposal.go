@@ -46,6 +46,9 @@ func (r *Replica) maybePropose() clock.Instant {
 	if !isLate || r.pool.QueuedCount() < execution.ParallelChunkSize {
 		r.pool.AdmitArrivals()
 	}
+	if !isLate && r.pool.IsVerifyingArrivalBefore(proposalTime) {
+		return next // That request would otherwise wait for a whole interval.
+	}
 	if r.getOldestPendingTime() != clock.Never {
 		r.core.Propose(r.loop.Reading())
 	}
@@ -67,11 +70,12 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 
 func (r *Replica) maybeAdmitArrivals() {
 	now := r.loop.Now()
-	// A leader that waits for its followers verifies the next block's inputs meanwhile.
-	if r.core.IsLeader() && r.core.HasProposal() && now >= r.pacer.NextProposalTime() && r.pool.ArrivalCount() >= execution.ParallelChunkSize {
-		r.pool.AdmitArrivals()
+	if now < r.pool.NextAdmissionTime() {
+		return
+	}
+	r.pool.AdmitArrivals()
+	// A busy leader that waits for its followers also verifies the next block's deliveries meanwhile.
+	if r.core.IsLeader() && r.core.HasProposal() && now >= r.pacer.NextProposalTime() {
 		r.endpoint.SelectDeliveries(blockdata.MaxDeliveryBytes)
-	} else if now >= r.pool.NextAdmissionTime() {
-		r.pool.AdmitArrivals()
 	}
 }

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -11,9 +12,12 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// admissionBatchSize is the number of arrivals that the leader verifies without
-// waiting for its next proposal.
-const admissionBatchSize = 4 * execution.ParallelChunkSize
+// Arrivals are verified in the background, without waiting for the next
+// proposal, once they reach backgroundBatchSize or backgroundBatchBytes.
+const (
+	backgroundBatchSize  = execution.ParallelChunkSize
+	backgroundBatchBytes = 256 << 10
+)
 
 // HandleSubmit records an encoded request, and keeps it. The response is its outcome or an error.
 func (p *Pool) HandleSubmit(to session.Reply, encoded []byte) {
@@ -37,26 +41,58 @@ func (p *Pool) enqueueArrival(entry arrival) {
 // calls it earlier, as it proposes, so that it verifies signatures in one batch.
 func (p *Pool) NextAdmissionTime() clock.Instant {
 	switch {
-	case len(p.arrivals) == 0:
+	case len(p.arrivals) == 0 || p.isVerifying:
 		return clock.Never
-	case len(p.arrivals) >= admissionBatchSize || !p.config.Consensus.IsLeader():
+	case p.hasBackgroundBatch() || !p.config.Consensus.IsLeader():
 		return p.loop.Now()
 	default:
 		return p.arrivals[0].arrivedAt.Add(p.config.MaxAdmissionDelay)
 	}
 }
 
-// AdmitArrivals verifies the arrivals and moves the new ones to the queue.
+func (p *Pool) hasBackgroundBatch() bool {
+	if len(p.arrivals) >= backgroundBatchSize {
+		return true
+	}
+	byteCount := 0
+	for index := range p.arrivals {
+		byteCount += len(p.arrivals[index].encoded)
+	}
+	return byteCount >= backgroundBatchBytes
+}
+
+// IsVerifyingArrivalBefore reports whether a request that arrived before limit is being verified in the background.
+func (p *Pool) IsVerifyingArrivalBefore(limit clock.Instant) bool {
+	return p.isVerifying && p.arrivals[0].arrivedAt < limit
+}
+
+// AdmitArrivals verifies the arrivals and moves the new ones to the queue: a small batch at once, and a large
+// one in a later event. It does nothing while a batch is in the background, so that requests keep their order.
 func (p *Pool) AdmitArrivals() {
-	arrivals := p.arrivals
-	if len(arrivals) == 0 {
+	if len(p.arrivals) == 0 || p.isVerifying {
 		return
 	}
-	encoded := make([][]byte, len(arrivals))
-	for index := range arrivals {
-		encoded[index] = arrivals[index].encoded
+	encoded := make([][]byte, len(p.arrivals))
+	for index := range p.arrivals {
+		encoded[index] = p.arrivals[index].encoded
 	}
-	requests, pooled := p.config.Engine.PrepareRequests(encoded, true), make([]pooledRequest, len(arrivals))
+	if !p.hasBackgroundBatch() {
+		p.admitVerified(p.config.Engine.PrepareRequests(encoded, true))
+		return
+	}
+	p.isVerifying = true
+	var requests []ledger.PreparedRequest
+	p.loop.RunInBackground(func() { requests = p.config.Engine.PrepareRequests(encoded, true) }, func() {
+		p.isVerifying = false
+		if p.loop.Err() == nil {
+			p.admitVerified(requests)
+		}
+	})
+}
+
+// admitVerified removes the first arrivals, which decode to requests.
+func (p *Pool) admitVerified(requests []ledger.PreparedRequest) {
+	arrivals, pooled := p.arrivals[:len(requests)], make([]pooledRequest, len(requests))
 	for index := range requests {
 		p.config.Ledger.PrefetchDecision(&requests[index].ID)
 	}
@@ -72,8 +108,7 @@ func (p *Pool) AdmitArrivals() {
 		p.byID[requests[index].ID] = &pooled[index]
 	}
 	p.recordForwards(arrivals, requests)
-	clear(arrivals)
-	p.arrivals = arrivals[:0]
+	p.arrivals = slices.Delete(p.arrivals, 0, len(arrivals))
 	p.forwardRequests()
 }
 

@@ -97,6 +97,8 @@ type Pool struct {
 	config Config
 
 	arrivals []arrival
+	// isVerifying is set while a background task verifies the first arrivals.
+	isVerifying bool
 	// queue is in order of arrival.
 	queue []*pooledRequest
 	byID  map[receipt.OrderID]*pooledRequest

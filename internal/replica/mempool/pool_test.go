@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -53,6 +54,11 @@ func newFixture(t *testing.T, leader fixedLeader, maxPendingBytes int) *fixture 
 	return f
 }
 
+func (f *fixture) admitAll() {
+	f.AdmitArrivals()
+	f.host.FinishTasks()
+}
+
 // encodeRead returns a request that expires in a minute and differs by number.
 func (f *fixture) encodeRead(number int) []byte {
 	read := message.Request{Kind: message.RequestRead, Deadline: f.loop.WallTime().Add(time.Minute) + receipt.Timestamp(number), ReceiptIDs: make([]receipt.ID, 1)}
@@ -75,7 +81,7 @@ func TestPoolKeepsOneCopyOfEachValidRequestUntilItEnds(t *testing.T) {
 		for _, encoded := range [][]byte{f.encodeRead(0), f.encodeRead(0), {0xff}} {
 			f.HandleSubmit(f.client.Reply, encoded)
 		}
-		f.AdmitArrivals()
+		f.admitAll()
 		f.client.ExpectError(t, api.ErrorCode_INVALID)
 		if f.Len() != 1 || f.watchCount != 2 {
 			t.Errorf("the pool has %d requests with %d watches, expected 1 with 2", f.Len(), f.watchCount)
@@ -90,7 +96,7 @@ func TestPoolKeepsOneCopyOfEachValidRequestUntilItEnds(t *testing.T) {
 func TestFollowerRepeatsForwardsByTheMonotonicClock(t *testing.T) {
 	f := newFixture(t, 2, 1<<20)
 	f.HandleSubmit(f.client.Reply, f.encodeRead(0))
-	f.AdmitArrivals()
+	f.admitAll()
 	f.host.StepWallClock(-time.Hour)
 	f.Sweep()
 	f.host.AdvanceTime(repeatInterval)
@@ -116,10 +122,34 @@ func TestLightClientOvertakesBacklog(t *testing.T) {
 	}
 	lightRequest := f.encodeRead(-1)
 	f.HandleSubmit(session.Reply{Session: f.client.Sessions.OpenSession(session.Client{ID: 1, Key: receipt.PublicKey{1}})}, lightRequest)
-	f.AdmitArrivals()
+	f.admitAll()
 	selected, _ := f.SelectRequests(blockdata.MaxRequestWeight)
 	index := slices.IndexFunc(selected, func(request ledger.PreparedRequest) bool { return bytes.Equal(request.Encoded, lightRequest) })
 	if index < 0 || len(selected) != blockdata.MaxRequests {
 		t.Errorf("the light client's request has index %d of %d, expected it in a full block", index, len(selected))
+	}
+}
+
+func TestLargeBatchIsVerifiedInTheBackgroundAndKeepsItsOrder(t *testing.T) {
+	f := newFixture(t, 0, 64<<20)
+	for number := range backgroundBatchSize {
+		f.HandleSubmit(f.client.Reply, f.encodeRead(number))
+	}
+	f.AdmitArrivals()
+	f.HandleSubmit(f.client.Reply, f.encodeRead(backgroundBatchSize))
+	f.AdmitArrivals()
+	if f.QueuedCount() != 0 || f.NextAdmissionTime() != clock.Never {
+		t.Fatalf("%d requests are queued and admission is due at %d, expected neither before the task ends", f.QueuedCount(), f.NextAdmissionTime())
+	}
+	f.host.FinishTasks()
+	f.AdmitArrivals()
+	selected, _ := f.SelectRequests(blockdata.MaxRequestWeight)
+	if len(selected) != backgroundBatchSize+1 {
+		t.Fatalf("%d requests are selected, expected %d", len(selected), backgroundBatchSize+1)
+	}
+	for number := range selected {
+		if !bytes.Equal(selected[number].Encoded, f.encodeRead(number)) {
+			t.Fatalf("the request at index %d is not the one that arrived at that index", number)
+		}
 	}
 }
