@@ -147,7 +147,7 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	interval := c.timers.elapsed - c.timers.lastCommit
 	c.buffer.dropNextHeight()
 	c.setCommitted(certified)
-	c.growCongestionWindow(block)
+	c.growCongestionWindow(block, interval)
 	c.recordProgress(block, interval, c.application.CommitBlock(block, certified))
 	c.updateKeys()
 	c.commitNonces(block.Nonces)

@@ -1,6 +1,9 @@
 package consensus
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A block that takes longer than ClockTolerance or MaxViewTimeout to cross a link
 // never commits, and the next leader would build the same one. So a view without a
@@ -26,6 +29,11 @@ func (c *Core) maybeBeginSlowStart() {
 }
 
 // growCongestionWindow depends on the size of block, so that empty blocks prove nothing.
-func (c *Core) growCongestionWindow(block *Block) {
-	c.congestionWindow = max(c.congestionWindow, 2*len(block.Payload)+slowStartBytes)
+// After a slow commit it grows linearly, since a block of twice the size might miss ClockTolerance.
+func (c *Core) growCongestionWindow(block *Block, commitInterval time.Duration) {
+	factor := 2
+	if commitInterval > c.options.ClockTolerance/4 {
+		factor = 1
+	}
+	c.congestionWindow = max(c.congestionWindow, factor*len(block.Payload)+slowStartBytes)
 }
