@@ -64,7 +64,7 @@ func (env *environment) setCopyAction(command *cobra.Command, backupFlag string,
 func newBackupCommand(env *environment) *cobra.Command {
 	return env.setCopyAction(&cobra.Command{
 		Use:   "backup --config FILE --output DIRECTORY",
-		Short: "Copy a running or stopped replica's data to a new or empty directory",
+		Short: "Copy a running or stopped replica's data to a new directory, or update an earlier backup",
 	}, "output", func(data, backup storage.FS, _ string, reportBytes func(int)) (storage.Summary, error) {
 		return storage.Backup(data, backup, reportBytes)
 	})

@@ -2,45 +2,27 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	multimapIndexSize = 4
-	// flagIndex is that of the record whose presence is a key's flag.
-	flagIndex = math.MaxUint32
-)
+const multimapIndexSize = 4
 
-// multimap maps a 32-byte key to a flag and a list of fixed-size values, with one
+// multimap maps a 32-byte key to a list of fixed-size values, with one
 // record per value so that an append takes constant time. Record 0 holds the count.
 type multimap struct {
-	records *table.Table
-	// flagValue is a zeroed record.
-	flagValue []byte
+	records   *table.Table
+	valueSize int
 }
 
 func declareMultimap(store *table.Store, name string, valueSize, memoryBytes int) multimap {
 	recordSize := multimapIndexSize + valueSize
-	return multimap{store.NewTable(name, digestSize+multimapIndexSize, recordSize).SpillAbove(memoryBytes), make([]byte, recordSize)}
+	return multimap{store.NewTable(name, digestSize+multimapIndexSize, recordSize).SpillAbove(memoryBytes), valueSize}
 }
 
 func makeMultimapKey(key [digestSize]byte, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, digestSize+multimapIndexSize), key[:]...), index)
-}
-
-func (m multimap) setFlag(key [digestSize]byte) {
-	m.records.Put(makeMultimapKey(key, flagIndex), m.flagValue)
-}
-
-func (m multimap) hasFlag(key [digestSize]byte) bool {
-	return hasKey(m.records, makeMultimapKey(key, flagIndex))
-}
-
-func (m multimap) clearFlag(key [digestSize]byte) (wasSet bool) {
-	return m.records.Delete(makeMultimapKey(key, flagIndex))
 }
 
 func (m multimap) hasValues(key [digestSize]byte) bool {
@@ -82,7 +64,7 @@ func (m multimap) takeValues(buffer []byte, key [digestSize]byte) []byte {
 	}
 	offset := len(buffer)
 	buffer = m.listValues(buffer, key)
-	for index := uint32(0); offset < len(buffer); index, offset = index+1, offset+len(m.flagValue)-multimapIndexSize {
+	for index := uint32(0); offset < len(buffer); index, offset = index+1, offset+m.valueSize {
 		m.records.Delete(makeMultimapKey(key, index))
 	}
 	return buffer

@@ -22,23 +22,12 @@ func (l *Ledger) parkStep(step *registryStep, missing *consumedDigest) {
 	l.secondSpends.recordParkedStep(key, &missing.state)
 	if l.rulesVersion >= rulesWithProbes {
 		for _, digest := range step.produced {
-			l.stepWaiters.setFlag(digest)
+			l.markPending(digest)
 		}
 		l.maybeStartStepChecks(step, missing)
 	} else if !step.producesTransit() {
 		l.scheduleDispute(key, 0)
 	}
-}
-
-// isPending reports whether a parked step that is not disputed produces digest.
-func (l *Ledger) isPending(digest receipt.Digest) bool { return l.stepWaiters.hasFlag(digest) }
-
-// clearPendingDigests reports whether the digests that step produces were pending.
-func (l *Ledger) clearPendingDigests(step *registryStep) (werePending bool) {
-	for _, digest := range step.produced {
-		werePending = l.stepWaiters.clearFlag(digest) || werePending
-	}
-	return werePending
 }
 
 // findAwaitedDigest returns the digest for which applyStep would park step.

@@ -66,11 +66,12 @@ type tables struct {
 	pendingConfirms *table.Table // ID of a pending order -> the awaited issuers that have confirmed
 	preparedSettles *table.Table // order ID at an issuer -> see preparedPrefixSize
 
-	registry     *table.Table // unconsumed digest; the digest itself commits to its holder
-	totals       *table.Table // hash of a kind -> IssuerTotal
-	parkedSteps  *table.Table // StepKey -> registryStep
-	stepWaiters  multimap     // missing digest -> keys of the parked steps; flagged if pending
-	relayedSteps *table.Table // StepKey of a step applied by relay
+	registry       *table.Table // unconsumed digest; the digest itself commits to its holder
+	totals         *table.Table // hash of a kind -> IssuerTotal
+	parkedSteps    *table.Table // StepKey -> registryStep
+	stepWaiters    multimap     // missing digest -> keys of the parked steps
+	pendingDigests *table.Table // digest that a parked, undisputed step produces
+	relayedSteps   *table.Table // StepKey of a step applied by relay
 
 	warrants warrantTables
 
@@ -110,12 +111,13 @@ func declareTables(config *Config, store *table.Store) tables {
 		earlyConfirms:  store.NewBlobTable("early_confirms", timeSize+digestSize).SpillAbove(parkedBytes),
 		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
 
-		registry:     store.NewTable("registry", digestSize, 0),
-		warrants:     declareWarrantTables(store, hotBytes),
-		totals:       store.NewBlobTable("totals", digestSize),
-		parkedSteps:  store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
-		stepWaiters:  declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
-		relayedSteps: store.NewTable("relayed_steps", len(StepKey{}), 0).SpillAbove(parkedBytes),
+		registry:       store.NewTable("registry", digestSize, 0),
+		warrants:       declareWarrantTables(store, hotBytes),
+		totals:         store.NewBlobTable("totals", digestSize),
+		parkedSteps:    store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
+		stepWaiters:    declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
+		pendingDigests: store.NewTable("pending_digests", digestSize, 0).SpillAbove(parkedBytes),
+		relayedSteps:   store.NewTable("relayed_steps", len(StepKey{}), 0).SpillAbove(parkedBytes),
 
 		faults:            store.NewBlobTable("faults", 1),
 		forwardedFaults:   store.NewBlobTable("forwarded_faults", 2),

@@ -26,6 +26,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/replica/transport"
 	"github.com/tevora-clearing/tessera/label"
@@ -112,11 +113,23 @@ type server struct {
 // Run serves as the configured replica until ctx ends or the replica fails. An
 // empty data directory never means a new ledger: the replica then recovers from
 // its peers. CreateDataDirectory creates a ledger.
-func Run(ctx context.Context, config Config, dependencies Dependencies) (err error) {
+func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 	ballast := make([]byte, heapBallastBytes)
 	defer runtime.KeepAlive(ballast)
 	offheap.AdviseHugeHeap(hugeHeapBytes)
 
+	err := runOnce(ctx, config, dependencies)
+	// A read of a damaged data file invalidates the state in memory. A start repairs the file.
+	for restartCount := 0; restartCount < maxDamageRestarts && errors.Is(err, storagetypes.ErrDamagedFile) && ctx.Err() == nil; restartCount++ {
+		err = runOnce(ctx, config, dependencies)
+	}
+	return err
+}
+
+// maxDamageRestarts ends a replica whose disk keeps failing.
+const maxDamageRestarts = 16
+
+func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err error) {
 	dependencies = dependencies.applyDefaults(config)
 	self, genesis, err := config.loadIdentity()
 	if err != nil {

@@ -36,6 +36,8 @@ type cluster struct {
 	// chunkInterval is the time that each chunk occupies its sender's link.
 	chunkInterval  time.Duration
 	sentChunkCount int
+	// fileLabels has the contents of the data files that the next snapshots name.
+	fileLabels []string
 }
 
 type node struct {
@@ -94,7 +96,19 @@ func (n *node) writeSnapshot(height uint64, content string) {
 	for index := range testChunkCount {
 		n.requireNoError(writer.AppendChunk(fmt.Appendf(nil, "%s %d %03d", content, height, index)))
 	}
-	n.requireNoError(errors.Join(writer.Commit(nil), writer.Close()))
+	var descriptions []storagetypes.FileDescription
+	for _, label := range n.fileLabels {
+		file, err := storagetypes.WriteFile(n.store.CreateDataFile, storagetypes.AccessRandom, func(output *storagetypes.ChunkWriter) (err error) {
+			for index := range testChunkCount {
+				err = errors.Join(err, output.AppendChunk(fmt.Appendf(nil, "%s %03d", label, index)))
+			}
+			return err
+		})
+		n.requireNoError(err)
+		defer file.Release()
+		descriptions = append(descriptions, *file.Description())
+	}
+	n.requireNoError(errors.Join(writer.Commit(descriptions), writer.Close()))
 }
 
 func (c *cluster) scheduleEvent(delay time.Duration, action func()) {

@@ -131,7 +131,7 @@ func (l *Loader) LoadSnapshot() error {
 	}
 	restorer := l.config.Target.Tables().NewRestorer()
 	defer restorer.Abort()
-	snapshot, err := l.restoreSnapshot(height, restorer)
+	snapshot, err := RestoreSnapshot(l.loop, l.config.Store, height, restorer)
 	if errors.Is(err, storagetypes.ErrDamagedFile) {
 		l.logDamagedFile(height, err)
 		return nil
@@ -149,52 +149,6 @@ func (l *Loader) LoadSnapshot() error {
 
 func (l *Loader) logDamagedFile(height uint64, err error) {
 	l.loop.Logger().Error("the snapshot cannot be loaded until a peer has supplied a data file", "height", height, "error", err)
-}
-
-// listChunkReads returns a read for each chunk that a table.Restorer needs, in order.
-func listChunkReads(reader storagetypes.SnapshotReader, files []storagetypes.DataFile) (reads []func() ([]byte, error)) {
-	addReads := func(chunks *storagetypes.ChunkList, readChunk func(index int) ([]byte, error)) {
-		for index := range chunks.ChunkHashes {
-			reads = append(reads, func() ([]byte, error) { return readChunk(index) })
-		}
-	}
-	addReads(&reader.Snapshot().ChunkList, reader.ReadChunk)
-	for _, file := range files {
-		if file.Description().Access == storagetypes.AccessSequential {
-			addReads(&file.Description().ChunkList, file.ReadChunk)
-		}
-	}
-	return reads
-}
-
-// restoreSnapshot feeds a stored snapshot to restorer. It is safe on any thread.
-func (l *Loader) restoreSnapshot(height uint64, restorer *table.Restorer) (_ *storagetypes.Snapshot, err error) {
-	reader, err := l.config.Store.OpenSnapshot(height)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, reader.Close()) }()
-	type readResult struct {
-		chunk []byte
-		err   error
-	}
-	restorer.Files = l.config.Store.AcquireFiles(reader.Snapshot().Files)
-	reads := listChunkReads(reader, restorer.Files)
-	eventloop.RunPipeline(l.loop, len(reads), func(index int) (result readResult) {
-		result.chunk, result.err = reads[index]()
-		return result
-	}, func(result readResult) bool {
-		err = result.err
-		if err == nil {
-			err = restorer.AddChunk(result.chunk)
-		}
-		return err == nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	restorer.RunParallel = l.loop.RunParallel
-	return reader.Snapshot(), restorer.Finish()
 }
 
 func (l *Loader) installSnapshot(snapshot *storagetypes.Snapshot, restorer *table.Restorer) error {
@@ -225,7 +179,7 @@ func (l *Loader) maybeRestoreFetched() {
 	restorer := l.config.Target.Tables().NewRestorer()
 	var snapshot *storagetypes.Snapshot
 	var err error
-	l.loop.RunInBackground(func() { snapshot, err = l.restoreSnapshot(height, restorer) }, func() {
+	l.loop.RunInBackground(func() { snapshot, err = RestoreSnapshot(l.loop, l.config.Store, height, restorer) }, func() {
 		defer restorer.Abort()
 		l.isRestoring = false
 		switch {

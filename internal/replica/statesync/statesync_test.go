@@ -3,6 +3,7 @@ package statesync
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -104,6 +105,47 @@ func TestDownloadResumesAfterRestart(t *testing.T) {
 	if c.sentChunkCount > testChunkCount/2 {
 		t.Fatalf("%d chunks were sent for the last 20", c.sentChunkCount)
 	}
+}
+
+func TestDownloadKeepsTheFilesOfAnAbandonedSnapshot(t *testing.T) {
+	c := newCluster(t, 1)
+	c.chunkInterval, c.fileLabels = time.Second/100, []string{"a", "b", "c", "d"}
+	c.commitAndSnapshot(50)
+	c.runUntilChunksStored(4*testChunkCount + 1)
+	c.fileLabels[3] = "e"
+	c.commitAndSnapshot(60)
+	c.nodes[0].directory.Crash()
+	c.startNode(0, c.nodes[0].directory)
+	c.sentChunkCount = 0
+	c.requireRebuilt(5*time.Second, 60)
+	if damaged := c.nodes[0].store.ListDamagedFiles(); len(damaged) > 0 || c.sentChunkCount >= 3*testChunkCount {
+		t.Fatalf("%d files are missing after %d chunks were sent, expected about %d chunks", len(damaged), c.sentChunkCount, 2*testChunkCount)
+	}
+}
+
+func TestOnePeerRepairsADataFileDespiteALiar(t *testing.T) {
+	c := newCluster(t, 1)
+	c.fileLabels = []string{"a"}
+	c.commitAndSnapshot(50)
+	c.requireRebuilt(5*time.Second, 50)
+	c.filter = func(from uint8, message *Message) bool {
+		if from == 1 {
+			message.Data = []byte("forged")
+		}
+		return from != 2
+	}
+	n := c.nodes[0]
+	reader, err := n.store.OpenSnapshot(50)
+	c.requireNoError(err)
+	hash := reader.Snapshot().Files[0].ComputeHash()
+	n.directory.FlipBit(fmt.Sprintf("%x.data", hash), 4096)
+	if _, err := n.store.ReadFileChunk(hash, 0); !errors.Is(err, storagetypes.ErrDamagedFile) {
+		t.Fatalf("error is %v, expected ErrDamagedFile", err)
+	}
+	n.advanceSyncer()
+	c.runUntil(time.Minute, func() bool { return len(n.store.ListDamagedFiles()) == 0 })
+	_, err = n.store.ReadFileChunk(hash, 0)
+	c.requireNoError(err)
 }
 
 func TestDownloadSwitchesWhenSnapshotIsLost(t *testing.T) {

@@ -25,51 +25,69 @@ type Summary struct {
 	SnapshotHeight uint64 `json:"snapshot_height"`
 }
 
-// Backup copies a data directory, whose replica may be running, to an empty
-// target. The copy is marked for recovery, so a replica that starts on it never
-// trusts its votes, however it got there. reportBytes gets each increment copied.
+// backupRecord is the content of the file backupFileName.
+type backupRecord struct {
+	Summary
+	// IsUpdating means that the backup may hold later heights than Summary says.
+	IsUpdating bool `json:"is_updating,omitempty"`
+}
+
+// Backup copies a data directory, whose replica may be running, to an empty target, or adds what
+// is new to an earlier backup. The copy is marked for recovery, so a replica that starts on it
+// never trusts its votes, however it got there. reportBytes gets each increment copied.
 func Backup(source, target FS, reportBytes func(count int)) (Summary, error) {
+	previous, err := readBackupRecord(target)
+	if err == nil {
+		return updateBackup(source, target, previous.Summary, reportBytes)
+	}
 	var summary Summary
-	err := writeCopy(target, false, func() error { return copyDirectory(source, target, reportBytes) }, func(copied Summary) error {
+	err = writeCopy(target, false, func() error { return copyAllFiles(source, target, reportBytes) }, func(copied Summary) error {
 		summary = copied
-		body, err := json.Marshal(summary)
-		if err != nil {
-			return err
-		}
-		return replaceFile(target, backupFileName, encodeEnvelope(backupMagic, body))
+		return writeBackupRecord(target, backupRecord{Summary: summary})
 	})
 	return summary, err
 }
 
-// ReadBackupSummary describes a result of Backup.
-func ReadBackupSummary(backup FS) (summary Summary, err error) {
+func writeBackupRecord(backup FS, record backupRecord) error {
+	body, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return replaceFile(backup, backupFileName, encodeEnvelope(backupMagic, body))
+}
+
+func readBackupRecord(backup FS) (record backupRecord, err error) {
 	data, err := readFile(backup, backupFileName, 0)
 	if err != nil {
-		return summary, fmt.Errorf("%w: %w", ErrNotBackup, err)
+		return record, fmt.Errorf("%w: %w", ErrNotBackup, err)
 	}
 	data, err = parseEnvelope(backupFileName, backupMagic, data)
 	if err == nil {
-		err = json.Unmarshal(data, &summary)
+		err = json.Unmarshal(data, &record)
 	}
-	return summary, err
+	return record, err
 }
 
 // Restore copies a backup of the ledger named identity to an empty data
 // directory. The replica then starts as recovering.
 func Restore(backup, target FS, identity string, reportBytes func(count int)) (Summary, error) {
-	expected, err := ReadBackupSummary(backup)
+	record, err := readBackupRecord(backup)
+	expected := record.Summary
 	if err != nil {
 		return expected, err
 	}
 	if expected.Identity != identity {
 		return expected, fmt.Errorf("%w: the backup's identity is %q, expected %q", ErrIdentity, expected.Identity, identity)
 	}
-	return expected, writeCopy(target, false, func() error { return copyDirectory(backup, target, reportBytes) }, func(copied Summary) error {
-		if copied != expected {
+	var summary Summary
+	err = writeCopy(target, false, func() error { return copyAllFiles(backup, target, reportBytes) }, func(copied Summary) error {
+		summary = copied
+		if copied != expected && (!record.IsUpdating || copied.Height < expected.Height) {
 			return fmt.Errorf("%w: the backup holds %+v, expected %+v", ErrCorrupt, copied, expected)
 		}
 		return nil
 	})
+	return summary, err
 }
 
 // CloneTo replaces the contents of target by an exact copy, state included. If
@@ -78,7 +96,7 @@ func (s *Store) CloneTo(target FS, reportBytes func(count int)) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return writeCopy(target, true, func() error { return copyDirectory(s.volumes, target, reportBytes) }, func(Summary) error {
+	return writeCopy(target, true, func() error { return copyAllFiles(s.volumes, target, reportBytes) }, func(Summary) error {
 		scan, err := scanSegmentFile(target, s.active.firstHeight)
 		if err != nil {
 			return err

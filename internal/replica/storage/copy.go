@@ -65,15 +65,19 @@ func removeContentFiles(directory FS) error {
 	return errors.Join(err, removeFiles(directory, append(runNames, selectContentFiles(names)...)...), directory.SyncDirectory())
 }
 
+func copyAllFiles(source, target FS, reportBytes func(int)) error {
+	return copyDirectory(source, target, func(string) bool { return false }, reportBytes)
+}
+
 // copyDirectory copies the latest snapshot, the log and the archive. It copies the newest files
 // first, so that pruning by a running replica shortens the history but leaves no gap.
-func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
+func copyDirectory(source, target FS, isSkipped func(name string) bool, reportBytes func(int)) (err error) {
 	pinned, err := pinDirectory(source)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, pinned.closeFiles()) }()
-	if err := pinned.copyFiles(pinned.names, target, reportBytes); err != nil {
+	if err := pinned.copyFiles(slices.DeleteFunc(slices.Clone(pinned.names), isSkipped), target, reportBytes); err != nil {
 		return err
 	}
 	// A segment that has disappeared meanwhile is in an archive file by now, unless it was pruned.
@@ -85,7 +89,7 @@ func copyDirectory(source, target FS, reportBytes func(int)) (err error) {
 	for _, archived := range slices.Backward(parseArchiveNames(names)) {
 		archiveNames = append(archiveNames, archived.archiveName)
 	}
-	return pinned.copyFiles(archiveNames, target, reportBytes)
+	return pinned.copyFiles(slices.DeleteFunc(archiveNames, isSkipped), target, reportBytes)
 }
 
 // copyFiles skips the files that no longer exist.

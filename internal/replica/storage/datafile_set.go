@@ -157,7 +157,7 @@ func (d *dataFileSet) removeUnusedFiles() error {
 	for hash, file := range d.files {
 		if file.referenceCount == 0 {
 			delete(d.files, hash)
-			names = append(names, file.getName())
+			names = append(names, formatDataFileName(hash, dataSuffix), formatDataFileName(hash, damagedSuffix))
 			defer file.closeReader()
 		}
 	}

@@ -108,7 +108,7 @@ func testDiskFull(t *testing.T) {
 		w.directory.SetSpaceLimit(-1)
 		requireNoError(t, w.runThrough(t, w.syncedHeight+3))
 	}
-	for _, suffix := range []string{".log", ".index", ".snapshot"} {
+	for _, suffix := range []string{".log", ".index", ".snapshot", ".data"} {
 		if !strings.Contains(messages, suffix) {
 			t.Errorf("no error names a %s file", suffix)
 		}

@@ -118,7 +118,37 @@ func makeChunks(height uint64) [][]byte {
 	return slices.Collect(slices.Chunk(data, 3001))
 }
 
+// listFileChunks returns the chunks of a snapshot's data files, by FileAccess. All snapshots name the same second file.
+func listFileChunks(height uint64) [][][]byte {
+	return [][][]byte{makeChunks(height + 1), makeChunks(0)}
+}
+
+func writeDataFiles(store *storage.Store, height uint64) (files []storagetypes.DataFile, err error) {
+	for access, chunks := range listFileChunks(height) {
+		file, err := storagetypes.WriteFile(store.CreateDataFile, storagetypes.FileAccess(access), func(output *storagetypes.ChunkWriter) (err error) {
+			for index := 0; index < len(chunks) && err == nil; index++ {
+				err = output.AppendChunk(chunks[index])
+			}
+			return err
+		})
+		if err != nil {
+			return files, err
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
 func writeSnapshot(store *storage.Store, height uint64) error {
+	files, err := writeDataFiles(store, height)
+	defer storagetypes.ReleaseFiles(files)
+	if err != nil {
+		return err
+	}
+	return writeSnapshotFile(store, height, files)
+}
+
+func writeSnapshotFile(store *storage.Store, height uint64, files []storagetypes.DataFile) error {
 	entry, err := store.ReadEntry(height)
 	if err != nil {
 		return err
@@ -127,16 +157,20 @@ func writeSnapshot(store *storage.Store, height uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(finishSnapshot(writer, height), writer.Close())
+	return errors.Join(finishSnapshot(writer, height, files...), writer.Close())
 }
 
-func finishSnapshot(writer storagetypes.SnapshotWriter, height uint64) error {
+func finishSnapshot(writer storagetypes.SnapshotWriter, height uint64, files ...storagetypes.DataFile) error {
 	for _, chunk := range makeChunks(height)[writer.ChunkCount():] {
 		if err := writer.AppendChunk(chunk); err != nil {
 			return err
 		}
 	}
-	return writer.Commit(nil)
+	var descriptions []storagetypes.FileDescription
+	for _, file := range files {
+		descriptions = append(descriptions, *file.Description())
+	}
+	return writer.Commit(descriptions)
 }
 
 func verifySnapshot(store *storage.Store, height uint64) error {
@@ -144,7 +178,15 @@ func verifySnapshot(store *storage.Store, height uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(verifyChunks(reader, height), reader.Close())
+	for access, description := range reader.Snapshot().Files {
+		for index, expected := range listFileChunks(height)[access] {
+			chunk, readErr := store.ReadFileChunk(description.ComputeHash(), index)
+			if !bytes.Equal(chunk, expected) {
+				err = fmt.Errorf("data file %d of snapshot %d has unexpected contents at chunk %d: %w", access, height, index, readErr)
+			}
+		}
+	}
+	return errors.Join(err, verifyChunks(reader, height), reader.Close())
 }
 
 func verifyChunks(reader storagetypes.SnapshotReader, height uint64) error {

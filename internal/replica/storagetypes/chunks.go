@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
@@ -54,6 +55,8 @@ func (c *ChunkList) decodeChunkList(r *codec.Reader, sizeBytes uint64) {
 	}
 }
 
+const smallStreamBytes = 128 << 10
+
 // ChunkWriter cuts a stream into chunks of MaxChunkBytes. After an error it discards
 // all input, and returns that error again.
 type ChunkWriter struct {
@@ -66,6 +69,10 @@ type ChunkWriter struct {
 
 // WriteAppended writes what appendData appends to its argument.
 func (w *ChunkWriter) WriteAppended(appendData func(buffer []byte) []byte) error {
+	// Growing by append would copy a large stream's first chunk several times.
+	if len(w.buffer) > smallStreamBytes && cap(w.buffer) < MaxChunkBytes {
+		w.buffer = slices.Grow(w.buffer, MaxChunkBytes)
+	}
 	if w.err == nil {
 		w.buffer = appendData(w.buffer)
 	}

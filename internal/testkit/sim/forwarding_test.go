@@ -56,7 +56,7 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 		}
 		// The follower may hold the last issue too, so the snapshot must cover that.
 		peer, decidedHeight := s.listFollowers(issuer)[1], s.Height(issuer)
-		for peer.store.SnapshotHeight() < decidedHeight {
+		for attempt := 0; attempt < 20 && peer.store.SnapshotHeight() < decidedHeight; attempt++ {
 			s.submitPadding(1, peer)
 			s.RunFor(time.Second)
 		}

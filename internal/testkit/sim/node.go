@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/proof"
@@ -52,12 +53,13 @@ type Node struct {
 	// ExpectedError, besides injected disk errors, may stop the process. Err is why it last stopped.
 	ExpectedError, Err error
 
-	simulation  *Simulation
-	markDisk    *memfs.FS
-	duplicate   *Node
-	linkLatency time.Duration
-	clockOffset time.Duration
-	keyring     *proof.Keyring
+	simulation         *Simulation
+	markDisk           *memfs.FS
+	duplicate          *Node
+	linkLatency        time.Duration
+	clockOffset        time.Duration
+	keyring            *proof.Keyring
+	mayHaveDamagedFile bool
 	// onCreateFile, if set, precedes the creation of a file.
 	onCreateFile func(name string)
 	process
@@ -185,6 +187,9 @@ func (n *Node) stopWithError(err error) {
 	s.Tracef("%s stops: %v", n, err)
 	if errors.Is(err, memfs.ErrInjected) || errors.Is(err, syscall.ENOSPC) {
 		s.Coverage["node.StopsOnDiskError"]++
+	} else if errors.Is(err, storagetypes.ErrDamagedFile) && n.mayHaveDamagedFile {
+		s.Coverage["checkpoint.RestartAfterDamage"]++
+		s.Schedule(0, n.Start) // as server.Run does
 	} else if !errors.Is(err, n.ExpectedError) && !s.Dishonest.Contains(n.ID.Ledger) {
 		s.Failf("replica %s stopped: %v", n, err)
 	}

@@ -35,7 +35,6 @@ func runAfterSnapshots(t *testing.T, name string, retentionBytes int64, body fun
 }
 
 func corruptSnapshot(node *Node) {
-	const firstChunkOffset = 4100
 	node.Disk.FlipBit(fmt.Sprintf("%020d.snapshot", node.store.SnapshotHeight()), firstChunkOffset)
 }
 
