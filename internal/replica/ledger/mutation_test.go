@@ -57,7 +57,7 @@ func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, 
 	defer batches[0].Release()
 	execute := func(batches []ledger.PreparedBatch) *blockOutput {
 		output := new(blockOutput)
-		target.store.Begin()
+		target.store.BeginVersion1()
 		defer target.store.Rollback()
 		target.ExecuteBlock(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches, output)
 		var err error

@@ -103,7 +103,7 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 }
 
 func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
-	id, store := label.LedgerID(len(n.nodes)), table.NewStore(table.Options{})
+	id, store := label.LedgerID(len(n.nodes)), table.NewStore(table.Options{Version1Names: ledger.ListVersion1Tables()})
 	n.t.Cleanup(store.Close)
 	created := ledger.New(ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
@@ -132,7 +132,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
 	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
 		output := new(blockOutput)
-		target.store.Begin()
+		target.store.BeginVersion1()
 		target.ExecuteBlock(block, requests, batches, output)
 		var err error
 		output.writeDigest, err = target.store.WriteDigest()

@@ -29,9 +29,6 @@ func CheckRulesVersion(version uint8) error {
 	return nil
 }
 
-// UsesFormatVersion1 reports whether a ledger with these rules has the write digests and snapshots of storage format version 1.
-func UsesFormatVersion1(rulesVersion uint8) bool { return rulesVersion < rulesVersion2 }
-
 // CheckStoredRulesVersion is CheckRulesVersion for the tables. It decodes no other
 // record, because later rules may have changed their formats.
 func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.loadRulesVersion()) }

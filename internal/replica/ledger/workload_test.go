@@ -238,7 +238,7 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	clear(w.inboxes[id])
 	target.height++
 	w.runBlock(id, func(output ledger.Output) [32]byte {
-		target.store.Begin()
+		target.store.BeginVersion1()
 		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: w.rulesVersion}, requests, batches, output)
 		digest, err := target.store.WriteDigest()
 		w.requireNoError(err)
