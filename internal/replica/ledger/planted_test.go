@@ -69,7 +69,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"tombstone_is_ignored", "", "exported twice", "conflict.go", " || state.Version < contents.minVersion", ""},
 		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},
 	} {
-		pattern := "TestScripts/^" + bug.script + "$"
+		pattern := "TestScripts$/^" + bug.script + "$"
 		if bug.script == "" {
 			pattern = "TestRandomSchedules"
 		}
