@@ -18,7 +18,7 @@ const (
 	// MaxFollowedOwners bounds the owners that all streams of one certificate follow at a replica.
 	MaxFollowedOwners = 1 << 17
 	// ActivityUnknown is the OwnerActivity.Height of an owner that the replica does not
-	// follow, because the signature is invalid or a limit is reached.
+	// follow, because its Expiry or CertificateKey is invalid or a limit is reached.
 	ActivityUnknown = math.MaxUint64
 )
 
@@ -34,34 +34,40 @@ type ActivityQuery struct {
 
 // FollowedOwner asks for an owner's activity in the blocks above AfterHeight. Unless the client
 // is an auditor or the ledger's operator, Signature must be the owner's on Digest.
+//
+// A replica verifies Signature only once the owner has activity, and cannot report an
+// invalid one then without revealing that activity. So the client must verify it first.
 type FollowedOwner struct {
 	Owner       receipt.PublicKey
 	AfterHeight uint64
 	Expiry      receipt.Timestamp
-	Signature   receipt.Signature
+	// CertificateKey is that of the client. So one signature serves for all ledgers, and no replica can use it.
+	CertificateKey receipt.PublicKey
+	Signature      receipt.Signature
 }
 
 // FollowedOwnerBytes is the size of an encoded FollowedOwner.
-const FollowedOwnerBytes = 32 + 8 + 8 + 64
+const FollowedOwnerBytes = 32 + 8 + 8 + 32 + 64
 
-// Digest returns what the owner signs. It covers the key of the client's certificate, so
-// that one signature serves for all ledgers and no replica can use it.
-func (f *FollowedOwner) Digest(network receipt.NetworkID, certificateKey receipt.PublicKey) [32]byte {
-	buffer := append(append([]byte("tessera/owner-activity\x00"), network[:]...), certificateKey[:]...)
+// Digest returns what the owner signs.
+func (f *FollowedOwner) Digest(network receipt.NetworkID) [32]byte {
+	buffer := append(append([]byte("tessera/owner-activity\x00"), network[:]...), f.CertificateKey[:]...)
 	return sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry)))
 }
 
 // AppendTo appends the fields in order, with big-endian integers.
 func (f *FollowedOwner) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, f.Owner[:]...), f.AfterHeight)
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry)), f.Signature[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry))
+	return append(append(buffer, f.CertificateKey[:]...), f.Signature[:]...)
 }
 
 // ParseFollowedOwner reverses AppendTo.
 func ParseFollowedOwner(encoded [FollowedOwnerBytes]byte) FollowedOwner {
 	return FollowedOwner{
 		Owner: receipt.PublicKey(encoded[:32]), AfterHeight: binary.BigEndian.Uint64(encoded[32:]),
-		Expiry: receipt.Timestamp(binary.BigEndian.Uint64(encoded[40:])), Signature: receipt.Signature(encoded[48:]),
+		Expiry:         receipt.Timestamp(binary.BigEndian.Uint64(encoded[40:])),
+		CertificateKey: receipt.PublicKey(encoded[48:]), Signature: receipt.Signature(encoded[80:]),
 	}
 }
 

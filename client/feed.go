@@ -19,6 +19,9 @@ import (
 // feedTimeout is how long one page of a feed waits for a ledger.
 const feedTimeout = 3 * time.Second
 
+// maxLedgerFeedReads bounds a client's concurrent feed reads of one ledger. A replica would queue further ones.
+const maxLedgerFeedReads = 64
+
 // FeedCursor holds the last height that a reader has seen of each ledger. A nil
 // cursor is the start of all ledgers.
 type FeedCursor map[label.LedgerID]uint64
@@ -145,6 +148,15 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {
+	if err := c.checkLedger(ledger); err != nil {
+		return FeedPage{}, err
+	}
+	slots := c.getSession(ledger).feedSlots
+	err := slots.Acquire(ctx, 1)
+	if err != nil {
+		return FeedPage{}, newTimeoutError(ctx, ledger, nil)
+	}
+	defer slots.Release(1)
 	height, err := c.getHeight(ctx, ledger)
 	if err != nil {
 		return FeedPage{}, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,17 +82,22 @@ func (c *Client) canFollow(owner Owner, ledgers label.Set) bool {
 }
 
 func (c *Client) followOwner(owner Owner, ledgers label.Set, cursor FeedCursor) (*following.Follower, error) {
-	var sign func(*api.FollowedOwner) receipt.Signature
+	followed := following.Owner{PublicKey: owner.PublicKey, CertificateKey: c.identity.Load().subject.PublicKey}
 	if owner.Signer != nil {
-		sign = func(access *api.FollowedOwner) receipt.Signature {
-			return owner.Signer.Sign(access.Digest(c.Network(), c.identity.Load().subject.PublicKey))
+		followed.Sign = func(access *api.FollowedOwner) (receipt.Signature, error) {
+			digest := access.Digest(c.Network())
+			signature := owner.Signer.Sign(digest)
+			if !ed25519.Verify(owner.PublicKey[:], digest[:], signature[:]) {
+				return signature, fmt.Errorf("%w: the Signer of owner %v returned an invalid signature", ErrPermissionDenied, owner.PublicKey)
+			}
+			return signature, nil
 		}
 	}
-	follower, err := c.feedWatcher.FollowOwner(owner.PublicKey, sign, ledgers, cursor)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrOverloaded, err)
+	follower, err := c.feedWatcher.FollowOwner(followed, ledgers, cursor)
+	if errors.Is(err, following.ErrTooManyOwners) {
+		err = fmt.Errorf("%w: %w", ErrOverloaded, err)
 	}
-	return follower, nil
+	return follower, err
 }
 
 // activitySource implements following.Source.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -45,6 +46,7 @@ type session struct {
 	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
 	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
 	readinessCheck  singleflight.Group
+	feedSlots       *semaphore.Weighted
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken
@@ -71,6 +73,7 @@ type session struct {
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
+		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads),
 	}
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}

@@ -27,7 +27,7 @@ const (
 type round struct {
 	ledger     label.LedgerID
 	done       chan struct{}
-	isFinished bool
+	isFinished bool // without a timeout
 	answered   tracking.ReplicaSet
 	// Unless a quorum has answered, these are the results of Source.GetHeight.
 	height uint64
@@ -83,9 +83,11 @@ func (l *ledgerWatch) runRounds() {
 		}
 		_ = l.limiter.Wait(l.ctx)
 		current := l.takeRequestedRound()
-		result := round{answered: l.queryReplicas()}
-		if result.answered.Len() < proof.QuorumSize {
-			// The ledger is down, or some replicas run a release without subscriptions.
+		var result round
+		result.answered, result.isFinished = l.queryReplicas()
+		// After a timeout the replicas may be overloaded, and a read for each owner would keep them so.
+		if result.isFinished && result.answered.Len() < proof.QuorumSize {
+			// Replicas are unreachable, or run a release without subscriptions.
 			ctx, cancel := context.WithTimeout(l.ctx, queryTimeout)
 			result.height, result.err = l.source.GetHeight(ctx, l.id)
 			cancel()
@@ -108,7 +110,7 @@ func (l *ledgerWatch) takeRequestedRound() *round {
 }
 
 // queryReplicas takes the mutex. A slow replica's query continues after it has returned.
-func (l *ledgerWatch) queryReplicas() (answered tracking.ReplicaSet) {
+func (l *ledgerWatch) queryReplicas() (answered tracking.ReplicaSet, isFinished bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, queryTimeout)
 	defer cancel()
 	answers := make(chan tracking.ReplicaSet, proof.ReplicaCount)
@@ -124,19 +126,19 @@ func (l *ledgerWatch) queryReplicas() (answered tracking.ReplicaSet) {
 		case answer := <-answers:
 			answered |= answer
 		case <-graceEnd:
-			return answered
+			return answered, true
 		case <-ctx.Done():
-			return answered
+			return answered, answered.Len() >= proof.QuorumSize
 		}
 	}
-	return answered
+	return answered, ctx.Err() == nil
 }
 
 // finishRound takes the mutex, and reports whether another round is needed.
 func (l *ledgerWatch) finishRound(current, result *round) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	current.isFinished, current.answered, current.height, current.err = true, result.answered, result.height, result.err
+	current.isFinished, current.answered, current.height, current.err = result.isFinished, result.answered, result.height, result.err
 	close(current.done)
 	if result.height > l.fallbackHeight {
 		for _, f := range l.followers {
@@ -164,6 +166,8 @@ func (l *ledgerWatch) evaluateRound(r *round, f *Follower, cursor Cursor) verdic
 	claims, seenHeight := &f.positions[l.id], cursor[l.id]
 	quiet := claims.listQuietReplicas(seenHeight) & r.answered
 	switch {
+	case l.ctx.Err() != nil:
+		return verdictChanged // The read reports that the client is closed.
 	case !r.isFinished || (r.err != nil && l.source.IsUnavailable(r.err)):
 		return verdictUnavailable
 	case (quiet | r.answered&^claims.following).Len() < proof.QuorumSize:

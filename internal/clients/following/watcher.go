@@ -24,7 +24,7 @@ const (
 	signatureLifetime = 5 * ownerLifetime
 )
 
-// ErrTooManyOwners is the error of FollowOwner.
+// ErrTooManyOwners is an error of FollowOwner.
 var ErrTooManyOwners = fmt.Errorf("the feeds of %d owners were read within %s, which is the limit", api.MaxFollowedOwners, ownerLifetime)
 
 // Source reaches the replicas. It is safe for concurrent use.
@@ -92,18 +92,27 @@ func (f *Follower) wakeReaders() {
 	}
 }
 
-// FollowOwner follows owner on ledgers for ownerLifetime. sign returns the Signature
-// for its argument. It is nil if the client's certificate suffices.
-func (w *Watcher) FollowOwner(owner receipt.PublicKey, sign func(*api.FollowedOwner) receipt.Signature, ledgers label.Set, cursor Cursor) (*Follower, error) {
+// Owner is whose feed a reader follows.
+type Owner struct {
+	PublicKey, CertificateKey receipt.PublicKey
+	// Sign returns a valid Signature for its argument. It is nil if the client's certificate suffices.
+	Sign func(*api.FollowedOwner) (receipt.Signature, error)
+}
+
+// FollowOwner follows owner on ledgers for ownerLifetime.
+func (w *Watcher) FollowOwner(owner Owner, ledgers label.Set, cursor Cursor) (_ *Follower, err error) {
 	now := time.Now()
-	f, expiry := w.touchFollower(owner, now)
+	f, access := w.touchFollower(owner.PublicKey, now)
 	if f == nil {
 		return nil, ErrTooManyOwners
 	}
-	access := api.FollowedOwner{Owner: owner, Expiry: receipt.NewTimestamp(now.Add(signatureLifetime))}
-	needsSignature := sign != nil && expiry < receipt.NewTimestamp(now.Add(2*ownerLifetime))
+	needsSignature := owner.Sign != nil && (access.Expiry < receipt.NewTimestamp(now.Add(2*ownerLifetime)) || access.CertificateKey != owner.CertificateKey)
 	if needsSignature {
-		access.Signature = sign(&access) // A signer may be slow, so the mutex is not held.
+		access.Expiry, access.CertificateKey = receipt.NewTimestamp(now.Add(signatureLifetime)), owner.CertificateKey
+		access.Signature, err = owner.Sign(&access) // A signer may be slow, so the mutex is not held.
+		if err != nil {
+			return nil, err
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -120,7 +129,7 @@ func (w *Watcher) FollowOwner(owner receipt.PublicKey, sign func(*api.FollowedOw
 }
 
 // touchFollower returns nil if owner is new and the limit is reached.
-func (w *Watcher) touchFollower(owner receipt.PublicKey, now time.Time) (f *Follower, signatureExpiry receipt.Timestamp) {
+func (w *Watcher) touchFollower(owner receipt.PublicKey, now time.Time) (f *Follower, access api.FollowedOwner) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.sweptAt) > maxWait {
@@ -129,14 +138,14 @@ func (w *Watcher) touchFollower(owner receipt.PublicKey, now time.Time) (f *Foll
 	}
 	f = w.followers[owner]
 	if f == nil && len(w.followers) >= api.MaxFollowedOwners {
-		return nil, 0
+		return nil, access
 	}
 	if f == nil {
 		f = &Follower{access: api.FollowedOwner{Owner: owner}}
 		w.followers[owner] = f
 	}
 	f.usedAt = now
-	return f, f.access.Expiry
+	return f, f.access
 }
 
 func (w *Watcher) removeExpiredFollowers(now time.Time) {

@@ -109,7 +109,7 @@ func makeOwner(number int) (owner receipt.PublicKey) {
 func (n *fakeNetwork) expectVerdict(seenHeight uint64, expected verdict) {
 	n.t.Helper()
 	cursor := Cursor{0: seenHeight}
-	follower, _ := n.FollowOwner(makeOwner(0), nil, firstLedger, cursor)
+	follower, _ := n.FollowOwner(Owner{PublicKey: makeOwner(0)}, firstLedger, cursor)
 	changed, unavailable := n.AdvanceCursor(n.t.Context(), follower, firstLedger, cursor)
 	expectedHeight := seenHeight
 	if expected == verdictQuiet {
@@ -130,7 +130,7 @@ func TestIdleOwnersShareTheirQueries(t *testing.T) {
 		for number := range ownerCount {
 			readers.Go(func() {
 				cursor := Cursor{}
-				follower, _ := n.FollowOwner(makeOwner(number), nil, ledgers, cursor)
+				follower, _ := n.FollowOwner(Owner{PublicKey: makeOwner(number)}, ledgers, cursor)
 				var changed label.Set
 				for changed.IsEmpty() && ctx.Err() == nil {
 					if number%2 == 0 {
@@ -238,12 +238,12 @@ func TestUnusedOwnerExpiresAndUsedOneIsSignedAgain(t *testing.T) {
 	runWithNetwork(t, func(n *fakeNetwork) {
 		n.expectVerdict(0, verdictQuiet)
 		signatureCount := 0
-		sign := func(*api.FollowedOwner) receipt.Signature {
+		sign := func(*api.FollowedOwner) (receipt.Signature, error) {
 			signatureCount++
-			return receipt.Signature{}
+			return receipt.Signature{}, nil
 		}
 		for range signatureLifetime / maxWait {
-			follower, _ := n.FollowOwner(makeOwner(1), sign, firstLedger, nil)
+			follower, _ := n.FollowOwner(Owner{PublicKey: makeOwner(1), Sign: sign}, firstLedger, nil)
 			n.WaitForChange(n.t.Context(), follower, firstLedger, nil)
 		}
 		time.Sleep(time.Second)

@@ -12,15 +12,7 @@ import (
 
 var errNoSubscription = newError(api.ErrorCode_NOT_FOUND, "this stream follows no owners at that sequence; start again with sequence 0")
 
-// addedOwner is a follower whose signature and earlier activity are not checked yet.
-type addedOwner struct {
-	api.FollowedOwner
-	follower              *follower
-	isAccepted, wasActive bool
-}
-
-// handleActivity follows the added owners at once, so that no block escapes while they are
-// checked in the background. Nothing is reported before that check has ended.
+// handleActivity follows the added owners at once, so that no block escapes while the index is searched for the earlier ones.
 func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (response, error) {
 	addedCount := len(parameters.Added) / api.FollowedOwnerBytes
 	if len(parameters.Added)%api.FollowedOwnerBytes != 0 || max(addedCount, len(parameters.Removed)) > api.MaxActivityOwners {
@@ -39,61 +31,69 @@ func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (respo
 	for _, owner := range parameters.Removed {
 		s.removeFollower(current, owner)
 	}
-	added := make([]addedOwner, 0, addedCount)
-	needsSignatures := !q.client.CanSeeLedger(s.loop.ID().Ledger)
-	for encoded := range slices.Chunk(parameters.Added, api.FollowedOwnerBytes) {
-		owner := addedOwner{FollowedOwner: api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(encoded))}
-		owner.follower, owner.isAccepted = s.addFollower(current, owner.Owner)
-		owner.isAccepted = owner.isAccepted && (!needsSignatures || s.isCurrentExpiry(owner.Expiry))
-		added = append(added, owner)
-	}
+	reports := current.takeReports()
+	added, refused := s.addFollowers(current, parameters.Added)
 	return response{
-		isCached: len(added) == 0,
+		isCached: len(added) == 0 && !slices.ContainsFunc(reports, func(report ownerReport) bool { return !report.isAuthorized }),
 		build: func() ([]byte, error) {
-			if needsSignatures {
-				s.verifyAddedOwners(q, added)
+			for _, f := range added {
+				if f.access.AfterHeight < height && mayHaveEvents(q.meter, &f.access) {
+					reports = append(reports, ownerReport{f, height})
+				}
 			}
-			for index, owner := range added {
-				added[index].wasActive = owner.isAccepted && owner.AfterHeight < height && mayHaveEvents(q.meter, &owner.FollowedOwner)
-			}
-			return nil, nil
+			return json.Marshal(api.ActivityResult{Height: height, Owners: append(s.selectAuthorized(q.meter, reports), refused...)})
 		},
-		finish: func() ([]byte, error) { return s.reportActivity(current, parameters.Sequence, added, height) },
+		finish: func() { current.nextSequence = parameters.Sequence + 1 },
 	}, nil
 }
 
-// verifyAddedOwners is safe on any thread.
-func (s *Service) verifyAddedOwners(q request, added []addedOwner) {
-	items, valid := make([]signing.Item, len(added)), make([]bool, len(added))
-	for index, owner := range added {
-		items[index] = signing.Item{PublicKey: owner.Owner, Digest: owner.Digest(s.config.Keyring.Network(), q.client.Key), Signature: owner.Signature}
+func (s *Service) addFollowers(current *subscription, encodedOwners []byte) (added []*follower, refused []api.OwnerActivity) {
+	seesAllOwners := current.client.CanSeeLedger(s.loop.ID().Ledger)
+	for encoded := range slices.Chunk(encodedOwners, api.FollowedOwnerBytes) {
+		access := api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(encoded))
+		var f *follower
+		if seesAllOwners || (access.CertificateKey == current.client.Key && s.isCurrentExpiry(access.Expiry)) {
+			f = s.addFollower(current, access)
+		}
+		if f == nil {
+			refused = append(refused, api.OwnerActivity{Owner: access.Owner, Height: api.ActivityUnknown})
+			continue
+		}
+		f.isAuthorized, added = seesAllOwners, append(added, f)
 	}
-	s.config.Verifier.VerifyBatch(items, valid)
-	q.meter.addWork(len(items), signatureCost)
-	for index := range added {
-		added[index].isAccepted = added[index].isAccepted && valid[index]
+	return added, refused
+}
+
+// selectAuthorized verifies a follower's signature at its first report, so that an idle owner costs
+// no verification. It is safe on any thread, because a subscription has one query at a time.
+func (s *Service) selectAuthorized(m *meter, reports []ownerReport) (activity []api.OwnerActivity) {
+	var unverified []*follower
+	var items []signing.Item
+	for _, report := range reports {
+		if !report.isAuthorized {
+			access := &report.access
+			unverified = append(unverified, report.follower)
+			items = append(items, signing.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network()), Signature: access.Signature})
+		}
 	}
+	valid := make([]bool, len(items))
+	if len(items) > 0 {
+		s.config.Verifier.VerifyBatch(items, valid)
+	}
+	m.addWork(len(items), signatureCost)
+	for index, f := range unverified {
+		f.isAuthorized = valid[index]
+	}
+	for _, report := range reports {
+		if report.isAuthorized {
+			activity = append(activity, api.OwnerActivity{Owner: report.access.Owner, Height: report.height})
+		}
+	}
+	return activity
 }
 
 // mayHaveEvents reports false only if the archive proves that owner has no event above its AfterHeight.
 func mayHaveEvents(store archive.Store, owner *api.FollowedOwner) bool {
 	heights, err := findOwnerHeights(store, indexkey.ForOwner(owner.Owner[:]), owner.AfterHeight+1, 1)
 	return len(heights) > 0 || err != nil
-}
-
-// reportActivity ends the query that added owners at addedHeight.
-func (s *Service) reportActivity(current *subscription, sequence uint64, added []addedOwner, addedHeight uint64) ([]byte, error) {
-	if s.byClient[current.client.ID] != current {
-		return nil, errNoSubscription
-	}
-	for _, owner := range added {
-		if !owner.isAccepted {
-			s.removeFollower(current, owner.Owner)
-			owner.follower.markActive(api.ActivityUnknown)
-		} else if owner.wasActive {
-			owner.follower.markActive(addedHeight)
-		}
-	}
-	current.nextSequence = sequence + 1
-	return json.Marshal(api.ActivityResult{Height: s.height, Owners: current.takeActivity()})
 }

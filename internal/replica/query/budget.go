@@ -16,7 +16,7 @@ const (
 	queryCost         = 10 * time.Microsecond
 	bodyByteCost      = 4 * time.Nanosecond // of a query or its response
 	signatureCost     = 30 * time.Microsecond
-	indexLookupCost   = 50 * time.Microsecond
+	indexLookupCost   = 30 * time.Microsecond
 	blockReadCost     = 100 * time.Microsecond
 	blockByteCost     = time.Nanosecond
 	frameReadCost     = 3 * time.Millisecond // of an archive file

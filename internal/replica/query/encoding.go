@@ -14,8 +14,8 @@ import (
 type response struct {
 	// build returns the body. With costArchive it runs on another thread, where it must not read the tables.
 	build func() ([]byte, error)
-	// finish, unless nil, runs on the event loop after build, and replaces its result.
-	finish func() ([]byte, error)
+	// finish, unless nil, runs on the event loop after build.
+	finish func()
 	// isCached is set if build needs no disk despite costArchive.
 	isCached bool
 }

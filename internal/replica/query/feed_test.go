@@ -23,15 +23,16 @@ import (
 // feedFixture is a Service and its archive. Each block settles one input of each of its owners.
 type feedFixture struct {
 	fakeReplica
-	t           *testing.T
-	service     *Service
-	host        *looptest.Host
-	client      *looptest.Client
-	events      map[uint64][]byte
-	index       map[uint64][]uint64
-	indexErr    error
-	firstHeight uint64
-	readCount   int
+	t             *testing.T
+	service       *Service
+	host          *looptest.Host
+	client        *looptest.Client
+	events        map[uint64][]byte
+	index         map[uint64][]uint64
+	indexErr      error
+	firstHeight   uint64
+	queriedHeight uint64
+	readCount     int
 }
 
 func newFeedFixture(t *testing.T, role session.Role) *feedFixture {
@@ -77,6 +78,7 @@ func (f *feedFixture) sendQuery(kind string, parameters any) {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	f.queriedHeight = f.committedHeight
 	f.host.AdvanceTime(time.Second)
 	f.service.ServeDeferred()
 	f.service.HandleQuery(f.client.Reply, kind, body)
@@ -103,8 +105,8 @@ func (f *feedFixture) expectActivity(expected ...api.OwnerActivity) {
 	f.t.Helper()
 	var result api.ActivityResult
 	f.takeResult(&result)
-	if result.Height != f.committedHeight || !slices.Equal(result.Owners, expected) {
-		f.t.Errorf("result is %v, expected %v at height %d", result, expected, f.committedHeight)
+	if result.Height != f.queriedHeight || !slices.Equal(result.Owners, expected) {
+		f.t.Errorf("result is %v, expected %v at height %d", result, expected, f.queriedHeight)
 	}
 }
 
@@ -151,12 +153,12 @@ func TestSubscriptionReportsEachActiveOwnerOnce(t *testing.T) {
 	f.commitBlock(seller, buyer)
 	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller}, api.FollowedOwner{Owner: buyer, AfterHeight: 1})
 	f.commitBlock(buyer) // during the search of the index
-	f.expectActivity(api.OwnerActivity{Owner: buyer, Height: 2}, api.OwnerActivity{Owner: seller, Height: 1})
+	f.expectActivity(api.OwnerActivity{Owner: seller, Height: 1})
 	f.commitBlock(seller)
 	f.commitBlock(seller, receipt.PublicKey{7})
 	f.commitBlock()
 	f.sendActivityQuery(1)
-	f.expectActivity(api.OwnerActivity{Owner: seller, Height: 4})
+	f.expectActivity(api.OwnerActivity{Owner: buyer, Height: 2}, api.OwnerActivity{Owner: seller, Height: 4})
 	f.sendQuery(api.QueryActivity, api.ActivityQuery{Sequence: 2, Removed: []receipt.PublicKey{seller}})
 	f.expectActivity()
 	f.commitBlock(seller)
@@ -187,26 +189,31 @@ func TestSubscriptionEndsWhenActivityMayBeLost(t *testing.T) {
 func TestParticipantFollowsOnlyOwnersThatSignedForItsCertificate(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	owner := receipt.PublicKey(key.Public().(ed25519.PublicKey))
+	refused := []api.OwnerActivity{{Owner: owner, Height: api.ActivityUnknown}}
 	for name, test := range map[string]struct {
-		certificateKey byte
-		lifetime       time.Duration
-	}{"valid": {9, time.Minute}, "other certificate": {8, time.Minute}, "expired": {9, 0}} {
+		signedKey, claimedKey byte
+		lifetime              time.Duration
+		first, second         []api.OwnerActivity
+	}{
+		"valid":             {9, 9, time.Minute, []api.OwnerActivity{{Owner: owner, Height: 1}}, []api.OwnerActivity{{Owner: owner, Height: 2}}},
+		"other certificate": {8, 8, time.Minute, refused, nil},
+		"expired":           {9, 9, 0, refused, nil},
+		"invalid signature": {8, 9, time.Minute, nil, nil},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFeedFixture(t, session.RoleParticipant)
-			access := api.FollowedOwner{Owner: owner, Expiry: f.host.Loop.WallTime().Add(test.lifetime)}
-			access.Signature = signature.NewSigner(key).Sign(access.Digest(f.service.config.Keyring.Network(), receipt.PublicKey{test.certificateKey}))
+			access := api.FollowedOwner{Owner: owner, Expiry: f.host.Loop.WallTime().Add(test.lifetime), CertificateKey: receipt.PublicKey{test.signedKey}}
+			access.Signature = signature.NewSigner(key).Sign(access.Digest(f.service.config.Keyring.Network()))
+			access.CertificateKey[0] = test.claimedKey
+			f.commitBlock(owner)
 			f.sendActivityQuery(0, access)
 			f.commitBlock(owner)
-			f.sendActivityQuery(1) // It must not overtake the check of the signature.
+			f.sendActivityQuery(1) // It must not overtake the first query.
 			f.client.ExpectError(t, api.ErrorCode_NOT_FOUND)
-			if name == "valid" {
-				f.expectActivity(api.OwnerActivity{Owner: owner, Height: 1})
-				return
-			}
-			f.expectActivity(api.OwnerActivity{Owner: owner, Height: api.ActivityUnknown})
-			f.commitBlock(owner)
+			f.queriedHeight = 1
+			f.expectActivity(test.first...)
 			f.sendActivityQuery(1)
-			f.expectActivity()
+			f.expectActivity(test.second...)
 		})
 	}
 }

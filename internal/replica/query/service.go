@@ -125,7 +125,7 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 	build := func() { body, err = result.build() }
 	respond := func() time.Duration {
 		if result.finish != nil {
-			body, err = result.finish()
+			result.finish()
 		}
 		sendResult(to, body, err)
 		q.meter.addWork(len(body), bodyByteCost)

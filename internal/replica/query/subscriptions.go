@@ -9,22 +9,23 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxFollowers bounds the followed owners of all clients, which take about 200 bytes each.
-const maxFollowers = 8 * api.MaxFollowedOwners
+// maxFollowers bounds the followed owners of all clients, which take about 300 bytes each.
+const maxFollowers = 4 * api.MaxFollowedOwners
 
 // follower is one owner in one subscription.
 type follower struct {
 	subscription *subscription
-	owner        receipt.PublicKey
+	access       api.FollowedOwner
+	isAuthorized bool
 	// activeHeight is the latest unreported block that may concern the owner, or 0.
 	activeHeight uint64
 }
 
 func (f *follower) markActive(height uint64) {
-	if f.activeHeight == 0 && height > 0 {
+	if f.activeHeight == 0 {
 		f.subscription.active = append(f.subscription.active, f)
 	}
-	f.activeHeight = max(f.activeHeight, height)
+	f.activeHeight = height
 }
 
 // subscription is the set of owners that one stream follows.
@@ -36,13 +37,19 @@ type subscription struct {
 	active       []*follower
 }
 
-func (s *subscription) takeActivity() []api.OwnerActivity {
-	activity := make([]api.OwnerActivity, len(s.active))
+// ownerReport is the activity of a follower that may not be authorized.
+type ownerReport struct {
+	*follower
+	height uint64
+}
+
+func (s *subscription) takeReports() []ownerReport {
+	reports := make([]ownerReport, len(s.active))
 	for index, f := range s.active {
-		activity[index], f.activeHeight = api.OwnerActivity{Owner: f.owner, Height: f.activeHeight}, 0
+		reports[index], f.activeHeight = ownerReport{f, f.activeHeight}, 0
 	}
 	s.active = nil
-	return activity
+	return reports
 }
 
 // subscriptionTable finds the followers of a block's owners, so that an idle owner costs no time.
@@ -94,21 +101,19 @@ func (t *subscriptionTable) EndSubscription(client session.ClientID) {
 	delete(t.byClient, client)
 }
 
-// addFollower returns a follower that is not in the table if a limit is reached.
-func (t *subscriptionTable) addFollower(s *subscription, owner receipt.PublicKey) (added *follower, isFollowed bool) {
-	added, isFollowed = s.followers[owner]
-	if isFollowed {
-		return added, true
-	}
-	added = &follower{subscription: s, owner: owner}
+// addFollower replaces an earlier follower of the same owner. It returns nil if a limit is reached.
+func (t *subscriptionTable) addFollower(s *subscription, access api.FollowedOwner) *follower {
+	owner := access.Owner
+	t.removeFollower(s, owner)
 	if t.followerCount >= maxFollowers || t.followerCounts[s.client.Key] >= api.MaxFollowedOwners {
-		return added, false
+		return nil
 	}
+	added := &follower{subscription: s, access: access}
 	key := indexkey.ForOwner(owner[:])
 	s.followers[owner], t.byOwnerKey[key] = added, append(t.byOwnerKey[key], added)
 	t.followerCounts[s.client.Key]++
 	t.followerCount++
-	return added, true
+	return added
 }
 
 func (t *subscriptionTable) removeFollower(s *subscription, owner receipt.PublicKey) {

@@ -6,6 +6,7 @@ package postings
 import (
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 const (
@@ -47,12 +48,13 @@ func unpackPosting(packed, firstHeight uint64) Posting {
 // AppendHeights is Reader.AppendHeights for a buffer that starts at firstHeight.
 func (b Buffer) AppendHeights(heights []uint64, firstHeight uint64, from Posting, limit int) []uint64 {
 	var lastHeight uint64
-	for _, packed := range b {
+	start := sort.Search(len(b), func(index int) bool { return unpackPosting(b[index], firstHeight).Height >= from.Height })
+	for _, packed := range b[start:] {
 		if packed>>positionBits != from.Hash {
 			continue
 		}
 		height := unpackPosting(packed, firstHeight).Height
-		if height >= from.Height && height != lastHeight && len(heights) < limit {
+		if height != lastHeight && len(heights) < limit {
 			heights, lastHeight = append(heights, height), height
 		}
 	}
