@@ -67,6 +67,10 @@ type auditor struct {
 	caughtUpAt [label.MaxLedgers]atomic.Int64
 	// backfillDeadlines is, by ledger, when its backfill counts as stalled, in Unix nanoseconds. It is 0 after its end.
 	backfillDeadlines [label.MaxLedgers]atomic.Int64
+	// backfillStage is the current stage. The stages count back from startTime.
+	backfillStage       atomic.Int64
+	finishedStageCounts [label.MaxLedgers]atomic.Int64
+	startTime           time.Time
 
 	observationCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
 	brokenPathCount, challengeCount, prunedGapCount                                       prometheus.Counter
@@ -83,7 +87,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		return incident.SubmitAccusation(ctx, connection, accusation)
 	}
 	a := &auditor{
-		client: connection, options: options, logger: logger, tracker: newTracker(options.MaxReceipts),
+		client: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
 		challenger: &challenger{client: connection, logger: logger},
 		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),

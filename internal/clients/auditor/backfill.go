@@ -30,6 +30,8 @@ type backfill struct {
 	ledger       label.LedgerID
 	firstReplica uint8
 	remaining    auditquery.HeightRange
+	// stageHeight is the highest block that the current stage omits.
+	stageHeight uint64
 	// queryBlockCount is the size of the next query.
 	queryBlockCount uint64
 	// prunedPairCount is the number of successive pairs of replicas that lacked the next block.
@@ -47,26 +49,17 @@ func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
 
 func (b *backfill) countRemainingBlocks() uint64 { return b.remaining.Through - b.remaining.After }
 
+func (b *backfill) countStageBlocks() uint64 {
+	return b.remaining.Through - min(max(b.remaining.After, b.stageHeight), b.remaining.Through)
+}
+
 func (b *backfill) getNextRange() auditquery.HeightRange {
-	return auditquery.HeightRange{After: b.remaining.Through - min(b.queryBlockCount, b.countRemainingBlocks()), Through: b.remaining.Through}
+	return auditquery.HeightRange{After: b.remaining.Through - min(b.queryBlockCount, b.countStageBlocks()), Through: b.remaining.Through}
 }
 
 func (b *backfill) readArchive(ctx context.Context) {
 	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
-	for ctx.Err() == nil && b.countRemainingBlocks() > 0 {
-		b.readNextRange(ctx)
-	}
-	b.backfillDeadlines[b.ledger].Store(0)
-}
-
-// hasAdvancingBackfill ignores stalled ones, so that a ledger that is down does not hold back the check of the others' paths.
-func (a *auditor) hasAdvancingBackfill(now time.Time) bool {
-	for ledger := range a.backfillDeadlines {
-		if a.backfillDeadlines[ledger].Load() > now.UnixNano() {
-			return true
-		}
-	}
-	return false
+	b.runStages(ctx, b.findStageHeight, b.readNextRange)
 }
 
 // readNextRange makes one query, and waits until the next one is due.
@@ -83,7 +76,7 @@ func (b *backfill) readNextRange(ctx context.Context) {
 	}
 	delay += backfillDelayFactor * time.Since(startTime)
 	if b.countRemainingBlocks() < previousCount {
-		b.backfillDeadlines[b.ledger].Store(time.Now().Add(delay + backfillStallTimeout).UnixNano())
+		b.markAdvancing(delay)
 	}
 	sleepFor(ctx, delay)
 }

@@ -37,9 +37,7 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 	var nextExporter label.LedgerID
 	for ; ctx.Err() == nil; sleepFor(ctx, gapInvestigationInterval) {
 		now := time.Now()
-		if !a.hasAdvancingBackfill(now) {
-			paths.joinOldPaths(now)
-		}
+		a.maybeFinishStage(now)
 		broken, found := paths.takeBrokenPath(nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 			isFeedCurrent := a.caughtUpAt[broken.exporter].Load() > broken.since.UnixNano()
 			return now.Sub(broken.since) > brokenPathDelay && (isFeedCurrent || now.Sub(broken.since) > laggingFeedDelay)

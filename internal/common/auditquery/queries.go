@@ -22,6 +22,8 @@ const (
 	QueryObservations = "audit/claims"
 	// QueryEvents takes a HeightRange. The answer is a Page with the length-prefixed events of each block.
 	QueryEvents = "audit/events"
+	// QueryHeightBefore takes a receipt.Timestamp. The answer is the JSON height of the last older block.
+	QueryHeightBefore = "audit/height-before"
 	// QueryDecisions takes a proof.Subject. The answer is a proof.Relay of the received statements that decide it.
 	QueryDecisions = "audit/decisions"
 	// QueryMoves takes a receipt.ID. The answer is a proof.Relay of its latest received Exports and Returns.

@@ -73,3 +73,14 @@ func (s *Service) handleAnswer(q request, gap challenge.Gap) (response, error) {
 	}
 	return response{build: func() ([]byte, error) { return s.config.Evidence.FindAnswer(gap), nil }}, nil
 }
+
+func (s *Service) handleHeightBefore(q request, time receipt.Timestamp) (response, error) {
+	committedHeight := s.config.Engine.CommittedHeight()
+	return response{build: func() ([]byte, error) {
+		height, err := archive.FindHeightBefore(q.meter, time, committedHeight)
+		if err != nil {
+			return nil, classifyArchiveError(err)
+		}
+		return json.Marshal(height)
+	}}, nil
+}

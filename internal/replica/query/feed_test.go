@@ -206,7 +206,8 @@ func TestParticipantFollowsOnlyOwnersThatSignedForItsCertificate(t *testing.T) {
 			access.Signature = signature.NewSigner(key).Sign(access.Digest(f.service.config.Keyring.Network()))
 			access.CertificateKey[0] = test.claimedKey
 			f.commitBlock(owner)
-			f.sendActivityQuery(0, access)
+			idle := api.FollowedOwner{Expiry: f.host.Loop.WallTime().Add(time.Minute), CertificateKey: receipt.PublicKey{9}}
+			f.sendActivityQuery(0, access, idle)
 			f.commitBlock(owner)
 			f.sendActivityQuery(1) // It must not overtake the first query.
 			f.client.ExpectError(t, api.ErrorCode_NOT_FOUND)

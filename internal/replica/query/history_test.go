@@ -19,7 +19,7 @@ func (storeWithGap) FirstHeight() (uint64, int64) { return 8, 0 }
 func (storeWithGap) FindHeightsSince(uint64, int64) ([]uint64, error) { return []uint64{2, 9}, nil }
 
 func (storeWithGap) ReadCommit(height uint64) (certified, events []byte, err error) {
-	header := proof.CertifiedHeader{Header: proof.Header{Height: height}}
+	header := proof.CertifiedHeader{Header: proof.Header{Height: height, Time: receipt.Timestamp(10 * height)}}
 	for index := range uint8(proof.QuorumSize) {
 		header.Certificate.AddSignature(index, [64]byte{})
 	}
@@ -61,5 +61,14 @@ func TestHistoryFailsIfAGapAppearsDuringTheSearch(t *testing.T) {
 	var result api.EventsResult
 	if searchHistory(&storeWithNewGap{}, &api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 1}, nil, true, &result) == nil {
 		t.Fatalf("result has %d events around the gap, expected an error", len(result.Events))
+	}
+}
+
+func TestHeightBeforeATimeIsWithinTheArchive(t *testing.T) {
+	for time, expected := range map[receipt.Timestamp]uint64{0: 7, 80: 7, 81: 8, 125: 12, 1000: 20} {
+		height, err := archive.FindHeightBefore(storeWithGap{}, time, 20)
+		if err != nil || height != expected {
+			t.Errorf("the height before time %d is %d with error %v, expected %d", time, height, err, expected)
+		}
 	}
 }

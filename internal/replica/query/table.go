@@ -70,5 +70,6 @@ var definitions = map[string]definition{
 	auditquery.QueryMoves:        {roleOperator, costArchive, decodeJSON((*Service).handleMoves)},
 	auditquery.QueryAnswer:       {roleOperator, costArchive, decodeJSON((*Service).handleAnswer)},
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
+	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
 }
