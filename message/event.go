@@ -65,6 +65,9 @@ const (
 	// EventReclaimed is the outcome event of a Reclaim request: ID, Receipts (the new ones), Inputs (for
 	// each, the stranded state that it replaces) and Ledgers (their removed set, which this event endorses).
 	EventReclaimed
+	// EventDisputeNotice follows an EventDisputed, so that the owner's feed can find it: Ledger,
+	// Receipts (the disputed one). Queries return the EventDisputed instead.
+	EventDisputeNotice
 	eventKindCount
 )
 
@@ -105,6 +108,7 @@ var eventSchemas = [eventKindCount]struct {
 	EventRestored:        {"Restored", fieldID | fieldReason | fieldLedger | fieldReceipts},
 	EventEndorsed:        {"Endorsed", fieldVersions | fieldLedgers | fieldConfirmedBy},
 	EventDisputed:        {"Disputed", fieldVersions | fieldLedger},
+	EventDisputeNotice:   {"DisputeNotice", fieldLedger | fieldReceipts},
 	EventPolicyChanged:   {"PolicyChanged", fieldID | fieldPolicy},
 	EventReclaimed:       {"Reclaimed", fieldID | fieldReceipts | fieldInputs | fieldLedgers},
 }

@@ -46,6 +46,7 @@ func listEvents() []message.Event {
 		{Kind: message.EventRestored, ID: id, Ledger: 2, Reason: message.ReasonExpired, Receipts: views[:1]},
 		{Kind: message.EventEndorsed, Versions: versions, Ledgers: label.NewSet(1), ConfirmedBy: label.NewSet(0)},
 		{Kind: message.EventDisputed, Versions: versions, Ledger: 5},
+		{Kind: message.EventDisputeNotice, Receipts: views[:1], Ledger: 5},
 	}
 }
 

@@ -324,3 +324,11 @@ func ParseRequest(encoded []byte) (Request, error) {
 	err := request.Parse(encoded)
 	return request, err
 }
+
+// GetReference returns the reference of a request of any kind.
+func (r *Request) GetReference() string {
+	if r.Kind == RequestOrder {
+		return r.Order.Header.Reference
+	}
+	return r.Reference
+}

@@ -116,4 +116,8 @@ func (l *Ledger) handleDispute(dispute *preparedMessage) {
 		Kind: message.EventDisputed, Ledger: dispute.Author,
 		Versions: []message.ReceiptVersion{{ID: holder.state.ID, Version: holder.state.Version}},
 	})
+	if l.rulesVersion >= rulesVersion2 {
+		disputed := message.ReceiptView{Status: message.StatusActive, State: holder.state, Label: holder.label}
+		l.emitEvent(&message.Event{Kind: message.EventDisputeNotice, Ledger: dispute.Author, Receipts: []message.ReceiptView{disputed}})
+	}
 }

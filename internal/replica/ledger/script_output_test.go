@@ -47,7 +47,7 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 		fields = append(fields, formatLedger(event.Ledger))
 	case message.EventKeysChanged:
 		fields = append(fields, fmt.Sprint("epoch=", event.Epoch))
-	case message.EventIssued, message.EventRedeemed, message.EventReadResult:
+	case message.EventIssued, message.EventRedeemed, message.EventReadResult, message.EventDisputeNotice:
 		for _, view := range event.Receipts {
 			fields = append(fields, s.names[view.State.ID])
 		}

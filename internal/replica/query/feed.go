@@ -146,8 +146,24 @@ func (f *ownerFilter) selectEvents(events [][]byte) (selected [][]byte) {
 	const idEnd = 1 + len(receipt.OrderID{})
 	prefix := f.owner[:len(message.SettledInput{}.OwnerPrefix)]
 	for _, encoded := range events {
-		if bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.inputs[receipt.OrderID(encoded[1:])] != nil) {
+		switch {
+		case len(encoded) == 0 || encoded[0] == byte(message.EventDisputed):
+		case encoded[0] == byte(message.EventDisputeNotice):
+			selected = f.appendDispute(selected, encoded)
+		case bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.inputs[receipt.OrderID(encoded[1:])] != nil):
 			selected = append(selected, encoded)
+		}
+	}
+	return selected
+}
+
+// appendDispute appends the EventDisputed of a notice for the owner. Clients of every release can decode it.
+func (f *ownerFilter) appendDispute(selected [][]byte, encodedNotice []byte) [][]byte {
+	notice, _ := message.ParseEvent(encodedNotice) // This ledger encoded it.
+	for _, view := range notice.Receipts {
+		if view.State.Owner == f.owner {
+			versions := []message.ReceiptVersion{{ID: view.State.ID, Version: view.State.Version}}
+			selected = append(selected, (&message.Event{Kind: message.EventDisputed, Ledger: notice.Ledger, Versions: versions}).AppendTo(nil))
 		}
 	}
 	return selected
@@ -161,6 +177,8 @@ func (f *ownerFilter) matches(part *message.Event) bool {
 		return part.Receipts[0].State.Owner == f.owner
 	case message.EventExported:
 		return slices.Contains(f.inputs[part.ID], part.Versions[0].ID)
+	case message.EventDisputed:
+		return true // appendDispute has checked the owner.
 	case message.EventRedeemed, message.EventRejected:
 		return f.inputs[part.ID] != nil
 	default:

@@ -53,6 +53,8 @@ var definitions = map[string]definition{
 	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
+	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
+	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},
 	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
 	api.QueryHoldings:         {roleOwner, costState | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},

@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// FindReferences returns the references of those of ids whose requests the archive has,
+// from a client or in a statement. It reads each block at most once.
+func FindReferences(store Store, network receipt.NetworkID, ids []receipt.OrderID) (map[receipt.OrderID]string, error) {
+	search := referenceSearch{network: network, hasDeadline: map[receipt.Timestamp]bool{}, references: map[receipt.OrderID]string{}}
+	for _, id := range ids {
+		search.hasDeadline[id.Deadline()] = true
+	}
+	isRead := map[uint64]bool{}
+	for _, id := range ids {
+		heights, err := findOrderHeights(store, id)
+		if err != nil {
+			return nil, err
+		}
+		for _, height := range heights {
+			_, isFound := search.references[id]
+			if isFound || isRead[height] {
+				continue
+			}
+			isRead[height] = true
+			err = search.readBlock(store, height)
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return search.references, nil
+}
+
+type referenceSearch struct {
+	network receipt.NetworkID
+	// hasDeadline selects the few requests whose IDs are worth computing.
+	hasDeadline map[receipt.Timestamp]bool
+	references  map[receipt.OrderID]string
+	statement   transition.Statement
+}
+
+func (s *referenceSearch) readBlock(store Store, height uint64) error {
+	payload, err := ReadPayload(store, height)
+	if err != nil {
+		return err
+	}
+	var request message.Request
+	for _, encoded := range payload.Requests {
+		err = request.Parse(encoded)
+		if err == nil && (s.hasDeadline[request.Deadline] || s.hasDeadline[request.Order.Header.Deadline]) {
+			s.references[request.ComputeID(s.network)] = request.GetReference()
+		}
+	}
+	deliveries, err := payload.ParseDeliveries()
+	for _, delivery := range deliveries {
+		for _, batch := range delivery.Batches {
+			for _, encoded := range batch.Messages {
+				s.addStatement(encoded)
+			}
+		}
+	}
+	return err
+}
+
+// addStatement ignores a message that does not decode, which had no effect.
+func (s *referenceSearch) addStatement(encoded []byte) {
+	if !wire.PeekKind(encoded).IsStatement() {
+		return
+	}
+	err := s.statement.Decode(encoded)
+	order := &s.statement.Order
+	if err != nil || !s.hasDeadline[order.Header.Deadline] {
+		return
+	}
+	id, err := order.ComputeID(s.network)
+	if err == nil {
+		s.references[id] = order.Header.Reference
+	}
+}
