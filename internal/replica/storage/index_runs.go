@@ -2,7 +2,9 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"strings"
@@ -29,6 +31,7 @@ type indexRun struct {
 	// pageCount is 0 while the postings are in buffer.
 	pageCount uint64
 	buffer    postings.Buffer
+	file      File // nil until the first search
 	isMerging bool
 }
 
@@ -54,6 +57,13 @@ type archiveIndex struct {
 
 func (r *indexRun) formatName() string {
 	return fmt.Sprintf(runNameFormat, r.FirstHeight, r.EndHeight, r.lastTime, r.pageCount)
+}
+
+// closeFile makes a concurrent search fail with fs.ErrClosed, and start again.
+func (r *indexRun) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close() // It was only read.
+	}
 }
 
 func newIndexRun(firstHeight uint64) *indexRun {
@@ -90,6 +100,7 @@ func (x *archiveIndex) removeRun(removed *indexRun) {
 	if index >= 0 {
 		x.runs, x.mayHaveTask = slices.Delete(x.runs, index, index+1), true
 		x.obsoleteNames = append(x.obsoleteNames, removed.formatName())
+		removed.closeFile()
 	}
 }
 
@@ -143,9 +154,9 @@ func (s *Store) indexCommit(height uint64, time int64, keyLists ...[]uint64) {
 	}
 }
 
-// discardDamagedRun makes the heights of a run unindexed if cause is damage, and reports whether it is.
+// discardDamagedRun makes the heights of a run unindexed if cause is damage, and reports whether the run is gone.
 func (s *Store) discardDamagedRun(run *indexRun, cause error) bool {
-	if !isDamage(cause) {
+	if !isDamage(cause) && !errors.Is(cause, fs.ErrClosed) {
 		return false
 	}
 	s.mutex.Lock()

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage/postings"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -128,14 +130,34 @@ func (s *Store) searchRun(heights []uint64, view runView, query indexQuery) ([]u
 	if view.pageCount == 0 {
 		return view.buffer.AppendHeights(heights, view.FirstHeight, from, query.limit), nil
 	}
-	file, err := s.volumes.Open(view.formatName(), 0)
+	file, err := s.openRun(view)
 	if err != nil {
 		return nil, err
 	}
 	page := allocateAligned(postings.PageBytes)
 	reader := view.newReader(func(offset int64) ([]byte, error) { return readInto(file, offset, page) })
-	heights, err = reader.AppendHeights(heights, from, query.limit)
-	return heights, errors.Join(err, file.Close())
+	return reader.AppendHeights(heights, from, query.limit)
+}
+
+// openRun returns a file that stays open until the run is removed: opening it costs as much as a search.
+func (s *Store) openRun(view runView) (File, error) {
+	if view.file != nil {
+		return view.file, nil
+	}
+	file, err := s.volumes.Open(view.formatName(), 0)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case !slices.Contains(s.index.runs, view.original):
+		return nil, errors.Join(fs.ErrClosed, file.Close())
+	case view.original.file != nil:
+		return view.original.file, file.Close()
+	}
+	view.original.file = file
+	return file, nil
 }
 
 func (r *indexRun) newReader(readAt func(offset int64) ([]byte, error)) *postings.Reader {

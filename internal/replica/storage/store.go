@@ -210,6 +210,9 @@ func (s *Store) closeFiles() error {
 	if s.output != nil {
 		err = s.output.file.Close()
 	}
+	for _, run := range s.index.runs {
+		run.closeFile()
+	}
 	for _, merge := range s.index.merges {
 		err = errors.Join(err, merge.closeOutput())
 	}
