@@ -72,3 +72,13 @@ copy of the 15 machines answers both.
 
 Both answers are yes; [docs/performance.md](../docs/performance.md) has the figures. The three cuts caused 29,523 retried refusals, nearly
 all for an unresponsive destination. The run across sites had no retry, and its worst second had p99 622 ms.
+
+## Fourth round: one replica per machine
+
+Two questions need machines that hold a single replica each:
+
+1. Do the nice value, the heap ballast and pacing by `/proc/stat` help a replica that has its machine to itself?
+2. How many transfers can the busiest ledger carry there, and what stops it?
+
+The smallest cluster has four ledgers on 16 machines, and three machines for the load. The first of four ledgers has about 1.6 times
+the share of the first of 40, so 190,000/s here load it like 300,000/s there. [block-cost.md](block-cost.md) has the answers.

@@ -24,7 +24,7 @@ func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded an
 }
 
 func (a application) CheckBlock(block *consensus.Block) error {
-	inputs, err := a.engine.VerifyPayload(block.Payload, a.endpoint.VerifyDeliveries)
+	inputs, err := a.engine.VerifyPayload(block.Payload, a.endpoint.VerifyProposedDeliveries)
 	if err == nil {
 		block.Decoded = inputs
 	}

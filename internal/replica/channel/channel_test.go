@@ -162,6 +162,27 @@ func TestForgedDeliveriesDisplaceNothing(t *testing.T) {
 	network.expectDelivered()
 }
 
+func TestThreeReplicasRejectEachForgedDeliveryOfAProposal(t *testing.T) {
+	const deliveryCount = 2*proof.ReplicaCount + 1
+	network := newTestNetwork(t, 2, DefaultOptions())
+	network.ledgers[0].commitBlock(true, 1)
+	genuine, forged := mustParse(t, network.packets[0]), mustParse(t, network.packets[0])
+	forged.Certified.Header.Time++
+	for forgedIndex := range deliveryCount {
+		deliveries, rejectionCount := slices.Repeat([]*proof.Delivery{genuine}, deliveryCount), 0
+		deliveries[forgedIndex] = forged
+		for _, endpoint := range network.ledgers[1].endpoints {
+			err := endpoint.VerifyProposedDeliveries(deliveries)
+			if errors.Is(err, proof.ErrInvalidCertificate) {
+				rejectionCount++
+			}
+		}
+		if rejectionCount != proof.ReplicaCount-1 {
+			t.Errorf("%d replicas reject the forged delivery at index %d, expected %d", rejectionCount, forgedIndex, proof.ReplicaCount-1)
+		}
+	}
+}
+
 func TestDeliveryWithoutLinksIsIgnored(t *testing.T) {
 	network := newTestNetwork(t, 2, DefaultOptions())
 	network.ledgers[0].commitBlock(false)

@@ -133,7 +133,8 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	}
 	if !e.isLeader() {
 		// A follower times its entries, so a forged one must not start a view change.
-		if err := e.VerifyDeliveries([]*proof.Delivery{delivery}); err != nil {
+		err := e.verifyEach([]*proof.Delivery{delivery})[0]
+		if err != nil {
 			return err
 		}
 		added.isVerified = true

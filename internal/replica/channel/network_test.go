@@ -94,7 +94,7 @@ func (l *testLedger) commitBlock(urgent bool, receivers ...label.LedgerID) {
 
 func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool, receivers ...label.LedgerID) {
 	network, parent := l.network, l.certified.Header
-	if err := l.endpoints[3].VerifyDeliveries(deliveries); err != nil {
+	if err := l.endpoints[3].VerifyProposedDeliveries(deliveries); err != nil {
 		network.t.Fatalf("a follower rejects the selection: %v", err)
 	}
 	l.store.Begin()
