@@ -124,6 +124,16 @@ func (r *Replica) HandlePeerDisconnect(peer proof.ReplicaID) {
 	}
 }
 
+// HandOver gives up the leadership. It reports whether the replica can stop without
+// delaying its ledger: it has no successor, or one that has committed a block.
+func (r *Replica) HandOver() (isComplete bool) {
+	if r.repair != nil || r.core.CheckReady() != nil {
+		return true
+	}
+	r.core.HandOver()
+	return !r.core.IsLeader() && (r.engine.Committed().Certificate.View == r.core.View() || r.getOldestPendingTime() == clock.Never)
+}
+
 // Advance takes every step that the recorded input and the time allow, and
 // returns when to call it again if no input arrives. An error is final.
 func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
@@ -166,6 +176,7 @@ func (r *Replica) followView() {
 		r.view = view
 		r.loop.Logger().Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.engine.CommittedHeight())
 		r.pool.RestartForwards()
+		r.sessions.NotifySessions()
 	}
 }
 

@@ -44,6 +44,7 @@ type Machine struct {
 	trackers trackerTable
 	replicas [proof.ReplicaCount]replicaState
 	view     uint64
+	sample   watcherSample
 	// submitEntry and watchEntry are the scratch space of sendTracker.
 	submitEntry api.Submit
 	watchEntry  api.Watch
@@ -82,6 +83,9 @@ func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.S
 	m.advanceTracker(t)
 	if t.sent != 0 && !t.isBroadcast {
 		t.idleUntil = m.now + m.Pacer.getSilenceTimeout(t.isWatch)
+		if t.isWatch && t.isDecider {
+			m.maybeSampleWatch(t)
+		}
 	}
 }
 
@@ -123,9 +127,27 @@ func (m *Machine) LearnView(replica uint8, view uint64) (isUnconfirmed bool) {
 			views[index] = m.replicas[index].view
 		}
 		slices.Sort(views[:])
-		m.view = views[proof.ReplicaCount-1-proof.MaxFaultyReplicas]
+		m.enterView(views[proof.ReplicaCount-1-proof.MaxFaultyReplicas])
 	}
 	return view > m.view
+}
+
+// enterView sends a new leader the requests that its predecessor has not accepted. They
+// need no retry budget, because an honest replica has confirmed the view.
+func (m *Machine) enterView(view uint64) {
+	previous := m.GetLeader()
+	m.view = view
+	leader := m.GetLeader()
+	if leader == previous {
+		return
+	}
+	m.Suspect = previous
+	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+		if !t.isWatch && t.accepted == 0 && t.sent.Contains(previous) && !t.sent.Contains(leader) {
+			t.startedAt = m.now
+			m.sendTracker(t, leader)
+		}
+	})
 }
 
 // GetLeader returns the replica that gets a request first.

@@ -29,6 +29,9 @@ func (m *Machine) Prefetch(tag uint64) {
 // HandleOutcome takes an outcome event of request id, whose proof the host has
 // verified. It returns the operation that the event ends, or nil.
 func (m *Machine) HandleOutcome(replica uint8, tag uint64, id receipt.OrderID, isRefusal bool) *Operation {
+	if tag == m.sample.tag {
+		m.recordSampleOutcome(replica)
+	}
 	t := m.trackers.findTracker(tag)
 	if t == nil {
 		return nil

@@ -145,6 +145,7 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	block, c.executed = c.executed, nil
 	c.counters.BlocksCommitted++
 	interval := c.timers.elapsed - c.timers.lastCommit
+	c.monitorRound(interval)
 	c.buffer.dropNextHeight()
 	c.setCommitted(certified)
 	c.growCongestionWindow(block, interval)

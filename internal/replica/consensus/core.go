@@ -56,6 +56,7 @@ type Core struct {
 	start    startState
 	timers   timers
 	pace     paceState
+	monitor  leaderMonitor
 	counters Counters
 	// suspension and rejection say why the replica does not prepare.
 	suspension, rejection error
@@ -138,6 +139,9 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	}
 	c.peers[from].isDisconnected = false
 	c.peers[from].reachableUntil = c.timers.elapsed + missedStatusLimit*c.options.StatusInterval
+	if from == c.Leader() {
+		c.monitor.heardAt = c.timers.elapsed
+	}
 	switch message := message.(type) {
 	case *Proposal:
 		c.handleProposal(from, message)
@@ -153,6 +157,8 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 		c.handleReport(from, message)
 	case *Status:
 		c.handleStatus(from, message)
+	case *Suspicion:
+		c.handleSuspicion(from, message)
 	case *NonceRequest:
 		c.handleNonceRequest(from, message)
 	case *FetchRequest:
@@ -173,6 +179,13 @@ func (c *Core) HandleCertificate(now clock.Reading, certified proof.CertifiedHea
 // its connection. If that is the leader, the replica times out without waiting.
 func (c *Core) HandleDisconnect(index uint8) {
 	c.peers[index].isDisconnected, c.peers[index].reachableUntil = true, 0
+}
+
+// HandOver makes a leader time out, upon which its followers do so at once.
+func (c *Core) HandOver() {
+	if c.IsLeader() && c.canSign() && !c.hasTimedOut() {
+		c.requestView(c.state.View+1, &c.counters.LeaderUnavailableTimeouts)
+	}
 }
 
 // Tick takes every step that the recorded messages and the time allow. An

@@ -27,6 +27,10 @@ type Counters struct {
 	JoinedTimeouts uint64
 	// LeaderUnavailableTimeouts are timeouts sent because the leader timed out or is recovering.
 	LeaderUnavailableTimeouts uint64
+	// SuspicionTimeouts followed a suspicion that another follower shared.
+	SuspicionTimeouts      uint64
+	SilentLeaderSuspicions uint64
+	SlowLeaderSuspicions   uint64
 	// LeaderDisconnects are timeouts sent because the leader closed its connection.
 	LeaderDisconnects         uint64
 	ViewsEnteredByTimeouts    uint64

@@ -8,7 +8,7 @@ import (
 )
 
 // Message is one of *Proposal, *Prepare, *Lock, *Vote, *Commit, *Report,
-// *Status, *NonceRequest, *FetchRequest and *FetchResponse.
+// *Status, *NonceRequest, *FetchRequest, *FetchResponse and *Suspicion.
 type Message interface {
 	AppendTo(buffer []byte) []byte
 	Decode(reader *codec.Reader)
@@ -26,6 +26,7 @@ const (
 	kindNonceRequest
 	kindFetchRequest
 	kindFetchResponse
+	kindSuspicion
 )
 
 func (*Proposal) kind() byte      { return kindProposal }
@@ -38,6 +39,7 @@ func (*Status) kind() byte        { return kindStatus }
 func (*NonceRequest) kind() byte  { return kindNonceRequest }
 func (*FetchRequest) kind() byte  { return kindFetchRequest }
 func (*FetchResponse) kind() byte { return kindFetchResponse }
+func (*Suspicion) kind() byte     { return kindSuspicion }
 
 // EncodeFrame returns prefix followed by what ParseMessage reads.
 func EncodeFrame(prefix byte, message Message) []byte {
@@ -69,8 +71,10 @@ func ParseMessage(encoded []byte) (Message, error) {
 		message = new(FetchRequest)
 	case kindFetchResponse:
 		message = new(FetchResponse)
+	case kindSuspicion:
+		message = new(Suspicion)
 	default:
-		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindFetchResponse)
+		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindSuspicion)
 		return nil, reader.Err()
 	}
 	message.Decode(&reader)
@@ -216,6 +220,15 @@ func (s *Status) Decode(reader *codec.Reader) {
 		}
 	}
 }
+
+// Suspicion says that the leader of View is silent or slow. Unlike a timeout, it expires.
+type Suspicion struct{ View uint64 }
+
+// AppendTo appends the canonical encoding of s.
+func (s *Suspicion) AppendTo(buffer []byte) []byte { return binary.AppendUvarint(buffer, s.View) }
+
+// Decode reads s from reader.
+func (s *Suspicion) Decode(reader *codec.Reader) { s.View = reader.ReadUvarint() }
 
 // NonceRequest asks for a block that contains the nonce of replica Origin.
 type NonceRequest struct {

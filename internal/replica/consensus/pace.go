@@ -63,4 +63,4 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 }
 
 // measureWork makes the rest of the current call count as timers.workTime.
-func (c *Core) measureWork() { c.timers.isWorking = c.pace.hasBacklog }
+func (c *Core) measureWork() { c.timers.isWorking = c.pace.hasBacklog || c.monitor.slowTime > 0 }

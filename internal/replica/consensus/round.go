@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
@@ -11,6 +12,9 @@ import (
 // round is the volatile state of one view at one height.
 type round struct {
 	prepares, votes collector
+	// startedAt is when a follower began to check the proposal, if isTimed.
+	startedAt time.Duration
+	isTimed   bool
 	// block is the leader's own proposal.
 	block *Block
 	// proposalFrame and lockFrame are what the leader has sent.
@@ -66,7 +70,7 @@ func (c *Core) maybePropose(hasInput bool) {
 		c.counters.BlocksReproposed++
 	} else {
 		nonces := c.listPendingNonces()
-		if !hasInput && len(nonces) == 0 || c.needsLockedBlock() {
+		if !hasInput && len(nonces) == 0 && !c.needsAnnouncement() || c.needsLockedBlock() {
 			return
 		}
 		c.RevertExecution()
@@ -115,6 +119,8 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	leader.proposal = nil
+	c.round.startedAt, c.round.isTimed = c.timers.elapsed, true
+	c.measureWork()
 	if c.isOfCurrentRound(leader.lock) {
 		return // The others have prepared it, so the check of its signatures is not needed.
 	}

@@ -40,6 +40,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 		c.fetch.failed &^= 1 << from
 	}
 	sender.transfer.recordResponse(status.Response)
+	c.recordPingResponse(from, status.Response)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
 	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.

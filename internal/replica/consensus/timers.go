@@ -155,7 +155,7 @@ func (c *Core) maybeResend() {
 
 func (c *Core) scheduleTimer() {
 	t := &c.timers
-	t.next = t.statusAt
+	t.next = min(t.statusAt, c.getSilenceDeadline())
 	if c.needsResend() {
 		t.next = min(t.next, t.resendAt)
 	}

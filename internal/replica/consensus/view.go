@@ -17,6 +17,7 @@ const weakQuorumSize = proof.ReplicaCount - proof.QuorumSize + 1
 // replica sees a quorum if one does.
 func (c *Core) maybeChangeView() bool {
 	c.updateWaiting()
+	c.monitorSilence()
 	if c.canSign() {
 		if view := c.findRequestedView(weakQuorumSize); view > c.state.RequestedView {
 			c.requestView(view, &c.counters.JoinedTimeouts)
@@ -67,6 +68,9 @@ func (c *Core) findTimeoutCause() *uint64 {
 	case leader.isDisconnected:
 		leader.isDisconnected = false
 		return &c.counters.LeaderDisconnects
+	case c.isSuspicionShared():
+		c.monitor.recordTimeout(c.timers.elapsed)
+		return &c.counters.SuspicionTimeouts
 	case !c.timers.isWaiting:
 		return nil
 	case c.timers.elapsed >= c.getProgressDeadline():
@@ -93,6 +97,7 @@ func (c *Core) enterView(view uint64) {
 	c.syncState()
 	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
 	c.pace.hasBacklog, c.pace.excess = false, 0
+	c.monitor.heardAt, c.monitor.slowTime = c.timers.elapsed, 0
 	c.maybeBeginSlowStart()
 	c.startRound()
 	if c.lock == nil {

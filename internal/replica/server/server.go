@@ -54,6 +54,7 @@ type Machine interface {
 	HandleClientClose(client session.ClientID)
 	Advance(now clock.Reading) (next clock.Instant, err error)
 	NextProposalTime() clock.Instant
+	HandOver() (isComplete bool)
 	Status() replica.Status
 	Statistics() replica.Statistics
 	Close()
@@ -194,8 +195,8 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 
 func (s *server) runMachine(ctx context.Context) (err error) {
 	s.logger.Info("replica started", "height", s.machine.Status().Height)
-	defer context.AfterFunc(ctx, s.loop.stop)()
 	s.loop.beforeRound = s.maybeCollectFrames
+	defer context.AfterFunc(ctx, s.stopAfterHandOver)()
 	err = s.loop.run(s.advance)
 	if err != nil {
 		s.logger.Error("replica failed", "error", err)

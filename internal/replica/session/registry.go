@@ -91,6 +91,11 @@ func (r *Registry) AnnounceFaults(faulty label.Set) {
 	for ledger := range faulty.All() {
 		r.faultyLedgers = append(r.faultyLedgers, byte(ledger))
 	}
+	r.NotifySessions()
+}
+
+// NotifySessions gives every stream a response batch, which carries the view and the faulty ledgers.
+func (r *Registry) NotifySessions() {
 	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
 		r.clients[id].GetResponse(0)
 	}

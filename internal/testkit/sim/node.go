@@ -31,6 +31,7 @@ type Machine interface {
 	HandlePeerDisconnect(peer proof.ReplicaID)
 	HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch)
 	Advance(now clock.Reading) (next clock.Instant, err error)
+	HandOver() (isComplete bool)
 	Status() replica.Status
 	Close()
 }

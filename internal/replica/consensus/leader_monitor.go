@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// Clients and other ledgers send only to the leader, so a follower's view timer starts late,
+// and never if the leader is merely slow. A follower of a busy ledger therefore compares the
+// leader with itself and with the other followers. Whatever slows all four alike, such as a
+// crowded host or long links, raises the allowances too.
+//
+// A timeout is permanent, so rare false ones would add up to a view change. The monitor
+// sends a Suspicion instead, which expires, and times out only if another follower shares it.
+const (
+	// A ledger is busy after busyBlockCount blocks, each within maxBusyInterval of its parent.
+	busyBlockCount  = 16
+	maxBusyInterval = 400 * time.Millisecond
+	// minSilence is the least silence of a busy leader before a follower pings it,
+	// and minPingTimeout the least time that the leader then has to reply.
+	minSilence     = 100 * time.Millisecond
+	minPingTimeout = 200 * time.Millisecond
+
+	// minRoundDelay is the wait for the leader that no round is blamed for.
+	minRoundDelay = 25 * time.Millisecond
+	// roundTripMultiple allows twice the two round trips of a round.
+	roundTripMultiple = 4
+	// slowPeriod is how long rounds must be slow. It takes minSlowRoundCount of them.
+	slowPeriod        = 1200 * time.Millisecond
+	minSlowRoundCount = 5
+
+	suspicionLifetime = time.Second
+	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
+	maxSuspicionBackoffCount = 4
+	suspicionBackoffDuration = 20 * time.Second
+	// monitorPingBit tells the monitor's pings from those of transferState.
+	monitorPingBit = 1 << 62
+)
+
+// leaderMonitor counts in timers.elapsed.
+type leaderMonitor struct {
+	// busyCount counts the last blocks within maxBusyInterval, and blockInterval averages their intervals.
+	busyCount     int
+	blockInterval time.Duration
+	// heardAt is when the leader's last message arrived. expectsBlock is set from
+	// the commit of a busy ledger until the leader has stayed idle for maxBusyInterval.
+	heardAt      time.Duration
+	expectsBlock bool
+
+	ping     uint64
+	pingedAt time.Duration
+	// roundTrip averages the replies of the other followers.
+	roundTrip time.Duration
+
+	// slowTime rises with each slow round, and falls twice as fast with each other one.
+	slowTime time.Duration
+	// suspicions holds the last one of each replica, this one included.
+	suspicions [proof.ReplicaCount]recordedSuspicion
+
+	backoffCount int
+	backoffEnd   time.Duration
+}
+
+type recordedSuspicion struct {
+	view   uint64
+	expiry time.Duration
+}
+
+func (c *Core) pingPeers(includesLeader bool) {
+	m := &c.monitor
+	m.ping, m.pingedAt = (m.ping+2)|monitorPingBit, c.timers.elapsed
+	status := c.buildStatus()
+	status.Challenge = m.ping
+	for to := range uint8(proof.ReplicaCount) {
+		if includesLeader || to != c.Leader() {
+			c.sendMessage(to, status)
+		}
+	}
+}
+
+func (c *Core) recordPingResponse(from uint8, response uint64) {
+	m := &c.monitor
+	if response == m.ping && response != 0 && from != c.Leader() {
+		m.roundTrip += (min(c.timers.elapsed-m.pingedAt, maxBusyInterval) - m.roundTrip) / 4
+	}
+}
+
+// monitorRound judges the round that is being committed, interval after its parent.
+func (c *Core) monitorRound(interval time.Duration) {
+	m := &c.monitor
+	m.busyCount++
+	if interval > maxBusyInterval && c.hasCertificateOfView() {
+		m.busyCount = 0
+	}
+	interval = min(interval, maxBusyInterval)
+	m.blockInterval += (interval - m.blockInterval) / 8
+	m.expectsBlock = m.busyCount >= busyBlockCount
+	if m.backoffCount > 0 && c.timers.elapsed >= m.backoffEnd {
+		m.backoffCount, m.backoffEnd = m.backoffCount-1, c.timers.elapsed+suspicionBackoffDuration
+	}
+	if !c.round.isTimed {
+		return
+	}
+	// The leader needs only the two fastest followers, so at most one follower waits for another.
+	// The leader may take as long again as this replica did.
+	delay := c.timers.elapsed - c.round.startedAt - 2*c.timers.workTime
+	if delay <= minRoundDelay+roundTripMultiple*m.roundTrip {
+		// The decay renews an estimate that has become too high.
+		m.slowTime, m.roundTrip = max(m.slowTime-2*interval, 0), m.roundTrip-m.roundTrip/64
+		return
+	}
+	// workTime is measured only from the second slow round on.
+	if m.slowTime > 0 && c.timers.elapsed-m.pingedAt >= minPingTimeout {
+		c.pingPeers(false)
+	}
+	limit := slowPeriod << m.backoffCount
+	m.slowTime = min(m.slowTime+min(interval, slowPeriod/minSlowRoundCount), limit)
+	if m.slowTime == limit {
+		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
+	}
+}
+
+// getSilenceDeadline returns when to ping the leader or, after that ping, to suspect it.
+func (c *Core) getSilenceDeadline() time.Duration {
+	m := &c.monitor
+	switch {
+	case !m.expectsBlock || c.IsLeader() || c.hasTimedOut() || c.isBehind() || !c.canSign():
+		return math.MaxInt64
+	case m.pingedAt <= max(m.heardAt, c.timers.lastCommit):
+		return max(m.heardAt, c.timers.lastCommit) + max(minSilence, 2*m.blockInterval)
+	}
+	timeout := max(minPingTimeout+roundTripMultiple*m.roundTrip, 2*c.timers.getPeakLatency(m.pingedAt))
+	return max(m.pingedAt+timeout<<m.backoffCount, m.suspicions[c.index].expiry)
+}
+
+func (c *Core) monitorSilence() {
+	m := &c.monitor
+	switch {
+	case c.timers.elapsed < c.getSilenceDeadline():
+	case m.pingedAt > max(m.heardAt, c.timers.lastCommit):
+		c.suspectLeader(&c.counters.SilentLeaderSuspicions)
+	case m.heardAt > c.timers.lastCommit+maxBusyInterval:
+		m.expectsBlock = false
+	default:
+		c.pingPeers(true)
+	}
+}
+
+func (c *Core) suspectLeader(cause *uint64) {
+	*cause++
+	suspicion := &Suspicion{View: c.state.View}
+	c.handleSuspicion(c.index, suspicion)
+	c.broadcastMessage(suspicion)
+}
+
+func (c *Core) handleSuspicion(from uint8, suspicion *Suspicion) {
+	c.monitor.suspicions[from] = recordedSuspicion{suspicion.View, c.timers.elapsed + suspicionLifetime}
+}
+
+// isSuspicionShared reports whether this replica and another one suspect the leader, or the other has timed out.
+func (c *Core) isSuspicionShared() bool {
+	var suspecting proof.SignerSet
+	for index, recorded := range c.monitor.suspicions {
+		if recorded.view == c.state.View && recorded.expiry > c.timers.elapsed || c.peers[index].requestedView > c.state.View {
+			suspecting |= 1 << index
+		}
+	}
+	return suspecting.Contains(c.index) && suspecting.Len() >= weakQuorumSize
+}
+
+func (m *leaderMonitor) recordTimeout(now time.Duration) {
+	m.backoffCount, m.backoffEnd = min(m.backoffCount+1, maxSuspicionBackoffCount), now+suspicionBackoffDuration
+}
+
+// needsAnnouncement reports whether a new leader should commit a block without input. Other
+// ledgers keep sending to its predecessor until they see a certificate of the new view.
+func (c *Core) needsAnnouncement() bool { return c.monitor.expectsBlock && !c.hasCertificateOfView() }
