@@ -17,6 +17,8 @@ func TestPlantedBugs(t *testing.T) {
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
 		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.hasValidCopy ||", "true ||"},
 		{"repair_omits_index_keys", "TestLogRepair", "../../replica/statesync/log_repair.go", "(nil, result.ListIndexKeys())", "(nil, nil)"},
+		{"statement_keys_not_derived", randomSeeds, "../../replica/archive/keys.go", "collector.addStatement(delivery.Sender(), encoded)", "_ = encoded"},
+		{"unindexed_blocks_ignored", "TestCompactionSeeds", "../../replica/storage/index_build.go", "source == nil || source.lastTime < query.minTime", "true"},
 		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(actual)", "false"},
 		{"file_identity_ignored", "TestOldDiskSeeds", "../../replica/storage/mark.go", "case identity == expectedIdentity:", "case true:"},
 		{"no_prepare_limit", randomSeeds, "../../replica/consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
