@@ -28,7 +28,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"idle_replica_behind", "timers.go", "if isResendDue || isStatusDue {", "if isResendDue {"},
 		{"prepare_limit_counts_locked_block", "core.go", "max(c.log.HighestHeight(), c.CommittedHeight())", "c.CommittedHeight()"},
 		{"prepare_after_catch_up", "round.go", "if c.unsyncedBytes > 0 {", "if false {"},
-		{"catch_up_from_locked_block", "catchup.go", "c.lock != nil && height == c.lock.Height", "false"},
+		{"catch_up_from_locked_block", "serve.go", "c.lock != nil && c.lock.Height == nextHeight", "false"},
 		{"leader_advances_time", "round.go", "max(c.getParentTime(), c.timers.now.Wall.Add(c.options.ClockTolerance))",
 			"max(c.getParentTime(), c.timers.now.Wall).Add(c.options.ClockTolerance)"},
 		{"old_data_directory", "mark.go", "expected.isAheadOf(actual)", "false"},

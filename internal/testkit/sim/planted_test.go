@@ -36,9 +36,9 @@ func TestPlantedBugs(t *testing.T) {
 		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
 		{"expiry_from_one_replica", randomSeeds, "call.go", "c.covered.Len() >= proof.QuorumSize", "c.covered.Len() >= 1"},
-		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/reads.go",
-			"return !s.config.Engine.HasUncommittedBlock() && s.config.Engine.CommittedHeight() >= read.height &&",
-			"s.config.Consensus.(*consensus.Core).RevertExecution(); return"},
+		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/scheduler.go",
+			"!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height &&",
+			"func() bool { s.config.Consensus.(*consensus.Core).RevertExecution(); return engine != nil }() &&"},
 		{"label_omits_source", randomSeeds, "../../../label/label.go", "func (l *Label) AddEdge(from, to LedgerID) {",
 			"func (l *Label) AddEdge(from, to LedgerID) { l.Entries = slices.DeleteFunc(l.Entries, " +
 				"func(e Entry) bool { return e.Ledger == from && len(l.Entries) > 1 }); from = to"},
