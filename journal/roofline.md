@@ -1,6 +1,6 @@
 # Roofline of one cross-ledger transfer
 
-Written before the first line of the replica, from the prototype's unit costs. Every number on this page is an estimate;
+Written before the first line of the replica, from the prototype's unit costs. Except in the last section, every number is an estimate;
 [speed.md](speed.md) compares them with measurements.
 
 ## Problem
@@ -50,3 +50,23 @@ signature checks must stay out of that thread.
 20 million receipts x 4 replicas x about 170 bytes (record, registry entry, warrant) is 13.6 GB before indexes, and as much
 again on disk for one snapshot each. Decisions live for the 30 s deadline: 30,000/s x 30 s x 2 roles x 4 replicas x 60 bytes
 is 0.4 GB. Two minutes at 30,000/s write 17 GB of log.
+
+## Under `require_confirmed`
+
+Redone when that policy became the default, from measured unit costs. A transfer has three blocks on its path and 4.2 messages, of which
+2.3 are urgent. The issuer is a third ledger in half of all transfers. This is the work that grows with the transfer count, on four replicas:
+
+| Cost | `b3ceb6e`, measured | Floor of this protocol, estimated |
+|---|---|---|
+| Execution | 52 µs: 44 table operations, and the Export decoded and planned twice | 24 µs: 11 writes and 5 reads at 0.15 µs, and 3.5 µs of record, label, message and event codecs |
+| Decoding and hashing | 27 µs | 20 µs: 13 hashes for order IDs and digests, and each logged byte twice |
+| Owner signatures | 27 µs: 4 checks at the source and 2 at the issuer | 19 µs: 3 and 1.5 |
+| Merges and splits, per transfer | 20 µs | 12 µs |
+| Requests, messages and events, once | 994 bytes | 770 bytes: no signature in the destination's `Export` and no `Endorsed` event |
+
+The 11 writes are the receipt twice, its tombstone and a decision with its deletion at the source; the receipt and a decision with its deletion
+at the destination; and about three at the issuer. The busiest of 40 ledgers executes a fifth of the network's work, so its floor is 1.2 µs per
+transfer. At 300,000 transfers/s that is 36% of one core, and the 2.9 µs of `b3ceb6e` are 87%.
+
+Routing through the issuer would remove one message in half of the transfers, and no block. [confirmed-path.md](confirmed-path.md) has what
+was built and how near it came.
