@@ -27,3 +27,15 @@ func CopyWithoutSummaries(batches []PreparedBatch) []PreparedBatch {
 
 // MaxScannedWaitingOrders bounds the orders that a policy change evaluates in one block.
 const MaxScannedWaitingOrders = maxScannedWaitingOrders
+
+// MaxPendingTableBytes bounds pending orders of equal size.
+const MaxPendingTableBytes = maxPendingTableBytes
+
+// CountPendingBytes returns the total size of the pending orders.
+func (l *Ledger) CountPendingBytes() (byteCount int) {
+	l.pendingOrders.Scan(0, func(_, value []byte) bool {
+		byteCount += len(value)
+		return true
+	})
+	return byteCount
+}

@@ -17,9 +17,10 @@ const (
 	// minPendingLifetime leaves time for a sweep before the deadline.
 	minPendingLifetime = 2 * pendingSweepInterval
 	maxPendingAge      = 10 * time.Second
-	// maxPendingOrderBytes limits one record. With the default maxPendingBytes, no sequence
-	// of sizes then takes the table, which cannot spill, past 256 MiB.
+	// A record is added only if its size, and its size times the record count, are within
+	// these limits. Together they keep the table, which cannot spill, under 256 MiB.
 	maxPendingOrderBytes = 128 << 10
+	maxPendingTableBytes = 32 << 20
 )
 
 // maybeAddPendingOrder takes the only Export of an undecided order, which has passed checkExport.
@@ -41,7 +42,7 @@ func (l *Ledger) maybeAddPendingOrder(export *exportSummary, plan *settlementPla
 	}
 	added.receivedAt, added.firstHeight, added.labelLedgers, added.export = l.block.Time, l.block.Height, export.ledgers, export.encoded
 	l.valueBuffer = added.appendTo(l.valueBuffer[:0], plan)
-	if len(l.valueBuffer) > maxPendingOrderBytes || len(l.valueBuffer)*l.pendingOrders.Len() > l.maxPendingBytes {
+	if len(l.valueBuffer) > maxPendingOrderBytes || len(l.valueBuffer)*l.pendingOrders.Len() > maxPendingTableBytes {
 		return false
 	}
 	l.pendingOrders.Put(orderID[:], l.valueBuffer)

@@ -65,8 +65,6 @@ type tables struct {
 	pendingOrders   *table.Table // order ID -> pendingOrder
 	pendingConfirms *table.Table // ID of a pending order -> the awaited issuers that have confirmed
 	preparedSettles *table.Table // order ID at an issuer -> see preparedPrefixSize
-	// maxPendingBytes limits the size of a new pending order times the number of pending orders.
-	maxPendingBytes int
 
 	registry       *table.Table // unconsumed digest; the digest itself commits to its holder
 	totals         *table.Table // hash of a kind -> IssuerTotal
@@ -135,7 +133,6 @@ func declareTables(config *Config, store *table.Store) tables {
 		primarySlots:         store.NewTable("primary_slots", idSize, idSize).SpillAbove(parkedBytes),
 		minSecondaryVersions: store.NewTable("min_secondary_versions", idSize, 8).SpillAbove(parkedBytes),
 
-		maxPendingBytes: parkedBytes / 2,
 		pendingOrders:   store.NewBlobTable("pending_orders", orderIDSize),
 		pendingConfirms: store.NewBlobTable("pending_confirms", orderIDSize),
 		preparedSettles: store.NewBlobTable("prepared_settles", orderIDSize).SpillAbove(parkedBytes),
