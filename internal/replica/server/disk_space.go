@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"math"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,15 @@ func measureDiskSpace(directory string) (freeBytes, totalBytes int64, err error)
 	err = unix.Statfs(directory, &fileSystem)
 	blockBytes := uint64(fileSystem.Bsize)
 	return int64(fileSystem.Bavail * blockBytes), int64(fileSystem.Blocks * blockBytes), err
+}
+
+// measureArchiveFreeBytes sets no limit for a directory that it cannot measure.
+func (c Config) measureArchiveFreeBytes() int64 {
+	freeBytes, _, err := measureDiskSpace(c.getArchiveDirectory())
+	if err != nil {
+		return math.MaxInt64
+	}
+	return freeBytes
 }
 
 // checkDiskSpace returns an error if one of directories is down to its reserve. It

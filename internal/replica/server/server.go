@@ -139,7 +139,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	disk := &syncMonitor{FS: dependencies.FS}
 	logger := dependencies.Logger.With("replica", self.ID.String())
 	storageOptions := config.StorageOptions(genesis)
-	storageOptions.Logger = logger
+	storageOptions.Logger, storageOptions.GetArchiveFreeBytes = logger, config.measureArchiveFreeBytes
 	// The lock precedes the listener, so that a second process reports the lock.
 	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
 	if err != nil {

@@ -30,7 +30,11 @@ func (c Config) LocateVolumes() storage.FS {
 }
 
 func (c Config) joinArchiveVolume(data storage.FS) storage.FS {
-	return storage.JoinVolumes(data, storage.NewDirectoryFS(cmp.Or(c.ArchiveDirectory, filepath.Join(c.DataDirectory, "archive"))))
+	return storage.JoinVolumes(data, storage.NewDirectoryFS(c.getArchiveDirectory()))
+}
+
+func (c Config) getArchiveDirectory() string {
+	return cmp.Or(c.ArchiveDirectory, filepath.Join(c.DataDirectory, "archive"))
 }
 
 // LoadGenesis reads the manifest that the ledger was created with.

@@ -31,6 +31,13 @@ type indexMerge struct {
 	writer *runWriter
 }
 
+func (m *indexMerge) countSourcePages() (pageCount uint64) {
+	for _, source := range m.sources {
+		pageCount += source.pageCount
+	}
+	return pageCount
+}
+
 // selectMergeSources returns the adjacent runs with the fewest pages, below limitPages, that are worth a merge.
 func selectMergeSources(runs []*indexRun, limitPages uint64) (selected []*indexRun) {
 	for first := range runs {
@@ -91,6 +98,10 @@ func (s *Store) advanceMerge() error {
 
 func (s *Store) writeMergeStep(merge *indexMerge) (isComplete bool, err error) {
 	if merge.writer == nil {
+		// A merge that took the last free bytes would make a write of the log fail.
+		if s.options.GetArchiveFreeBytes != nil && s.options.GetArchiveFreeBytes()/2 < int64(merge.countSourcePages())*postings.PageBytes {
+			return false, syscall.ENOSPC
+		}
 		last := merge.sources[len(merge.sources)-1]
 		merge.writer, err = s.createRunWriter(postings.Range{FirstHeight: merge.sources[0].FirstHeight, EndHeight: last.EndHeight}, last.lastTime)
 		if err != nil {
@@ -122,12 +133,11 @@ func (s *Store) finishMerge(merge *indexMerge, isPublished, isDiskFull bool) err
 	defer s.mutex.Unlock()
 	x := &s.index
 	x.merges = slices.Delete(x.merges, len(x.merges)-1, len(x.merges))
-	var totalPages uint64
+	totalPages := merge.countSourcePages()
 	for _, source := range merge.sources {
 		// If a source was discarded meanwhile, its heights may have new runs already.
 		isPublished = isPublished && slices.Contains(x.runs, source)
 		source.isMerging = false
-		totalPages += source.pageCount
 	}
 	if isDiskFull {
 		s.logger.Warn("the disk has no space for a merge of index files; searches are slower until it has", "bytes", totalPages*postings.PageBytes)

@@ -111,6 +111,19 @@ func TestIndexSurvivesAFullDisk(t *testing.T) {
 	}
 }
 
+func TestMergeLeavesHalfOfTheFreeSpace(t *testing.T) {
+	const mergeBytes = 7 * 4096
+	for freeBytes, expectedCount := range map[int64]int{2*mergeBytes - 1: 7, 2 * mergeBytes: 1} {
+		options, directory := smallRuns, memfs.New(1)
+		options.GetArchiveFreeBytes = func() int64 { return freeBytes }
+		requireNoError(t, commitAndIndex(createStore(t, directory, options), 14))
+		runs := listFiles(t, directory, runSuffix)
+		if len(runs) != expectedCount {
+			t.Errorf("with %d free bytes the runs are %v, expected %d", freeBytes, runs, expectedCount)
+		}
+	}
+}
+
 func TestDamagedRunIsRebuilt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(60) {

@@ -47,6 +47,8 @@ type Options struct {
 	SearchBuildBytes int64
 	// ListIndexKeys returns at least the keys that entry was committed with. Nil selects archive.ListIndexKeys.
 	ListIndexKeys func(entry *storagetypes.Entry) []uint64
+	// GetArchiveFreeBytes, unless nil, measures the volume of the archive and its index.
+	GetArchiveFreeBytes func() int64
 	// Logger gets what the Store repairs or discards. It may be nil.
 	Logger *slog.Logger
 }
