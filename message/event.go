@@ -41,7 +41,7 @@ const (
 	EventManifestUpdated
 	// EventLedgerFaulty answers the request that first showed a ledger to be
 	// faulty: ID, Ledger, and Payload (the encoded Request, of kind
-	// RequestEvidence or RequestDeclareFaulty).
+	// RequestEvidence or RequestDeclareFaulty). ID is zero if a retirement caused it.
 	EventLedgerFaulty
 	// EventAlreadyFaulty answers every later such request: ID, Ledger.
 	EventAlreadyFaulty
@@ -126,6 +126,11 @@ func (k EventKind) String() string {
 // IsOutcome reports whether an event of kind k answers a request.
 func (k EventKind) IsOutcome() bool {
 	return (k != 0 && k < EventExported) || k == EventPolicyChanged || k == EventReclaimed
+}
+
+// CreatesStates reports whether the Receipts of an event of kind k are new ACTIVE states.
+func (k EventKind) CreatesStates() bool {
+	return k == EventIssued || k == EventSettled || k == EventRestored || k == EventReclaimed
 }
 
 // ReceiptVersion identifies one state of a receipt.

@@ -12,13 +12,14 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Keyring is what one process knows of the network's keys: the latest manifest
-// and the key epochs that it has verified. It is safe for concurrent use.
+// Keyring is what one process knows of the network's keys: the latest manifest,
+// and the key epochs and retirements that it has verified. It is safe for concurrent use.
 type Keyring struct {
 	verifier signing.Verifier
 	// updateMutex serializes writers, which replace contents as a whole.
 	updateMutex sync.Mutex
 	contents    atomic.Pointer[keyringContents]
+	retirements atomic.Pointer[retirementSet]
 }
 
 // keyringContents is immutable once published.
@@ -35,6 +36,7 @@ func NewKeyring(manifest *Manifest, verifier signing.Verifier) *Keyring {
 	}
 	keyring := &Keyring{verifier: verifier}
 	keyring.publishManifest(manifest, nil)
+	keyring.retirements.Store(new(retirementSet))
 	return keyring
 }
 

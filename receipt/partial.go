@@ -43,17 +43,25 @@ func (p *PartialOrder) Inputs(yield func(Position, *Input) bool) {
 
 // ComputeID returns the ID of the complete order. It fails if Indexes or Proof is malformed.
 func (p *PartialOrder) ComputeID(network NetworkID) (OrderID, error) {
+	root, err := p.computeItemsRoot()
+	if err != nil {
+		return OrderID{}, err
+	}
+	return p.Header.computeOrderID(network, len(p.Items)+p.OmittedCount, root), nil
+}
+
+func (p *PartialOrder) computeItemsRoot() (merkle.Hash, error) {
+	leaves := p.appendLeafHashes(make([]merkle.Hash, 0, 1))
 	if p.IsComplete() {
-		return p.Order.ComputeID(network), nil
+		return merkle.ComputeRoot(leaves), nil
 	}
 	itemCount := len(p.Items) + p.OmittedCount
-	leaves := p.appendLeafHashes(make([]merkle.Hash, 0, 1))
 	root, ok := merkle.ComputeRootFromSubset(leaves, p.Indexes, itemCount, p.Proof)
 	if !ok {
-		return OrderID{}, fmt.Errorf("%w: %d item indexes and %d proof hashes do not fit an order of %d items",
+		return root, fmt.Errorf("%w: %d item indexes and %d proof hashes do not fit an order of %d items",
 			ErrMalformedOrder, len(p.Indexes), len(p.Proof), itemCount)
 	}
-	return p.Header.computeOrderID(network, itemCount, root), nil
+	return root, nil
 }
 
 // ItemSelector extracts partial orders from one complete order, and hashes its items at most once.

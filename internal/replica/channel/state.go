@@ -100,14 +100,37 @@ func (s *State) ApplyDelivery(delivery *proof.Delivery) []proof.Batch {
 		peer.linkedAtHeight = s.height
 	}
 	if peer.acknowledgedCount > previousCount {
-		last := s.readBatch(id, peer.acknowledgedCount)
-		peer.acknowledgedBytes, peer.acknowledgedHeight, peer.waitingSince = last.sentBytes, last.height, s.time
-		for count := previousCount + 1; count <= peer.acknowledgedCount; count++ {
-			key := makeOutboxKey(id, count)
-			s.outbox.Delete(key[:])
-		}
+		s.trimOutbox(id, previousCount)
 	}
 	return batches
+}
+
+// trimOutbox deletes the batches that peer id has acknowledged after the first previousCount.
+func (s *State) trimOutbox(id label.LedgerID, previousCount uint64) {
+	peer := &s.peers[id]
+	last := s.readBatch(id, peer.acknowledgedCount)
+	peer.acknowledgedBytes, peer.acknowledgedHeight, peer.waitingSince = last.sentBytes, last.height, s.time
+	for count := previousCount + 1; count <= peer.acknowledgedCount; count++ {
+		key := makeOutboxKey(id, count)
+		s.outbox.Delete(key[:])
+	}
+}
+
+// DropOutboxes treats everything sent to peers as acknowledged, including this block's messages.
+func (s *State) DropOutboxes(peers label.Set) {
+	for id := range peers.All() {
+		if int(id) >= len(s.peers) {
+			return
+		}
+		s.closeBatch(id)
+		peer := &s.peers[id]
+		previousCount := peer.acknowledgedCount
+		if previousCount < peer.sentCount {
+			peer.acknowledgedCount = peer.sentCount
+			s.trimOutbox(id, previousCount)
+			s.changedPeers.Add(id)
+		}
+	}
 }
 
 // Unresponsive returns the peers that, as of the current block, have had

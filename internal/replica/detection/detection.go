@@ -63,6 +63,8 @@ type Ledger interface {
 	Manifest() *proof.Manifest
 	FaultyLedgers() label.Set
 	DisputedLedgers() label.Set
+	RetiredLedgers() label.Set
+	GetRetirement(retired label.LedgerID) []byte
 	ListChallenges() []*ledger.OpenChallenge
 	ScanForwardedFaults(visit func(sender label.LedgerID, fault ledger.Fault) bool)
 }
@@ -122,6 +124,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
 		archive: newResolverArchive(config.Keyring, config.Store),
 	}
+	d.learnRetirements()
 	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Reading())
 	d.gossip.CheckStartTime(loop.WallTime(), max(config.Engine.CommittedTime(), receipt.Timestamp(config.ConfirmedTime.Load())))
 	d.resolver = resolver.New(loop.ID(), d.archive, host{d}, config.Options.Resolver)
@@ -203,6 +206,7 @@ func (d *Detector) inspectCommittedState() clock.Instant {
 		delete(d.accusations, accused)
 		d.loop.Logger().Warn("a ledger is faulty; receipts whose labels name it are tainted", "faulty_ledger", accused)
 	}
+	d.learnRetirements()
 	disputed := d.config.Ledger.DisputedLedgers()
 	if disputed != d.disputed {
 		d.disputed = disputed
@@ -211,6 +215,16 @@ func (d *Detector) inspectCommittedState() clock.Instant {
 	d.config.Ledger.ScanForwardedFaults(d.handleForwardedFault)
 	now := d.loop.Now()
 	return min(d.challenges.Advance(now, d.config.Ledger.ListChallenges), d.resolver.Advance(now, d.config.Engine.NextBlockTime(), d.config.Ledger))
+}
+
+// learnRetirements copies the committed retirements to the keyring, from which gossip and clients learn them.
+func (d *Detector) learnRetirements() {
+	for retired := range d.config.Ledger.RetiredLedgers().Subtract(d.config.Keyring.RetiredLedgers()).All() {
+		err := d.config.Keyring.AddRetirement(d.config.Ledger.GetRetirement(retired))
+		if err == nil { // Otherwise the keyring's manifest is still older than the ledger's.
+			d.loop.Logger().Warn("a ledger is retired; its messages are ignored", "retired_ledger", retired)
+		}
+	}
 }
 
 func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {

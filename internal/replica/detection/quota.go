@@ -29,7 +29,7 @@ func (d *Detector) AdmitDelivery(from proof.ReplicaID, size int) bool {
 		return true
 	}
 	quota := d.quotas[from.Ledger]
-	if quota.allowedAt > d.loop.Now() || quota.admittedBytes >= faultyTotalBytes {
+	if quota.allowedAt > d.loop.Now() || quota.admittedBytes >= faultyTotalBytes || d.config.Keyring.RetiredLedgers().Contains(from.Ledger) {
 		return false
 	}
 	const byteDuration = time.Second / faultyBytesPerSecond

@@ -82,6 +82,7 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		batches := e.applyDeliveries(inputs)
 		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: inputs.RulesVersion}
 		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
+		e.channels.DropOutboxes(e.ledger.RetiredLedgers())
 	})
 	var err error
 	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTree() }, e.executed.collectOwnerKeys}, e.channels.ListHashingTasks()...)...)

@@ -94,7 +94,7 @@ func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Opti
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
 	n.syncWithKeyring()
-	n.silentLedgers = label.NewRangeSet(len(n.chains)).Subtract(label.NewSet(id.Ledger))
+	n.silentLedgers = n.keyring.RemainingLedgers().Subtract(label.NewSet(id.Ledger))
 	return n
 }
 
@@ -136,7 +136,7 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 	n.nextRound = now.ToInstant(receipt.Timestamp((round+1)*interval + phase))
 	n.syncWithKeyring()
 	for index, peer := range n.peers {
-		if peer.id == n.id {
+		if peer.id == n.id || n.keyring.RetiredLedgers().Contains(peer.id.Ledger) {
 			continue
 		}
 		isScheduled := index < proof.ReplicaCount || (round+int64(index))%proof.ReplicaCount == int64(n.id.Index)
@@ -156,7 +156,7 @@ func (n *Node) ListUnansweredLedgers() (ledgers label.Set) {
 			ledgers.Add(peer.id.Ledger)
 		}
 	}
-	return ledgers
+	return ledgers.Subtract(n.keyring.RetiredLedgers())
 }
 
 func (n *Node) hasUpdatesFor(peer *peer) bool {

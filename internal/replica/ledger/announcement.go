@@ -33,7 +33,7 @@ func (l *Ledger) sendAnnouncements(receivers label.Set) {
 	outgoing := message.Message{Kind: message.KindAnnouncement, RulesVersion: l.rulesVersion, Policy: l.announced[l.id].policy}
 	encoded := outgoing.AppendTo(nil)
 	receivers.Remove(l.id)
-	for receiver := range receivers.All() {
+	for receiver := range receivers.Subtract(l.retired).All() {
 		l.output.SendMessage(receiver, encoded, false)
 	}
 }
@@ -60,6 +60,9 @@ func (l *Ledger) handleAnnouncement(received *preparedMessage) {
 		l.sendAnnouncements(sender)
 	default:
 		l.setInformedPeers(l.informedPeers.Subtract(sender))
+	}
+	if received.RulesVersion > previousVersion {
+		l.sendSealed(l.retired, label.NewSet(received.Author))
 	}
 }
 

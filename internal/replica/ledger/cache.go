@@ -17,6 +17,7 @@ type cache struct {
 	knownLedgers    label.Set
 	disputed        label.Set
 	faulty          label.Set
+	retired         label.Set
 	rulesVersion    uint8
 	announced       [label.MaxLedgers]announcement
 	// informedPeers have been sent this ledger's latest Announcement.
@@ -42,6 +43,7 @@ func (l *Ledger) refreshCache() {
 		l.setManifest(manifest, encoded)
 	}
 	l.hasPendingSweep = l.getSetting(settingPendingSweep) != nil
+	l.retired = decodeSet(l.getSetting(settingRetired))
 	l.loadChannels()
 	l.loadDisputedLedgers()
 	l.loadAnnouncements()

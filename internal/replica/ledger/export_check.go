@@ -41,7 +41,7 @@ func (l *Ledger) checkExport(export *exportSummary) message.Reason {
 	case l.block.Time.Add(2*message.MaxLifetime) < deadline:
 		// This bounds the part of the archive that must lack a settlement for the order to have expired.
 		return message.ReasonClockSkew
-	case l.faulty.Contains(export.author):
+	case l.faulty.Contains(export.author) || export.sources.Intersects(l.retired):
 		return message.ReasonSourceFaulty
 	case export.highestVersion > receipt.MaxInputVersion:
 		return message.ReasonVersionLimit

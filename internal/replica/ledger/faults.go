@@ -18,14 +18,19 @@ func (l *Ledger) FaultyLedgers() label.Set {
 	return l.faulty
 }
 
-// handleAccusation commits verified evidence or a verified declaration. If the
-// accused ledger was not yet faulty, it forwards the payload to all others.
+// handleAccusation commits verified evidence or a verified declaration.
 func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 	accused := request.accused
 	if l.faulty.Contains(accused) {
 		l.completeRequest(&message.Event{Kind: message.EventAlreadyFaulty, ID: id, Ledger: accused})
 		return
 	}
+	l.decideRequest(&id, DecisionCompleted, message.ReasonNone)
+	l.commitFault(id, accused, &request.Request)
+}
+
+// commitFault makes accused faulty, and forwards the payload of request to all other ledgers.
+func (l *Ledger) commitFault(id receipt.OrderID, accused label.LedgerID, request *message.Request) {
 	l.faulty.Add(accused)
 	l.settings.Put([]byte{settingFaulty}, l.faulty.AppendTo(nil))
 	l.faults.Put([]byte{byte(accused)}, append(appendTime([]byte{byte(request.Kind)}, l.block.Time), request.Payload...))
@@ -33,7 +38,7 @@ func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 	for sender := range label.MaxLedgers {
 		l.forwardedFaults.Delete([]byte{byte(accused), byte(sender)})
 	}
-	l.completeRequest(&message.Event{Kind: message.EventLedgerFaulty, ID: id, Ledger: accused, Payload: request.AppendTo(nil)})
+	l.emitEvent(&message.Event{Kind: message.EventLedgerFaulty, ID: id, Ledger: accused, Payload: request.AppendTo(nil)})
 	l.output.AddIndexKey(indexkey.Faults)
 	l.unblockOrders(awaitedUpgradesKey)
 	l.forwardFault(&Fault{Accused: accused, Kind: request.Kind, Payload: request.Payload}, l.knownLedgers)

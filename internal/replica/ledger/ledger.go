@@ -97,6 +97,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.refreshCache()
 	l.block, l.output = block, output
+	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
 	messageCount := l.applyBatches(batches)
@@ -119,6 +120,9 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 	var next messagePosition
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
+		if l.retired.Contains(batch.Sender) {
+			continue
+		}
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
 		for index := range batch.Encoded {
 			if messageCount%prefetchWindow == 0 {
@@ -173,8 +177,12 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.completeRequest(&message.Event{Kind: message.EventReadResult, ID: id, Receipts: l.readReceipts(request.ReceiptIDs)})
 	case message.RequestEvidence, message.RequestDeclareFaulty:
 		l.handleAccusation(id, request)
-	case message.RequestRelay:
-		l.handleRelay(id, request.relayed)
+	case message.RequestRelay, message.RequestAuthorityRelay:
+		l.handleRelay(id, request)
+	case message.RequestRetire:
+		l.handleRetire(id, request.retirement)
+	case message.RequestReclaim:
+		l.handleReclaim(id, request.preimages)
 	case message.RequestChallenge:
 		l.handleChallenge(id, request.challenge)
 	case message.RequestAnswer:
@@ -221,6 +229,8 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleProbeReply(received)
 	case message.KindAnnouncement:
 		l.handleAnnouncement(received)
+	case message.KindSealed:
+		l.handleSealed(received)
 	case message.KindFault:
 		l.handleFault(received)
 	default:

@@ -46,6 +46,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 		fault, _ := l.FindFault(accused)
 		l.forwardFault(&fault, l.knownLedgers.Subtract(previousLedgers))
 	}
+	l.sendSealed(l.retired, l.knownLedgers.Subtract(previousLedgers))
 }
 
 // handleChangeReplicaKeys starts the next key epoch. Each epoch certifies the

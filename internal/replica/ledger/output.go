@@ -23,6 +23,9 @@ func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgen
 
 // sendStatement is sendMessage with the encodedOrder of Message.AppendWithEncodedOrder.
 func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, encodedOrder []byte, urgent bool) {
+	if l.retired.Contains(to) {
+		return
+	}
 	l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder)
 	if to != l.id {
 		if !l.informedPeers.Contains(to) {

@@ -67,7 +67,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"relay_skips_signatures", "theft", unsound, "prepare_payload.go", "p.addExportSignatures(&signatures, relayed, len(body.relayed))", ""},
 		{"restore_is_never_disputed", "", unsound, "dispute.go", "!step.producesTransit()", "step.kind == message.KindSettle"},
 		{"tombstone_is_ignored", "", "exported twice", "conflict.go", " || state.Version < contents.minVersion", ""},
-		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedSteps.Put(key[:], nil)", "_ = key"},
+		{"relayed_step_is_forgotten", "", "has records", "registry.go", "l.relayedStepAuthors.Put(key[:], []byte{byte(author)})", "_ = key"},
 	} {
 		pattern := "TestScripts$/^" + bug.script + "$"
 		if bug.script == "" {

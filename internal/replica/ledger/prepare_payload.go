@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -27,6 +28,21 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		return p.openChallengePayload(body, verify)
 	case message.RequestRelay:
 		return p.openRelay(body, verify)
+	case message.RequestAuthorityRelay:
+		statements, err := reclaim.ParseStatements(body.Payload)
+		if err != nil {
+			return err
+		}
+		return p.prepareRelayedStatements(body, statements, verify)
+	case message.RequestRetire:
+		retirement, err := proof.ParseRetirement(body.Payload)
+		body.retirement = &retirement
+		if err != nil || !verify {
+			return err
+		}
+		return retirement.Verify(p.keyring)
+	case message.RequestReclaim:
+		return p.openReclaim(body)
 	default:
 		body.accused, err = p.openAccusation(body.Kind, body.Payload, verify)
 		return err
@@ -49,7 +65,6 @@ func (p *preparer) openAccusation(kind message.RequestKind, payload []byte, veri
 	return accusation.Accused(), err
 }
 
-// openRelay sets body.relayed. With verify, each message must be a statement about this issuer's backing.
 func (p *preparer) openRelay(body *requestBody, verify bool) error {
 	relay, err := proof.ParseRelay(body.Payload)
 	if err == nil && verify {
@@ -58,10 +73,15 @@ func (p *preparer) openRelay(body *requestBody, verify bool) error {
 	if err != nil {
 		return err
 	}
+	return p.prepareRelayedStatements(body, reclaim.StripProofs(relay.Statements), verify)
+}
+
+// prepareRelayedStatements sets body.relayed. With verify, each message must be a statement about this issuer's backing.
+func (p *preparer) prepareRelayedStatements(body *requestBody, statements []reclaim.Statement, verify bool) error {
 	var signatures signatureBatch
-	for index := range relay.Statements {
+	for index, statement := range statements {
 		relayed := new(preparedMessage)
-		err := p.parseMessage(relayed, relay.Statements[index].Author(), relay.Statements[index].Message)
+		err := p.parseMessage(relayed, statement.Author, statement.Message)
 		if verify && (err != nil || !relayed.issuers.Contains(p.id)) {
 			return fmt.Errorf("relayed message %d is not a statement about the backing of ledger %d", index, p.id)
 		}

@@ -51,6 +51,9 @@ type requestBody struct {
 
 	challenge   *challenge.Challenge
 	answeredGap *challenge.Gap
+
+	retirement *proof.Retirement
+	preimages  []preparedPreimage
 }
 
 type issuedState struct {
@@ -165,6 +168,9 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 	}
 	if body.Kind.NeedsOperatorSignature() {
 		addSignature(&p.genesis.Ledgers[p.id].OperatorKey, &body.OperatorSignature)
+	}
+	if body.Kind.NeedsAuthoritySignature() {
+		addSignature(&p.genesis.AuthorityKey, &body.OperatorSignature)
 	}
 	if body.Kind == message.RequestRedeem {
 		addSignature(&body.Input.Owner, &body.OwnerSignature)

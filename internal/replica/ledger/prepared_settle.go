@@ -81,8 +81,7 @@ func (l *Ledger) applyPreparedSettle(author label.LedgerID, orderID *receipt.Ord
 		if value[expandedFlagOffset] != 0 && transit != *output.getTransit() {
 			transit = *output.getTransit()
 			isUnconsumed = l.registry.Delete(transit[:])
-			relayedKey := makeStepKey(message.KindSettle, &transit)
-			l.relayedSteps.Delete(relayedKey[:])
+			l.deleteRelayedStep(makeStepKey(message.KindSettle, &transit))
 		}
 		if isUnconsumed {
 			l.registerDigest(output.getDigest())

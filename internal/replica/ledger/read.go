@@ -144,6 +144,6 @@ func (l *Ledger) CountRecords() RecordCounts {
 		Receipts: l.receipts.Len(), Tombstones: l.tombstones.Len(), RegisteredDigests: l.registry.Len() + l.preparedSettles.Len(),
 		OpenExports: l.openExports.Len(), WaitingOrders: l.waitingOrders.Len() + l.pendingOrders.Len(),
 		Decisions: l.requestDecisions.Len() + l.orderDecisions.Len(), EarlyConfirms: l.earlyConfirms.Len(),
-		ParkedSteps: l.parkedSteps.Len(), RelayedSteps: l.relayedSteps.Len(),
+		ParkedSteps: l.parkedSteps.Len(), RelayedSteps: l.relayedSteps.Len() + l.relayedStepAuthors.Len(),
 	}
 }

@@ -123,21 +123,24 @@ func (l *Ledger) registerStep() {
 	missing := l.applyStep(&l.step)
 	if missing == nil {
 		l.retryReadySteps()
-	} else if key := l.step.makeKey(); !l.relayedSteps.Delete(key[:]) {
+	} else if key := l.step.makeKey(); !l.deleteRelayedStep(key) {
 		l.parkStep(&l.step, missing)
 	}
 }
 
-// handleRelay applies the proven steps that can apply, as their authors'.
-func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) {
-	for _, statement := range statements {
+// handleRelay applies the proven steps that can apply, as their authors'. Only the
+// authority relays a retired ledger's statements, and it relays no others.
+func (l *Ledger) handleRelay(id receipt.OrderID, request *requestBody) {
+	for _, statement := range request.relayed {
+		if l.retired.Contains(statement.Author) != (request.Kind == message.RequestAuthorityRelay) {
+			continue
+		}
 		if consumesTransit(statement.Kind) {
 			l.expandPreparedSettle(&statement.OrderID)
 		}
 		for index := range statement.Steps {
 			if l.selectStep(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
-				key := l.step.makeKey()
-				l.relayedSteps.Put(key[:], nil)
+				l.recordRelayedStep(l.step.makeKey(), statement.Author)
 				l.retryReadySteps()
 			}
 		}
@@ -146,6 +149,19 @@ func (l *Ledger) handleRelay(id receipt.OrderID, statements []*preparedMessage) 
 		}
 	}
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
+}
+
+// recordRelayedStep keeps the author's own copy of the step from parking. A retired author's copy never arrives.
+func (l *Ledger) recordRelayedStep(key StepKey, author label.LedgerID) {
+	if l.rulesVersion < rulesVersion2 {
+		l.relayedSteps.Put(key[:], nil)
+	} else if !l.retired.Contains(author) {
+		l.relayedStepAuthors.Put(key[:], []byte{byte(author)})
+	}
+}
+
+func (l *Ledger) deleteRelayedStep(key StepKey) (wasRelayed bool) {
+	return l.relayedStepAuthors.Delete(key[:]) || l.relayedSteps.Delete(key[:])
 }
 
 // hashOwnOutputs sets s.ownDigests. It runs early, so that the settlement hides their cache misses.

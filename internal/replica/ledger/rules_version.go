@@ -37,7 +37,8 @@ func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.lo
 // Earlier versions drop them, as a binary that cannot decode them does.
 func getRequiredRulesVersion(kind message.RequestKind) uint8 {
 	switch kind {
-	case message.RequestMigrateWarrants, message.RequestAcceptWarrantGaps, message.RequestSetPolicy, message.RequestChallenge, message.RequestAnswer:
+	case message.RequestMigrateWarrants, message.RequestAcceptWarrantGaps, message.RequestSetPolicy, message.RequestChallenge, message.RequestAnswer,
+		message.RequestRetire, message.RequestAuthorityRelay, message.RequestReclaim:
 		return rulesVersion2
 	default:
 		return 0

@@ -36,6 +36,7 @@ const (
 	settingProbes
 	settingInformedPeers
 	settingPendingSweep
+	settingRetired
 )
 
 // tables is the replicated state. Each comment gives the key and the value.
@@ -72,6 +73,12 @@ type tables struct {
 	stepWaiters    multimap     // missing digest -> keys of the parked steps
 	pendingDigests *table.Table // digest that a parked, undisputed step produces
 	relayedSteps   *table.Table // StepKey of a step applied by relay
+	registry           *table.Table // unconsumed digest; the digest itself commits to its holder
+	totals             *table.Table // hash of a kind -> IssuerTotal
+	parkedSteps        *table.Table // StepKey -> registryStep
+	stepWaiters        multimap     // missing digest -> keys of the parked steps; flagged if pending
+	relayedSteps       *table.Table // StepKey of a step applied by relay before rulesVersion2
+	relayedStepAuthors *table.Table // StepKey of a later one -> its author
 
 	warrants warrantTables
 
@@ -79,6 +86,9 @@ type tables struct {
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
 	invalidStatements *table.Table // author -> height of its first invalid statement
 	challenges        *table.Table // exporter, auditor's key -> OpenChallenge
+
+	retirements *table.Table // retired ledger -> proof.Retirement
+	sealSenders *table.Table // ledger -> the ledgers that have sent Sealed for it
 
 	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
 
@@ -122,6 +132,10 @@ func declareTables(config *Config, store *table.Store) tables {
 		faults:            store.NewBlobTable("faults", 1),
 		forwardedFaults:   store.NewBlobTable("forwarded_faults", 2),
 		invalidStatements: store.NewTable("invalid_statements", 1, 8),
+
+		retirements:        store.NewBlobTable("retirements", 1),
+		sealSenders:        store.NewBlobTable("seal_senders", 1),
+		relayedStepAuthors: store.NewTable("relayed_step_authors", len(StepKey{}), 1).SpillAbove(parkedBytes),
 
 		archivePins: store.NewTable("archive_pins", 8, 8),
 

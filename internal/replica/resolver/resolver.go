@@ -237,6 +237,9 @@ func (r *Resolver) isMoreUrgent(step, other *ledger.ParkedStep) bool {
 // needsExamination is false for an Export whose author is already accused, and
 // for a step that only waits for another parked step.
 func (r *Resolver) needsExamination(step ledger.ParkedStep, registry Registry) bool {
+	if r.archive.Keyring.RetiredLedgers().Contains(step.Source) {
+		return false // Only the authority can relay the missing statement.
+	}
 	if step.Kind == message.KindExport {
 		return !r.host.IsAccused(step.Author)
 	}
