@@ -19,7 +19,7 @@ const (
 	QueryProgress = "retirement/progress"
 	// QueryRecords takes a RecordsQuery and returns a RecordsPage.
 	QueryRecords = "retirement/records"
-	// QueryStates takes a StatesQuery and returns encoded receipt.State values.
+	// QueryStates takes a StatesQuery and returns a StatesPage.
 	QueryStates = "retirement/states"
 	// QueryDigests takes a DigestsQuery and returns the indexes of the digests that are in the registry.
 	QueryDigests = "retirement/digests"
@@ -114,12 +114,24 @@ type StatesQuery struct {
 	Filter IDFilter `json:"filter"`
 }
 
-// AppendStates appends the encoded states that event creates and whose IDs pass filter.
-func AppendStates(states [][]byte, event *message.Event, filter IDFilter) [][]byte {
-	for index := range event.Receipts {
-		state := &event.Receipts[index].State
-		if event.Kind.CreatesStates() && filter.MayContain(state.ID) {
-			states = append(states, state.AppendTo(nil))
+// StatesPage has the concatenated states of the blocks from StatesQuery.Through down to After, exclusive.
+type StatesPage struct {
+	States []byte `json:"states"`
+	After  uint64 `json:"after"`
+}
+
+// AppendStates appends the states that a block's events create and whose IDs pass filter.
+func AppendStates(states []byte, encodedEvents [][]byte, filter IDFilter) []byte {
+	var event message.Event
+	for _, encoded := range encodedEvents {
+		if !message.EventKind(encoded[0]).CreatesStates() {
+			continue
+		}
+		_, _ = event.DecodeAt(encoded, 0) // The ledger has encoded it.
+		for index := range event.Receipts {
+			if filter.MayContain(event.Receipts[index].State.ID) {
+				states = event.Receipts[index].State.AppendTo(states)
+			}
 		}
 	}
 	return states

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"encoding/json"
+	"errors"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
@@ -80,14 +83,31 @@ type Proof struct {
 	Request []byte `json:"request,omitempty"`
 }
 
-// Verify checks that the author of statement has certified it, or that the authority has relayed it.
-func (p *Proof) Verify(keyring *proof.Keyring, statement Statement) error {
-	proven, err := p.listProvenStatements(keyring)
-	hash := statement.ComputeHash()
-	if err == nil && !slices.ContainsFunc(proven, func(other Statement) bool { return other.ComputeHash() == hash }) {
-		return fmt.Errorf("%w: it does not cover statement %v of ledger %d", proof.ErrInvalidProof, hash, statement.Author)
+func (r *Record) computeHash() receipt.Digest { return Statement{r.Author, r.Message}.ComputeHash() }
+
+// EncodeProofQuery returns the body of the QueryProof for the message of r.
+func (r *Record) EncodeProofQuery() []byte {
+	body, _ := json.Marshal(ProofQuery{Height: r.Height, Author: r.Author, Hash: r.computeHash()}) // No field can fail.
+	return body
+}
+
+// VerifyProof checks that an answer to QueryProof shows that the author has certified the
+// message of r, or that the authority has relayed it. Its errors match proof.ErrInvalidProof.
+func (r *Record) VerifyProof(keyring *proof.Keyring, answer []byte) error {
+	var supplied Proof
+	var proven []Statement
+	err := json.Unmarshal(answer, &supplied)
+	if err == nil {
+		proven, err = supplied.listProvenStatements(keyring)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", proof.ErrInvalidProof, err)
+	}
+	hash := r.computeHash()
+	if !slices.ContainsFunc(proven, func(other Statement) bool { return other.ComputeHash() == hash }) {
+		return fmt.Errorf("%w: it does not cover message %v of ledger %d", proof.ErrInvalidProof, hash, r.Author)
+	}
+	return nil
 }
 
 func (p *Proof) listProvenStatements(keyring *proof.Keyring) ([]Statement, error) {
@@ -95,7 +115,7 @@ func (p *Proof) listProvenStatements(keyring *proof.Keyring) ([]Statement, error
 		request, err := message.ParseRequest(p.Request)
 		signed := signing.Item{PublicKey: keyring.Manifest().AuthorityKey, Digest: request.ComputeID(keyring.Network()), Signature: request.OperatorSignature}
 		if err != nil || !signature.Verify(keyring.Verifier(), signed) {
-			return nil, fmt.Errorf("%w: the authority has not signed the relay", proof.ErrInvalidProof)
+			return nil, errors.New("the authority has not signed the relay")
 		}
 		return ParseStatements(request.Payload)
 	}

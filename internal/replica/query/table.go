@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 )
 
 // role is what a client must prove to run a query.
@@ -74,4 +75,11 @@ var definitions = map[string]definition{
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
+
+	reclaim.QueryFirstHeight: {roleOperator, costNone, (*Service).handleFirstHeight},
+	reclaim.QueryProgress:    {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
+	reclaim.QueryDigests:     {roleOperator, costState | costScan, decodeJSON((*Service).handleDigests)},
+	reclaim.QueryRecords:     {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
+	reclaim.QueryStates:      {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
+	reclaim.QueryProof:       {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},
 }

@@ -1,0 +1,265 @@
+// Package retirement returns the metal that is stranded at retired ledgers to its owners, in
+// the steps of docs/retirement.md. It keeps no state of its own, so a run can be interrupted
+// at any point and repeated.
+package retirement
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// maxRounds bounds the scans of one run. Each further one follows progress at an issuer.
+	maxRounds = 64
+	// pollsPerReport is the number of calls of Network.WaitForPoll between two reports of a wait.
+	pollsPerReport = 20
+)
+
+// Network is the authority's access to the remaining ledgers.
+type Network interface {
+	// QueryMatching returns an honest replica's answer to a query of package reclaim.
+	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
+	// GetArchivedHeights returns the blocks that can be queried, including all that are committed.
+	GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error)
+	// VerifyRecord reports whether ledger proves the message of a record of its archive.
+	VerifyRecord(ctx context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error)
+	// SubmitRequest signs a request as the authority, and returns its outcome once ledger has committed it.
+	SubmitRequest(ctx context.Context, ledger label.LedgerID, kind message.RequestKind, payload []byte) (message.Event, error)
+	// WaitForPoll delays the repetition of a query.
+	WaitForPoll(ctx context.Context) error
+}
+
+// Claim is an order whose signatures and settlement the caller has verified.
+type Claim struct {
+	Request     *message.Request
+	InputStates []receipt.State
+}
+
+// Config describes one run.
+type Config struct {
+	Network Network
+	// Keyring has the retirements, which the run submits to the ledgers that lack them.
+	Keyring *proof.Keyring
+	Claims  []Claim
+	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
+	HeldStates []receipt.State
+	// MaxConcurrency is the number of ledgers that are called at once. With 1 the calls are deterministic.
+	MaxConcurrency int
+	// ReportProgress receives one line of text for people.
+	ReportProgress func(format string, arguments ...any)
+}
+
+type run struct {
+	Config
+	retired, remaining label.Set
+	// progress and scans are indexed by ledger.
+	progress [label.MaxLedgers]reclaim.Progress
+	scans    [label.MaxLedgers]*archiveScan
+	report   reportBuilder
+}
+
+func newRun(config Config, retired label.Set) *run {
+	remaining := label.NewRangeSet(config.Keyring.LedgerCount()).Subtract(retired)
+	return &run{Config: config, retired: retired, remaining: remaining, report: reportBuilder{holdings: map[holdingKey]*Holding{}}}
+}
+
+// ReclaimMetal seals the retired ledgers everywhere, relays what is known of their last
+// statements, and reclaims every stranded digest.
+func ReclaimMetal(ctx context.Context, config Config) (Report, error) {
+	r := newRun(config, config.Keyring.RetiredLedgers())
+	r.ReportProgress("Sealing ledgers %v at the %d remaining ledgers.", r.retired, r.remaining.Len())
+	err := r.callLedgers(ctx, r.remaining, r.waitForSeals)
+	changed := r.remaining
+	for round := 0; err == nil && !changed.IsEmpty(); round++ {
+		if round == maxRounds {
+			return Report{}, fmt.Errorf("the registries of ledgers %v still change after %d scans", changed, maxRounds)
+		}
+		changed, err = r.runRound(ctx, changed)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	return r.buildReport(), nil
+}
+
+// EstimateReclaims returns what ReclaimMetal would report if ledger were retired too. It submits nothing.
+func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID) (Report, error) {
+	r := newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(ledger)))
+	err := r.callLedgers(ctx, r.remaining, r.fetchProgress)
+	if err != nil {
+		return Report{}, err
+	}
+	_, err = r.planRelays(ctx, r.remaining)
+	if err != nil {
+		return Report{}, err
+	}
+	seals := reclaim.Seals{}
+	for retired := range r.retired.All() {
+		seals[retired] = r.remaining
+	}
+	for issuer := range r.remaining.All() {
+		for _, preimage := range r.scans[issuer].takeStranded(seals) {
+			r.report.addShare(&preimage.State, issuer)
+		}
+	}
+	return r.buildReport(), nil
+}
+
+// runRound scans the changed ledgers, and then relays statements or, if none applies anywhere,
+// reclaims. It returns the ledgers whose registries may now differ from their scans.
+func (r *run) runRound(ctx context.Context, changed label.Set) (label.Set, error) {
+	relays, err := r.planRelays(ctx, changed)
+	if err != nil {
+		return changed, err
+	}
+	if len(relays) > 0 {
+		changed = label.NewSet(slices.Collect(maps.Keys(relays))...)
+		r.ReportProgress("Relaying statements to ledgers %v.", changed)
+		return changed, r.callLedgers(ctx, changed, func(ctx context.Context, issuer label.LedgerID) error {
+			return r.relayStatements(ctx, issuer, relays[issuer])
+		})
+	}
+	err = r.callLedgers(ctx, r.remaining, r.reclaimDigests)
+	changed = label.Set{}
+	for issuer := range r.remaining.All() {
+		if r.scans[issuer].isOutdated {
+			changed.Add(issuer)
+		}
+	}
+	return changed, err
+}
+
+func (r *run) callLedgers(ctx context.Context, ledgers label.Set, call func(context.Context, label.LedgerID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(r.MaxConcurrency)
+	for ledger := range ledgers.All() {
+		group.Go(func() error {
+			err := ctx.Err()
+			if err == nil {
+				err = call(ctx, ledger)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", r.Keyring.Manifest().DescribeLedger(ledger), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func queryLedger[T any](ctx context.Context, network Network, ledger label.LedgerID, kind string, parameters any) (result T, err error) {
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return result, err
+	}
+	answer, err := network.QueryMatching(ctx, ledger, kind, body)
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, err
+}
+
+func (r *run) fetchProgress(ctx context.Context, ledger label.LedgerID) (err error) {
+	r.progress[ledger], err = queryLedger[reclaim.Progress](ctx, r.Network, ledger, reclaim.QueryProgress, r.retired)
+	return err
+}
+
+// waitForSeals returns once no statement that concerns a retired ledger is on its way to ledger.
+func (r *run) waitForSeals(ctx context.Context, ledger label.LedgerID) error {
+	for pollCount := 1; ; pollCount++ {
+		err := r.fetchProgress(ctx, ledger)
+		if err != nil {
+			return err
+		}
+		progress := &r.progress[ledger]
+		var awaited label.Set
+		for retired := range r.retired.All() {
+			awaited = awaited.Union(r.remaining.Subtract(progress.Seals[retired]))
+		}
+		switch {
+		case awaited.IsEmpty() && !progress.HasParkedExport:
+			return nil
+		case pollCount%pollsPerReport != 0:
+		case awaited.IsEmpty():
+			r.ReportProgress("Ledger %d waits for a statement that an export to a retired ledger depends on.", ledger)
+		default:
+			r.ReportProgress("Ledger %d waits for the seals of ledgers %v.", ledger, awaited)
+		}
+		for _, retirement := range r.Keyring.ListRetirements(label.NewSet(slices.Collect(maps.Keys(progress.Seals))...)) {
+			_, err = r.Network.SubmitRequest(ctx, ledger, message.RequestRetire, retirement)
+			if err != nil {
+				return err
+			}
+		}
+		err = r.Network.WaitForPoll(ctx)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// planRelays scans the changed ledgers, and returns the statements that apply at each issuer.
+func (r *run) planRelays(ctx context.Context, changed label.Set) (map[label.LedgerID][]reclaim.Statement, error) {
+	r.ReportProgress("Searching the archives of %d ledgers.", changed.Len())
+	err := r.callLedgers(ctx, changed, r.scanArchive)
+	if err != nil {
+		return nil, err
+	}
+	openOrders := r.collectOpenOrders()
+	err = r.callLedgers(ctx, r.remaining, func(ctx context.Context, ledger label.LedgerID) error {
+		return r.scans[ledger].fetchOrders(ctx, openOrders)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newPlanner(r).planRelays(ctx)
+}
+
+func (r *run) relayStatements(ctx context.Context, issuer label.LedgerID, statements []reclaim.Statement) error {
+	for len(statements) > 0 {
+		count := 0
+		for size := 0; count < min(len(statements), proof.MaxRelayStatements) && size < message.MaxRequestSize; count++ {
+			size += len(statements[count].Message)
+		}
+		_, err := r.Network.SubmitRequest(ctx, issuer, message.RequestAuthorityRelay, reclaim.EncodeStatements(statements[:count]))
+		if err != nil {
+			return err
+		}
+		statements = statements[count:]
+	}
+	return nil
+}
+
+// reclaimDigests submits one request at a time, so that a block keeps room for other clients' orders.
+func (r *run) reclaimDigests(ctx context.Context, issuer label.LedgerID) error {
+	const countPerReport = 64 * reclaim.MaxPreimages
+	scan := r.scans[issuer]
+	stranded, submittedCount := scan.takeStranded(r.progress[issuer].Seals), 0
+	for preimages := range slices.Chunk(stranded, reclaim.MaxPreimages) {
+		event, err := r.Network.SubmitRequest(ctx, issuer, message.RequestReclaim, reclaim.EncodePreimages(preimages))
+		if err != nil {
+			return err
+		}
+		for index := range event.Receipts {
+			r.report.addShare(&event.Receipts[index].State, issuer)
+		}
+		// Another run, or a parked step of a retired ledger, has consumed a digest since the scan.
+		scan.isOutdated = scan.isOutdated || len(event.Receipts) < len(preimages)
+		submittedCount += len(preimages)
+		if submittedCount%countPerReport == 0 || submittedCount == len(stranded) {
+			r.ReportProgress("Ledger %d has reclaimed %d of %d receipts.", issuer, submittedCount, len(stranded))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+package retirement
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// maxRecentStatements is how many of an archive's latest statements are kept although every issuer
+	// should have received them. They matter only if a retired ledger withheld some.
+	maxRecentStatements = 2048
+	// decisionHorizon is how long before its deadline an order can appear in an archive.
+	decisionHorizon = 2 * message.MaxLifetime
+	pagesPerReport  = 64
+)
+
+// archiveScan is what a run knows of one remaining ledger. Its size follows the
+// stranded receipts, because the registry discards the rest page by page.
+type archiveScan struct {
+	*run
+	ledger  label.LedgerID
+	heights reclaim.Heights
+	// registry holds the unconsumed digests that a retired ledger holds or has produced.
+	registry   map[receipt.Digest]*reclaim.Preimage
+	statements []*statement
+	// droppedHeight is the highest block of a page with a statement that is not in statements, or 0.
+	droppedHeight uint64
+	// orderStatements holds the statements of open orders up to droppedHeight.
+	orderStatements []*statement
+	isOutdated      bool
+}
+
+// candidate is a digest that may be in the registry.
+type candidate struct {
+	digest   receipt.Digest
+	form     reclaim.Form
+	state    *receipt.State
+	position receipt.Position
+	// source may be nil for reclaim.FormState.
+	source *statement
+}
+
+func (r *run) scanArchive(ctx context.Context, ledger label.LedgerID) error {
+	heights, err := r.Network.GetArchivedHeights(ctx, ledger)
+	if err != nil {
+		return err
+	}
+	scan := &archiveScan{run: r, ledger: ledger, heights: heights, registry: map[receipt.Digest]*reclaim.Preimage{}}
+	r.scans[ledger] = scan
+	reader := r.newArchiveReader(ledger, heights, func(receipt.OrderID) bool { return true })
+	for pageCount := 1; reader.hasUnreadBlocks(); pageCount++ {
+		err = scan.scanPage(ctx, reader)
+		if err != nil {
+			return err
+		}
+		if pageCount%pagesPerReport == 0 {
+			r.ReportProgress("Ledger %d has searched %d of %d blocks.", ledger, heights.Through-reader.unread.Through, heights.Through-heights.After)
+		}
+	}
+	return scan.addRegisteredDigests(ctx, scan.listSuppliedCandidates())
+}
+
+func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader) error {
+	highestHeight := reader.unread.Through
+	statements, err := reader.readPage(ctx)
+	if err != nil {
+		return err
+	}
+	var candidates []candidate
+	for _, found := range statements {
+		found.isOpen = s.mayBeUndelivered(found)
+		candidates = s.appendCandidates(candidates, found)
+	}
+	err = s.addRegisteredDigests(ctx, candidates)
+	for _, found := range statements {
+		if found.isOpen || len(s.statements) < maxRecentStatements {
+			s.statements = append(s.statements, found)
+		} else {
+			s.droppedHeight = max(s.droppedHeight, highestHeight)
+		}
+	}
+	return err
+}
+
+// mayBeUndelivered reports whether the channel from a retired author to one of the issuers ended before found was sent.
+func (s *archiveScan) mayBeUndelivered(found *statement) bool {
+	return s.retired.Contains(found.Author) && slices.ContainsFunc(collectIssuers(found.States).Intersect(s.remaining).Members(), func(issuer label.LedgerID) bool {
+		return found.witnesses[0].record.SendTime >= s.progress[issuer].Clocks[found.Author]
+	})
+}
+
+func (s *archiveScan) listSuppliedCandidates() (candidates []candidate) {
+	for _, claim := range s.Claims {
+		_, settle := claim.buildStatements(s.Keyring.Network())
+		candidates = s.appendCandidates(candidates, settle)
+	}
+	return s.appendStateCandidates(candidates, s.HeldStates...)
+}
+
+// appendCandidates appends the digests that any outcome of the order leaves for the inputs in
+// source, since an issuer can learn of a settlement by the order ID alone.
+func (s *archiveScan) appendCandidates(candidates []candidate, source *statement) []candidate {
+	header := &source.Order.Header
+	isDestinationRetired := s.retired.Contains(header.Destination)
+	for _, step := range source.Steps {
+		for index := range step.States {
+			state, position := &step.States[index], receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
+			if !state.Backing.Contains(s.ledger) || !isDestinationRetired && !s.retired.Contains(state.Controller) {
+				continue
+			}
+			transit := receipt.TransitDigest(step.Item.Inputs[position.Index].Digest, source.OrderID, position)
+			returned := receipt.ReturnedDigest(transit)
+			candidates = append(candidates,
+				candidate{transit, reclaim.FormTransit, state, position, source}, candidate{returned, reclaim.FormReturned, state, position, source})
+			candidates = s.appendStateCandidates(candidates, *state, receipt.RestoreState(state, returned))
+		}
+		if isDestinationRetired && len(step.States) == len(step.Item.Inputs) {
+			outputs, _ := receipt.ApplyDecodedItem(nil, source.OrderID, header, step.Position.Item, step.Item, step.States) // An invalid item has none.
+			candidates = s.appendStateCandidates(candidates, outputs...)
+		}
+	}
+	return candidates
+}
+
+func (s *archiveScan) appendStateCandidates(candidates []candidate, states ...receipt.State) []candidate {
+	for index := range states {
+		if s.retired.Contains(states[index].Controller) && states[index].Backing.Contains(s.ledger) {
+			candidates = append(candidates, candidate{digest: states[index].Digest(), state: new(states[index])})
+		}
+	}
+	return candidates
+}
+
+func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []candidate) error {
+	for chunk := range slices.Chunk(candidates, reclaim.MaxQueryDigests) {
+		query := reclaim.DigestsQuery{MinHeight: s.heights.Through}
+		transitCount := 0
+		for index := range chunk {
+			if chunk[index].form == reclaim.FormTransit {
+				query.OrderIDs = append(query.OrderIDs, chunk[index].source.OrderID[:]...)
+				chunk[index], chunk[transitCount] = chunk[transitCount], chunk[index]
+				transitCount++
+			}
+		}
+		for index := range chunk {
+			query.Digests = append(query.Digests, chunk[index].digest[:]...)
+		}
+		indexes, err := queryLedger[[]uint](ctx, s.Network, s.ledger, reclaim.QueryDigests, query)
+		if err != nil {
+			return err
+		}
+		for _, index := range indexes {
+			if index >= uint(len(chunk)) {
+				return fmt.Errorf("digest index is %d, expected less than %d", index, len(chunk))
+			}
+			found := &chunk[index]
+			s.registry[found.digest] = found.source.newPreimage(found.form, found.state, found.position)
+			if found.form == reclaim.FormTransit {
+				found.source.isOpen = true
+			}
+		}
+	}
+	return nil
+}
+
+// collectOpenOrders returns the orders to retired ledgers whose settlement would change a registry.
+func (r *run) collectOpenOrders() map[receipt.OrderID]bool {
+	orders := map[receipt.OrderID]bool{}
+	for _, claim := range r.Claims {
+		orders[claim.Request.ComputeID(r.Keyring.Network())] = true
+	}
+	for ledger := range r.remaining.All() {
+		for _, found := range r.scans[ledger].statements {
+			if found.isOpen && r.retired.Contains(found.Order.Header.Destination) {
+				orders[found.OrderID] = true
+			}
+		}
+	}
+	return orders
+}
+
+// fetchOrders reads again the statements of orders that the scan has dropped.
+func (s *archiveScan) fetchOrders(ctx context.Context, orders map[receipt.OrderID]bool) error {
+	earliestTime := receipt.Never
+	for orderID := range orders {
+		earliestTime = min(earliestTime, orderID.Deadline().Add(-decisionHorizon))
+	}
+	s.orderStatements = nil
+	reader := s.newArchiveReader(s.ledger, reclaim.Heights{After: s.heights.After, Through: s.droppedHeight}, func(id receipt.OrderID) bool { return orders[id] })
+	for reader.hasUnreadBlocks() && (reader.time > earliestTime || len(reader.awaitedInputs) > 0) {
+		statements, err := reader.readPage(ctx)
+		if err != nil {
+			return err
+		}
+		s.orderStatements = append(s.orderStatements, statements...)
+	}
+	return nil
+}
+
+// takeStranded removes the stranded digests from s.registry, and returns their preimages in the order of the digests.
+func (s *archiveScan) takeStranded(seals reclaim.Seals) (preimages []*reclaim.Preimage) {
+	for _, digest := range slices.SortedFunc(maps.Keys(s.registry), func(a, b receipt.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+		if s.registry[digest].IsStranded(seals) {
+			preimages = append(preimages, s.registry[digest])
+			delete(s.registry, digest)
+		}
+	}
+	return preimages
+}

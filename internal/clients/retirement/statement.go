@@ -1,0 +1,64 @@
+package retirement
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// witness is a record of ledger's archive, which is trusted only once ledger has proven it.
+type witness struct {
+	ledger label.LedgerID
+	record reclaim.Record
+}
+
+// statement is a message that concerns a retired ledger.
+type statement struct {
+	*transition.Statement
+	// One of witnesses must verify before the statement is relayed. A claim's statement has none.
+	witnesses []witness
+	// isOpen means that the fate of the statement's order may be undecided at an issuer.
+	isOpen  bool
+	summary *receipt.OrderSummary
+}
+
+// buildStatement returns author's statement of kind about states, which are inputs of order.
+func buildStatement(kind message.Kind, author label.LedgerID, orderID receipt.OrderID, order receipt.PartialOrder, states []receipt.State,
+	signatures []message.OwnerSignature,
+) *statement {
+	built := &transition.Statement{Author: author, Message: message.Message{Kind: kind, OrderID: orderID, Order: order, States: states, Signatures: signatures}}
+	built.ComputeSteps()
+	return &statement{Statement: built}
+}
+
+// buildStatements returns the destination's Export of its own inputs, which may have no state, and its Settle.
+func (c Claim) buildStatements(network receipt.NetworkID) (export, settle *statement) {
+	order, orderID := receipt.PartialOrder{Order: c.Request.Order}, c.Request.ComputeID(network)
+	destination := order.Header.Destination
+	ownStates := slices.DeleteFunc(slices.Clone(c.InputStates), func(state receipt.State) bool { return state.Controller != destination })
+	return buildStatement(message.KindExport, destination, orderID, order, ownStates, c.Request.Signatures),
+		buildStatement(message.KindSettle, destination, orderID, order, c.InputStates, nil)
+}
+
+// newPreimage copies state, so that the result does not keep s in memory.
+func (s *statement) newPreimage(form reclaim.Form, state *receipt.State, position receipt.Position) *reclaim.Preimage {
+	if form == reclaim.FormState {
+		return &reclaim.Preimage{State: state.Clone()}
+	}
+	if s.summary == nil {
+		summary, _ := s.Order.ComputeSummary() // The order has an ID, so it is well formed.
+		s.summary = &summary
+	}
+	return &reclaim.Preimage{Form: form, State: state.Clone(), Order: s.summary, Position: position}
+}
+
+func collectIssuers(states []receipt.State) (issuers label.Set) {
+	for index := range states {
+		issuers = issuers.Union(states[index].Backing.Issuers())
+	}
+	return issuers
+}
