@@ -34,8 +34,9 @@ const (
 
 // KeysQuery says which keys the client knows.
 type KeysQuery struct {
-	ManifestVersion uint64 `json:"manifest_version"`
-	Epoch           uint32 `json:"epoch"`
+	ManifestVersion uint64    `json:"manifest_version"`
+	Epoch           uint32    `json:"epoch"`
+	Retired         label.Set `json:"retired,omitzero"`
 }
 
 // KeysResult has the replica's manifest and its ledger's epoch chain, each only
@@ -43,6 +44,8 @@ type KeysQuery struct {
 type KeysResult struct {
 	Manifest   []byte `json:"manifest,omitempty"`
 	EpochChain []byte `json:"epoch_chain,omitempty"`
+	// Retirements holds the encoded proof.Retirement of each retired ledger that the client does not know of.
+	Retirements [][]byte `json:"retirements,omitempty"`
 }
 
 // HistoryQuery selects the events that changed ReceiptIDs or that issued Warrant.

@@ -53,7 +53,11 @@ func (c *Client) CheckLoad(request *Request) error {
 
 // admitOperation takes a slot for op and, if it submits an order, a permit. Its end releases both.
 func (c *Client) admitOperation(op *operation, request *Request) error {
-	err := c.acquireSlot()
+	err := c.checkNotRetired(request.listLedgers())
+	if err != nil {
+		return err
+	}
+	err = c.acquireSlot()
 	route, isOrder := request.getQueues()
 	if err != nil || !isOrder {
 		return err

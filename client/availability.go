@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"cmp"
+
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
@@ -27,7 +29,7 @@ const (
 // a ledger that is down, and the error of CheckLoad. Submit makes the same checks;
 // CheckRoute is for a caller that stores a request before it submits it.
 func (c *Client) CheckRoute(ctx context.Context, request *Request) error {
-	err := c.CheckLoad(request)
+	err := cmp.Or(c.checkNotRetired(request.listLedgers()), c.CheckLoad(request))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"cmp"
+
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 )
 
@@ -27,13 +29,18 @@ func computeBackoff(errorCount int) time.Duration {
 	return tracking.ComputeBackoff(errorCount, rand.Float64())
 }
 
-// maintainStream reconnects to replica until the client is closed.
+// maintainStream reconnects to replica until the client is closed or the ledger is retired.
 func (s *session) maintainStream(replica *stream) {
 	for errorCount := 0; s.client.ctx.Err() == nil; errorCount++ {
 		startedAt := time.Now()
 		ctx, cancel := context.WithCancel(s.client.ctx)
 		err := s.runStream(ctx, replica, s.beginAttempt(replica, cancel))
+		isRetired := s.checkNotRetired() != nil
 		s.endAttempt(replica, err)
+		if isRetired {
+			cancel()
+			return
+		}
 		if time.Since(startedAt) > tracking.MaxBackoff {
 			errorCount = 0
 		}
@@ -50,6 +57,9 @@ func (s *session) beginAttempt(replica *stream, cancel context.CancelFunc) endpo
 	s.lock()
 	defer s.unlock()
 	replica.endpoint, replica.cancelAttempt = s.getEndpoint(replica), cancel
+	if s.checkNotRetired() != nil {
+		cancel()
+	}
 	return replica.endpoint
 }
 
@@ -78,13 +88,13 @@ func (s *session) endAttempt(replica *stream, err error) {
 	}
 }
 
-// restartOutdatedStreams applies a new address or certificate. Calls then wait for
+// restartOutdatedStreams applies a new address, certificate or retirement. Calls then wait for
 // the new connection. It takes the sessions' locks.
 func (c *Client) restartOutdatedStreams() {
 	for _, s := range c.listSessions() {
 		s.lock()
 		for _, replica := range s.streams {
-			if replica.cancelAttempt != nil && replica.endpoint != s.getEndpoint(replica) {
+			if replica.cancelAttempt != nil && (replica.endpoint != s.getEndpoint(replica) || s.checkNotRetired() != nil) {
 				replica.cancelAttempt()
 				s.setStreamError(replica, nil)
 			}
@@ -97,9 +107,9 @@ func (s *session) setStreamError(replica *stream, err error) {
 	if err != nil && replica.err == nil {
 		s.machine.Suspect = replica.id.Index
 	}
-	replica.err = err
+	s.fatalError = s.checkNotRetired()
+	replica.err = cmp.Or(s.fatalError, err)
 	s.maybeSendFirstReport()
-	s.fatalError = nil
 	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.HasHonestReplica() {
 		s.fatalError = s.streams[bits.TrailingZeros8(uint8(refusing))].err
 	}

@@ -20,6 +20,9 @@ var (
 	ErrNotFound         = errors.New("not found")
 	ErrPruned           = errors.New("history is pruned")
 	ErrInvalidFile      = errors.New("invalid file")
+	// ErrLedgerRetired ends every call to a retired ledger. If an order was sent to it earlier,
+	// the owners of the receipts that replace its inputs show whether it took effect.
+	ErrLedgerRetired = errors.New("the ledger is retired")
 	// ErrDishonestLedger reports a quorum's answer that no honest ledger can give.
 	ErrDishonestLedger = errors.New("the ledger's answer violates the protocol")
 )
@@ -56,7 +59,7 @@ func convertError(replica proof.ReplicaID, response *api.Error) error {
 
 // isPermanent reports whether a retry cannot change an honest replica's err.
 func isPermanent(err error) bool {
-	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated)
+	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrLedgerRetired)
 }
 
 // FailureCode tells a ledger that refused the client from one that gave no usable answer.

@@ -9,7 +9,7 @@ type ledgerResponse[T any] struct {
 }
 
 func callAllLedgers[T any](c *Client, call func(label.LedgerID) (T, error)) <-chan ledgerResponse[T] {
-	return callLedgers(label.NewRangeSet(c.keyring.LedgerCount()), call)
+	return callLedgers(c.keyring.RemainingLedgers(), call)
 }
 
 // callLedgers runs call for each of ledgers concurrently. The capacity of the

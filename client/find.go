@@ -40,6 +40,9 @@ type Receipt struct {
 	// Unavailable holds the ledgers that did not answer the search. Unless it is empty,
 	// the record is unverified: if Ledger is dishonest, one of them may hold the real receipt.
 	Unavailable label.Set
+	// ReclaimedAs holds the receipts by which issuers replaced this one after a retirement. If the
+	// record is live nevertheless, it is a copy that they will never confirm.
+	ReclaimedAs []receipt.ID
 }
 
 func isActive(found Receipt) bool { return found.Status == message.StatusActive }
@@ -101,7 +104,7 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 	if err := group.Wait(); err != nil {
 		return nil, answered, err
 	}
-	return results, answered, nil
+	return results, answered, c.addReclaims(ctx, results, answered)
 }
 
 // selectVerifiedRecord repeats the search while the selected record conflicts with an
@@ -118,7 +121,7 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 		if cause == nil {
 			export := c.findConflictingExport(ctx, &selected, credible, forged, answered)
 			if export == nil {
-				selected.Unavailable = label.NewRangeSet(c.keyring.LedgerCount()).Subtract(answered.Union(label.NewSet(selected.Ledger)))
+				selected.Unavailable = c.keyring.RemainingLedgers().Subtract(answered.Union(label.NewSet(selected.Ledger)))
 				return selected, nil
 			}
 			conflict := newExportConflict(&selected, export, answered)
@@ -188,7 +191,8 @@ func (c *Client) readRecords(ctx context.Context, ledger label.LedgerID, ids ...
 func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited label.Set) (records [][]Receipt, answered label.Set, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := callAllLedgers(c, func(ledger label.LedgerID) ([][]Receipt, error) { return c.readAllSlots(ctx, ledger, ids...) })
+	searched := c.keyring.RemainingLedgers()
+	responses := callLedgers(searched, func(ledger label.LedgerID) ([][]Receipt, error) { return c.readAllSlots(ctx, ledger, ids...) })
 	records = make([][]Receipt, len(ids))
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
@@ -211,7 +215,7 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 			gracePeriod = time.After(recordGracePeriod)
 		}
 	}
-	if c.keyring.LedgerCount() > cap(responses) { // The replicas supplied a newer manifest.
+	if c.keyring.RemainingLedgers() != searched { // The replicas supplied a newer manifest or a retirement.
 		return c.readAllLedgers(ctx, ids, awaited)
 	}
 	if gracePeriod != nil {
@@ -254,6 +258,9 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 func (c *Client) followReceipt(ctx context.Context, found Receipt, forged []Receipt, reachable label.Set) (Receipt, error) {
 	for found.Status == message.StatusMoved || found.Status == message.StatusOutgoing && reachable.Contains(found.MovedTo) {
 		records, err := c.readAllSlots(ctx, found.MovedTo, found.State.ID)
+		if errors.Is(err, ErrLedgerRetired) {
+			break
+		}
 		if err != nil {
 			return Receipt{}, err
 		}

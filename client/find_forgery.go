@@ -168,7 +168,7 @@ func (c *Client) readProvenance(ctx context.Context, records []Receipt, answered
 	_ = c.waitForTaint(ctx, holders) // An unknown fault can only leave a forgery among the credible records.
 	p := &provenance{
 		isSpent: map[listing.HeldVersion]bool{}, faulty: c.faults.getProvenFaults(),
-		unavailable: label.NewRangeSet(c.keyring.LedgerCount()).Subtract(answered),
+		unavailable: c.keyring.RemainingLedgers().Subtract(answered), pruned: c.keyring.RetiredLedgers(),
 	}
 	var events []Event
 	for range cap(responses) {

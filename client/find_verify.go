@@ -45,7 +45,7 @@ func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, r
 		switch {
 		case export.Ledger == selected.Ledger || !isOpenExport(export, records):
 		case hasPermanentTaint(export) && selected.Status.IsLive() && selected.TaintedBy.IsEmpty():
-		case c.faults.getProvenFaults().Contains(export.Ledger):
+		case c.faults.getProvenFaults().Contains(export.Ledger) || c.keyring.RetiredLedgers().Contains(export.MovedTo):
 		case export.Status == message.StatusMoved && answered.Contains(export.MovedTo):
 			// The destination either denies the export, or was read before it settled.
 			if next, err := c.followReceipt(ctx, *export, forged, answered); err != nil || next.Status.IsLive() && next.Ledger != selected.Ledger {

@@ -36,6 +36,8 @@ type History struct {
 	// Unavailable holds the ledgers that did not answer. Their events, and those
 	// that only they lead to, are missing.
 	Unavailable label.Set
+	// Retired holds the retired ledgers that the receipts have passed through. Their events are missing.
+	Retired label.Set
 	// IsTruncated reports that MaxHistoryEvents cut off the oldest events.
 	IsTruncated bool
 }
@@ -49,10 +51,21 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		id     receipt.ID
 	}
 	readHeights, frontier := map[ledgerReceipt]uint64{}, map[label.LedgerID][]receipt.ID{}
-	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
+	addUnread := func(ledger label.LedgerID, id receipt.ID) {
 		if _, isRead := readHeights[ledgerReceipt{ledger, id}]; !isRead && !history.Unavailable.Contains(ledger) {
 			readHeights[ledgerReceipt{ledger, id}] = math.MaxUint64
 			frontier[ledger] = append(frontier[ledger], id)
+		}
+	}
+	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
+		if !c.keyring.RetiredLedgers().Contains(ledger) {
+			addUnread(ledger, id)
+			return
+		}
+		// A retired ledger cannot say where the receipt came from or went.
+		history.Retired.Add(ledger)
+		for other := range c.listTrustedLedgers().All() {
+			addUnread(other, id)
 		}
 	}
 	c.RefreshManifest(ctx)

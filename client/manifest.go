@@ -53,9 +53,10 @@ func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
 	return c.Manifest()
 }
 
-// ListLedgers returns all ledgers of the network, after RefreshManifest.
+// ListLedgers returns the ledgers that are not retired, after RefreshManifest.
 func (c *Client) ListLedgers(ctx context.Context) label.Set {
-	return label.NewRangeSet(len(c.RefreshManifest(ctx).Ledgers))
+	c.RefreshManifest(ctx)
+	return c.keyring.RemainingLedgers()
 }
 
 // FindLedger resolves a ledger number or an operator name. It calls
@@ -110,10 +111,10 @@ func (c *Client) adoptManifest(next *proof.Manifest) error {
 // readCurrentLedgers is readAllLedgers. Unless each of ids is ACTIVE somewhere,
 // it also searches the ledgers that were admitted after the client's manifest.
 func (c *Client) readCurrentLedgers(ctx context.Context, ids []receipt.ID) (records [][]Receipt, answered label.Set, err error) {
-	ledgerCount := c.keyring.LedgerCount()
+	searched := c.keyring.RemainingLedgers()
 	records, answered, err = c.readAllLedgers(ctx, ids, label.Set{})
 	isIncomplete := slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) })
-	if isIncomplete && c.ListLedgers(ctx).Len() > ledgerCount {
+	if isIncomplete && !c.ListLedgers(ctx).IsSubsetOf(searched) {
 		return c.readAllLedgers(ctx, ids, label.Set{})
 	}
 	return records, answered, err

@@ -25,7 +25,8 @@ var errNotReceived = errors.New("the ledger has not received the request")
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
-	responses := callLedgers(c.ListLedgers(ctx), func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
+	searched := c.ListLedgers(ctx)
+	responses := callLedgers(searched, func(ledger label.LedgerID) (*Request, error) { return c.waitForRequest(searchContext, ledger, id) })
 	var lastError error
 	canArrive := false
 	for range cap(responses) {
@@ -41,10 +42,13 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 		}
 	}
 	switch {
-	case lastError == nil && c.keyring.LedgerCount() > cap(responses):
+	case lastError == nil && !c.keyring.RemainingLedgers().IsSubsetOf(searched):
 		return c.GetOutcome(ctx, id)
 	case lastError == nil && canArrive:
 		return Outcome{OrderID: id, IsUnknownID: true}, nil
+	case lastError == nil && !c.keyring.RetiredLedgers().IsEmpty():
+		return Outcome{OrderID: id, IsUnknownID: true},
+			fmt.Errorf("%w: no remaining ledger has order %v, and the retired ledgers %v cannot be asked", ErrNotFound, id, c.keyring.RetiredLedgers())
 	case lastError == nil:
 		return Outcome{OrderID: id, IsUnknownID: true, Status: Refused, Reason: message.ReasonExpired}, nil
 	case ctx.Err() != nil:

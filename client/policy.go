@@ -47,7 +47,7 @@ func (c *Client) GetPolicy(ctx context.Context, ledger label.LedgerID) (message.
 			return message.Policy{}, newTimeoutError(ctx, ledger, lastError)
 		case answer = <-answers:
 		}
-		if errors.Is(answer.err, ErrClosed) {
+		if errors.Is(answer.err, ErrClosed) || errors.Is(answer.err, ErrLedgerRetired) {
 			return message.Policy{}, answer.err
 		}
 		if answer.err != nil {

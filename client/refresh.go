@@ -19,7 +19,7 @@ const (
 // answer also carries the replica's view.
 func (s *session) newRefreshQuery() *api.Query {
 	keyring := s.client.keyring
-	known := api.KeysQuery{ManifestVersion: keyring.Manifest().Version, Epoch: keyring.CurrentEpoch(s.ledger)}
+	known := api.KeysQuery{ManifestVersion: keyring.Manifest().Version, Epoch: keyring.CurrentEpoch(s.ledger), Retired: keyring.RetiredLedgers()}
 	return &api.Query{Tag: refreshTag, Kind: api.QueryKeys, Body: encodeQuery(known)}
 }
 
@@ -34,8 +34,8 @@ func (s *session) maybeRefresh() {
 	}
 }
 
-// learnKeys adopts a newer manifest and key epochs from an api.KeysResult. The keyring
-// verifies both, and whatever fails is ignored: other replicas are asked too.
+// learnKeys adopts a newer manifest, key epochs and retirements from an api.KeysResult. The keyring
+// verifies them, and whatever fails is ignored: other replicas are asked too.
 func (c *Client) learnKeys(answer []byte) {
 	var result api.KeysResult
 	if err := json.Unmarshal(answer, &result); err != nil {
@@ -46,4 +46,5 @@ func (c *Client) learnKeys(answer []byte) {
 		_ = c.adoptManifest(manifest)
 	}
 	_ = c.keyring.AddEpochChain(result.EpochChain)
+	c.adoptRetirements(result.Retirements)
 }

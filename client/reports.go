@@ -70,7 +70,7 @@ func (c *Client) hasRecentReport(controller label.LedgerID) bool {
 	if expiring != nil {
 		expiring.requestReports()
 	}
-	return expiring != nil || ledgerCount == 1
+	return expiring != nil || c.keyring.RemainingLedgers().Len() == 1
 }
 
 // waitForReport returns ErrTaintUnverified unless a ledger other than controller reports in time.

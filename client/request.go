@@ -79,6 +79,12 @@ func (r *Request) getRoute() (sources label.Set, decider label.LedgerID) {
 	return label.NewSet(r.Ledger), r.Ledger
 }
 
+func (r *Request) listLedgers() label.Set {
+	sources, decider := r.getRoute()
+	sources.Add(decider)
+	return sources
+}
+
 // LoadSigner returns the Signer of publicKey from the keys of a profile directory.
 func LoadSigner(profileDirectory string, publicKey receipt.PublicKey) (Signer, error) {
 	named, err := identity.Profile{Directory: profileDirectory}.FindKey(publicKey)

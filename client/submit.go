@@ -78,7 +78,7 @@ func (c *Client) addTrackersIfReady(op *operation, sources label.Set, decider la
 }
 
 func (c *Client) addTrackers(op *operation, sources label.Set, decider label.LedgerID) {
-	ledgers := sources
+	ledgers := sources.Subtract(c.keyring.RetiredLedgers())
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {
 		c.getSession(ledger).trackOperation(op, sources, decider)

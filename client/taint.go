@@ -27,7 +27,7 @@ var ErrTaintUnverified = fmt.Errorf("%w: the taint is unverified", ErrUnavailabl
 // which any ledger that answers has valid evidence. It returns ErrTaintUnverified
 // if the network has ledgers other than a record's controller and none answers.
 func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
-	return c.addTaint(ctx, records, label.NewRangeSet(c.keyring.LedgerCount()))
+	return c.addTaint(ctx, records, c.keyring.RemainingLedgers())
 }
 
 // addTaint asks all ledgers, but waits for one outside reachable only if it has no other answer.
@@ -39,7 +39,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 			unverified.Add(record.Ledger)
 		}
 	}
-	if suspects.IsEmpty() || c.keyring.LedgerCount() == 1 {
+	if suspects.IsEmpty() || c.keyring.RemainingLedgers().Len() == 1 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, taintTimeout)

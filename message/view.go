@@ -21,9 +21,11 @@ const (
 	StatusMoved                  // transferred to another ledger
 	StatusConsumed               // input of a settled merge or split
 	StatusRedeemed               // retired at its issuer
+	// StatusReclaimed means that the issuers replaced it after a retirement. Only a search gives it, and no ledger.
+	StatusReclaimed
 )
 
-var statusNames = [...]string{"UNKNOWN", "ACTIVE", "OUTGOING", "MOVED", "CONSUMED", "REDEEMED"}
+var statusNames = [...]string{"UNKNOWN", "ACTIVE", "OUTGOING", "MOVED", "CONSUMED", "REDEEMED", "RECLAIMED"}
 
 // String returns the name that users see, such as "ACTIVE".
 func (s Status) String() string {
@@ -142,7 +144,7 @@ func (v *ReceiptView) decode(reader *codec.Reader) {
 				reader.Failf("tainted_by is present but empty")
 			}
 		}
-	case int(flags) < len(statusNames):
+	case Status(flags) <= StatusRedeemed:
 		v.State, v.Label = receipt.State{}, label.Label{}
 		reader.ReadInto(v.State.ID[:])
 		v.State.Version = reader.ReadUvarint()

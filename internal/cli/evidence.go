@@ -36,7 +36,7 @@ func newEvidenceListCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the faulty ledgers with their verified evidence", Args: cobra.NoArgs}
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
 		result := incident.ListIncidents(ctx, s.client)
-		if err := incident.CheckAccess(result.Failures, s.client.Keyring().LedgerCount()); err != nil {
+		if err := incident.CheckAccess(result.Failures, s.client.Keyring().RemainingLedgers().Len()); err != nil {
 			return err
 		}
 		if err := env.printResult(result, func(output io.Writer) {
@@ -44,7 +44,7 @@ func newEvidenceListCommand(env *environment) *cobra.Command {
 				fmt.Fprintln(output, "No ledger that answered knows of a faulty ledger.")
 			}
 			for _, listed := range result.Incidents {
-				fmt.Fprintf(output, "%s\nCommitted by %d of %d ledgers.\n\n", listed.Description, listed.CommittedBy.Len(), s.client.Keyring().LedgerCount())
+				fmt.Fprintf(output, "%s\nCommitted by %d of %d ledgers.\n\n", listed.Description, listed.CommittedBy.Len(), s.client.Keyring().RemainingLedgers().Len())
 			}
 		}); err != nil {
 			return err

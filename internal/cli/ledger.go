@@ -20,9 +20,9 @@ import (
 func init() { registerCommand(newLedgerCommand) }
 
 func newLedgerCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, or administer a running one (operator)"}
+	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, administer a running one, or retire one"}
 	command.AddCommand(newDescribeLedgerCommand(env), newReplaceKeyCommand(env))
-	command.AddCommand(newMigrateWarrantsCommand(env))
+	command.AddCommand(newMigrateWarrantsCommand(env), newRetireCommand(env))
 	return command
 }
 

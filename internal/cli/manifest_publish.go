@@ -32,13 +32,14 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 	if err != nil {
 		return err
 	}
-	results := make([]publication, len(manifest.Ledgers))
+	ledgers := label.NewRangeSet(len(manifest.Ledgers)).Subtract(s.client.Keyring().RetiredLedgers()).Members()
+	results := make([]publication, len(ledgers))
 	var submissions sync.WaitGroup
 	var hasConflict atomic.Bool
-	for index := range results {
+	for index, ledger := range ledgers {
 		submissions.Go(func() {
-			results[index] = publication{Ledger: label.LedgerID(index), Adopted: true}
-			if err := submitManifest(ctx, s.client, manifest, label.LedgerID(index)); err != nil {
+			results[index] = publication{Ledger: ledger, Adopted: true}
+			if err := submitManifest(ctx, s.client, manifest, ledger); err != nil {
 				results[index].Adopted, results[index].Cause = false, err.Error()
 				if errors.Is(err, errManifestConflict) {
 					hasConflict.Store(true)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -46,6 +47,9 @@ func writeReconciliation(output io.Writer, manifest *proof.Manifest, result inci
 		}
 	}
 	writeTable(output, []string{"ISSUER", "KIND", "ISSUED LESS REDEEMED", "HELD", "DIFFERENCE"}, balances)
+	if !result.Retired.IsEmpty() {
+		fmt.Fprintf(output, "\nRetired, and not listed: the metal of %s\n", display.DescribeLedgers(manifest, result.Retired))
+	}
 	if len(suspects) > 0 {
 		fmt.Fprintln(output, "\nReceipts behind the differences")
 		writeTable(output, []string{"RECEIPT", "ISSUER", "KIND", "QUANTITY", "CONTROLLER", "REASON"}, suspects)

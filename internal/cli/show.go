@@ -34,6 +34,9 @@ func newShowCommand(env *environment) *cobra.Command {
 		return env.printResult(result, func(output io.Writer) {
 			s.writeUnverifiedNotice(output, &found[0])
 			s.newDescriber().writeReceipt(output, view, result.Warrant)
+			for _, id := range result.ReclaimedAs {
+				fmt.Fprintf(output, "After a ledger's retirement, an issuer replaced it by receipt %v.\n", id)
+			}
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -44,6 +45,9 @@ func newStatusCommand(env *environment) *cobra.Command {
 		report := health.NewReport(ctx, s.client, ledgers)
 		err = env.printResult(report, func(output io.Writer) {
 			writeHealthTable(output, s.client.Manifest(), ledgers)
+			if !report.Retired.IsEmpty() {
+				fmt.Fprintf(output, "\nRetired: %s\n", display.DescribeLedgers(s.client.Manifest(), report.Retired))
+			}
 			writeClientStatus(output, &report)
 			for index := range ledgers {
 				writeProblems(output, s.client.Manifest(), &ledgers[index], *minAge)

@@ -125,13 +125,24 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	defer a.challenger.submissions.Wait()
 	defer stop(nil)
 	var group sync.WaitGroup
+	var stopAudits [label.MaxLedgers]context.CancelFunc
 	group.Go(func() { a.investigateBrokenPaths(running) })
 	for ledgerCount := 0; running.Err() == nil; sleepFor(running, manifestInterval) {
 		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
 			f := newFollower(a, label.LedgerID(ledgerCount), factory)
-			group.Go(func() { stop(f.followLedger(running)) })
-			group.Go(func() { a.investigateAuthor(running, f.ledger) })
-			group.Go(func() { newScanner(a, f.ledger).scanLedger(running) })
+			auditing, stopAudit := context.WithCancel(running)
+			stopAudits[f.ledger] = stopAudit
+			group.Go(func() {
+				err := f.followLedger(auditing)
+				if err != nil {
+					stop(err)
+				}
+			})
+			group.Go(func() { a.investigateAuthor(auditing, f.ledger) })
+			group.Go(func() { newScanner(a, f.ledger).scanLedger(auditing) })
+		}
+		for retired := range connection.Keyring().RetiredLedgers().Intersect(label.NewRangeSet(ledgerCount)).All() {
+			stopAudits[retired]()
 		}
 		a.reportEvictions()
 	}

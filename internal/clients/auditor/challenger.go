@@ -61,7 +61,7 @@ func (c *challenger) submitToLedgers(ctx context.Context, gap challenge.ProvenGa
 		Challenge: challenge.New(c.client.Network(), gap.Gap, certificate, signer), Statements: proof.Relay{Statements: gap.Statements},
 	}
 	payload, deadline := submission.AppendTo(nil), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
-	isSaved, errs := incident.CallLedgers(c.client.Keyring().LedgerCount(), func(ledger label.LedgerID) (bool, error) {
+	isSaved, errs := incident.CallLedgers(c.client.Keyring().RemainingLedgers(), func(ledger label.LedgerID) (bool, error) {
 		if skipped.Contains(ledger) {
 			return false, nil
 		}

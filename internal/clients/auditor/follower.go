@@ -47,7 +47,12 @@ func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *f
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lag_seconds", Help: "Time since the auditor had checked every committed block of the ledger.",
 		ConstLabels: prometheus.Labels{"ledger": strconv.Itoa(int(ledger))},
-	}, func() float64 { return time.Since(time.Unix(0, f.caughtUpAt[f.ledger].Load())).Seconds() })
+	}, func() float64 {
+		if f.client.Keyring().RetiredLedgers().Contains(ledger) {
+			return 0
+		}
+		return time.Since(time.Unix(0, f.caughtUpAt[f.ledger].Load())).Seconds()
+	})
 	return f
 }
 
@@ -62,7 +67,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.QueryObservations, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
 		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
 		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
-			if f.refusingCount.Add(1) == int64(len(f.client.Manifest().Ledgers)) {
+			if f.refusingCount.Add(1) == int64(f.client.Keyring().RemainingLedgers().Len()) {
 				return errs[0]
 			}
 			// A dishonest ledger must not be able to stop the auditor.

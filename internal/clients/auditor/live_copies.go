@@ -91,7 +91,7 @@ func (a *auditor) readLiveCopies(ctx context.Context, ids []receipt.ID) map[rece
 	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
 	defer cancel()
 	// A ledger that does not answer has no views.
-	viewsByLedger, _ := incident.CallLedgers(a.client.Keyring().LedgerCount(), func(ledger label.LedgerID) ([]message.ReceiptView, error) {
+	viewsByLedger, _ := incident.CallLedgers(a.client.Keyring().RemainingLedgers(), func(ledger label.LedgerID) ([]message.ReceiptView, error) {
 		return a.client.Read(ctx, ledger, ids...)
 	})
 	copies := map[receipt.ID]liveCopies{}

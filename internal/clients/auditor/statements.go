@@ -42,8 +42,8 @@ func (a *auditor) collectStatements(ctx context.Context, timeout time.Duration, 
 		message string
 	}
 	isVisited := map[statementKey]bool{}
-	answerCounts := make([]int, a.client.Keyring().LedgerCount())
-	responses := a.queryReplicas(ctx, label.NewRangeSet(len(answerCounts)), kind, body)
+	ledgers, answerCounts := a.client.Keyring().RemainingLedgers(), map[label.LedgerID]int{}
+	responses := a.queryReplicas(ctx, ledgers, kind, body)
 	for range cap(responses) {
 		response := <-responses
 		relay, err := proof.ParseRelay(response.body) // The empty body of an error does not parse.
@@ -62,5 +62,5 @@ func (a *auditor) collectStatements(ctx context.Context, timeout time.Duration, 
 			}
 		}
 	}
-	return slices.Min(answerCounts) > proof.MaxFaultyReplicas
+	return !slices.ContainsFunc(ledgers.Members(), func(ledger label.LedgerID) bool { return answerCounts[ledger] <= proof.MaxFaultyReplicas })
 }

@@ -48,6 +48,7 @@ type History struct {
 	Events             []Event   `json:"events"`
 	PrunedLedgers      label.Set `json:"pruned_ledgers"`
 	UnavailableLedgers label.Set `json:"unavailable_ledgers"`
+	RetiredLedgers     label.Set `json:"retired_ledgers,omitzero"`
 	Truncated          bool      `json:"truncated"`
 	// ControllerUnverified is that of the Receipt at which the history starts.
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
@@ -56,7 +57,7 @@ type History struct {
 // NewHistory returns the JSON form of the history of found.
 func NewHistory(manifest *proof.Manifest, history *client.History, found *client.Receipt) History {
 	return History{
-		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned,
+		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, RetiredLedgers: history.Retired,
 		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(),
 	}
 }
@@ -90,6 +91,10 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	case kind == message.EventSettled && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Adopted = details.Ledgers
 		event.Description = describeSettlement(manifest, &event)
+	case kind == message.EventReclaimed && len(event.Inputs) > 0 && len(event.Receipts) > 0:
+		event.Dropped, event.ConfirmedBy = details.Ledgers, label.NewSet(source.Ledger)
+		event.Description = fmt.Sprintf("%s of %v, stranded by a retirement, became %v",
+			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Inputs[0].ID, event.Receipts[0].ID)
 	case kind == message.EventExported:
 		event.Destination = &details.Ledger
 		event.Description = "to " + manifest.DescribeLedger(details.Ledger)

@@ -33,6 +33,8 @@ type Receipt struct {
 	UnavailableLedgers   []int `json:"unavailable_ledgers,omitempty"`
 	// MovedTo is the destination of the order that exported or consumed the receipt.
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
+	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
+	ReclaimedAs []receipt.ID `json:"reclaimed_as,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.
 	OpenOrder receipt.OrderID `json:"open_order_id,omitzero"`
 	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
@@ -79,6 +81,7 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 func NewFoundReceipt(found *client.Receipt) Receipt {
 	result := NewReceipt(&found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
+	result.ReclaimedAs = found.ReclaimedAs
 	return result
 }
 

@@ -34,6 +34,7 @@ var errorClasses = []struct {
 	{fs.ErrExist, http.StatusConflict, "already_exists"},
 	{client.ErrDuplicateReceipt, http.StatusConflict, "duplicate_receipt"},
 	{client.ErrPruned, http.StatusGone, "pruned"},
+	{client.ErrLedgerRetired, http.StatusGone, "ledger_retired"},
 	{client.ErrOverloaded, http.StatusTooManyRequests, "overloaded"},
 	{client.ErrDishonestLedger, http.StatusBadGateway, "dishonest_ledger"},
 	{client.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},

@@ -31,7 +31,8 @@ func (g *gateway) getNetwork(request *http.Request) (any, error) {
 	for index, info := range manifest.Ledgers {
 		group.Go(func() {
 			policy := health.CollectPolicy(request.Context(), g.client, label.LedgerID(index), policyTimeout)
-			ledgers[index] = map[string]any{"ledger": index, "operator": info.Operator, "policies": policy}
+			isRetired := g.client.Keyring().RetiredLedgers().Contains(label.LedgerID(index))
+			ledgers[index] = map[string]any{"ledger": index, "operator": info.Operator, "policies": policy, "retired": isRetired}
 		})
 	}
 	group.Wait()
@@ -61,7 +62,7 @@ func (g *gateway) collectIncidents(request *http.Request) incident.Incidents {
 
 func (g *gateway) listIncidents(request *http.Request) (any, error) {
 	result := g.collectIncidents(request)
-	return result, incident.CheckAccess(result.Failures, g.client.Keyring().LedgerCount())
+	return result, incident.CheckAccess(result.Failures, g.client.Keyring().RemainingLedgers().Len())
 }
 
 func (g *gateway) exportEvidence(request *http.Request) (any, error) {

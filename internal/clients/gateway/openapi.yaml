@@ -521,7 +521,8 @@ components:
       properties:
         id: {$ref: "#/components/schemas/ReceiptID"}
         version: {type: integer}
-        status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, UNKNOWN]}
+        status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, RECLAIMED, UNKNOWN]}
+        reclaimed_as: {type: array, items: {type: string}, description: The receipts by which the issuers replaced this one after a retirement.}
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
@@ -558,7 +559,7 @@ components:
       type: object
       required: [type, description, ledger, height, time]
       properties:
-        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed]}
+        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed, reclaimed]}
         description: {type: string}
         ledger: {$ref: "#/components/schemas/Ledger"}
         height: {type: integer}
@@ -581,6 +582,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
         successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         truncated: {type: boolean}
         controller_unverified: {type: boolean, description: As in the Receipt at which the history starts.}
@@ -677,6 +679,7 @@ components:
       properties:
         ledger: {$ref: "#/components/schemas/Ledger"}
         operator: {type: string}
+        retired: {type: boolean}
         policies: {$ref: "#/components/schemas/Policies"}
     Policies:
       type: [object, "null"]
@@ -746,6 +749,7 @@ components:
         ledgers: {type: array, items: {$ref: "#/components/schemas/LedgerStatus"}}
         binary_version: {type: string, description: The gateway's version.}
         manifest_version: {type: integer}
+        retired: {$ref: "#/components/schemas/Ledgers"}
         certificate_expiry: {$ref: "#/components/schemas/Time"}
     Incident:
       type: object

@@ -44,7 +44,7 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), warrantSearchTimeout)
 	defer cancel()
-	results, errs := incident.CallLedgers(g.client.ListLedgers(ctx).Len(), func(issuer label.LedgerID) ([]client.Event, error) {
+	results, errs := incident.CallLedgers(g.client.ListLedgers(ctx), func(issuer label.LedgerID) ([]client.Event, error) {
 		return g.client.FindWarrantSpellings(ctx, issuer, number)
 	})
 	var events []client.Event
@@ -56,5 +56,5 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 			failures = append(failures, incident.NewFailure(label.LedgerID(issuer), err))
 		}
 	}
-	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, incident.CheckAccess(failures, len(errs))
+	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, incident.CheckAccess(failures, g.client.Keyring().RemainingLedgers().Len())
 }

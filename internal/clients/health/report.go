@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/buildinfo"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // Report is the health of some ledgers, and of the client that asked them.
@@ -14,6 +15,8 @@ type Report struct {
 	BinaryVersion     string    `json:"binary_version"`
 	ManifestVersion   uint64    `json:"manifest_version"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// Retired holds the ledgers that Collect omits by default.
+	Retired label.Set `json:"retired,omitzero"`
 }
 
 // NewReport returns the Report of ledgers, which Collect got through connection, and marks the faulty ones.
@@ -24,7 +27,7 @@ func NewReport(ctx context.Context, connection *client.Client, ledgers []Ledger)
 		ledgers[index].Faulty = faulty.Contains(ledgers[index].Ledger)
 	}
 	return Report{
-		Ledgers: ledgers, BinaryVersion: buildinfo.GetVersion(),
+		Ledgers: ledgers, BinaryVersion: buildinfo.GetVersion(), Retired: connection.Keyring().RetiredLedgers(),
 		ManifestVersion: connection.Manifest().Version, CertificateExpiry: connection.CertificateExpiry(),
 	}
 }

@@ -164,7 +164,7 @@ func (l *ledgerCut) applyEvent(event *message.Event) {
 	for index := range event.Receipts {
 		view := &event.Receipts[index]
 		switch event.Kind {
-		case message.EventSettled, message.EventRestored:
+		case message.EventSettled, message.EventRestored, message.EventReclaimed:
 			l.addView(view)
 		case message.EventIssued:
 			l.addView(view)
@@ -191,8 +191,8 @@ func (l *ledgerCut) addOutstanding(kind string, quantity *big.Int) {
 // completeCut advances scanned ledgers to heights at which every settlement's
 // export is included, so that each receipt in motion is counted exactly once. It
 // does not wait for a faulty source, whose cited block may be on another fork.
-func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, faulty label.Set) error {
-	targets, errs := CallLedgers(len(cuts), func(ledger label.LedgerID) (height uint64, err error) {
+func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, remaining, faulty label.Set) error {
+	targets, errs := CallLedgers(remaining, func(ledger label.LedgerID) (height uint64, err error) {
 		cut := cuts[ledger]
 		cut.totals, err = queryJSON[auditquery.Totals](ctx, c, cut.replica, auditquery.QueryTotals, nil)
 		// These heights include each settlement that removed a receipt before the scan reached it.
@@ -200,13 +200,13 @@ func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, fault
 		return cut.totals.Height, err
 	})
 	for isClosed := false; !isClosed && errors.Join(errs...) == nil; {
-		_, errs = CallLedgers(len(cuts), func(ledger label.LedgerID) (none struct{}, err error) {
+		_, errs = CallLedgers(remaining, func(ledger label.LedgerID) (none struct{}, err error) {
 			return none, cuts[ledger].advanceTo(ctx, targets[ledger])
 		})
 		isClosed = true
 		for _, cut := range cuts {
-			for source := range targets {
-				if height := cut.sourceHeights[source]; height > targets[source] && !faulty.Contains(label.LedgerID(source)) {
+			for source := range remaining.Subtract(faulty).All() {
+				if height := cut.sourceHeights[source]; height > targets[source] {
 					targets[source], isClosed = height, false
 				}
 			}
@@ -215,7 +215,7 @@ func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, fault
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	_, errs = CallLedgers(len(cuts), func(ledger label.LedgerID) (none struct{}, err error) {
+	_, errs = CallLedgers(remaining, func(ledger label.LedgerID) (none struct{}, err error) {
 		return none, cuts[ledger].findEarlierSettlements(ctx, cuts)
 	})
 	return errors.Join(errs...)

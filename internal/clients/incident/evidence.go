@@ -42,7 +42,7 @@ type Incidents struct {
 
 // ListIncidents asks every ledger for its faulty ledgers, and verifies the evidence against each.
 func ListIncidents(ctx context.Context, c *client.Client) Incidents {
-	incidentsByLedger, errs := CallLedgers(c.ListLedgers(ctx).Len(), func(ledger label.LedgerID) ([]Incident, error) {
+	incidentsByLedger, errs := CallLedgers(c.ListLedgers(ctx), func(ledger label.LedgerID) ([]Incident, error) {
 		return fetchIncidents(ctx, c, ledger)
 	})
 	result := Incidents{Incidents: []Incident{}, Failures: listFailures(errs)}
@@ -110,7 +110,7 @@ func SubmitAccusation(ctx context.Context, c *client.Client, accusation proof.Ac
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	payload, deadline := proof.EncodeAccusation(accusation), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
-	kinds, errs := CallLedgers(c.Keyring().LedgerCount(), func(ledger label.LedgerID) (message.EventKind, error) {
+	kinds, errs := CallLedgers(c.Keyring().RemainingLedgers(), func(ledger label.LedgerID) (message.EventKind, error) {
 		if ledger == result.Accused && len(c.Manifest().Ledgers) > 1 {
 			return 0, nil
 		}

@@ -35,12 +35,12 @@ type ledgerClient interface {
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 }
 
-// CallLedgers runs call for all ledgers concurrently, and returns the results by ledger.
-func CallLedgers[T any](ledgerCount int, call func(label.LedgerID) (T, error)) ([]T, []error) {
-	results, errs := make([]T, ledgerCount), make([]error, ledgerCount)
+// CallLedgers runs call for ledgers concurrently, and returns the results by ledger number. Those of other ledgers are zero.
+func CallLedgers[T any](ledgers label.Set, call func(label.LedgerID) (T, error)) ([]T, []error) {
+	results, errs := make([]T, label.MaxLedgers), make([]error, label.MaxLedgers)
 	var group sync.WaitGroup
-	for index := range results {
-		group.Go(func() { results[index], errs[index] = call(label.LedgerID(index)) })
+	for ledger := range ledgers.All() {
+		group.Go(func() { results[ledger], errs[ledger] = call(ledger) })
 	}
 	group.Wait()
 	return results, errs

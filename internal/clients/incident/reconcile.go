@@ -26,7 +26,7 @@ type Suspect struct {
 	Controller label.LedgerID `json:"controller"`
 	// Quantity is the issuer's share of the receipt.
 	Quantity uint64 `json:"quantity,string"`
-	// Reason is "duplicate" if the ID is live twice, and else "unconfirmed" or "tainted".
+	// Reason is "void", or "duplicate" if the ID is live twice, and else "unconfirmed" or "tainted".
 	Reason string `json:"reason"`
 }
 
@@ -38,7 +38,10 @@ type Balance struct {
 	Outstanding Quantity `json:"outstanding"`
 	Held        Quantity `json:"held"`
 	Difference  Quantity `json:"difference"`
-	// Suspects is set only if there is a difference.
+	// Void is the quantity of the copies that came through a retired ledger and will never be confirmed.
+	// They are not in Held if they explain the whole difference.
+	Void Quantity `json:"void"`
+	// Suspects is set only if there is a difference or a void copy.
 	Suspects []Suspect `json:"receipts,omitempty"`
 }
 
@@ -46,6 +49,18 @@ type Balance struct {
 type Reconciliation struct {
 	Balances        []*Balance `json:"balances"`
 	DifferenceCount int        `json:"difference_count"`
+	// Retired holds the ledgers whose own metal has no balance, because what they issued is unknown.
+	Retired label.Set `json:"retired,omitzero"`
+}
+
+func (r *Reconciliation) deductVoidCopies() {
+	for _, balance := range r.Balances {
+		if balance.Void.Sign() > 0 && balance.Void.Cmp(&balance.Difference.Int) == 0 {
+			balance.Held.Set(&balance.Outstanding.Int)
+			balance.Difference.SetInt64(0)
+			r.DifferenceCount--
+		}
+	}
 }
 
 // Reconcile compares what each issuer has outstanding with what the controllers
@@ -56,27 +71,37 @@ func Reconcile(ctx context.Context, c *client.Client) (Reconciliation, error) {
 	for _, incident := range ListIncidents(ctx, c).Incidents {
 		faulty.Add(incident.Accused)
 	}
+	remaining := c.Keyring().RemainingLedgers()
 	nextReplicas, summaries := make([]uint8, len(c.Manifest().Ledgers)), map[string]bool{}
 	err := errors.New("each pass found other differences")
 	for range proof.ReplicaCount {
-		cuts, errs := CallLedgers(len(nextReplicas), func(ledger label.LedgerID) (*ledgerCut, error) {
+		cuts, errs := CallLedgers(remaining, func(ledger label.LedgerID) (*ledgerCut, error) {
 			cut, err := scanLedger(ctx, c, ledger, nextReplicas[ledger]+1)
 			if err == nil {
 				nextReplicas[ledger] = cut.replica.Index
 			}
 			return cut, err
 		})
+		cuts = cuts[:len(nextReplicas)]
+		retired := label.NewRangeSet(len(cuts)).Subtract(remaining)
+		for ledger := range retired.All() {
+			cuts[ledger] = newLedgerCut(c, proof.ReplicaID{Ledger: ledger})
+		}
 		if failure := cmp.Or(errs...); failure != nil {
 			return Reconciliation{}, failure
 		}
-		if failure := completeCut(ctx, c, cuts, faulty); failure != nil {
+		if failure := completeCut(ctx, c, cuts, remaining, faulty); failure != nil {
 			err = failure
 			continue
 		}
 		balances := sumCuts(cuts)
+		maps.DeleteFunc(balances, func(key account, _ *Balance) bool { return retired.Contains(key.issuer) })
 		result, summary := sortBalances(balances)
 		if summaries[summary] {
-			return result, findSuspects(ctx, c, cuts, balances)
+			result.Retired = retired
+			err = findSuspects(ctx, c, cuts, balances)
+			result.deductVoidCopies()
+			return result, err
 		}
 		summaries[summary] = true
 	}
@@ -152,6 +177,9 @@ func findSuspects(ctx context.Context, c *client.Client, cuts []*ledgerCut, bala
 	}
 	for _, cut := range cuts {
 		candidates := slices.DeleteFunc(cut.holdings, func(held holding) bool { return !held.isSuspect && copyCounts[share{held.ID, held.issuer}] == 1 })
+		if len(candidates) == 0 {
+			continue
+		}
 		slices.SortFunc(candidates, func(a, b holding) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 		ids := make([]receipt.ID, len(candidates))
 		for index := range candidates {
@@ -164,6 +192,9 @@ func findSuspects(ctx context.Context, c *client.Client, cuts []*ledgerCut, bala
 		for index, held := range candidates {
 			suspect := Suspect{ID: held.ID, Version: held.Version, Controller: cut.replica.Ledger, Quantity: held.quantity}
 			switch view := &views[index]; {
+			case view.Status.IsLive() && !view.Confirmed && view.Label.Ledgers().Intersects(c.Keyring().RetiredLedgers()):
+				suspect.Reason = "void"
+				balances[held.account].Void.addUint64(held.quantity)
 			case copyCounts[share{held.ID, held.issuer}] > 1:
 				suspect.Reason = "duplicate"
 			case view.Status.IsLive() && view.State.Version == held.Version && !view.Confirmed:

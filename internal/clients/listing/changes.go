@@ -98,7 +98,7 @@ func (s *ledgerScan[T]) recordEvent(height uint64, event *message.Event) {
 		for _, version := range event.Versions {
 			s.getChange(version).destinations.Add(event.Ledger)
 		}
-	case message.EventIssued, message.EventSettled, message.EventRestored:
+	case message.EventIssued, message.EventSettled, message.EventRestored, message.EventReclaimed:
 		if height <= s.scanHeight {
 			return // The scan has the outputs that were still live.
 		}

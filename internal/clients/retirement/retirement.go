@@ -49,7 +49,7 @@ type Claim struct {
 // Config describes one run.
 type Config struct {
 	Network Network
-	// Keyring has the retirements, which the run submits to the ledgers that lack them.
+	// Keyring has the earlier retirements, which the run submits to the ledgers that lack them.
 	Keyring *proof.Keyring
 	Claims  []Claim
 	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
@@ -74,12 +74,16 @@ func newRun(config Config, retired label.Set) *run {
 	return &run{Config: config, retired: retired, remaining: remaining, report: reportBuilder{holdings: map[holdingKey]*Holding{}}}
 }
 
-// ReclaimMetal seals the retired ledgers everywhere, relays what is known of their last
-// statements, and reclaims every stranded digest.
-func ReclaimMetal(ctx context.Context, config Config) (Report, error) {
+// RetireLedger seals the ledger of retirement everywhere. Then, for all retired ledgers, it relays
+// what is known of their last statements, and reclaims every stranded digest.
+func RetireLedger(ctx context.Context, config Config, retirement *proof.Retirement) (Report, error) {
+	err := config.Keyring.AddRetirement(retirement.AppendTo(nil))
+	if err != nil {
+		return Report{}, err
+	}
 	r := newRun(config, config.Keyring.RetiredLedgers())
 	r.ReportProgress("Sealing ledgers %v at the %d remaining ledgers.", r.retired, r.remaining.Len())
-	err := r.callLedgers(ctx, r.remaining, r.waitForSeals)
+	err = r.callLedgers(ctx, r.remaining, r.waitForSeals)
 	changed := r.remaining
 	for round := 0; err == nil && !changed.IsEmpty(); round++ {
 		if round == maxRounds {
@@ -93,7 +97,7 @@ func ReclaimMetal(ctx context.Context, config Config) (Report, error) {
 	return r.buildReport(), nil
 }
 
-// EstimateReclaims returns what ReclaimMetal would report if ledger were retired too. It submits nothing.
+// EstimateReclaims returns what RetireLedger would report for ledger. It submits nothing.
 func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID) (Report, error) {
 	r := newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(ledger)))
 	err := r.callLedgers(ctx, r.remaining, r.fetchProgress)

@@ -119,6 +119,9 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 	}
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
+		if input.Status == message.StatusReclaimed {
+			return nil, NewInputError("receipt %v is RECLAIMED; use the receipts that replace it: %v", input.State.ID, input.ReclaimedAs)
+		}
 		if input.Status.IsLive() {
 			states[index] = input.State
 		} else {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -12,7 +13,7 @@ import (
 func TestOnlyAFaultyLedgerHasADeliveryQuota(t *testing.T) {
 	const own, faulty, honest, seconds, size = 0, 1, 2, 1024, 256 << 10
 	host := looptest.NewHost()
-	d := &Detector{loop: host.Loop, faulty: label.NewSet(own, faulty), quotas: map[label.LedgerID]deliveryQuota{}}
+	d := &Detector{loop: host.Loop, config: Config{Keyring: prooftest.NewKeyring(3)}, faulty: label.NewSet(own, faulty), quotas: map[label.LedgerID]deliveryQuota{}}
 	var admittedBytes [3]int
 	for second := range seconds {
 		host.AdvanceTime(time.Second)

@@ -87,6 +87,8 @@ type network struct {
 	onEvent   func(at label.LedgerID, event *message.Event)
 	onMessage func(from label.LedgerID, sent sentMessage)
 	onBlock   func(output *blockOutput)
+	// archives is nil unless a test needs the committed blocks.
+	archives map[label.LedgerID][]archivedBlock
 }
 
 func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, memoryBytes int) *network {
@@ -147,6 +149,9 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.t.Errorf("ledger %d, height %d: the block has different effects with summaries or after a rollback", id, target.height)
 	}
 	n.onBlock(output)
+	if n.archives != nil {
+		n.archives[id] = append(n.archives[id], newArchivedBlock(block.Time, requests, batches, output))
+	}
 	for _, sent := range output.messages {
 		sent.sendTime = block.Time
 		n.enqueueMessage(id, sent)
@@ -156,6 +161,9 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.requireNoError(err)
 		if event.Kind == message.EventSettled {
 			n.checker.RecordSettlement(event.ID)
+		}
+		if event.Kind == message.EventReclaimed {
+			n.checker.RecordReclaim(&event)
 		}
 		n.onEvent(id, &event)
 	}

@@ -93,6 +93,7 @@ func newScheduleWithPolicy(t *testing.T, seed uint64, rulesVersion uint8, confir
 	}
 	s.liars = label.NewRangeSet(int(seed % 3)).Members()
 	s.network = newNetwork(t, policies, label.NewSet(s.liars...), drawElement(s.random, 0, 256))
+	s.archives = map[label.LedgerID][]archivedBlock{}
 	s.onEvent = func(at label.LedgerID, event *message.Event) {
 		if event.Kind == message.EventSettled || event.Kind == message.EventRefused {
 			if previous := s.outcomes[event.ID]; previous == message.EventSettled || (previous != 0 && previous != event.Kind) {
@@ -149,7 +150,7 @@ func (s *schedule) runStep() {
 		s.advanceTime(drawElement(s.random, time.Millisecond, time.Second, 4*time.Second, time.Minute), label.Set{}, func() {})
 	default:
 		for range 4 {
-			if channel := (route{s.drawLedger(), s.drawLedger()}); len(s.queues[channel]) > 0 {
+			if channel := (route{s.drawLedger(), s.drawLedger()}); len(s.queues[channel]) > 0 && !s.blocked[channel] {
 				s.deliverRoute(channel, 1+s.random.IntN(len(s.queues[channel])))
 			}
 		}

@@ -110,7 +110,7 @@ func (l *Ledger) scheduleDecisionPruning(orderID receipt.OrderID, exported label
 // with exponential backoff.
 func (l *Ledger) maybePruneOrderDecision(argument []byte) {
 	orderID := receipt.OrderID(argument)
-	for source := range decodeSet(argument[orderIDSize:]).All() {
+	for source := range decodeSet(argument[orderIDSize:]).Subtract(l.retired).All() {
 		if deadline := orderID.Deadline(); l.channelStates[source].clock <= deadline {
 			backoff := min(l.block.Time.Sub(deadline), message.MaxLifetime)
 			l.retention.addTimer(l.block.Time.Add(backoff), timerOrderDecision, argument)

@@ -133,7 +133,7 @@ func divideEvent(event, part *message.Event, visit func()) {
 	switch event.Kind {
 	case message.EventRejected:
 		visit()
-	case message.EventSettled:
+	case message.EventSettled, message.EventReclaimed:
 		for inputs := event.Inputs; len(inputs) > 0; {
 			first, count := inputs[0], 0
 			for ; count < len(inputs) && inputs[count].FirstOutput == first.FirstOutput; count++ {

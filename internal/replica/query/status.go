@@ -34,6 +34,7 @@ func (s *Service) handleKeys(_ request, known api.KeysQuery) (response, error) {
 	if keyring.CurrentEpoch(ledgerID) > known.Epoch {
 		result.EpochChain = keyring.EncodeEpochChain(ledgerID)
 	}
+	result.Retirements = keyring.ListRetirements(known.Retired)
 	return newJSONResponse(result), nil
 }
 

@@ -30,18 +30,27 @@ type Checker struct {
 	// genuineIssuers maps a state digest to the issuers whose share of it
 	// descends from an issuance through orders that the owners signed.
 	genuineIssuers map[receipt.Digest]label.Set
-	settledOrders  map[receipt.OrderID]bool
+	// genuineShares holds the same shares by what an EventReclaimed says of them.
+	genuineShares map[stateShare]bool
+	settledOrders map[receipt.OrderID]bool
+}
+
+type stateShare struct {
+	message.ReceiptVersion
+	receipt.Share
+	owner receipt.PublicKey
+	kind  string
 }
 
 // NewChecker returns a Checker that knows of no receipt.
 func NewChecker() *Checker {
-	return &Checker{genuineIssuers: map[receipt.Digest]label.Set{}, settledOrders: map[receipt.OrderID]bool{}}
+	return &Checker{genuineIssuers: map[receipt.Digest]label.Set{}, genuineShares: map[stateShare]bool{}, settledOrders: map[receipt.OrderID]bool{}}
 }
 
 // RecordIssue records states that their issuer's operator has signed.
 func (c *Checker) RecordIssue(states []receipt.State) {
 	for index := range states {
-		c.genuineIssuers[states[index].Digest()] = states[index].Backing.Issuers()
+		c.recordState(&states[index], states[index].Backing.Issuers())
 	}
 }
 
@@ -56,14 +65,33 @@ func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Orde
 			forgedIssuers = forgedIssuers.Union(states[index].Backing.Issuers().Subtract(genuine))
 			transit := receipt.TransitDigest(input.Digest, orderID, receipt.Position{Item: itemIndex, Index: index})
 			restored := receipt.RestoreState(&states[index], receipt.ReturnedDigest(transit))
-			c.genuineIssuers[restored.Digest()] = genuine
+			c.recordState(&restored, genuine)
 		}
 		// An item that does not apply has no outputs to record.
 		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
 		for index := range outputs {
-			c.genuineIssuers[outputs[index].Digest()] = outputs[index].Backing.Issuers().Subtract(forgedIssuers)
+			c.recordState(&outputs[index], outputs[index].Backing.Issuers().Subtract(forgedIssuers))
 		}
 		states = states[len(item.Inputs):]
+	}
+}
+
+func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
+	c.genuineIssuers[state.Digest()] = genuineIssuers
+	for _, share := range state.Backing {
+		if genuineIssuers.Contains(share.Issuer) {
+			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind}] = true
+		}
+	}
+}
+
+// RecordReclaim takes a new receipt for genuine if it has the owner, the kind and one share of a genuine state that it replaces.
+func (c *Checker) RecordReclaim(event *message.Event) {
+	for index, input := range event.Inputs {
+		state := &event.Receipts[index].State
+		if len(state.Backing) == 1 && c.genuineShares[stateShare{input.ReceiptVersion, state.Backing[0], state.Owner, state.Kind}] {
+			c.recordState(state, state.Backing.Issuers())
+		}
 	}
 }
 

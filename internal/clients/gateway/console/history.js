@@ -5,7 +5,12 @@ import { formatLedger, formatLedgers, formatOwner } from "./names.js";
 import { createPagedTable, describeEmptyList } from "./tables.js";
 
 /** Other event types are neutral. @type {Record<string, string>} */
-const EVENT_SEVERITIES = { endorsed: "good", restored: "warning", disputed: "bad" };
+const EVENT_SEVERITIES = {
+  endorsed: "good",
+  restored: "warning",
+  reclaimed: "warning",
+  disputed: "bad",
+};
 
 /** @param {string} id @returns {Promise<HistoryPage>} */
 export function fetchHistory(id, cursor = "") {

@@ -15,6 +15,7 @@ const STATUS_EXPLANATIONS = {
   OUTGOING: "This receipt is locked until its destination decides the open order.",
   MOVED: "This receipt has moved to another ledger.",
   CONSUMED: "This receipt was split or merged. Its metal is in its successors.",
+  RECLAIMED: "This receipt was stranded at a retired ledger. Its metal is in its successors.",
   REDEEMED: "This receipt was redeemed at its issuer, and can no longer be traded.",
 };
 

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// checkNotRetired returns ErrLedgerRetired if one of ledgers is known to be retired.
+func (c *Client) checkNotRetired(ledgers label.Set) error {
+	retired := ledgers.Intersect(c.keyring.RetiredLedgers())
+	if retired.IsEmpty() {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrLedgerRetired, c.Manifest().DescribeLedger(retired.Members()[0]))
+}
+
+func (s *session) checkNotRetired() error { return s.client.checkNotRetired(label.NewSet(s.ledger)) }
+
+// adoptRetirements verifies encoded retirements, and ends the calls to their ledgers. It takes the sessions' locks.
+func (c *Client) adoptRetirements(retirements [][]byte) {
+	known := c.keyring.RetiredLedgers()
+	for _, encoded := range retirements[:min(len(retirements), label.MaxLedgers)] {
+		_ = c.keyring.AddRetirement(encoded) // Other replicas are asked too.
+	}
+	if c.keyring.RetiredLedgers() != known {
+		c.restartOutdatedStreams()
+	}
+}
+
+// listTrustedLedgers returns the ledgers that are neither retired nor known to be faulty.
+func (c *Client) listTrustedLedgers() label.Set {
+	return c.keyring.RemainingLedgers().Subtract(c.faults.getProvenFaults())
+}
+
+// mayBeReclaimed reports whether the real receipt may have been stranded at one of retired.
+func (r *Receipt) mayBeReclaimed(retired label.Set) bool {
+	switch {
+	case retired.IsEmpty() || r.Status == message.StatusRedeemed:
+		return false
+	case r.Status.IsLive():
+		return !r.Confirmed && r.Label.Ledgers().Intersects(retired)
+	}
+	return r.Status == message.StatusUnknown || retired.Contains(r.MovedTo)
+}
+
+// addReclaims sets ReclaimedAs of the results of a search. It asks every ledger among
+// answered, because neither a tombstone nor an unknown ID names the issuers.
+func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered label.Set) error {
+	candidates := map[receipt.ID][]*Receipt{}
+	for index := range results {
+		found := &results[index]
+		if found.mayBeReclaimed(c.keyring.RetiredLedgers()) {
+			candidates[found.State.ID] = append(candidates[found.State.ID], found)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	ids := slices.Collect(maps.Keys(candidates))
+	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) (ledgerHistory, error) {
+		return c.readHistory(ctx, issuer, ids)
+	})
+	var events []Event
+	for range cap(responses) {
+		response := <-responses
+		if response.err != nil {
+			return response.err
+		}
+		events = append(events, response.value.events...)
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Ledger, b.Ledger) })
+	for _, event := range events {
+		details := &event.Details
+		if details.Kind != message.EventReclaimed || len(details.Inputs) != 1 || len(details.Receipts) != 1 {
+			continue
+		}
+		for _, found := range candidates[details.Inputs[0].ID] {
+			found.ReclaimedAs = append(found.ReclaimedAs, details.Receipts[0].State.ID)
+			if !found.Status.IsLive() {
+				found.Ledger, found.Status, found.State.Version = event.Ledger, message.StatusReclaimed, details.Inputs[0].Version
+			}
+		}
+	}
+	return nil
+}
