@@ -24,6 +24,7 @@ type parameters struct {
 	feedCount, scanCount            int
 	keyQueryCount, basketCount      int
 	connectionCount                 int
+	strandedCount                   int
 	freeMiB, consumedIDCount        int
 }
 
@@ -44,10 +45,12 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.freeMiB, "free-mib", 256, "short-disk: free space at the start of the fault")
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
 	set.IntVar(&p.connectionCount, "connections", 4000, "gateway: concurrent requests")
+	set.IntVar(&p.strandedCount, "stranded", 1_000_000, "retire: receipts at the retired ledger")
 	return set
 }
 
 var scenarios = map[string]scenario{
+	"retire":     runRetirement,
 	"steady":     runSteady,
 	"search":     runSearch,
 	"age":        runAging,

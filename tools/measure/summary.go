@@ -25,14 +25,15 @@ type summary struct {
 	// ReplicaExits counts the exits that the scenario did not ask for.
 	ReplicaExits int `json:"replica_exits,omitempty"`
 
-	Fault    *faultFigures    `json:"fault,omitempty"`
-	Overload *overloadFigures `json:"overload,omitempty"`
-	Readers  map[string]int   `json:"readers,omitempty"`
-	Gateway  *gatewayFigures  `json:"gateway,omitempty"`
-	Search   *searchFigures   `json:"search,omitempty"`
-	Aging    *agingFigures    `json:"age,omitempty"`
-	Lookups  *lookupFigures   `json:"lookups,omitempty"`
-	Error    string           `json:"error,omitempty"`
+	Fault      *faultFigures      `json:"fault,omitempty"`
+	Overload   *overloadFigures   `json:"overload,omitempty"`
+	Readers    map[string]int     `json:"readers,omitempty"`
+	Gateway    *gatewayFigures    `json:"gateway,omitempty"`
+	Retirement *retirementFigures `json:"retirement,omitempty"`
+	Search     *searchFigures     `json:"search,omitempty"`
+	Aging      *agingFigures      `json:"age,omitempty"`
+	Lookups    *lookupFigures     `json:"lookups,omitempty"`
+	Error      string             `json:"error,omitempty"`
 }
 
 func newSummary(scenario string) *summary {

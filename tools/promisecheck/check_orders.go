@@ -32,6 +32,7 @@ const (
 	ruleHistory       rule = "history"
 	ruleFeed          rule = "feed"
 	ruleReconcile     rule = "reconcile"
+	ruleRetirement    rule = "retirement"
 	ruleNoDispute     rule = "no_dispute"
 	ruleOrderTerms    rule = "order_terms"
 	ruleUniqueWarrant rule = "unique_warrant"
@@ -83,6 +84,7 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 		outputs: map[receipt.ID][]*output{}, unsaved: map[receipt.ID][]*decision{}, detectedAt: map[label.LedgerID]time.Duration{},
 	}
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.End, b.End) })
+	calls = c.checkRetirement(calls)
 	c.resolveIdempotencyKeys(calls)
 	c.collectEvidence(calls)
 	c.collectDecisions(calls)

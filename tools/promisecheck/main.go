@@ -36,6 +36,7 @@ type options struct {
 	hasDoubleSpend bool
 	hasLateStart   bool
 	hasOutages     bool
+	hasRetirement  bool
 	keepsRecord    bool
 }
 
@@ -82,6 +83,7 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasDoubleSpend, "double-spend", false, "the last ledger spends a receipt twice in the middle of the run")
 	flags.BoolVar(&parsed.hasLateStart, "late-start", false, "before the faults, one replica of each ledger first starts late, and another gets a recreated disk")
 	flags.BoolVar(&parsed.hasOutages, "outages", true, "after the faults, kill one ledger, and then pause all but one")
+	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; skipped with -retention-size")
 	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
@@ -137,7 +139,7 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 	if err != nil {
 		return nil, err
 	}
-	calls, err := recordCalls(ctx, cluster, faults, o)
+	calls, err := recordCalls(ctx, cluster, faults, dishonest, o)
 	err = errors.Join(err, cluster.Stop(), writeCalls(filepath.Join(directory, "calls.jsonl"), calls))
 	printCallCounts(calls)
 	violations := checkCalls(calls, label.NewSet(dishonest...))
@@ -147,7 +149,7 @@ func runCheck(ctx context.Context, o options) ([]violation, error) {
 	return nil, os.RemoveAll(directory)
 }
 
-func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, o options) ([]call, error) {
+func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, dishonest []label.LedgerID, o options) ([]call, error) {
 	var background bytes.Buffer
 	if err := workload.Generate(&background, o.background); err != nil {
 		return nil, err
@@ -179,6 +181,9 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	}
 	err = errors.Join(err, loops.stopLoops())
 	r.recordFinalState()
+	if err == nil && o.hasRetirement && o.network.RetentionSize == 0 {
+		err = r.recordRetirement(cluster, dishonest)
+	}
 	return r.calls, err
 }
 

@@ -54,6 +54,10 @@ func TestPlantedBugs(t *testing.T) {
 	outageArguments := []string{"-run", "^TestOutages", "."}
 	planted.Run(t, []planted.Bug{
 		{
+			Name: "retirement_misses_own_exports", File: "../../internal/clients/retirement/reader.go", Old: "a.awaitInputs(record.Request)", New: "",
+			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
+		},
+		{
 			Name: "search_hides_unavailable_ledgers", File: "../../client/find.go", Old: "selected.Unavailable = ", New: "_ = ",
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},

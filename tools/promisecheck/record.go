@@ -32,6 +32,7 @@ const (
 	callHistory   callKind = "history"
 	callFeed      callKind = "feed"
 	callEvidence  callKind = "evidence"
+	callRetire    callKind = "retire"
 	callReconcile callKind = "reconcile"
 )
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
@@ -42,9 +43,8 @@ func ListIndexKeys(entry *storagetypes.Entry) []uint64 {
 		}
 	}
 	for _, request := range payload.Requests {
-		relayed, _ := parseRelayedStatements(request)
-		for index := range relayed {
-			collector.addStatement(relayed[index].Author(), relayed[index].Message)
+		for _, relayed := range reclaim.ListRelayedStatements(request) {
+			collector.addStatement(relayed.Author, relayed.Message)
 		}
 	}
 	deliveries = slices.DeleteFunc(deliveries, func(delivery *proof.Delivery) bool { return !compaction.HasProof(delivery) })

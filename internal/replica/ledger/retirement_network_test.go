@@ -145,31 +145,6 @@ func (a *authorityNetwork) WaitForPoll(context.Context) error {
 	return nil
 }
 
-// checkMetalIsLive checks that each honest issuer's registry has exactly the states of ACTIVE
-// receipts at honest ledgers, and that they hold all its metal.
-func (n *network) checkMetalIsLive() {
-	for id, issuer := range n.honest {
-		quantity, digestCount := uint64(0), 0
-		for _, holder := range n.honest {
-			holder.ScanReceipts(0, func(view *message.ReceiptView) bool {
-				if view.Status == message.StatusActive && issuer.IsRegistered(view.State.Digest()) {
-					quantity += reclaim.GetShare(&view.State, id)
-					digestCount++
-				}
-				return true
-			})
-		}
-		var outstanding uint64
-		for _, total := range issuer.ListIssuerTotals() {
-			outstanding += total.Issued.Uint64() - total.Redeemed.Uint64()
-		}
-		counts := issuer.CountRecords()
-		if quantity != outstanding || digestCount != counts.RegisteredDigests {
-			n.t.Errorf("%d live receipts hold %d of issuer %d, expected %d that hold %d", digestCount, quantity, id, counts.RegisteredDigests, outstanding)
-		}
-	}
-}
-
 // checkNothingWaits checks that no honest ledger keeps a record or a timer for an order.
 func (n *network) checkNothingWaits() {
 	for id, remaining := range n.honest {

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -34,7 +35,7 @@ func TestRetirementInRandomSchedules(t *testing.T) {
 			s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
 			s.requireNoError(s.checker.CheckDetection(s.honest))
 			s.checkHonestStatements()
-			s.checkMetalIsLive()
+			s.requireNoError(soundness.CheckMetalIsLive(s.honest))
 			s.checkNothingWaits()
 			if len(s.liars) == 0 {
 				s.checkSettlementsHold(recorded)

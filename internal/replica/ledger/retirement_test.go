@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -89,7 +90,7 @@ func (c *retirementCase) retireF(claims ...retirement.Claim) {
 		c.t.Errorf("the second run has report %+v and error %v, expected no effect", repeated, err)
 	}
 	c.advanceTime(10*time.Minute, label.Set{}, c.deliverMessages)
-	c.checkMetalIsLive()
+	c.requireNoError(soundness.CheckMetalIsLive(c.honest))
 	c.checkNothingWaits()
 }
 

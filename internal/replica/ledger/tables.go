@@ -67,16 +67,11 @@ type tables struct {
 	pendingConfirms *table.Table // ID of a pending order -> the awaited issuers that have confirmed
 	preparedSettles *table.Table // order ID at an issuer -> see preparedPrefixSize
 
-	registry       *table.Table // unconsumed digest; the digest itself commits to its holder
-	totals         *table.Table // hash of a kind -> IssuerTotal
-	parkedSteps    *table.Table // StepKey -> registryStep
-	stepWaiters    multimap     // missing digest -> keys of the parked steps
-	pendingDigests *table.Table // digest that a parked, undisputed step produces
-	relayedSteps   *table.Table // StepKey of a step applied by relay
 	registry           *table.Table // unconsumed digest; the digest itself commits to its holder
 	totals             *table.Table // hash of a kind -> IssuerTotal
 	parkedSteps        *table.Table // StepKey -> registryStep
-	stepWaiters        multimap     // missing digest -> keys of the parked steps; flagged if pending
+	stepWaiters        multimap     // missing digest -> keys of the parked steps
+	pendingDigests     *table.Table // digest that a parked, undisputed step produces
 	relayedSteps       *table.Table // StepKey of a step applied by relay before rulesVersion2
 	relayedStepAuthors *table.Table // StepKey of a later one -> its author
 

@@ -63,6 +63,9 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 	}
 	call.ID = request.ComputeID(s.Manifest.Network)
 	request.OperatorSignature = OperatorSigner(request.Ledger).Sign(call.ID)
+	if request.Kind.NeedsAuthoritySignature() {
+		request.OperatorSignature = AuthoritySigner().Sign(call.ID)
+	}
 	request.OwnerSignature = symbolic.Signer(request.Input.Owner).Sign(call.ID)
 	request.Signatures = nil
 	for _, owner := range request.Order.AppendOwners(nil) {

@@ -80,15 +80,26 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 // the soundness statement throughout, and detection at the end. trace may be nil.
 func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	defer convertPanic(seed, &err)
-	options, dishonest := drawOptions(seed), label.NewRangeSet(int(seed%3))
-	options.Trace, options.LedgerCount = trace, dishonestLedgerCount
+	options := drawOptions(seed)
+	options.Trace = trace
+	d, targets := startDishonestRun(options, label.NewRangeSet(int(seed%3)))
+	defer d.Close()
+	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
+		d.checkSafety()
+	}
+	enableRecovery(targets)
+	return d.Coverage, d.finish()
+}
+
+// startDishonestRun issues receipts, and schedules the orders, lies and faults of one faultPhase.
+func startDishonestRun(options Options, dishonest label.Set) (*dishonestNetwork, []target) {
+	options.LedgerCount = dishonestLedgerCount
 	for id := range options.Liars {
 		if dishonest.Contains(id.Ledger) {
 			delete(options.Liars, id)
 		}
 	}
 	d := newDishonestNetwork(options, dishonest)
-	defer d.Close()
 	d.observer.isAuditor = d.drawOneIn(2)
 	for id := range d.Ledgers().All() {
 		d.issueReceipts(id, receiptsPerLedger/2)
@@ -100,11 +111,7 @@ func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err erro
 	d.scheduleActions(falseChallengeCount, d.challenger.challengeHonestLedger)
 	targets := d.drawTargets()
 	d.scheduleActions(d.Random.IntN(maxDishonestFaultCount+1), func() { drawElement(d.Random, targets...).injectFault(func() {}) })
-	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
-		d.checkSafety()
-	}
-	enableRecovery(targets)
-	return d.Coverage, d.finish()
+	return d, targets
 }
 
 func (d *dishonestNetwork) scheduleActions(count int, action func()) {
@@ -137,10 +144,18 @@ func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 			if event.Kind == message.EventSettled {
 				d.checker.RecordSettlement(event.ID)
 			}
+			if event.Kind == message.EventReclaimed {
+				d.checker.RecordReclaim(&event)
+			}
 		}
 		d.recordedEventCounts[id] = len(d.Events(id))
 	}
 	// A replica's state can include one executed block whose events are not yet committed.
+	for _, call := range d.Client.calls {
+		if call.Request.Kind == message.RequestReclaim && current[call.decider].FindRequestHeight(call.ID) > d.Height(call.decider) {
+			return nil
+		}
+	}
 	for _, order := range d.orders {
 		if destination := current[order.request.Order.Header.Destination]; destination != nil {
 			if _, state := destination.FindDecision(order.id); state == ledger.DecisionSettled {
@@ -156,11 +171,15 @@ func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 
 // finish is the healed phase. It returns the first failed check.
 func (d *dishonestNetwork) finish() error {
+	d.startHonestLedgers()
+	d.WaitUntil(LivenessTimeout, d.checkConvergence)
+	return d.err
+}
+
+func (d *dishonestNetwork) startHonestLedgers() {
 	for id := range d.honest.All() {
 		ApplyToNodes(d.Replicas(id), (*Node).Start)
 	}
-	d.WaitUntil(LivenessTimeout, d.checkConvergence)
-	return d.err
 }
 
 // checkConvergence checks that the orders between honest ledgers are resolved,

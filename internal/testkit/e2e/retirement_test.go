@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Ledgers 0 and 1 issue and carry the load. Ledger 2 saves unconfirmed copies.
+const (
+	fastLedger label.LedgerID = iota + 2
+	destroyedLedger
+	forkingLedger
+)
+
+// retirementParties have separate profiles: authority has only its key, and no certificate.
+type retirementParties struct {
+	holder                    owner
+	authority, auditor, buyer profile
+	buyerKey                  receipt.PublicKey
+	cluster                   *chaos.Cluster
+}
+
+func TestRetirement(t *testing.T) {
+	t.Parallel()
+	operators := newProfile(t)
+	options := devnet.Options{LedgerCount: int(forkingLedger) + 1, Policies: proof.DefaultPolicies()}
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, options, forkingLedger)
+	requireNoError(t, err)
+	stopDevnetAfterTest(operators, devnet.LoopbackHost)
+	p := retirementParties{holder: operators.newOwner(), authority: newProfile(t), auditor: newProfile(t), buyer: newProfile(t), cluster: cluster}
+	p.authority.runCommand("manifest", "install", operators.joinPath("manifest.json"))
+	oldPath, _ := identity.Profile{Directory: operators.directory}.KeyPath(identity.AuthorityKeyName)
+	newPath, _ := identity.Profile{Directory: p.authority.directory}.KeyPath(identity.AuthorityKeyName)
+	requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(newPath), 0o700), os.Rename(oldPath, newPath)))
+	enrollClient(p.authority, p.auditor, "--name", "auditor", "--role", "auditor")
+	enrollClient(p.authority, p.buyer, "--name", "buyer")
+	p.buyerKey = runForResult[display.Key](p.buyer, "key", "create", "dave").PublicKey
+	operators.runCommand("policy", "set", "--ledger", fmt.Sprint(fastLedger), "--require-confirmed=false")
+
+	for _, retire := range []func(*testing.T){p.retireDestroyedLedger, p.retireForkingLedger} {
+		finishLoad := operators.startLoad(generateTrace(t, 2))
+		retire(t)
+		finishLoad()
+	}
+	for _, arguments := range [][]string{{"status"}, {"evidence", "list"}, {"exposure", "3"}, {"reconcile"}, {"manifest", "publish"}} {
+		p.auditor.runCommand(arguments...)
+	}
+	gateway := p.auditor.startGatewayProcess()
+	for path, expected := range map[string]string{
+		"/network": `"retired":true`, "/status": `"retired":[3,4]`, "/incidents": `"failures":[]`, "/reconciliation": `"difference_count":0`,
+		"/ledgers/3/exposure": `"failures":[]`, "/warrants?number=1": `"failures":[]`,
+		"/owners/" + p.buyerKey.Address().String() + "/holdings": `"unavailable_ledgers":[]`,
+		"/owners/" + p.buyerKey.Address().String() + "/events":   `"unavailable_ledgers":[]`,
+	} {
+		requireContains(t, strings.Join(strings.Fields(gateway.sendRequest(t, path, "")), ""), expected)
+	}
+}
+
+// sellToBuyer returns the proof of the trade.
+func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, destination label.LedgerID) []byte {
+	sdk := p.holder.sdk
+	request, err := sdk.BuildTransfer([]receipt.State{state}, destination, p.buyerKey, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	request.Sign(p.holder.signer)
+	claim, err := sdk.EncodeTradeProof(request, new(p.holder.requireSaved(request)))
+	requireNoError(t, err)
+	exported, err := sdk.ExportTradeProof(newContext(t), request.ID)
+	requireNoError(t, err)
+	trade, err := client.VerifyTradeProof(sdk.Manifest(), exported)
+	requireNoError(t, err)
+	requireDeepEqual(t, "proven owner", trade.Outputs[0].State.Owner, p.buyerKey)
+	return claim
+}
+
+func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
+	const basketSize = 50
+	holder, name := p.holder, fmt.Sprint(destroyedLedger)
+	basket := driver.ListStates(slices.Concat(holder.issueReceipts(0, basketSize/2), holder.issueReceipts(1, basketSize/2)))
+	stranded, err := holder.getDriver().TransferReceipts(newContext(t), basket, destroyedLedger, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	merge, err := holder.sdk.BuildMerge([]receipt.State{holder.issueReceipt(0), holder.issueReceipt(1)}, destroyedLedger, p.buyerKey, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	merge.Sign(holder.signer)
+	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
+	holder.transferReceipt(holder.issueReceipt(destroyedLedger), 0)
+	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
+	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+2)
+
+	// Issuer 0 learns of two sales only from a claim and from another ledger's archive.
+	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(name), Peers: "0"})
+	requireNoError(t, err)
+	claim := p.sellToBuyer(t, stranded[0].State, destroyedLedger)
+	p.sellToBuyer(t, stranded[1].State, fastLedger)
+	requireNoError(t, os.WriteFile(p.authority.joinPath("claim.json"), claim, 0o600))
+	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: chaos.Selector(name)})
+	requireNoError(t, err)
+	openOrder := holder.exportReceipt(holder.issueReceipt(1), destroyedLedger)
+
+	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--claim", "claim.json", "--yes"}
+	requireContains(t, p.authority.requireExitCode(2, arguments[:len(arguments)-1]...).stderr, "--yes")
+	requireContains(t, p.auditor.requireExitCode(1, arguments...).stderr, "authority's key")
+	requireContains(t, p.authority.requireExitCode(1, append(arguments, "--claim", "manifest.json")...).stderr, "--claim manifest.json")
+	requireDeepEqual(t, "reclaimed count", runForResult[retirement.Report](p.authority, arguments...).ReclaimedCount, basketSize-1+2+1)
+	requireContains(t, p.authority.runCommand(arguments...), "reclaimed 0 receipts")
+	p.requireLiveReceipts(t, basketSize-2+1+1, 2+1+1)
+
+	merged := runForResult[display.Receipt](p.buyer, "show", mergedID)
+	requireDeepEqual(t, "merged receipt", []any{merged.Status, len(merged.ReclaimedAs), merged.ControllerUnverified}, []any{"RECLAIMED", 2, false})
+	newID := merged.ReclaimedAs[0].String()
+	requireContains(t, p.buyer.runCommand("history", mergedID), newID)
+	requireContains(t, p.buyer.runCommand("history", newID), mergedID)
+	requireContains(t, p.buyer.runCommand("history", stranded[0].State.ID.String()), "for warrant")
+	requireContains(t, p.buyer.tryCommand("transfer", newID, "--to-ledger", name).stderr, "is retired")
+	requireContains(t, p.buyer.tryCommand("order", "status", openOrder.ID.String()).stderr, "is retired")
+	requireContains(t, p.buyer.tryCommand("transfer", mergedID, "--to-ledger", "1").stderr, newID)
+	p.buyer.runCommand("transfer", newID, "--to-ledger", "1")
+}
+
+func (p *retirementParties) retireForkingLedger(t *testing.T) {
+	holder := p.holder
+	holder.transferReceipt(holder.issueReceipt(1), forkingLedger)
+	spent := holder.transferReceipt(holder.issueReceipt(0), forkingLedger).State
+	p.sellToBuyer(t, spent, 1)
+	forged := holder.signTransfer(spent, fastLedger)
+	lie := byzantine.Fork.Build(&byzantine.LieContext{
+		Liar: forkingLedger, Victim: fastLedger, State: spent,
+		BuildOrder: func(label.LedgerID, receipt.State, bool) byzantine.Order {
+			return byzantine.Order{ID: forged.ID, Request: &forged.Request, Inputs: forged.InputStates}
+		},
+	})
+	content, err := lie.BuildRequest(forkingLedger)
+	requireNoError(t, err)
+	content.Deadline = forged.ID.Deadline()
+	holder.requireSaved(client.NewRequest(holder.sdk.Network(), content))
+	holder.waitForStatus(fastLedger, spent.ID, message.StatusActive)
+	waitUntil(t, func() error {
+		_, _, err := holder.sdk.FetchAccusation(newContext(t), 0, forkingLedger)
+		return err
+	})
+
+	// The forker keeps running, and keeps its copy.
+	requireContains(t, p.authority.runCommand("ledger", "retire", fmt.Sprint(forkingLedger), "--reason", "fork", "--yes"), "reclaimed 1 receipts")
+	p.requireLiveReceipts(t, 50+1, 4+1)
+	requireContains(t, p.auditor.runCommand("reconcile"), "void")
+	requireContains(t, p.auditor.runCommand("evidence", "list", "--json"), `"fork"`)
+	requireDeepEqual(t, "controller", runForResult[display.Receipt](p.buyer, "show", spent.ID.String()).Controller, new(label.LedgerID(1)))
+}
+
+// requireLiveReceipts counts the owners' confirmed receipts, and requires that all issuers' metal balances.
+func (p *retirementParties) requireLiveReceipts(t *testing.T, holderCount, buyerCount int) {
+	t.Helper()
+	for owner, expected := range map[receipt.PublicKey]int{p.holder.signer.PublicKey(): holderCount, p.buyerKey: buyerCount} {
+		waitUntil(t, func() error {
+			holdings := runForResult[struct{ Receipts []display.Receipt }](p.auditor, "holdings", "--owner", owner.Address().String())
+			confirmed := slices.DeleteFunc(holdings.Receipts, func(held display.Receipt) bool { return !held.Confirmed || held.Status != "ACTIVE" })
+			if len(confirmed) != expected {
+				return fmt.Errorf("owner %v has %d confirmed receipts, expected %d", owner, len(confirmed), expected)
+			}
+			return nil
+		})
+	}
+	p.auditor.runCommand("reconcile")
+}
