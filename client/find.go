@@ -93,11 +93,11 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 		return nil, answered, err
 	}
 	results = make([]Receipt, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSelections)
 	for index, id := range ids {
 		group.Go(func() (err error) {
-			results[index], err = c.selectVerifiedRecord(ctx, id, records[index], answered)
+			results[index], err = c.selectVerifiedRecord(groupContext, id, records[index], answered)
 			return err
 		})
 	}

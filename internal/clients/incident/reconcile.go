@@ -170,7 +170,9 @@ func findSuspects(ctx context.Context, c *client.Client, cuts []*ledgerCut, bala
 	}
 	copyCounts := map[share]int{}
 	for _, cut := range cuts {
-		cut.holdings = slices.DeleteFunc(cut.holdings, func(held holding) bool { return balances[held.account].Difference.Sign() == 0 })
+		cut.holdings = slices.DeleteFunc(cut.holdings, func(held holding) bool {
+			return balances[held.account] == nil || balances[held.account].Difference.Sign() == 0
+		})
 		for _, held := range cut.holdings {
 			copyCounts[share{held.ID, held.issuer}]++
 		}

@@ -33,7 +33,7 @@ func TestOnlyAFaultyLedgerHasADeliveryQuota(t *testing.T) {
 func TestDeliveriesOfAFaultyLedgerAreBounded(t *testing.T) {
 	const faulty, size = 1, 256 << 10
 	host := looptest.NewHost()
-	d := &Detector{loop: host.Loop, faulty: label.NewSet(faulty), quotas: map[label.LedgerID]deliveryQuota{}}
+	d := &Detector{loop: host.Loop, config: Config{Keyring: prooftest.NewKeyring(3)}, faulty: label.NewSet(faulty), quotas: map[label.LedgerID]deliveryQuota{}}
 	admittedBytes := 0
 	for end := host.Loop.Now().Add(7 * 24 * time.Hour); host.Loop.Now() < end; host.AdvanceTime(time.Minute) {
 		isAdmitted := d.AdmitDelivery(proof.ReplicaID{Ledger: faulty}, size)

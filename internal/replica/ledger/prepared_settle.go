@@ -109,7 +109,8 @@ func (l *Ledger) expandPreparedSettle(orderID *receipt.OrderID) {
 	}
 }
 
-// discardPreparedSettle precedes a Settle or Return on the destination's channel, which no SettleNotice follows.
+// discardPreparedSettle is expandPreparedSettle if no SettleNotice can follow: after a Settle
+// or Return on the destination's channel, or after a retirement.
 func (l *Ledger) discardPreparedSettle(orderID *receipt.OrderID) {
 	if hasKey(l.preparedSettles, orderID[:]) {
 		l.expandPreparedSettle(orderID)

@@ -135,7 +135,11 @@ func (l *Ledger) handleRelay(id receipt.OrderID, request *requestBody) {
 		if l.retired.Contains(statement.Author) != (request.Kind == message.RequestAuthorityRelay) {
 			continue
 		}
-		if consumesTransit(statement.Kind) {
+		switch {
+		case !consumesTransit(statement.Kind):
+		case l.retired.Contains(statement.Author):
+			l.discardPreparedSettle(&statement.OrderID)
+		default:
 			l.expandPreparedSettle(&statement.OrderID)
 		}
 		for index := range statement.Steps {

@@ -30,6 +30,8 @@ const (
 	forkingLedger
 )
 
+const basketSize = 50
+
 // retirementParties have separate profiles: authority has only its key, and no certificate.
 type retirementParties struct {
 	holder                    owner
@@ -91,7 +93,6 @@ func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, desti
 }
 
 func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
-	const basketSize = 50
 	holder, name := p.holder, fmt.Sprint(destroyedLedger)
 	basket := driver.ListStates(slices.Concat(holder.issueReceipts(0, basketSize/2), holder.issueReceipts(1, basketSize/2)))
 	stranded, err := holder.getDriver().TransferReceipts(newContext(t), basket, destroyedLedger, client.Options{Lifetime: waitTimeout})
@@ -118,9 +119,11 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	requireContains(t, p.authority.requireExitCode(2, arguments[:len(arguments)-1]...).stderr, "--yes")
 	requireContains(t, p.auditor.requireExitCode(1, arguments...).stderr, "authority's key")
 	requireContains(t, p.authority.requireExitCode(1, append(arguments, "--claim", "manifest.json")...).stderr, "--claim manifest.json")
+	// One receipt of the basket has left. The merge returns as two receipts, and the open order as one.
 	requireDeepEqual(t, "reclaimed count", runForResult[retirement.Report](p.authority, arguments...).ReclaimedCount, basketSize-1+2+1)
 	requireContains(t, p.authority.runCommand(arguments...), "reclaimed 0 receipts")
-	p.requireLiveReceipts(t, basketSize-2+1+1, 2+1+1)
+	// The holder has sold two of the basket, and also has the open order's input and a receipt that ledger 3 issued.
+	p.requireLiveReceipts(t, basketSize, 4)
 
 	merged := runForResult[display.Receipt](p.buyer, "show", mergedID)
 	requireDeepEqual(t, "merged receipt", []any{merged.Status, len(merged.ReclaimedAs), merged.ControllerUnverified}, []any{"RECLAIMED", 2, false})
@@ -158,9 +161,11 @@ func (p *retirementParties) retireForkingLedger(t *testing.T) {
 
 	// The forker keeps running, and keeps its copy.
 	requireContains(t, p.authority.runCommand("ledger", "retire", fmt.Sprint(forkingLedger), "--reason", "fork", "--yes"), "reclaimed 1 receipts")
-	p.requireLiveReceipts(t, 50+1, 4+1)
+	p.requireLiveReceipts(t, basketSize+1, 5)
 	requireContains(t, p.auditor.runCommand("reconcile"), "void")
-	requireContains(t, p.auditor.runCommand("evidence", "list", "--json"), `"fork"`)
+	accusation, _, err := holder.sdk.FetchAccusation(newContext(t), 0, forkingLedger)
+	requireNoError(t, err)
+	requireDeepEqual(t, "kind of the kept accusation", accusation.RequestKind(), message.RequestEvidence)
 	requireDeepEqual(t, "controller", runForResult[display.Receipt](p.buyer, "show", spent.ID.String()).Controller, new(label.LedgerID(1)))
 }
 
