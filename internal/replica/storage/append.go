@@ -57,7 +57,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(r)}, r)
 	s.indexCommit(height, time, indexKeys, ownerKeys)
 	delete(s.pendingBlocks, height)
-	s.mayHaveTask = s.mayHaveTask || height == s.scrubHeight
+	s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight
 }
 
 // prepareAppend does the I/O that must precede r: a rollover or a flush.

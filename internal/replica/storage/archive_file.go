@@ -25,8 +25,9 @@ const (
 
 // isArchiveName reports whether name is that of an archive file, finished or not.
 func isArchiveName(name string) bool {
-	names := []string{strings.TrimSuffix(name, temporarySuffix)}
-	return len(parseArchiveNames(names))+len(parseFileHeights(names, archiveSuffix)) > 0
+	fields, hasSuffix := strings.CutSuffix(strings.TrimSuffix(name, temporarySuffix), archiveSuffix)
+	height, _, _ := strings.Cut(fields, "_")
+	return hasSuffix && len(parseFileHeights([]string{height}, "")) > 0
 }
 
 func formatTemporaryArchiveName(lastHeight uint64) string {

@@ -15,11 +15,17 @@ const (
 	defaultCompactionBlocks = 256
 	// maxCompactionBytes bounds the log that becomes one archive file, and so the duration of a task.
 	maxCompactionBytes = 256 << 20
+	// A start lists every file, so both limits are multiplied by 1 more for each filesPerScaleStep
+	// files. A long archive thus has larger files, and pays with a log that is longer by one of them.
+	filesPerScaleStep = 4096
+	maxBytesScale     = 4
+	maxBlocksScale    = 64
 )
 
 // selectCompaction returns the consecutive log segments to compact next, if any. It requires the mutex.
 func (s *Store) selectCompaction() (selected []*segment) {
-	limitBytes := int64(maxCompactionBytes)
+	scale := 1 + len(s.closedSegments)/filesPerScaleStep
+	limitBytes := int64(maxCompactionBytes * min(scale, maxBytesScale))
 	if s.options.RetentionBytes > 0 {
 		limitBytes = min(limitBytes, s.options.RetentionBytes/4) // Pruning removes whole files.
 	}
@@ -44,7 +50,7 @@ func (s *Store) selectCompaction() (selected []*segment) {
 	if len(selected) == 0 {
 		return nil
 	}
-	isLarge := sizeBytes >= limitBytes/2 || commitCount >= cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks)
+	isLarge := sizeBytes >= limitBytes/2 || commitCount >= cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks*min(scale, maxBlocksScale))
 	if isLarge || !s.isLogContiguous(selected[0].firstHeight) {
 		return selected
 	}

@@ -26,3 +26,14 @@ func TestSegmentsGrowWithTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestShortScrubPassesReachEveryPartOfTheArchive(t *testing.T) {
+	const topHeight, partCount = 1_000_000, 10
+	startedParts := map[uint64]bool{}
+	for restart := range uint64(40) {
+		startedParts[newScrubPass(0, topHeight-restart*101).cursorHeight*partCount/topHeight] = true
+	}
+	if len(startedParts) != partCount {
+		t.Errorf("40 passes start in the parts %v, expected all %d", startedParts, partCount)
+	}
+}

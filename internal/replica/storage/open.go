@@ -133,12 +133,9 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 // loadClosedSegments loads the segments at all heights but the last. It verifies
 // the recent ones, and schedules the others for a scrub.
 func (s *Store) loadClosedSegments(heights []uint64) error {
-	s.scrubbedFrom = s.active.firstHeight
+	s.scrub = newScrubPass(0, heights[max(len(heights)-1-startupCheckSegments, 0)])
 	for index, nextHeight := range heights[1:] {
 		isRecent := index >= len(heights)-1-startupCheckSegments
-		if isRecent {
-			s.scrubbedFrom = min(s.scrubbedFrom, heights[index])
-		}
 		closed, isIntact, err := loadClosedSegment(s.directory, heights[index], nextHeight, isRecent)
 		if err != nil {
 			return err

@@ -90,9 +90,8 @@ type Store struct {
 	leasedHeight     uint64
 	prunedHeight     uint64 // lower heights were pruned since Open
 	snapshotHeight   uint64
-	mayHaveTask      bool   // saves NextTask from scanning all segments on every call
-	scrubHeight      uint64 // the committed height at which the next scrub is due
-	scrubbedFrom     uint64 // the current pass has verified the segments from here on
+	mayHaveTask      bool // saves NextTask from scanning all segments on every call
+	scrub            scrubPass
 	taskRunning      bool
 	err              error
 
