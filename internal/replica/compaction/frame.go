@@ -38,6 +38,9 @@ var (
 
 // FrameEncoder compresses entries without loss. The zero value is ready for use, and its memory is reused.
 type FrameEncoder struct {
+	// OnProgress, if set, is called with the size of each entry that FinishFrame has encoded.
+	OnProgress func(entryBytes int)
+
 	// entries has the encodings of the added entries, which start at entryOffsets.
 	entries      []byte
 	entryOffsets []int
@@ -45,6 +48,13 @@ type FrameEncoder struct {
 	hasher       orderHasher
 	frame        []byte
 	checker      frameDecoder
+}
+
+// ReserveBytes allocates the memory for frames of about inputBytes at once.
+func (e *FrameEncoder) ReserveBytes(inputBytes int) {
+	inputBytes += inputBytes / 4
+	e.entries, e.fields.text = slices.Grow(e.entries, inputBytes), slices.Grow(e.fields.text, inputBytes)
+	e.frame, e.fields.literals = slices.Grow(e.frame, inputBytes/3), slices.Grow(e.fields.literals, inputBytes/3)
 }
 
 // AddEntry copies entry into the frame. Descending heights compress best.
@@ -60,11 +70,13 @@ func (e *FrameEncoder) CountInputBytes() int { return len(e.entries) }
 // has decoded and compared with them. The result is valid until the next call.
 func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 	e.fields.reset()
-	e.fields.text = slices.Grow(e.fields.text, len(e.entries)+len(e.entries)/8)
 	for _, offset := range slices.Backward(e.entryOffsets) {
 		var entry storagetypes.Entry
 		entry.Decode(new(codec.NewReaderAt(e.entries, offset)))
 		e.encodeEntry(&entry)
+		if e.OnProgress != nil {
+			e.OnProgress(entry.SizeBytes())
+		}
 	}
 	e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0]
 	e.compressStreams()
@@ -107,6 +119,7 @@ func (e *FrameEncoder) compressStreams() {
 // verifyFrame does not hash the orders again. It checks that a decoder would hash the same bytes.
 func (e *FrameEncoder) verifyFrame() error {
 	expected := &e.fields.frameState
+	e.checker.text = e.entries // Its memory is free until the next AddEntry.
 	e.checker.appendOrderIDs = func(text []byte, _ []transferRecord) []byte {
 		reader := codec.NewReaderAt(expected.text, min(len(text), len(expected.text)))
 		return codec.AppendBytes(text, reader.ReadBytes())

@@ -140,6 +140,12 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	logger := dependencies.Logger.With("replica", self.ID.String())
 	storageOptions := config.StorageOptions(genesis)
 	storageOptions.Logger, storageOptions.GetArchiveFreeBytes = logger, config.measureArchiveFreeBytes
+	storageOptions.Sleep = func(duration time.Duration) {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
 	// The lock precedes the listener, so that a second process reports the lock.
 	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
 	if err != nil {

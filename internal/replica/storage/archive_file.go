@@ -63,7 +63,8 @@ type archiveWriter struct {
 }
 
 // writeArchiveFile durably creates an archive file from the compact entries that descend from lastHeight.
-func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error]) (created *segment, err error) {
+// onProgress may be nil.
+func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], onProgress func(entryBytes int)) (created *segment, err error) {
 	temporaryName := formatTemporaryArchiveName(lastHeight)
 	output, err := createAppender(s.volumes, temporaryName)
 	if err != nil {
@@ -76,6 +77,8 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 		frameBytes = min(frameBytes, int(s.options.SegmentBytes))
 	}
 	writer := &archiveWriter{output: output}
+	writer.encoder.OnProgress = onProgress
+	writer.encoder.ReserveBytes(frameBytes)
 	for entry, err := range entries {
 		if err == nil && writer.encoder.CountInputBytes() >= frameBytes {
 			err = writer.writeFrame()

@@ -32,8 +32,7 @@ func (s *Store) selectCompaction() (selected []*segment) {
 	var sizeBytes int64
 	commitCount := 0
 	for _, closed := range s.logSegments {
-		// A restart replays the blocks after the snapshot, and a peer that is behind fetches the recent ones.
-		if closed.endHeight() > min(s.snapshotHeight, s.leasedHeight) || closed.lastTime >= s.pruneLimitTime {
+		if !s.isDueForCompaction(closed) {
 			break
 		}
 		isReady := !closed.skipsCompaction && s.hasHeights(closed.endHeight(), compaction.GetWindowEnd(closed.endHeight()-1))
@@ -55,6 +54,12 @@ func (s *Store) selectCompaction() (selected []*segment) {
 		return selected
 	}
 	return nil
+}
+
+// isDueForCompaction requires the mutex. A restart replays the blocks after the
+// snapshot, and a peer that is behind fetches the recent ones.
+func (s *Store) isDueForCompaction(closed *segment) bool {
+	return closed.endHeight() <= min(s.snapshotHeight, s.leasedHeight) && closed.lastTime < s.pruneLimitTime
 }
 
 // isLogContiguous reports whether log segments have all heights from firstHeight on.
@@ -79,8 +84,8 @@ func (s *Store) hasHeights(firstHeight, lastHeight uint64) bool {
 // them only after that file is durable.
 func (s *Store) compactSegments(sources []*segment) error {
 	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
-	scanner := &segmentScanner{store: s, sources: sources}
-	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry))
+	scanner, pacer := &segmentScanner{store: s, sources: sources}, s.newCompactionPacer(sources)
+	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry), pacer.addBytes)
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)
@@ -99,7 +104,13 @@ func (s *Store) compactSegments(sources []*segment) error {
 	s.replaceClosedSegments(sources, created)
 	s.logger.Debug("compacted the log", "first_height", firstHeight, "last_height", lastHeight,
 		"log_bytes", sumBytes(sources), "archive_bytes", created.sizeBytes)
-	return s.removeSegmentFiles(sources...)
+	for _, source := range sources {
+		if err := s.removeSegmentFiles(source); err != nil {
+			return err
+		}
+		pacer.addBytes(int(source.sizeBytes / removalWeightDivisor))
+	}
+	return nil
 }
 
 func (s *Store) skipCompaction(sources []*segment) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
@@ -269,5 +270,26 @@ func TestRetentionPrunesArchiveFiles(t *testing.T) {
 	requireError(t, err, storage.ErrPruned)
 	if volumes.archive.UsedBytes() != 0 {
 		t.Errorf("the archive has %d bytes, expected 0", volumes.archive.UsedBytes())
+	}
+}
+
+func TestCompactionPausesForAPartOfItsBlocksTime(t *testing.T) {
+	const blockInterval, blockCount = 50 * time.Millisecond, 130
+	var pauses []time.Duration
+	store := createStore(t, memfs.New(1), storage.Options{
+		SegmentBytes: 1 << 20, CompactionBlocks: 1, Sleep: func(pause time.Duration) { pauses = append(pauses, pause) },
+	})
+	for height := uint64(1); height <= blockCount; height++ {
+		store.AppendBlock(height, make([]byte, 64<<10), nil)
+		store.AppendCommit(height, int64(height)*blockInterval.Microseconds(), nil, nil, nil)
+	}
+	requireNoError(t, errors.Join(store.Sync(), writeSnapshot(store, blockCount)))
+	runTasks(store)
+	var total time.Duration
+	for _, pause := range pauses {
+		total += pause
+	}
+	if len(pauses) < 20 || total < blockCount*blockInterval/4 || total > blockCount*blockInterval/2 {
+		t.Errorf("the pauses are %v, expected at least 20 that take a quarter to half of %v", pauses, blockCount*blockInterval)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -33,6 +34,9 @@ type Options struct {
 	// CompactionBlocks is the number of old blocks at which a compaction starts,
 	// however small they are. Zero selects 256.
 	CompactionBlocks int
+	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
+	// bandwidth evenly. It may return early.
+	Sleep func(time.Duration)
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
 	RetentionBytes int64
