@@ -64,8 +64,8 @@ func main() {
 		const lastHeight = 1 << 20 // ends a window
 		readEntry := func(height uint64) (storagetypes.Entry, error) { return entries[lastHeight-height], nil }
 		index := 0
-		for entry := range compaction.IterateEntries(lastHeight+1-uint64(len(entries)), lastHeight, readEntry) {
-			entries[index].Block = append(entries[index].Block[:0], entry.Block...)
+		for entry, err := range compaction.IterateEntries(lastHeight+1-uint64(len(entries)), lastHeight, readEntry) {
+			entries[index].Block = append(entries[index].Block[:0], requireResult(entry, err).Block...)
 			index++
 		}
 		return sumBytes(entries)
