@@ -1,0 +1,44 @@
+# The query budget and shared feeds
+
+## Problem
+
+At `b3ceb6e`, a 61 KB batch of key queries held the event loop for 1.5 s and produced 173 MB. 200 followers of an idle owner cut goodput by a quarter to two thirds:
+each polled every ledger twice a second with five queries, and each feed query read every new block. Over HTTP, each request also refreshed the manifest from all replicas.
+10,000 followers of 40 ledgers would be 4 million queries a second. A list of holdings read every receipt on three replicas, and a peer's fetch read 4 MiB on the event loop.
+
+## Budget
+
+| Option | Result |
+|---|---|
+| Charge measured time | Rejected. On a busy machine a 100 µs query waits milliseconds for a core or for a block's execution, and would be charged for that. It also cannot replay in the simulator. |
+| One bucket and one queue per certificate | Rejected. A gateway has one certificate, so one history of 100 ms would block its reads for a second. |
+| **Estimated time, one income, and bulk work paid from what small work leaves** | Chosen. |
+| Fail at once past the budget | Rejected. The SDK retries on the other replicas, which multiplies the load. Jobs wait for up to 5 s instead, within the certificate's memory. |
+
+These were decided by reasoning, not built. The unit costs in `query/budget.go` are rough. Evidence queries, which need an operator's or auditor's certificate, have a flat price.
+Submits and watches are outside this budget: admission control bounds them, and their archive searches share one background task.
+
+Queries of the tables stay on the event loop, in steps of 2 ms, because the tables have one writer and no snapshot for readers.
+For holdings, an index from owners to receipts would cost memory and a write in every transfer. Instead the table caches 2 bytes of the owner per slot, from the first query on; a write
+only clears its slot's entry. A scan then reads 2 bytes instead of 105 per receipt. It is still linear, with a round trip per 32,768 slots, and the first scan after a start decodes every record.
+
+## Feeds
+
+A feed page now reads only the blocks that the index lists for its owner. That alone leaves the polling.
+
+| Option | Result |
+|---|---|
+| A long poll per owner and ledger | 1.2 million parked queries, renewed with a signature each. |
+| Each block's owner keys, broadcast to clients | Reveals who trades where to every participant. |
+| **One set of owners per stream, and a shared poll that returns the active ones** | Chosen: at most 640 small queries a second per process, for any number of owners. |
+
+`ReadFeed` stays linearizable: it waits for a round that started after the call, and skips a ledger only if three replicas report no activity.
+The replica parks nothing; a sequence number detects a lost result, and the client then subscribes again from its cursors.
+
+What failed: the first version collapsed with 10,000 followers on 4 ledgers and a crowded machine (7 pages served and 3,163 unavailable; p99 5.4 times normal).
+Subscribing verified every signature and scanned the whole index buffer per owner. Rounds timed out, the SDK fell back to reading every owner, and that kept them timing out. Three changes followed together,
+so their separate gains are unknown: the scan starts at the cursor; a timeout makes the ledger unavailable instead of starting the fallback; and a signature is verified only when its owner has activity.
+The next run, at half the transfer rate, served 41,562 pages without a failure at 1.0 times the normal p99.
+
+Late verification has a price. A replica cannot report an invalid signature without revealing the activity, so the SDK verifies its own signatures first.
+A client with a forged one can also try to time the 30 µs of that verification. A subscription outlives its signature's expiry until the stream ends; it reveals heights, not events.
