@@ -37,10 +37,9 @@ type Config struct {
 	Profiling        bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof to monitor_address."`
 	RetentionSize    ByteSize   `toml:"retention_size,omitempty" comment:"The archive size above which old history is deleted."`
 	LogLevel         slog.Level `toml:"log_level,omitempty"`
-	// SharedMachine makes a lightly loaded replica run on one thread, which saves
-	// CPU (journal/transport.md), and raises a busy one's priority where permitted
-	// (journal/speed.md). It is off by default because a sudden burst then waits
-	// for threads. Turn it on where replicas outnumber cores.
+	// SharedMachine enables package sharedmachine, which saves CPU time with fewer threads,
+	// garbage collections and blocks, and favors busy replicas (journal/block-cost.md). It is off
+	// by default because it adds latency. Turn it on where replicas outnumber cores, as a devnet does.
 	SharedMachine bool `toml:"shared_machine,omitempty" comment:"Uses only as many threads as the load needs."`
 	// BufferedIO sends the log and snapshots through the page cache. It is off by
 	// default because direct I/O costs less CPU and memory (journal/log-sync.md). Turn

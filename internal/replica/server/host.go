@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -47,11 +46,11 @@ func (s *server) RunParallel(count int, work func(index int)) {
 
 // RunInBackground implements replica.Host. The replica bounds the number of tasks.
 func (s *server) RunInBackground(work func(), done func(now clock.Reading)) {
-	s.threads.addTasks(time.Now(), 1)
+	s.tuner.AddTasks(1)
 	s.backgroundTasks.Go(func() {
 		work()
 		s.loop.submit(func(now clock.Reading) {
-			s.threads.addTasks(time.Now(), -1)
+			s.tuner.AddTasks(-1)
 			done(now)
 		})
 	})

@@ -24,6 +24,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -32,11 +33,6 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
-
-// heapBallastBytes sets the least allocation between two garbage collections.
-// The tables are outside the Go heap, which would otherwise be so small that
-// the collector ran every few blocks. The ballast itself is never resident.
-const heapBallastBytes = 8 << 20
 
 // hugeHeapBytes is the part of the Go heap that may use huge pages.
 const hugeHeapBytes = 512 << 20
@@ -102,11 +98,11 @@ type server struct {
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
-	store         *storage.Store
-	machine       Machine
-	keyringFile   keyringFile
-	threads       *threadGovernor
-	adaptsThreads bool
+	store       *storage.Store
+	machine     Machine
+	keyringFile keyringFile
+	// tuner is nil unless Config.SharedMachine is set.
+	tuner *sharedmachine.Tuner
 	// collectAt is when to read the batched frames of other ledgers, or clock.Never.
 	collectAt clock.Instant
 }
@@ -115,8 +111,6 @@ type server struct {
 // empty data directory never means a new ledger: the replica then recovers from
 // its peers. CreateDataDirectory creates a ledger.
 func Run(ctx context.Context, config Config, dependencies Dependencies) error {
-	ballast := make([]byte, heapBallastBytes)
-	defer runtime.KeepAlive(ballast)
 	offheap.AdviseHugeHeap(hugeHeapBytes)
 
 	err := runOnce(ctx, config, dependencies)
@@ -164,7 +158,9 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
 	s := &server{identity: self, store: store, logger: logger, loop: newEventLoop(dependencies.Clock)}
-	s.threads, s.adaptsThreads = newThreadGovernor(), config.SharedMachine
+	if config.SharedMachine {
+		s.tuner = sharedmachine.NewTuner()
+	}
 	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {
@@ -185,8 +181,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	clockFile := openClockFile(config.DataDirectory, s.logger)
 	defer clockFile.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
-	idle := idleSampler{readTimes: readCPUTimes}
-	replicaConfig.GetIdleCPURatio = func() float64 { return idle.getIdleRatio(time.Now()) }
+	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
 	replicaConfig.CheckStorage = func(stateBytes int64) error {
 		return checkDiskSpace(stateBytes, config.DataDirectory, config.ArchiveDirectory)
 	}
@@ -221,9 +216,7 @@ func (s *server) advance(now clock.Reading) (clock.Instant, error) {
 	}
 	next, err := s.machine.Advance(now)
 	next = min(next, s.scheduleCollection(now.Monotonic))
-	if s.adaptsThreads {
-		s.threads.adjustThreads()
-	}
+	s.tuner.AdjustThreads()
 	if s.keyringFile.checkForChange() {
 		keyring := s.identity.Keyring
 		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))

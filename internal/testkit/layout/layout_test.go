@@ -33,7 +33,7 @@ var (
 		"internal/clients/display internal/clients/wallet internal/clients/health internal/clients/incident internal/clients/retirement internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
 		"internal/replica/rebuild",
-		"internal/replica/storage internal/replica/transport internal/clients/listing internal/clients/following",
+		"internal/replica/storage internal/replica/transport internal/replica/sharedmachine internal/clients/listing internal/clients/following",
 		"internal/common/identity api/service",
 		"internal/common/buildinfo internal/common/connlimit internal/common/durable",
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package server
+package sharedmachine
 
 func readNiceValue() int { return 0 }
 

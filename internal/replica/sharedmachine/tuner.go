@@ -1,0 +1,46 @@
+// Package sharedmachine tunes a replica that shares its cores with many others, as in a
+// devnet. None of it helps a replica with a machine of its own (journal/block-cost.md).
+package sharedmachine
+
+import "time"
+
+// heapBallastBytes sets the least allocation between two garbage collections.
+// The tables are outside the Go heap, which would otherwise be so small that
+// the collector ran every few blocks. The ballast itself is never resident.
+const heapBallastBytes = 8 << 20
+
+// Tuner adapts the whole process to its load. Only the event loop calls it.
+// A nil Tuner stands for a dedicated machine, and changes nothing.
+type Tuner struct {
+	threads *threadGovernor
+	idle    idleSampler
+	ballast []byte
+}
+
+// NewTuner returns the Tuner of this process.
+func NewTuner() *Tuner {
+	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: readCPUTimes}, ballast: make([]byte, heapBallastBytes)}
+}
+
+// AdjustThreads sets the number and priority of threads. It is cheap enough to call in every round.
+func (t *Tuner) AdjustThreads() {
+	if t != nil {
+		t.threads.adjustThreads()
+	}
+}
+
+// AddTasks records the start (1) or the end (-1) of a background task.
+func (t *Tuner) AddTasks(difference int) {
+	if t != nil {
+		t.threads.addTasks(time.Now(), difference)
+	}
+}
+
+// GetIdleCPURatio implements replica.Config.GetIdleCPURatio. It returns 1 on a dedicated
+// machine, where no other replica could use the CPU time that fewer blocks would save.
+func (t *Tuner) GetIdleCPURatio() float64 {
+	if t == nil {
+		return 1
+	}
+	return t.idle.getIdleRatio(time.Now())
+}
