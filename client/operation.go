@@ -20,9 +20,10 @@ const inlineStorageBytes = 328
 // the request, which has left the CPU's cache when the outcome arrives.
 type operation struct {
 	tracking.Operation
-	isOrder bool
-	permit  tracking.Permit
-	done    func(Outcome, error)
+	isOrder   bool
+	reference string
+	permit    tracking.Permit
+	done      func(Outcome, error)
 	// outputsError is why the request's InputStates have no outputs.
 	outputsError error
 	// expectedOutputs holds the encoded output states. It is empty if they are unknown.
@@ -44,7 +45,7 @@ func newWatchOperation(ctx context.Context, id receipt.OrderID, done func(Outcom
 
 func newOperation(ctx context.Context, request *Request, done func(Outcome, error)) *operation {
 	op := newWatchOperation(ctx, request.ID, done)
-	op.isOrder = request.Kind == message.RequestOrder
+	op.isOrder, op.reference = request.Kind == message.RequestOrder, request.GetReference()
 	op.PriorDeciderHeight, op.PriorSourceHeight = request.priorDeciderHeight, request.priorSourceHeight
 	op.expectedOutputs = op.storage[:0]
 	if op.isOrder && request.InputStates != nil {

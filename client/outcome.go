@@ -32,6 +32,8 @@ type Outcome struct {
 	// so Status says nothing about the order that the user meant.
 	IsUnknownID bool
 	OrderID     receipt.OrderID
+	// Reference is that of the request, if the request is known.
+	Reference string
 	// Reason is set if Status is Refused.
 	Reason message.Reason
 	// Cause is the last failure seen, if any, when Status is Pending.

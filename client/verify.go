@@ -29,6 +29,7 @@ type outcomeResult struct {
 
 func (r *outcomeResult) finishCall(c *Client) {
 	c.limiter.ReleasePermit(time.Since(clockOrigin), r.operation.permit, r.outcome.IsRecorded())
+	r.outcome.Reference = r.operation.reference
 	r.operation.done(r.outcome, r.err)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -39,7 +40,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	certificateFile := flags.String("tls-certificate", "", "PEM `file` with the server's certificate chain")
 	keyFile := flags.String("tls-key", "", "PEM `file` with the server's private key")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
-	command.AddCommand(newTokenCommand(env))
+	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		s, err := env.openSession()
 		if err != nil {
@@ -62,7 +63,8 @@ func newGatewayCommand(env *environment) *cobra.Command {
 		}); err != nil {
 			return err
 		}
-		return serveGateway(command.Context(), listener, gateway.NewHandler(s.wallet, token))
+		handler, closeHandler := gateway.NewHandler(s.client, s.profile, token, env.stderr)
+		return errors.Join(serveGateway(command.Context(), listener, handler), closeHandler())
 	}
 	return command
 }
@@ -91,7 +93,7 @@ func listenForGateway(address, certificateFile, keyFile string) (listener net.Li
 }
 
 // maxIdleGatewayConnections bounds the connections without a request. A further one closes an earlier one.
-const maxIdleGatewayConnections = 8192
+const maxIdleGatewayConnections = 1 << 14
 
 // serveGateway serves until ctx ends. Orders in progress are then answered as PENDING.
 func serveGateway(ctx context.Context, listener net.Listener, handler http.Handler) error {

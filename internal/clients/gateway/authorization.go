@@ -57,12 +57,12 @@ func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errUnauthorized
 	}
-	current, digest := &call{wallet: g.wallet}, sha256.Sum256([]byte(token))
+	current, digest := &call{wallet: g.wallet, tokenName: "(token file)"}, sha256.Sum256([]byte(token))
 	if subtle.ConstantTimeCompare(digest[:], g.tokenDigest[:]) == 1 {
 		return current, nil
 	}
 	limited, err := g.limitedTokens.findToken(digest)
-	current.limits = limited.TokenLimits
+	current.tokenName, current.limits = limited.Name, limited.TokenLimits
 	if len(limited.Keys) > 0 {
 		current.wallet = g.wallet.RestrictSigners(limited.Keys...)
 	}

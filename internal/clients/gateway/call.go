@@ -16,8 +16,9 @@ const responseTimeout = time.Minute
 
 // call is what a handler gets besides its request.
 type call struct {
-	body   []byte
-	limits TokenLimits
+	body      []byte
+	tokenName string
+	limits    TokenLimits
 	// wallet signs only with the keys that the token permits.
 	wallet *wallet.Wallet
 }
@@ -44,6 +45,7 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	if err != nil {
 		return nil, err
 	}
+	getLogLine(response).token = current.tokenName
 	target, err := selectEndpoint(methods, response, request)
 	timeout, timeoutError := parseDuration(request, "timeout", defaultTimeout)
 	if err := cmp.Or(err, timeoutError, current.limits.checkPermissions(target.required)); err != nil {
@@ -56,10 +58,7 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	if err != nil {
 		return nil, err
 	}
-	slots := g.slots
-	if request.Pattern == feedPath {
-		slots = g.feedSlots
-	}
+	slots := g.selectSlots(request, target)
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
@@ -69,4 +68,14 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
 	return g.runHandler(target.handle, request.WithContext(ctx))
+}
+
+func (g *gateway) selectSlots(request *http.Request, target endpoint) chan struct{} {
+	switch {
+	case request.Pattern == feedPath:
+		return g.feedSlots
+	case target.required&mayWrite != 0:
+		return g.writeSlots
+	}
+	return g.readSlots
 }

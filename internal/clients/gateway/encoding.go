@@ -8,8 +8,10 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // errorClasses maps errors to responses. The first match applies.
@@ -22,6 +24,7 @@ var errorClasses = []struct {
 	{errMethodNotAllowed, http.StatusMethodNotAllowed, "method_not_allowed"},
 	{errBodyTimeout, http.StatusRequestTimeout, "request_timeout"},
 	{errKeyReused, http.StatusUnprocessableEntity, "idempotency_key_reused"},
+	{orderstore.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{errCursorExpired, http.StatusGone, "cursor_expired"},
 	{client.ErrPreconditionFailed, http.StatusConflict, "precondition_failed"},
 	{client.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},
@@ -40,22 +43,32 @@ var errorClasses = []struct {
 	{client.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 }
 
-func writeError(response http.ResponseWriter, err error) {
-	status, code := http.StatusInternalServerError, "internal"
+// describeError returns the status and the JSON form of err.
+func describeError(err error) (status int, details errorDetails) {
+	status, details = http.StatusInternalServerError, errorDetails{Code: "internal", Message: err.Error()}
 	for _, class := range errorClasses {
 		if errors.Is(err, class.err) {
-			status, code = class.status, class.code
+			status, details.Code = class.status, class.code
 			break
 		}
 	}
+	outage, _ := errors.AsType[outageError](err)
+	details.UnavailableLedgers = outage.ledgers
+	return status, details
+}
+
+type errorDetails struct {
+	Code               string    `json:"code"`
+	Message            string    `json:"message"`
+	UnavailableLedgers label.Set `json:"unavailable_ledgers,omitzero"`
+}
+
+func writeError(response http.ResponseWriter, err error) {
+	status, details := describeError(err)
 	if status == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	details := map[string]any{"code": code, "message": err.Error()}
-	var outage outageError
-	if errors.As(err, &outage) {
-		details["unavailable_ledgers"] = outage.ledgers
-	}
+	getLogLine(response).errorCode = details.Code
 	writeJSON(response, status, map[string]any{"error": details})
 }
 

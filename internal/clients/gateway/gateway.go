@@ -3,8 +3,10 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"embed"
+	"io"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
@@ -12,12 +14,16 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 )
 
 const (
-	// maxConcurrentRequests bounds the API requests in progress. Further ones get status 429.
-	maxConcurrentRequests = 4096
+	// These bound the API requests in progress. Further ones get status 429.
+	maxConcurrentReads = 4096
+	// maxConcurrentWrites is 30,000 orders per second for half a second.
+	maxConcurrentWrites = 1 << 14
 	// maxConcurrentFeeds is a separate bound for feed requests, which mostly wait.
 	maxConcurrentFeeds = 1 << 15
 	// defaultTimeout outlasts an order's default deadline.
@@ -38,39 +44,70 @@ type gateway struct {
 	tokenDigest   [sha256.Size]byte
 	limitedTokens TokenStore
 	bufferedBytes atomic.Int64
-	slots         chan struct{}
+	readSlots     chan struct{}
+	writeSlots    chan struct{}
 	feedSlots     chan struct{}
-	requests      requestStore
+	settler       *settler
+	metrics       *metrics
+	readiness     readinessCache
 	histories     snapshotCache[summarizedHistory]
 	holdings      snapshotCache[holdingsList]
 	exposures     snapshotCache[incident.Exposure]
 }
 
-// NewHandler returns the API and the console for the keys of w. Every API
-// request must carry token, or one of the profile's TokenStore, as a bearer token.
-func NewHandler(w *wallet.Wallet, token string) http.Handler {
-	g := &gateway{
-		wallet: w, client: w.Client, tokenDigest: sha256.Sum256([]byte(token)), slots: make(chan struct{}, maxConcurrentRequests),
-		feedSlots:     make(chan struct{}, maxConcurrentFeeds),
-		limitedTokens: NewTokenStore(w.Profile),
-		requests:      requestStore{directory: filepath.Join(w.Profile.Directory, "gateway", "requests"), network: w.Client.Network()},
-		histories:     snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
-		holdings:      snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
-		exposures:     snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
+// NewOrderStore returns the store of the gateways of profile.
+func NewOrderStore(profile identity.Profile) *orderstore.Store {
+	return orderstore.New(filepath.Join(profile.Directory, "gateway", "orders"))
+}
+
+// NewHandler returns the API and the console for the keys of profile. Every API request must
+// carry token, or one of the profile's TokenStore, as a bearer token. Requests are logged to
+// logOutput. The caller must call closeHandler after the last request.
+func NewHandler(connection *client.Client, profile identity.Profile, token string, logOutput io.Writer) (_ http.Handler, closeHandler func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	g := newGateway(ctx, connection, profile, token)
+	mux, log := g.newMux(), startRequestLog(ctx, logOutput, g.metrics)
+	closeHandler = func() error {
+		cancel()
+		log.waitUntilWritten()
+		return g.settler.store.Close()
 	}
-	mux := http.NewServeMux()
-	g.registerEndpoints(mux)
-	mux.Handle("GET /metrics", g.newMetricsHandler())
-	mux.Handle("GET /console/", http.FileServerFS(assets))
-	mux.Handle("GET /openapi.yaml", http.FileServerFS(assets))
-	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "console/index.html")
-	})
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'; base-uri 'none'")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
-		mux.ServeHTTP(response, request)
+		log.observeRequest(mux, response, request)
+	}), closeHandler
+}
+
+func newGateway(ctx context.Context, connection *client.Client, profile identity.Profile, token string) *gateway {
+	locator, metrics := client.NewLocator(connection), newMetrics(connection)
+	return &gateway{
+		wallet: &wallet.Wallet{Client: connection, Profile: profile, Locator: locator}, client: connection, metrics: metrics,
+		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile),
+		settler: &settler{
+			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders),
+			store: NewOrderStore(profile), version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
+		},
+		readSlots:  make(chan struct{}, maxConcurrentReads),
+		writeSlots: make(chan struct{}, maxConcurrentWrites),
+		feedSlots:  make(chan struct{}, maxConcurrentFeeds),
+		histories:  snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
+		holdings:   snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
+		exposures:  snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
+	}
+}
+
+func (g *gateway) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	g.registerEndpoints(mux)
+	mux.Handle("GET /metrics", g.newMetricsHandler())
+	mux.HandleFunc("GET /ready", g.serveReadiness)
+	mux.Handle("GET /console/", http.FileServerFS(assets))
+	mux.Handle("GET /openapi.yaml", http.FileServerFS(assets))
+	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(response, request, assets, "console/index.html")
 	})
+	return mux
 }

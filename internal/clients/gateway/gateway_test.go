@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"io"
 	"maps"
@@ -11,18 +10,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // The tests in webtest/ run every endpoint against real replicas. These need none.
@@ -34,14 +29,36 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func newHandlerWithoutReplicas(t *testing.T) http.Handler {
+func newProfileWithoutReplicas(t *testing.T) (*client.Client, identity.Profile) {
 	directory := t.TempDir()
 	_, err := devnet.Create(directory, devnet.Options{LedgerCount: 1})
 	requireNoError(t, err)
 	sdk, err := client.Open(directory)
 	requireNoError(t, err)
 	t.Cleanup(func() { sdk.Close() })
-	return NewHandler(&wallet.Wallet{Client: sdk, Profile: identity.Profile{Directory: directory}}, "token")
+	return sdk, identity.Profile{Directory: directory}
+}
+
+func newHandlerWithoutReplicas(t *testing.T) http.Handler {
+	sdk, profile := newProfileWithoutReplicas(t)
+	handler, closeHandler := NewHandler(sdk, profile, "token", io.Discard)
+	t.Cleanup(func() { requireNoError(t, closeHandler()) })
+	return handler
+}
+
+func TestRequestLogHasNoSecrets(t *testing.T) {
+	sdk, profile := newProfileWithoutReplicas(t)
+	var log strings.Builder
+	handler, closeHandler := NewHandler(sdk, profile, "SECRET", &log)
+	request := httptest.NewRequest(http.MethodGet, "/v1/orders/SECRET?timeout=SECRET", strings.NewReader("SECRET"))
+	request.Header.Set("Authorization", "Bearer SECRET")
+	request.Header.Set("Idempotency-Key", "SECRET")
+	handler.ServeHTTP(httptest.NewRecorder(), request)
+	requireNoError(t, closeHandler())
+	const expected = `"token_name":"(token file)","method":"GET","route":"/v1/orders/{id}","status":400,"error":"invalid_request"`
+	if !strings.Contains(log.String(), expected) || strings.Contains(log.String(), "SECRET") {
+		t.Fatalf("log is %s, expected %s and no secret", &log, expected)
+	}
 }
 
 func TestResponsesWithoutReplicas(t *testing.T) {
@@ -53,6 +70,9 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 	}{
 		{"GET /", "", "", 200, "<title>Tessera"},
 		{"GET /console/main.js", "", "", 200, "showPage"},
+		{"GET /ready", "", "", 503, "no ledger answers"},
+		{"GET /metrics", "", "", 401, "unauthorized"},
+		{"GET /metrics", "token", "", 200, `request_duration_seconds_count{route="/ready",status="503"} 1`},
 		{"GET /v1/keys", "", "", 401, "unauthorized"},
 		{"GET /v1/keys?token=token", "toke", "", 401, "unauthorized"},
 		{"GET /v1/network", "token", "", 200, "Antwerp"},
@@ -119,34 +139,6 @@ func TestDescriptionListsEveryEndpoint(t *testing.T) {
 	}
 }
 
-func TestIdempotencyKeyBindsOneRequest(t *testing.T) {
-	store := requestStore{directory: t.TempDir()}
-	failBuild := func() (*client.Request, error) { return nil, io.EOF }
-	if _, err := store.loadOrBuild("key", receipt.Digest{2}, failBuild); !errors.Is(err, io.EOF) {
-		t.Fatalf("error is %v, expected that of the build", err)
-	}
-	requests, errs := make([]*client.Request, 9), make([]error, 9)
-	var retries sync.WaitGroup
-	for index := range 8 {
-		retries.Go(func() {
-			requests[index], errs[index] = store.loadOrBuild("key", receipt.Digest{1}, func() (*client.Request, error) {
-				return client.NewRequest(store.network, message.Request{Kind: message.RequestEndorse, Reference: strconv.Itoa(index)}), nil
-			})
-		})
-	}
-	retries.Wait()
-	requests[8], errs[8] = store.loadOrBuild("key", receipt.Digest{1}, failBuild)
-	requireNoError(t, errors.Join(errs...))
-	for _, request := range requests {
-		if request.ID != requests[0].ID {
-			t.Fatalf("one key is bound to the requests %v and %v", request.ID, requests[0].ID)
-		}
-	}
-	if _, err := store.loadOrBuild("key", receipt.Digest{2}, failBuild); !errors.Is(err, errKeyReused) {
-		t.Fatalf("error is %v, expected %v", err, errKeyReused)
-	}
-}
-
 func TestSnapshotCacheEvictsLeastRecentList(t *testing.T) {
 	cache, computeCount := snapshotCache[int]{limit: 1}, 0
 	getPage := func(cursor string) (int, page, error) {
@@ -190,38 +182,6 @@ func TestTokenIsPrivateStableAndLong(t *testing.T) {
 	}
 }
 
-// The first release's gateway wrote the fixture for this request. A new field in
-// an operation must not change the fingerprint of a request that lacks it.
-func TestRetryUsesIdempotencyFileOfFirstRelease(t *testing.T) {
-	const expectedID = "00066489195f437dd28feff86bd2f063374a696bbe1c96a5820c01861cfc3901"
-	g := &gateway{requests: requestStore{directory: "testdata/requests-v1"}}
-	requireNoError(t, g.requests.network.UnmarshalText([]byte("bb68fd07795dfbf372b2f2b4f649e617")))
-	const fields = `"receipts": ["7238515b7e00930eccbf4226dcd30d31"], `
-	// A new request with either of the last two bodies is invalid.
-	for _, body := range []string{`"to_ledger": 1`, `"to_ledger": 1, "to_owner": null`, `"TO_LEDGER": 1`} {
-		for _, key := range []string{`trade-1`, `"trade-1"`} {
-			ctx := context.WithValue(t.Context(), callKey{}, &call{body: []byte("{" + fields + body + "}")})
-			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/transfer", nil)
-			request.Header.Set("Idempotency-Key", key)
-			signed, err := g.buildOnce(request, func() wallet.Operation { return new(wallet.Transfer) })
-			requireNoError(t, err)
-			if signed.ID.String() != expectedID || len(signed.InputStates) != 1 {
-				t.Fatalf("request is %v with %d input states, expected %s with 1", signed.ID, len(signed.InputStates), expectedID)
-			}
-		}
-	}
-}
-
-func TestRecordUnderQuotedKeyIsFoundByBothSpellings(t *testing.T) {
-	store := requestStore{directory: t.TempDir()}
-	stored := client.NewRequest(store.network, message.Request{Kind: message.RequestEndorse})
-	requireNoError(t, store.saveRequest(store.getPath(`"a\"b"`), receipt.Digest{}, stored))
-	for _, key := range []string{`"a\"b"`, `a"b`} {
-		_, err := store.loadOrBuild(key, receipt.Digest{}, func() (*client.Request, error) { return nil, errors.New("built again") })
-		requireNoError(t, err)
-	}
-}
-
 func TestUnfinishedBodiesTakeNoSlots(t *testing.T) {
 	handler := newHandlerWithoutReplicas(t)
 	send := func(method, target string, body io.Reader) int {
@@ -232,7 +192,7 @@ func TestUnfinishedBodiesTakeNoSlots(t *testing.T) {
 	}
 	var stalled sync.WaitGroup
 	defer stalled.Wait()
-	for range maxConcurrentRequests {
+	for range maxConcurrentWrites {
 		reader, writer := io.Pipe()
 		defer writer.Close()
 		stalled.Go(func() { send(http.MethodPost, "/v1/transfer", reader) })

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -17,55 +16,64 @@ const defaultOutcomeTimeout = 5 * time.Second
 
 func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler {
 	return func(request *http.Request) (any, error) {
-		signed, err := g.buildOnce(request, newOperation)
-		if err != nil {
-			return nil, err
+		ctx, current := request.Context(), getCall(request)
+		build := func() (*client.Request, error) {
+			operation := newOperation()
+			err := decodeBody(request, operation)
+			if err != nil {
+				return nil, err
+			}
+			return buildRoutableRequest(ctx, current.wallet, operation)
 		}
-		return g.submitSigned(request.Context(), signed)
+		keys := request.Header.Values("Idempotency-Key")
+		if len(keys) == 0 {
+			signed, err := build()
+			if err != nil {
+				return nil, err
+			}
+			return g.submitSigned(ctx, signed)
+		}
+		if len(keys) > 1 {
+			return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
+		}
+		fingerprint, err := computeFingerprint(request.URL.Path, current.body, newOperation())
+		if err != nil {
+			return nil, wallet.NewInputError("body: %w", err)
+		}
+		outcome, _, err := g.settler.settleOnce(ctx, &keyedOperation{header: keys[0], fingerprint: fingerprint, limits: &current.limits, build: build})
+		return display.NewOutcome(g.client.Manifest(), &outcome), err
 	}
 }
 
-// buildOnce returns the request that is bound to the idempotency key, and otherwise builds it.
-// Only the build validates the body: an error for a retry would hide that its order was sent.
-func (g *gateway) buildOnce(request *http.Request, newOperation func() wallet.Operation) (*client.Request, error) {
-	current := getCall(request)
-	build := func() (*client.Request, error) {
-		operation := newOperation()
-		if err := decodeBody(request, operation); err != nil {
-			return nil, err
-		}
-		signed, err := operation.BuildRequest(request.Context(), current.wallet)
-		if err != nil {
-			return nil, err
-		}
-		// A key that is bound to an unsent order would make a later retry REFUSED as expired.
-		return signed, g.client.CheckRoute(request.Context(), signed)
-	}
-	keys := request.Header.Values("Idempotency-Key")
-	if len(keys) == 0 {
-		return build()
-	}
-	if len(keys) > 1 {
-		return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
-	}
-	fingerprint, err := computeFingerprint(request.URL.Path, current.body, newOperation())
+func buildRoutableRequest(ctx context.Context, w *wallet.Wallet, operation wallet.Operation) (*client.Request, error) {
+	signed, err := operation.BuildRequest(ctx, w)
 	if err != nil {
-		return nil, wallet.NewInputError("body: %w", err)
+		return nil, err
 	}
-	signed, err := g.requests.loadOrBuild(keys[0], fingerprint, build)
-	if err != nil || len(current.limits.Keys) == 0 {
-		return signed, err
-	}
-	// Another token may have bound the key.
-	return signed, current.limits.checkKeys(signed.ListSigners(g.client.Manifest())...)
+	// A key that is bound to an unsent order would make a later retry REFUSED as expired.
+	return signed, w.Client.CheckRoute(ctx, signed)
 }
 
 func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any, error) {
-	outcome, err := g.client.Submit(ctx, signed)
+	outcome, err := g.settler.submitRequest(ctx, signed, false)
+	return display.NewOutcome(g.client.Manifest(), &outcome), err
+}
+
+func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
+	id, err := receipt.ParseOrderID(request.PathValue("id"))
 	if err != nil {
-		return nil, fmt.Errorf("order %v: %w", signed.ID, err)
+		return nil, wallet.NewInputError("%w", err)
 	}
-	return display.NewOutcome(g.client.Manifest(), &outcome), nil
+	var file json.RawMessage
+	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
+	switch {
+	case err != nil:
+	case stored != nil:
+		file, err = g.client.EncodeTradeProof(stored, &outcome)
+	default:
+		file, err = g.client.ExportTradeProof(request.Context(), id)
+	}
+	return file, err
 }
 
 func (g *gateway) getOutcome(request *http.Request) (any, error) {
@@ -79,7 +87,10 @@ func (g *gateway) getOutcome(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	outcome, err := g.client.GetOutcome(ctx, id)
+	stored, outcome, err := g.settler.findOutcome(ctx, id)
+	if stored == nil {
+		outcome, err = g.client.GetOutcome(ctx, id)
+	}
 	return display.NewOutcome(g.client.Manifest(), &outcome), err
 }
 

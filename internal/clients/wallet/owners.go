@@ -55,7 +55,7 @@ func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
 
 // resolveName returns the public key of the key or contact called name.
 func (w *Wallet) resolveName(name string) (receipt.PublicKey, error) {
-	key, keyError := w.Profile.LoadKey(name)
+	key, keyError := w.getKeyCache().findPublicKey(w.Profile, name)
 	contact, contactError := w.Profile.LoadContact(name)
 	hasContact := !errors.Is(contactError, identity.ErrContactNotFound)
 	switch {
@@ -63,8 +63,8 @@ func (w *Wallet) resolveName(name string) (receipt.PublicKey, error) {
 		return contact.PublicKey, contactError
 	case keyError != nil:
 		return receipt.PublicKey{}, keyError
-	case hasContact && contact.PublicKey != identity.GetPublicKey(key):
+	case hasContact && contact.PublicKey != key:
 		return receipt.PublicKey{}, fmt.Errorf("%q names both a key and a different contact", name)
 	}
-	return identity.GetPublicKey(key), nil
+	return key, nil
 }

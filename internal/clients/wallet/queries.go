@@ -30,7 +30,7 @@ func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *
 
 // GetHistory returns the history of the receipt that FindReceipts selects, and that receipt.
 func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText string) (client.History, client.Receipt, error) {
-	found, err := w.findKnownReceipts(ctx, ledger, idText)
+	found, err := w.findKnownReceipts(ctx, ledger, w.Client.LocateReceipts, idText)
 	if err != nil {
 		return client.History{}, client.Receipt{}, err
 	}
@@ -40,7 +40,7 @@ func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText strin
 
 // ExportProof returns a proof file of the receipt that FindReceipts selects.
 func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText string) ([]byte, error) {
-	found, err := w.findKnownReceipts(ctx, ledger, idText)
+	found, err := w.findKnownReceipts(ctx, ledger, w.Client.LocateReceipts, idText)
 	if err != nil {
 		return nil, err
 	}
@@ -75,10 +75,10 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 	return found, err
 }
 
+type searchFunc func(context.Context, ...receipt.ID) ([]client.Receipt, error)
+
 // readReceipts reads receipts at ledger or, if it is empty, calls search.
-func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string,
-	search func(context.Context, ...receipt.ID) ([]client.Receipt, error),
-) ([]client.Receipt, error) {
+func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []string, search searchFunc) ([]client.Receipt, error) {
 	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
 		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
 	}
@@ -100,8 +100,8 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 	return w.Client.LocateReceiptsAt(ctx, ledgerID, ids...)
 }
 
-func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTexts ...string) ([]client.Receipt, error) {
-	found, err := w.readReceipts(ctx, ledger, idTexts, w.Client.LocateReceipts)
+func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, search searchFunc, idTexts ...string) ([]client.Receipt, error) {
+	found, err := w.readReceipts(ctx, ledger, idTexts, search)
 	for _, record := range found {
 		if record.Status == message.StatusUnknown {
 			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
@@ -113,7 +113,11 @@ func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, idTex
 // findInputs returns the current states of receipts. For a spent receipt it
 // returns the last state, so that a double spend gets a certified refusal.
 func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
-	found, err := w.findKnownReceipts(ctx, ledger, idTexts...)
+	search := w.Client.LocateReceipts
+	if w.Locator != nil {
+		search = w.Locator.LocateReceipts
+	}
+	found, err := w.findKnownReceipts(ctx, ledger, search, idTexts...)
 	if err != nil {
 		return nil, err
 	}

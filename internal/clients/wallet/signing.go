@@ -17,7 +17,7 @@ func (w *Wallet) RestrictSigners(publicKeys ...receipt.PublicKey) *Wallet {
 	for _, publicKey := range publicKeys {
 		allowed[publicKey] = true
 	}
-	return &Wallet{Client: w.Client, Profile: w.Profile, parent: w, allowedSigners: allowed}
+	return &Wallet{Client: w.Client, Profile: w.Profile, Locator: w.Locator, parent: w, allowedSigners: allowed}
 }
 
 // FindSigner returns the signer of publicKey, if the profile has its private key and w may use it.

@@ -21,6 +21,8 @@ type Wallet struct {
 	// InfersSeller lets an order change an owner without from_owner, even if the
 	// profile has several keys. The command line sets it; a shared service must not.
 	InfersSeller bool
+	// Locator, unless nil, searches for the inputs of operations.
+	Locator *client.Locator
 
 	keys keyCache
 	// parent is set by RestrictSigners. Such a wallet signs only with allowedSigners.

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// EncodeOutcome returns a compact form of a Saved or Refused outcome, with its certificate, for the caller's own storage.
+func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
+	const certificateBytes = 512
+	encoded := append(make([]byte, 0, certificateBytes+len(outcome.event)+len(outcome.path)), byte(outcome.Status), byte(outcome.Reason))
+	if !outcome.IsRecorded() {
+		return encoded
+	}
+	eventProof := outcome.Proof()
+	return eventProof.AppendTo(codec.AppendBytes(encoded, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
+}
+
+// ParseTrustedOutcome decodes what EncodeOutcome returned for request. It does not verify the
+// certificate again: between parties, use EncodeTradeProof and VerifyTradeProof.
+func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome, error) {
+	reader := codec.NewReader(encoded)
+	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: Status(reader.ReadUint8()), Reason: message.Reason(reader.ReadUint8())}
+	if outcome.Status != Saved && outcome.Status != Refused {
+		return Outcome{}, fmt.Errorf("outcome of %v has status %d, expected %d or %d", request.ID, outcome.Status, Saved, Refused)
+	}
+	if outcome.Status == Refused && reader.Len() == 0 {
+		return outcome, reader.Err()
+	}
+	chainError := c.keyring.AddEpochChain(reader.ReadBytes())
+	eventProof, proofError := proof.ParseEventProof(reader.ReadFixed(reader.Len()))
+	event, eventError := message.ParseEvent(eventProof.Event)
+	err := cmp.Or(reader.Err(), chainError, proofError, eventError)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("outcome of %v: %w", request.ID, err)
+	}
+	outcome.certified, outcome.event, outcome.Receipts = &eventProof.Certified, eventProof.Event, event.Receipts
+	outcome.eventIndex, outcome.eventCount = uint32(eventProof.Path.Index), uint32(eventProof.Path.LeafCount)
+	for _, hash := range eventProof.Path.Hashes {
+		outcome.path = append(outcome.path, hash[:]...)
+	}
+	return outcome, nil
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func newTestSettler(t *testing.T) *settler {
+	sdk, profile := newProfileWithoutReplicas(t)
+	s := newGateway(t.Context(), sdk, profile, "token").settler
+	t.Cleanup(func() { requireNoError(t, s.store.Close()) })
+	return s
+}
+
+// newFailingOperation returns an operation that only a stored record can satisfy.
+func newFailingOperation(header string, fingerprint receipt.Digest) *keyedOperation {
+	return &keyedOperation{header: header, fingerprint: fingerprint, limits: &TokenLimits{}, build: func() (*client.Request, error) { return nil, io.EOF }}
+}
+
+func newTestOperation(s *settler, header, reference string, inputVersion uint64) *keyedOperation {
+	operation := newFailingOperation(header, receipt.Digest{1})
+	operation.build = func() (*client.Request, error) {
+		request := client.NewRequest(s.client.Network(), message.Request{Kind: message.RequestEndorse, Reference: reference})
+		request.InputStates = []receipt.State{{Version: inputVersion, Kind: "copper/A", Backing: receipt.Backing{{Quantity: 1}}}}
+		return request, nil
+	}
+	return operation
+}
+
+func TestIdempotencyKeyBindsOneRequest(t *testing.T) {
+	s := newTestSettler(t)
+	_, err := s.bindKey(t.Context(), newFailingOperation("key", receipt.Digest{2}))
+	if !errors.Is(err, io.EOF) {
+		t.Fatalf("error is %v, expected that of the build", err)
+	}
+	bindings, errs := make([]*binding, 9), make([]error, 9)
+	var retries sync.WaitGroup
+	for index := range 8 {
+		retries.Go(func() {
+			bindings[index], errs[index] = s.bindKey(t.Context(), newTestOperation(s, "key", strconv.Itoa(index), 1))
+		})
+	}
+	retries.Wait()
+	bindings[8], errs[8] = s.bindKey(t.Context(), newFailingOperation(`"key"`, receipt.Digest{1}))
+	requireNoError(t, errors.Join(errs...))
+	for _, bound := range bindings {
+		if bound.request.ID != bindings[0].request.ID {
+			t.Fatalf("one key is bound to the requests %v and %v", bound.request.ID, bindings[0].request.ID)
+		}
+	}
+	_, err = s.bindKey(t.Context(), newFailingOperation("key", receipt.Digest{2}))
+	if !errors.Is(err, errKeyReused) {
+		t.Fatalf("error is %v, expected %v", err, errKeyReused)
+	}
+}
+
+func TestOnlyUnreportedExpiryIsRenewed(t *testing.T) {
+	s := newTestSettler(t)
+	for name, test := range map[string]struct {
+		reason                          message.Reason
+		inputVersion                    uint64
+		isSingle, isReported, isRenewed bool
+	}{
+		"batch":          {reason: message.ReasonExpired, isRenewed: true},
+		"single request": {reason: message.ReasonExpired, isSingle: true},
+		"reported":       {reason: message.ReasonExpired, isReported: true},
+		"changed input":  {reason: message.ReasonExpired, inputVersion: 2},
+		"other reason":   {reason: message.ReasonTainted},
+	} {
+		first, retry := newTestOperation(s, name, name, 0), newTestOperation(s, name, name+" again", test.inputVersion)
+		retry.renewsExpired = !test.isSingle
+		original, firstError := s.bindKey(t.Context(), first)
+		bound, retryError := s.bindKey(t.Context(), retry)
+		requireNoError(t, errors.Join(firstError, retryError))
+		refusal := &client.Outcome{Status: client.Refused, Reason: test.reason}
+		if test.isReported {
+			requireNoError(t, s.recordRefusal(t.Context(), first, original, refusal))
+		}
+		requireNoError(t, s.recordRefusal(t.Context(), retry, bound, refusal))
+		if (bound.request.ID != original.request.ID) != test.isRenewed || (bound.record.Outcome == nil) != test.isRenewed {
+			t.Errorf("%s: record is %+v after %v, expected isRenewed %t", name, bound.record, original.request.ID, test.isRenewed)
+		}
+	}
+}
+
+// The first release's gateway wrote the fixture for this request. A new field in
+// an operation must not change the fingerprint of a request that lacks it.
+func TestRetryUsesIdempotencyFileOfFirstRelease(t *testing.T) {
+	const expectedID = "00066489195f437dd28feff86bd2f063374a696bbe1c96a5820c01861cfc3901"
+	s := newTestSettler(t)
+	s.version1 = "testdata/requests-v1"
+	var network receipt.NetworkID
+	requireNoError(t, network.UnmarshalText([]byte("bb68fd07795dfbf372b2f2b4f649e617")))
+	const fields = `"receipts": ["7238515b7e00930eccbf4226dcd30d31"], `
+	// A new request with either of the last two bodies is invalid.
+	for _, body := range []string{`"to_ledger": 1`, `"to_ledger": 1, "to_owner": null`, `"TO_LEDGER": 1`} {
+		for _, key := range []string{`trade-1`, `"trade-1"`} {
+			fingerprint, err := computeFingerprint("/v1/transfer", []byte("{"+fields+body+"}"), new(wallet.Transfer))
+			requireNoError(t, err)
+			bound, err := s.bindKey(t.Context(), newFailingOperation(key, fingerprint))
+			requireNoError(t, err)
+			id := bound.request.ComputeID(network)
+			if id.String() != expectedID || len(bound.request.InputStates) != 1 {
+				t.Fatalf("request is %v with %d input states, expected %s with 1", id, len(bound.request.InputStates), expectedID)
+			}
+		}
+	}
+}
+
+func TestRecordUnderQuotedKeyIsFoundByBothSpellings(t *testing.T) {
+	s := newTestSettler(t)
+	content, err := json.Marshal(version1File{FormatVersion: 1, Request: (&message.Request{Kind: message.RequestEndorse}).AppendTo(nil)})
+	requireNoError(t, errors.Join(err, durable.CreateFile(s.version1.getPath(`"a\"b"`), content, 0o600)))
+	for _, key := range []string{`"a\"b"`, `a"b`} {
+		_, err := s.bindKey(t.Context(), newFailingOperation(key, receipt.Digest{}))
+		requireNoError(t, err)
+	}
+}

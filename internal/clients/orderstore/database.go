@@ -1,0 +1,244 @@
+package orderstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// The database has these entries. An order ID starts with its deadline, so the large
+// values arrive almost in key order, and compactions seldom rewrite old ones.
+//
+//	prefixKey, idempotency key            order ID, fingerprint
+//	prefixOrder, order ID, suffixRequest  request
+//	prefixOrder, order ID, suffixOutcome  outcome
+const (
+	prefixKey, prefixOrder       = 'k', 'o'
+	suffixRequest, suffixOutcome = 'r', 's'
+	bindingBytes                 = len(receipt.OrderID{}) + len(receipt.Digest{})
+	// maxLiteralKeyBytes of a key are stored as they are, so that consecutive trade numbers share blocks.
+	maxLiteralKeyBytes = 64
+)
+
+const (
+	cacheBytes    = 512 << 20
+	memTableBytes = 64 << 20
+	// minSyncInterval lets a sync cover more writes on a fast disk.
+	minSyncInterval = time.Millisecond
+	// keyLockCount is far above the number of writes that wait for one sync.
+	keyLockCount     = 1 << 16
+	deleteBatchBytes = 1 << 20
+)
+
+type commandKind uint8
+
+// The values are sent between processes.
+const (
+	commandFindByKey commandKind = iota + 1
+	commandFindByOrder
+	commandCompareAndSwap
+	commandSaveOrder
+	commandDeleteBefore
+)
+
+// Command holds the arguments of a method of Store. It is exported for net/rpc.
+type Command struct {
+	Kind    commandKind
+	Key     string
+	OrderID receipt.OrderID
+	Record  Record
+	Cutoff  receipt.Timestamp
+}
+
+type database struct {
+	db *pebble.DB
+	// usage is held for reading by each command, because Pebble panics once it is closed.
+	usage    sync.RWMutex
+	isClosed atomic.Bool
+	// keyLocks are held until a write is synced, because Pebble shows it to readers earlier.
+	keyLocks [keyLockCount]sync.Mutex
+}
+
+// errorLogger omits Pebble's routine messages. A failed log write still ends the process.
+type errorLogger struct{ pebble.Logger }
+
+func (errorLogger) Infof(string, ...any) {}
+
+func openDatabase(fileSystem vfs.FS, directory string) (*database, error) {
+	options := &pebble.Options{
+		FS: fileSystem, Logger: errorLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
+	}
+	for index := range options.Levels {
+		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	db, err := pebble.Open(directory, options)
+	return &database{db: db}, err
+}
+
+func (d *database) Close() error {
+	d.isClosed.Store(true)
+	d.usage.Lock()
+	defer d.usage.Unlock()
+	return d.db.Close()
+}
+
+func (d *database) executeCommand(ctx context.Context, command *Command) (Record, error) {
+	d.usage.RLock()
+	defer d.usage.RUnlock()
+	if d.isClosed.Load() {
+		return Record{}, errClosed
+	}
+	switch command.Kind {
+	case commandFindByKey, commandCompareAndSwap:
+		return d.executeKeyCommand(command)
+	case commandFindByOrder:
+		return d.readOrder(command.OrderID)
+	case commandSaveOrder:
+		return Record{}, d.writeRecord(nil, &command.Record)
+	case commandDeleteBefore:
+		return Record{}, d.deleteBefore(ctx, command.Cutoff)
+	}
+	return Record{}, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandDeleteBefore)
+}
+
+func (d *database) executeKeyCommand(command *Command) (Record, error) {
+	lock := &d.keyLocks[xxhash.Sum64String(command.Key)%keyLockCount]
+	lock.Lock()
+	defer lock.Unlock()
+	key, record := encodeIdempotencyKey(command.Key), &command.Record
+	current, err := d.readBinding(key)
+	switch {
+	case err != nil || command.Kind == commandFindByKey:
+		return current, err
+	case current.Exists() && (current.OrderID != command.OrderID || current.Outcome != nil):
+		return current, nil
+	case current.OrderID == record.OrderID:
+		current.Outcome = record.Outcome
+		return current, d.writeRecord(nil, &Record{OrderID: record.OrderID, Outcome: record.Outcome})
+	}
+	return *record, d.writeRecord(key, record)
+}
+
+func encodeIdempotencyKey(key string) []byte {
+	encoded := append([]byte{prefixKey}, key[:min(len(key), maxLiteralKeyBytes)]...)
+	if len(key) > maxLiteralKeyBytes {
+		digest := sha256.Sum256([]byte(key))
+		return append(encoded, digest[:]...)
+	}
+	return encoded
+}
+
+func encodeOrderKey(id receipt.OrderID, suffix byte) []byte {
+	return append(append(append(make([]byte, 0, len(id)+2), prefixOrder), id[:]...), suffix)
+}
+
+// readValue returns nil for a missing key.
+func (d *database) readValue(key []byte) ([]byte, error) {
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (d *database) readBinding(key []byte) (Record, error) {
+	binding, err := d.readValue(key)
+	if binding == nil {
+		return Record{}, err
+	}
+	if len(binding) != bindingBytes {
+		return Record{}, fmt.Errorf("a key's binding has %d bytes, expected %d", len(binding), bindingBytes)
+	}
+	id := receipt.OrderID(binding)
+	record, err := d.readOrder(id)
+	if err == nil && !record.Exists() {
+		return Record{}, fmt.Errorf("a key is bound to request %v, which is missing", id)
+	}
+	record.Fingerprint = receipt.Digest(binding[len(id):])
+	return record, err
+}
+
+func (d *database) readOrder(id receipt.OrderID) (Record, error) {
+	request, err := d.readValue(encodeOrderKey(id, suffixRequest))
+	if request == nil {
+		return Record{}, err
+	}
+	outcome, err := d.readValue(encodeOrderKey(id, suffixOutcome))
+	return Record{OrderID: id, Request: request, Outcome: outcome}, err
+}
+
+// writeRecord atomically writes those of key, record.Request and record.Outcome that are not nil.
+func (d *database) writeRecord(key []byte, record *Record) error {
+	batch := d.db.NewBatch() // Only an indexed batch can fail in Set.
+	defer batch.Close()
+	if key != nil {
+		_ = batch.Set(key, append(record.OrderID[:], record.Fingerprint[:]...), nil)
+	}
+	if record.Request != nil {
+		_ = batch.Set(encodeOrderKey(record.OrderID, suffixRequest), record.Request, nil)
+	}
+	if record.Outcome != nil {
+		_ = batch.Set(encodeOrderKey(record.OrderID, suffixOutcome), record.Outcome, nil)
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// deleteBefore deletes the keys first, so that an interruption leaves no key without its request.
+func (d *database) deleteBefore(ctx context.Context, cutoff receipt.Timestamp) error {
+	err := d.deleteKeysBefore(ctx, cutoff)
+	if err != nil {
+		return err
+	}
+	err = d.db.DeleteRange([]byte{prefixOrder}, binary.BigEndian.AppendUint64([]byte{prefixOrder}, uint64(max(cutoff, 0))), pebble.Sync)
+	if err != nil {
+		return err
+	}
+	return d.db.Flush() // Pebble drops files only for a deletion that has been flushed.
+}
+
+func (d *database) deleteKeysBefore(ctx context.Context, cutoff receipt.Timestamp) error {
+	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixKey}, UpperBound: []byte{prefixKey + 1}})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	batch := d.db.NewBatch()
+	defer batch.Close()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if ctx.Err() != nil || d.isClosed.Load() {
+			return errors.New("the deletion was interrupted; repeat it")
+		}
+		binding := iterator.Value()
+		if len(binding) == bindingBytes && receipt.OrderID(binding).Deadline() < cutoff {
+			_ = batch.Delete(iterator.Key(), nil)
+		}
+		if batch.Len() >= deleteBatchBytes {
+			err = batch.Commit(pebble.NoSync)
+			if err != nil {
+				return err
+			}
+			batch.Reset()
+		}
+	}
+	return errors.Join(iterator.Error(), batch.Commit(pebble.NoSync))
+}
