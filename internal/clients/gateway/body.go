@@ -6,14 +6,11 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"sync/atomic"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/strictjson"
 )
 
 const (
@@ -59,37 +56,15 @@ func (r *countingReader) readAll() ([]byte, error) {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, fmt.Errorf("%w: got %d bytes", errBodyTimeout, len(body))
 	}
-	return nil, wallet.NewInputError("read body of at most %d bytes: %w", maxBodyBytes, err)
-}
-
-// strictOptions add to the library's defaults, which match names exactly and reject repeated ones.
-// A null is rejected because it is what a caller's unset variable becomes.
-var strictOptions = json.JoinOptions(json.RejectUnknownMembers(true),
-	json.WithUnmarshalers(json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ any) error {
-		if decoder.PeekKind() == 'n' {
-			return errors.New("expected a value instead of null; omit the field to get its default")
-		}
-		return errors.ErrUnsupported // selects the default decoding
-	})))
-
-// decodeStrictly accepts only JSON of which every part takes effect.
-func decodeStrictly(encoded []byte, target any) error {
-	err := json.Unmarshal(encoded, target, strictOptions)
-	if semantic, found := errors.AsType[*json.SemanticError](err); found {
-		switch field := strings.TrimPrefix(string(semantic.JSONPointer), "/"); {
-		case errors.Is(err, json.ErrUnknownName):
-			return fmt.Errorf("unknown field %.64q; names are case-sensitive", field)
-		case semantic.Err != nil:
-			return fmt.Errorf("field %.64q: %w", field, semantic.Err)
-		default:
-			return fmt.Errorf("field %.64q has the wrong JSON type, expected %v", field, semantic.GoType.Kind())
-		}
+	tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err)
+	if isTooLarge {
+		return nil, wallet.NewInputError("read body of at most %d bytes: %w", tooLarge.Limit, err)
 	}
-	return err
+	return nil, wallet.NewInputError("read body: %w", err)
 }
 
 func decodeBody(request *http.Request, target any) error {
-	if err := decodeStrictly(getCall(request).body, target); err != nil {
+	if err := strictjson.Unmarshal(getCall(request).body, target); err != nil {
 		return wallet.NewInputError("body: %w", err)
 	}
 	return nil

@@ -31,6 +31,9 @@ func getWallet(request *http.Request) *wallet.Wallet { return getCall(request).w
 
 func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) {
 	result, err := g.handleCall(methods, response, request)
+	if result == nil && err == nil {
+		return
+	}
 	// It fails only if the client has disconnected.
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(responseTimeout))
 	if err != nil {
@@ -40,6 +43,7 @@ func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseW
 	}
 }
 
+// handleCall returns a nil result and no error if it has streamed the response.
 func (g *gateway) handleCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) (any, error) {
 	current, err := g.authenticateRequest(request)
 	if err != nil {
@@ -51,8 +55,12 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	if err := cmp.Or(err, timeoutError, current.limits.checkPermissions(target.required)); err != nil {
 		return nil, err
 	}
+	bodyLimit := int64(maxBodyBytes)
+	if request.Pattern == batchPath {
+		bodyLimit = maxBatchBytes
+	}
 	// A request takes a slot only once it is complete, so stalled senders cannot use the slots up.
-	reader := countingReader{source: http.MaxBytesReader(response, request.Body, maxBodyBytes), bufferedBytes: &g.bufferedBytes}
+	reader := countingReader{source: http.MaxBytesReader(response, request.Body, bodyLimit), bufferedBytes: &g.bufferedBytes}
 	defer reader.releaseBytes()
 	current.body, err = reader.readAll()
 	if err != nil {
@@ -67,13 +75,21 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
-	return g.runHandler(target.handle, request.WithContext(ctx))
+	result, err := g.runHandler(target.handle, request.WithContext(ctx))
+	batch, isBatch := result.(*batchCall)
+	if isBatch && err == nil {
+		batch.streamResponse(response, request)
+		result = nil
+	}
+	return result, err
 }
 
 func (g *gateway) selectSlots(request *http.Request, target endpoint) chan struct{} {
 	switch {
 	case request.Pattern == feedPath:
 		return g.feedSlots
+	case request.Pattern == batchPath:
+		return g.batchSlots
 	case target.required&mayWrite != 0:
 		return g.writeSlots
 	}

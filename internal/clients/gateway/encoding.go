@@ -25,6 +25,7 @@ var errorClasses = []struct {
 	{errBodyTimeout, http.StatusRequestTimeout, "request_timeout"},
 	{errKeyReused, http.StatusUnprocessableEntity, "idempotency_key_reused"},
 	{orderstore.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
+	{errDependencyFailed, http.StatusFailedDependency, "dependency_failed"},
 	{errCursorExpired, http.StatusGone, "cursor_expired"},
 	{client.ErrPreconditionFailed, http.StatusConflict, "precondition_failed"},
 	{client.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},

@@ -34,6 +34,8 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"POST /v1/redeem":   {g.submitOperation(func() wallet.Operation { return new(wallet.Redeem) }), mayWrite, ""},
 		"POST /v1/endorse":  {g.submitOperation(func() wallet.Operation { return new(wallet.Endorse) }), mayWrite, ""},
 
+		"POST /v1/batch": {g.parseBatch, mayWrite, "encoding"},
+
 		"GET /v1/orders/{id}":       {g.getOutcome, mayRead, ""},
 		"GET /v1/orders/{id}/proof": {g.exportTradeProof, mayRead, ""},
 		"POST /v1/orders/create":    {g.createOrder, mayRead, ""},

@@ -46,6 +46,7 @@ type gateway struct {
 	bufferedBytes atomic.Int64
 	readSlots     chan struct{}
 	writeSlots    chan struct{}
+	batchSlots    chan struct{}
 	feedSlots     chan struct{}
 	settler       *settler
 	metrics       *metrics
@@ -92,6 +93,7 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 		},
 		readSlots:  make(chan struct{}, maxConcurrentReads),
 		writeSlots: make(chan struct{}, maxConcurrentWrites),
+		batchSlots: make(chan struct{}, maxConcurrentBatches),
 		feedSlots:  make(chan struct{}, maxConcurrentFeeds),
 		histories:  snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
 		holdings:   snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},

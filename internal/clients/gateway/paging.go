@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/strictjson"
 )
 
 const (
@@ -45,7 +46,7 @@ func decodeCursor(text string, cursor any) error {
 	if text == "" {
 		return nil
 	}
-	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || decodeStrictly(encoded, cursor) != nil {
+	if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || strictjson.Unmarshal(encoded, cursor) != nil {
 		return wallet.NewInputError("cursor is %.64q, expected the next_cursor of an earlier response", text)
 	}
 	return nil

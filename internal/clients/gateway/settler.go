@@ -20,8 +20,6 @@ const (
 	saveTimeout = 10 * time.Second
 	// maxWatchedOrders bounds the PENDING orders whose proofs the gateway still waits for.
 	maxWatchedOrders = 1 << 16
-	// overloadRetryDelay is the time before a batch repeats a trade that the SDK has shed.
-	overloadRetryDelay = 100 * time.Millisecond
 )
 
 var errKeyReused = errors.New("the idempotency key was used for a different request")

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/strictjson"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -107,7 +108,7 @@ func readTokenFile(path string) (LimitedToken, error) {
 	if err != nil {
 		return token, err
 	}
-	if err := decodeStrictly(content, &token); err != nil {
+	if err := strictjson.Unmarshal(content, &token); err != nil {
 		return token, fmt.Errorf("%s: %w", path, err)
 	}
 	return token, nil

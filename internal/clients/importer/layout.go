@@ -31,12 +31,19 @@ const (
 
 var columnNames = [columnCount]string{"warrant", "commodity", "grade", "quantity", "unit", "owner"}
 
+var warrantSchema = Schema{
+	Required: columnNames[:], ErrEncoding: errEncoding,
+	IsTruncatable: func(column string) bool { return slices.Contains(columnNames[:columnOwner], column) },
+}
+
 // layout is what the header says about the rows below it.
 type layout struct {
+	schema    *Schema
 	separator rune
 	headerRow int
 	names     []string
-	indexes   [columnCount]int
+	// indexes has the index of each required column.
+	indexes []int
 	// cellCount is how many cells a row needs: up to the last named column.
 	cellCount int
 	body      string
@@ -67,12 +74,12 @@ func cleanCell(cell string) string {
 }
 
 // findLayout finds the first row that has all required columns under some separator.
-func findLayout(text string) (*layout, error) {
-	closestErr := fmt.Errorf("none of the first %d rows is a CSV header with the columns %s", maxHeaderRow, strings.Join(columnNames[:], ", "))
-	fewestMissing := columnCount
+func findLayout(text string, schema *Schema) (*layout, error) {
+	closestErr := fmt.Errorf("none of the first %d rows is a CSV header with the columns %s", maxHeaderRow, strings.Join(schema.Required, ", "))
+	fewestMissing := len(schema.Required)
 	for number := 1; number <= maxHeaderRow && text != ""; number++ {
 		for _, separator := range separators {
-			candidate := &layout{separator: separator, headerRow: number}
+			candidate := &layout{schema: schema, separator: separator, headerRow: number}
 			missing := candidate.parseHeader(text)
 			if len(missing) == 0 {
 				return candidate, candidate.checkNames()
@@ -99,7 +106,7 @@ func (l *layout) parseHeader(text string) (missingNames []string) {
 	cells, err := reader.Read()
 	// The reader skips empty lines, which would leave headerRow too low.
 	if err != nil || text[0] == '\n' || reader.InputOffset() == maxHeaderBytes {
-		return columnNames[:]
+		return l.schema.Required
 	}
 	l.body = text[reader.InputOffset():]
 	for index, cell := range cells {
@@ -108,8 +115,8 @@ func (l *layout) parseHeader(text string) (missingNames []string) {
 			l.cellCount = index + 1
 		}
 	}
-	for column, name := range columnNames {
-		l.indexes[column] = slices.Index(l.names, name)
+	for column, name := range l.schema.Required {
+		l.indexes = append(l.indexes, slices.Index(l.names, name))
 		if l.indexes[column] < 0 {
 			missingNames = append(missingNames, name)
 		}
@@ -123,7 +130,7 @@ func (l *layout) checkNames() error {
 			return fmt.Errorf("the header in row %d has two columns named %q", l.headerRow, name)
 		}
 		if strings.ContainsRune(name, unicode.ReplacementChar) {
-			return fmt.Errorf("row %d, %w", l.headerRow, l.wrapCellError(index, errEncoding))
+			return fmt.Errorf("row %d, %w", l.headerRow, l.wrapCellError(index, l.schema.ErrEncoding))
 		}
 	}
 	return nil
@@ -136,6 +143,10 @@ func (l *layout) wrapCellError(index int, err error) error {
 		return fmt.Errorf("column %d %q: %w", index+1, l.names[index], err)
 	}
 	return fmt.Errorf("column %d: %w", index+1, err)
+}
+
+func (l *layout) newMissingHeaderError(index int, cell string) error {
+	return l.wrapCellError(index, fmt.Errorf("%.256q has no header; quote cells that contain %q", cell, l.separator))
 }
 
 // iterateRows yields the rows below the header, except empty ones and repeated
@@ -176,7 +187,7 @@ func (l *layout) checkRowEnd(cellCount int, lastByte byte) error {
 		return l.wrapCellError(lastIndex, fmt.Errorf("the row ends here, with %d of the header's %d cells; the file may be truncated", cellCount, l.cellCount))
 	}
 	isTerminated := lastByte == '\n' || lastByte == '"'
-	if !isTerminated && slices.Contains(l.indexes[:], lastIndex) && lastIndex != l.indexes[columnOwner] {
+	if !isTerminated && lastIndex < len(l.names) && l.schema.IsTruncatable(l.names[lastIndex]) {
 		return l.wrapCellError(lastIndex, errors.New("the file ends in this cell and may be truncated; if the value is complete, add a line break"))
 	}
 	return nil

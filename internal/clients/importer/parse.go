@@ -54,12 +54,12 @@ type parser struct {
 
 // Parse validates a whole file. Its error lists the first invalid rows.
 func Parse(input io.Reader, options Options) (*File, error) {
-	text, err := decodeText(input, options.Encoding)
+	text, err := DecodeText(input, options.Encoding, ErrInvalidFile)
 	if err != nil {
 		return nil, err
 	}
 	p := parser{options: options, owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
-	p.layout, err = findLayout(norm.NFC.String(text))
+	p.layout, err = findLayout(norm.NFC.String(text), &warrantSchema)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
@@ -111,9 +111,9 @@ func (p *parser) addRow(current row) (err error) {
 			return p.layout.wrapCellError(index, err)
 		}
 		switch {
-		case cell == "" || slices.Contains(p.layout.indexes[:], index):
+		case cell == "" || slices.Contains(p.layout.indexes, index):
 		case index >= len(p.layout.names) || p.layout.names[index] == "":
-			return p.layout.wrapCellError(index, fmt.Errorf("%q has no header; quote cells that contain %q", cell, p.layout.separator))
+			return p.layout.newMissingHeaderError(index, cell)
 		default:
 			warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: p.layout.names[index], Value: cell})
 		}

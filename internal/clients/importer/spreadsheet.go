@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/message"
@@ -28,10 +27,17 @@ var (
 
 const monthPattern = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
 
+const (
+	// invalidCharacters result from decoding a file with the wrong encoding.
+	invalidCharacters = "\ufffd\x00"
+	// maxErrorValueBytes exceeds every name of an error value.
+	maxErrorValueBytes = 31
+)
+
 // checkCell applies to every column, because an issued attribute can never be corrected.
 func checkCell(cell string) error {
 	switch {
-	case strings.ContainsRune(cell, utf8.RuneError) || strings.ContainsRune(cell, 0):
+	case strings.ContainsAny(cell, invalidCharacters):
 		return errEncoding
 	case len(cell) > message.MaxAttributeBytes:
 		return fmt.Errorf("the cell has %d bytes, limit is %d", len(cell), message.MaxAttributeBytes)

@@ -26,7 +26,9 @@ var workbookSignatures = map[string]string{
 	"<html":            "a workbook or another document in HTML",
 }
 
-func decodeText(input io.Reader, encodingName string) (string, error) {
+// DecodeText returns the text of a file, with \n as its line ending. encodingName applies to a file
+// without a byte-order mark. The error for a workbook or an oversized file matches errInvalid.
+func DecodeText(input io.Reader, encodingName string, errInvalid error) (string, error) {
 	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
 	if err != nil {
 		return "", fmt.Errorf("encoding is %q, expected a name such as utf-8 or windows-1252: %w", encodingName, err)
@@ -35,13 +37,13 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 	for signature, format := range workbookSignatures {
 		start, _ := buffered.Peek(len(signature)) // ReadAll reports a read error.
 		if bytes.Equal(start, []byte(signature)) {
-			return "", fmt.Errorf(`%w: it is %s; save the sheet as "CSV UTF-8"`, ErrInvalidFile, format)
+			return "", fmt.Errorf(`%w: it is %s; save the sheet as "CSV UTF-8"`, errInvalid, format)
 		}
 	}
 	decoded := transform.NewReader(buffered, unicode.BOMOverride(encoding.NewDecoder()))
 	text, err := io.ReadAll(io.LimitReader(decoded, MaxFileBytes+1))
 	if len(text) > MaxFileBytes {
-		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", ErrInvalidFile, MaxFileBytes)
+		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", errInvalid, MaxFileBytes)
 	}
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
 }
@@ -49,7 +51,7 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 // ParseNumberList reads one warrant number per line. It keeps spaces and invisible
 // characters, because a migration needs the exact spelling.
 func ParseNumberList(input io.Reader) (numbers []string, _ error) {
-	text, err := decodeText(input, "")
+	text, err := DecodeText(input, "", ErrInvalidFile)
 	for index, line := range strings.Split(text, "\n") {
 		if len(line) > message.MaxWarrantNumberBytes {
 			return nil, fmt.Errorf("%w: line %d has %d bytes, limit is %d", ErrInvalidFile, index+1, len(line), message.MaxWarrantNumberBytes)

@@ -28,14 +28,15 @@ var (
 	ioLayers = []string{
 		"cmd/tessera",
 		"internal/cli",
-		"internal/devnet internal/benchmark/aging internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker internal/clients/importer",
-		"internal/benchmark/driver",
+		"internal/devnet internal/benchmark/aging internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker",
+		"internal/clients/tradefile",
+		"internal/clients/importer internal/benchmark/driver",
 		"internal/clients/display internal/clients/wallet internal/clients/health internal/clients/incident internal/clients/retirement internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
 		"internal/replica/rebuild",
 		"internal/replica/storage internal/replica/transport internal/replica/sharedmachine internal/clients/listing internal/clients/following",
 		"internal/common/identity api/service",
-		"internal/common/buildinfo internal/common/connlimit internal/common/durable",
+		"internal/common/buildinfo internal/common/connlimit internal/common/durable internal/common/strictjson",
 	}
 	pureLayers = []string{
 		"internal/replica",

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+)
+
+const (
+	batchPath     = "/v1/batch"
+	maxBatchBytes = 256 << 20
+	// maxConcurrentBatches bounds the parsed files in memory, each of up to about 1 GB.
+	maxConcurrentBatches = 4
+	batchFlushInterval   = 100 * time.Millisecond
+	batchBufferBytes     = 256 << 10
+	// A trade that the SDK has shed is repeated after a delay that doubles.
+	overloadRetryDelay    = 100 * time.Millisecond
+	maxOverloadRetryDelay = time.Second
+)
+
+// The outcomes that only a trade of a batch can have.
+const (
+	outcomeSkipped = "SKIPPED"
+	outcomeError   = "ERROR"
+)
+
+var errDependencyFailed = errors.New("a trade that this one depends on is not SAVED")
+
+// tradeResult is one line of the response to a batch.
+type tradeResult struct {
+	ID   string `json:"id"`
+	Line int    `json:"line"`
+	// Status hides the field of the same JSON name in Outcome.
+	Status     string `json:"outcome"`
+	IsReplayed bool   `json:"replayed,omitzero"`
+	*display.Outcome
+	Error errorDetails `json:"error,omitzero"`
+}
+
+// batchCall is one request that settles a trade file.
+type batchCall struct {
+	*call
+	gateway *gateway
+	// tradeTimeout runs from the start of each trade.
+	tradeTimeout time.Duration
+	trades       []*tradefile.Trade
+}
+
+// parseBatch rejects a malformed file as a whole, because an unreadable line could be a link in any chain.
+func (g *gateway) parseBatch(request *http.Request) (any, error) {
+	if request.Header.Get("Idempotency-Key") != "" {
+		return nil, wallet.NewInputError("a batch takes no Idempotency-Key header: the id of each trade is its key")
+	}
+	timeout, err := parseDuration(request, "timeout", defaultTimeout)
+	if err != nil {
+		return nil, err
+	}
+	batch := &batchCall{call: getCall(request), gateway: g, tradeTimeout: timeout}
+	batch.trades, err = tradefile.Parse(bytes.NewReader(batch.body), request.URL.Query().Get("encoding"))
+	if err != nil {
+		return nil, err
+	}
+	batch.body = nil
+	return batch, tradefile.LinkTrades(batch.trades, batch.wallet.ParseOwner)
+}
+
+// streamResponse settles the trades. If the client disconnects or its token is revoked, no further trade starts.
+func (b *batchCall) streamResponse(response http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	response.Header().Set("Content-Type", "application/jsonl")
+	controller, buffered := http.NewResponseController(response), bufio.NewWriterSize(response, batchBufferBytes)
+	flush := func() {
+		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout)) // If it fails, so do the writes.
+		_, tokenError := b.gateway.authenticateRequest(request)
+		err := errors.Join(tokenError, buffered.Flush(), controller.Flush())
+		if err != nil {
+			cancel(err)
+		}
+	}
+	ticker := time.NewTicker(batchFlushInterval)
+	defer ticker.Stop()
+	schedule := newBatchSchedule(b.trades, func(job batchJob) batchCompletion { return b.runJob(ctx, job) })
+	defer schedule.stopWorkers()
+	counts := map[string]int{client.Saved.String(): 0, client.Refused.String(): 0, client.Pending.String(): 0, outcomeSkipped: 0, outcomeError: 0}
+	for schedule.startReadyJobs(); schedule.runningCount > 0; schedule.startReadyJobs() {
+		select {
+		case <-ticker.C:
+			flush()
+		case completion := <-schedule.completions:
+			schedule.completeJob(completion)
+			counts[completion.status]++
+			_, _ = buffered.Write(completion.line) // Flush returns the same error.
+		}
+	}
+	_ = json.NewEncoder(buffered).Encode(map[string]any{"summary": counts})
+	flush()
+}
+
+func (b *batchCall) runJob(ctx context.Context, job batchJob) batchCompletion {
+	result := tradeResult{ID: job.trade.ID, Line: job.trade.Line, Status: outcomeError}
+	outcome, isReplayed, err := b.settleTrade(ctx, job)
+	if err == nil {
+		result.Status, result.IsReplayed = outcome.Status.String(), isReplayed
+		result.Outcome = new(display.NewOutcome(b.gateway.client.Manifest(), &outcome))
+	} else {
+		_, result.Error = describeError(err)
+	}
+	if errors.Is(err, errDependencyFailed) {
+		result.Status = outcomeSkipped
+	}
+	for index := range outcome.Receipts {
+		job.trade.Outputs = append(job.trade.Outputs, outcome.Receipts[index].State.ID)
+	}
+	b.gateway.metrics.batchTrades.WithLabelValues(result.Status).Inc()
+	line, _ := json.Marshal(&result) // None of its types can fail.
+	return batchCompletion{job, result.Status, append(line, '\n')}
+}
+
+// settleTrade looks the key up even after a failed dependency, so that an order of an earlier call is never reported as skipped.
+func (b *batchCall) settleTrade(ctx context.Context, job batchJob) (client.Outcome, bool, error) {
+	if ctx.Err() != nil {
+		return client.Outcome{}, false, fmt.Errorf("%w: the batch was interrupted: %w", client.ErrUnavailable, context.Cause(ctx))
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.tradeTimeout)
+	defer cancel()
+	fingerprint, err := hashOperation("/v1/"+job.trade.Op, job.trade.Operation)
+	if err != nil {
+		return client.Outcome{}, false, err
+	}
+	isBuilt := false
+	operation := &keyedOperation{header: job.trade.ID, fingerprint: fingerprint, limits: &b.limits, renewsExpired: true}
+	operation.build = func() (*client.Request, error) {
+		isBuilt = true
+		return b.buildRequest(ctx, job)
+	}
+	for delay := overloadRetryDelay; ; delay = min(2*delay, maxOverloadRetryDelay) {
+		outcome, isReplayed, err := b.gateway.settler.settleOnce(ctx, operation)
+		if !errors.Is(err, client.ErrOverloaded) {
+			return outcome, isReplayed && !isBuilt, err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return outcome, false, err
+		}
+	}
+}
+
+func (b *batchCall) buildRequest(ctx context.Context, job batchJob) (*client.Request, error) {
+	if job.failed != nil {
+		return nil, fmt.Errorf("%w: %q in line %d", errDependencyFailed, job.failed.ID, job.failed.Line)
+	}
+	operation, err := job.trade.ResolveOperation()
+	if err != nil {
+		return nil, err
+	}
+	return buildRoutableRequest(ctx, b.wallet, operation)
+}

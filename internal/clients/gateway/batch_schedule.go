@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
+)
+
+// maxRunningTrades bounds the trades of one batch that are in progress.
+const maxRunningTrades = maxConcurrentWrites
+
+type batchJob struct {
+	trade *tradefile.Trade
+	// failed is a direct or indirect dependency that ran and was not saved, or nil.
+	failed *tradefile.Trade
+}
+
+type batchCompletion struct {
+	batchJob
+	status string
+	// line is the encoded tradeResult.
+	line []byte
+}
+
+// batchSchedule starts each trade once all its dependencies have ended. It is not safe for concurrent use.
+type batchSchedule struct {
+	run func(batchJob) batchCompletion
+	// ready is a stack, so that a chain that has begun does not wait for the rest of the file.
+	ready                     []*tradefile.Trade
+	failedDependencies        map[*tradefile.Trade]*tradefile.Trade
+	jobs                      chan batchJob
+	completions               chan batchCompletion
+	runningCount, workerCount int
+}
+
+func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchCompletion) *batchSchedule {
+	capacity := min(len(trades), maxRunningTrades)
+	s := &batchSchedule{
+		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{},
+		jobs: make(chan batchJob, capacity), completions: make(chan batchCompletion, capacity),
+	}
+	for _, trade := range slices.Backward(trades) {
+		if trade.DependencyCount == 0 {
+			s.ready = append(s.ready, trade)
+		}
+	}
+	return s
+}
+
+func (s *batchSchedule) startReadyJobs() {
+	for len(s.ready) > 0 && s.runningCount < cap(s.jobs) {
+		trade := s.ready[len(s.ready)-1]
+		s.ready = s.ready[:len(s.ready)-1]
+		s.jobs <- batchJob{trade, s.failedDependencies[trade]}
+		s.runningCount++
+		if s.workerCount < s.runningCount {
+			s.workerCount++
+			go s.runWorker()
+		}
+	}
+}
+
+// runWorker outlives its job, because growing a new goroutine's stack costs about as much as a signature.
+func (s *batchSchedule) runWorker() {
+	for job := range s.jobs {
+		s.completions <- s.run(job)
+	}
+}
+
+func (s *batchSchedule) stopWorkers() { close(s.jobs) }
+
+func (s *batchSchedule) completeJob(completion batchCompletion) {
+	s.runningCount--
+	for _, dependent := range completion.trade.Dependents {
+		if completion.status != client.Saved.String() {
+			s.failedDependencies[dependent] = cmp.Or(completion.failed, completion.trade)
+		}
+		dependent.DependencyCount--
+		if dependent.DependencyCount == 0 {
+			s.ready = append(s.ready, dependent)
+		}
+	}
+}

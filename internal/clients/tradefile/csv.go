@@ -1,0 +1,86 @@
+package tradefile
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/clients/importer"
+)
+
+// The columns are the fields of the JSON form, except that receipts also stands for receipt.
+var (
+	// A value of these columns that was cut off fails its trade.
+	selfCheckingColumns = []string{"op", "from_owner", "from_ledger", "expected_version", "deadline", "confirmed", "allow_tainted", "by_issuer"}
+	schema              = importer.Schema{
+		Required: []string{"id", "op"}, Identifier: "id", ErrEncoding: errEncoding,
+		IsTruncatable: func(column string) bool {
+			return column != "" && !slices.Contains(selfCheckingColumns, fieldNamer.Replace(column))
+		},
+	}
+	columns    = append(strings.Fields("id receipts to_owner to_ledger quantities trust reference ledger owner kind quantity warrant"), selfCheckingColumns...)
+	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
+	// listSeparators omits the space where a name can have one, and the comma where it can be a decimal mark.
+	listSeparators = map[string]string{"receipts": ";|\n, ", "from_owner": ";|\n, ", "expected_version": ";|\n ", "trust": ";|\n,", "quantities": ";|\n"}
+	booleanValues  = map[string]bool{"true": true, "yes": true, "1": true, "false": false, "no": false, "0": false}
+)
+
+func listRows(text string) (sources []source, _ error) {
+	table, err := importer.FindTable(text, &schema)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, column := range table.ListColumns() {
+		name := fieldNamer.Replace(column)
+		if name != "" && (!slices.Contains(columns, name) || slices.Contains(names, name)) {
+			return nil, fmt.Errorf("column %.64q is unknown or repeated, expected one of %s", column, strings.Join(columns, ", "))
+		}
+		names = append(names, name)
+	}
+	for row := range table.IterateRows {
+		sources = append(sources, source{row.Number, func() ([]byte, error) { return convertRow(names, row) }})
+		if len(sources) > MaxTrades {
+			break
+		}
+	}
+	return sources, nil
+}
+
+// convertRow returns the JSON form of row, which lacks the fields of empty cells.
+func convertRow(names []string, row importer.Row) ([]byte, error) {
+	if row.Err != nil {
+		return nil, row.Err
+	}
+	op := strings.ToLower(row.Cells[slices.Index(names, "op")])
+	fields := map[string]any{"op": op}
+	for index, name := range names {
+		cell, separators := row.Cells[index], listSeparators[name]
+		switch {
+		case cell == "" || name == "op":
+		case name == "receipts" && op != "transfer" && op != "merge":
+			fields["receipt"] = cell
+		case separators != "":
+			fields[name] = strings.FieldsFunc(cell, func(character rune) bool { return strings.ContainsRune(separators, character) })
+			trimValues(fields[name].([]string))
+		case name == "confirmed" || name == "allow_tainted" || name == "by_issuer":
+			value, isBoolean := booleanValues[strings.ToLower(cell)]
+			if !isBoolean {
+				return nil, fmt.Errorf("%s is %.64q, expected true or false", name, cell)
+			}
+			if value {
+				fields[name] = true
+			}
+		default:
+			fields[name] = cell
+		}
+	}
+	return json.Marshal(fields)
+}
+
+func trimValues(values []string) {
+	for index, value := range values {
+		values[index] = strings.TrimSpace(value)
+	}
+}
