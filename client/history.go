@@ -25,6 +25,8 @@ type Event struct {
 	Height  uint64
 	Time    receipt.Timestamp
 	Details message.Event
+	// Reference is that of the event's order. AddReferences sets it.
+	Reference *string
 }
 
 // History is the past of a receipt and of those that were merged or split into it.

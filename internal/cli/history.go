@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -57,6 +58,9 @@ func (d *describer) writeHistory(output io.Writer, history *display.History) {
 			}
 		} else if len(event.Inputs) > 0 {
 			subject = fmt.Sprintf("%v v%d", event.Inputs[0].ID, event.Inputs[0].Version)
+		}
+		if event.Reference != nil && *event.Reference != "" {
+			event.Description += "; reference " + quote.FormatText(*event.Reference)
 		}
 		rows[index] = []string{event.Time.Format(eventTimeLayout), d.manifest.DescribeLedger(event.Ledger), subject, event.Type, event.Description}
 	}

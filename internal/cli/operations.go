@@ -18,22 +18,29 @@ func init() {
 	registerCommand(newMergeCommand)
 	registerCommand(newSplitCommand)
 	registerCommand(newRedeemCommand)
-	registerCommand(newEndorseCommand)
 }
 
 // setOperationAction makes command submit operation, after bind has stored the
 // positional arguments in it.
 func (env *environment) setOperationAction(command *cobra.Command, operation wallet.Operation, bind func(arguments []string)) *cobra.Command {
-	command.Flags().BoolVarP(&env.quiet, "quiet", "q", false, "print only the IDs of the resulting receipts on standard output")
+	env.addQuietFlag(command)
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		bind(arguments)
-		s.wallet.InfersSeller = true
-		request, err := operation.BuildRequest(ctx, s.wallet)
-		if err != nil {
-			return err
-		}
-		return s.submitRequest(ctx, request)
+		return s.submitOperation(ctx, operation)
 	})
+}
+
+func (env *environment) addQuietFlag(command *cobra.Command) {
+	command.Flags().BoolVarP(&env.quiet, "quiet", "q", false, "print only the IDs of the resulting receipts on standard output")
+}
+
+func (s *session) submitOperation(ctx context.Context, operation wallet.Operation) error {
+	s.wallet.InfersSeller = true
+	request, err := operation.BuildRequest(ctx, s.wallet)
+	if err != nil {
+		return err
+	}
+	return s.submitRequest(ctx, request)
 }
 
 func addTermsFlags(command *cobra.Command, terms *wallet.Terms) {
@@ -143,23 +150,11 @@ func newSplitCommand(env *environment) *cobra.Command {
 
 func newRedeemCommand(env *environment) *cobra.Command {
 	var redeem wallet.Redeem
-	command := newControllerCommand(env, "redeem ID", "Retire a receipt at its issuer, as its owner and that ledger's operator", &redeem, &redeem.ReceiptTerms)
+	command := &cobra.Command{Use: "redeem ID", Short: "Retire a receipt at its issuer, as its owner and that ledger's operator", Args: cobra.ExactArgs(1)}
 	command.Long = command.Short + ".\nIf their keys are in different profiles, use 'tessera order create --redeem ID --output FILE'.\n" +
 		"Each then runs 'tessera order sign FILE', and either runs 'tessera order submit FILE'."
 	addPreconditionFlags(command, &redeem.Preconditions)
-	return command
-}
-
-func newEndorseCommand(env *environment) *cobra.Command {
-	var endorse wallet.Endorse
-	return newControllerCommand(env, "endorse ID", "Reduce a confirmed receipt's label to its issuers and controller, as that operator",
-		&endorse, &endorse.ReceiptTerms)
-}
-
-// newControllerCommand returns a command that acts on one receipt at its controller.
-func newControllerCommand(env *environment, use, summary string, operation wallet.Operation, fields *wallet.ReceiptTerms) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
-	addTermsFlags(command, &fields.Terms)
-	addLedgerNameFlag(command, &fields.Ledger, "ledger", "the receipt's controller (default: search)")
-	return env.setOperationAction(command, operation, func(ids []string) { fields.Receipt = ids[0] })
+	addTermsFlags(command, &redeem.Terms)
+	addLedgerNameFlag(command, &redeem.Ledger, "ledger", "the receipt's controller (default: search)")
+	return env.setOperationAction(command, &redeem, func(ids []string) { redeem.Receipt = ids[0] })
 }

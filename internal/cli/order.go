@@ -16,7 +16,7 @@ func init() { registerCommand(newOrderCommand) }
 func newOrderCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "order", Short: "Check an order, or prepare one that several parties sign"}
 	command.AddCommand(newOrderStatusCommand(env), newOrderCreateCommand(env), newOrderShowCommand(env),
-		newOrderSignCommand(env), newOrderSubmitCommand(env))
+		newOrderSignCommand(env), newOrderSubmitCommand(env), newOrderProofCommand(env))
 	return command
 }
 

@@ -27,6 +27,9 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 			return
 		}
 		fmt.Fprintf(output, "%s  order %v\n", result.Outcome, result.OrderID)
+		if result.Reference != "" {
+			fmt.Fprintln(output, "Reference:", escapeText(result.Reference))
+		}
 		if result.Reason != "" {
 			fmt.Fprintln(output, escapeText(result.Reason))
 		}
@@ -41,10 +44,14 @@ func (s *session) printOutcome(outcome client.Outcome) error {
 			s.newDescriber().writeReceiptTable(output, display.ListPointers(outcome.Receipts))
 		}
 	})
+	return selectExitError(result.Outcome, err)
+}
+
+func selectExitError(outcome string, printError error) error {
 	switch {
-	case err != nil || outcome.Status == client.Saved:
-		return err
-	case outcome.Status == client.Refused:
+	case printError != nil || outcome == client.Saved.String():
+		return printError
+	case outcome == client.Refused.String():
 		return &exitError{code: exitRefused}
 	}
 	return &exitError{code: exitPending}

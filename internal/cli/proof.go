@@ -43,7 +43,7 @@ func newProofExportCommand(env *environment) *cobra.Command {
 }
 
 func newProofVerifyCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "verify FILE", Short: "Verify a proof against the manifest (offline)", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "verify FILE", Short: "Verify the proof of a receipt or a trade against the manifest (offline)", Args: cobra.ExactArgs(1)}
 	manifestPath := command.Flags().String("manifest", "", "manifest file (default: the profile's)")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		manifest, err := identity.ReadManifestFile(cmp.Or(*manifestPath, env.getProfile().ManifestPath()))
@@ -53,6 +53,9 @@ func newProofVerifyCommand(env *environment) *cobra.Command {
 		encoded, err := os.ReadFile(arguments[0])
 		if err != nil {
 			return err
+		}
+		if client.IsTradeProof(encoded) {
+			return env.printTradeProof(manifest, arguments[0], encoded)
 		}
 		return env.printProof(manifest, arguments[0], encoded)
 	}

@@ -25,6 +25,8 @@ import (
 // gatewayThreadLimit gives the gateway the 8 cores of its target.
 const gatewayThreadLimit = "GOMAXPROCS=8"
 
+var gatewayOwners = [...]string{"gateway-owner", "gateway-buyer"}
+
 type gatewayFigures struct {
 	TransfersPerSecond float64 `json:"transfers_per_second"`
 	P99                float64 `json:"p99_ms"`
@@ -40,15 +42,22 @@ type gatewayClient struct {
 	transport http.Transport
 }
 
-func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destination int) error {
-	body := fmt.Sprintf(`{"receipts":["%v"],"to_ledger":%d}`, id, destination)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.URL+"/v1/transfer", strings.NewReader(body))
+// postBody sends no Idempotency-Key if key is empty.
+func (g *gatewayClient) postBody(ctx context.Context, endpoint, key string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.URL+"/v1/"+endpoint, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+g.token)
-	request.Header.Set("Idempotency-Key", rand.Text())
-	response, err := g.transport.RoundTrip(request)
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	return g.transport.RoundTrip(request)
+}
+
+func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destination int) error {
+	body := fmt.Sprintf(`{"receipts":["%v"],"to_ledger":%d}`, id, destination)
+	response, err := g.postBody(ctx, "transfer", rand.Text(), strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -81,7 +90,10 @@ func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, end 
 
 // issueForGateway returns about count receipts, equally many of each ledger, whose owner's key is in the profile.
 func (n *network) issueForGateway(ctx context.Context, count int) (states []receipt.State, err error) {
-	key, err := identity.Profile{Directory: n.Directory}.EnsureKey("gateway-owner")
+	profile := identity.Profile{Directory: n.Directory}
+	key, sellerError := profile.EnsureKey(gatewayOwners[0])
+	_, buyerError := profile.EnsureKey(gatewayOwners[1])
+	err = errors.Join(sellerError, buyerError)
 	if err != nil {
 		return nil, err
 	}
@@ -103,14 +115,22 @@ func (n *network) issueForGateway(ctx context.Context, count int) (states []rece
 
 // runGateway sends single transfers with idempotency keys through one gateway. The load is closed-loop.
 func runGateway(ctx context.Context, n *network, p parameters, result *summary) error {
-	ctx, cancel := context.WithTimeout(ctx, convertSeconds(p.seconds)+recoveryTimeout)
-	defer cancel()
 	states, err := n.issueForGateway(ctx, max(p.connectionCount, 1))
 	if err != nil {
 		return err
 	}
+	return measureGateway(ctx, p, result, func(ctx context.Context, gateway *gatewayClient) ([]time.Duration, error) {
+		return loadGateway(ctx, gateway, states, convertSeconds(p.seconds))
+	})
+}
+
+// measureGateway starts a gateway and calls sendLoad, which returns the latency of each transfer.
+func measureGateway(ctx context.Context, p parameters, result *summary, sendLoad func(context.Context, *gatewayClient) ([]time.Duration, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, convertSeconds(p.seconds)+recoveryTimeout)
+	defer cancel()
 	command := newCommand(ctx, "gateway --json --listen 127.0.0.1:0")
 	command.Env = append(os.Environ(), gatewayThreadLimit)
+	command.Stderr = io.Discard // The request log goes through a pipe, as under systemd.
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return err
@@ -118,8 +138,12 @@ func runGateway(ctx context.Context, n *network, p parameters, result *summary) 
 	if err := command.Start(); err != nil {
 		return err
 	}
+	gateway, err := newGatewayClient(output)
+	if err != nil {
+		return err
+	}
 	start := time.Now()
-	latencies, err := loadGateway(ctx, output, states, convertSeconds(p.seconds))
+	latencies, err := sendLoad(ctx, gateway)
 	elapsed := time.Since(start)
 	cancel()
 	_ = command.Wait() // It reports the signal that cancel has sent.
@@ -135,16 +159,19 @@ func runGateway(ctx context.Context, n *network, p parameters, result *summary) 
 	return nil
 }
 
-func loadGateway(ctx context.Context, gatewayOutput io.Reader, states []receipt.State, duration time.Duration) ([]time.Duration, error) {
-	gateway := &gatewayClient{transport: http.Transport{MaxIdleConnsPerHost: len(states)}}
-	if err := json.NewDecoder(gatewayOutput).Decode(gateway); err != nil {
+func newGatewayClient(gatewayOutput io.Reader) (*gatewayClient, error) {
+	gateway := &gatewayClient{}
+	err := json.NewDecoder(gatewayOutput).Decode(gateway)
+	if err != nil {
 		return nil, fmt.Errorf("start the gateway: %w", err)
 	}
 	token, err := os.ReadFile(gateway.TokenFile)
-	if err != nil {
-		return nil, err
-	}
 	gateway.token = strings.TrimSpace(string(token))
+	return gateway, err
+}
+
+func loadGateway(ctx context.Context, gateway *gatewayClient, states []receipt.State, duration time.Duration) ([]time.Duration, error) {
+	gateway.transport.MaxIdleConnsPerHost = len(states)
 	end, latencies := time.Now().Add(duration), make([][]time.Duration, len(states))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, state := range states {
@@ -153,6 +180,6 @@ func loadGateway(ctx context.Context, gatewayOutput io.Reader, states []receipt.
 			return err
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return slices.Concat(latencies...), err
 }

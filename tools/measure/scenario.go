@@ -23,6 +23,7 @@ type parameters struct {
 	capacity, factor, normalSeconds int
 	feedCount, scanCount            int
 	keyQueryCount, basketCount      int
+	chainCount, hopCount            int
 	connectionCount                 int
 	strandedCount                   int
 	freeMiB, consumedIDCount        int
@@ -46,19 +47,22 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
 	set.IntVar(&p.connectionCount, "connections", 4000, "gateway: concurrent requests")
 	set.IntVar(&p.strandedCount, "stranded", 1_000_000, "retire: receipts at the retired ledger")
+	set.IntVar(&p.chainCount, "chains", 100_000, "gateway-batch: receipts in the file")
+	set.IntVar(&p.hopCount, "hops", 3, "gateway-batch: sales of each receipt")
 	return set
 }
 
 var scenarios = map[string]scenario{
-	"retire":     runRetirement,
-	"steady":     runSteady,
-	"search":     runSearch,
-	"age":        runAging,
-	"lookups":    runLookups,
-	"gateway":    runGateway,
-	"overload":   runOverload,
-	"readers":    runReaders,
-	"short-disk": runShortDisk,
+	"retire":        runRetirement,
+	"steady":        runSteady,
+	"search":        runSearch,
+	"age":           runAging,
+	"lookups":       runLookups,
+	"gateway":       runGateway,
+	"gateway-batch": runGatewayBatch,
+	"overload":      runOverload,
+	"readers":       runReaders,
+	"short-disk":    runShortDisk,
 }
 
 var processFaults = map[string]processFault{

@@ -22,6 +22,8 @@ type Event struct {
 	Height      uint64          `json:"height"`
 	Time        time.Time       `json:"time"`
 	OrderID     receipt.OrderID `json:"order_id,omitzero"`
+	// Reference is nil if the reader may not see the order, or its ledger did not supply it.
+	Reference *string `json:"reference,omitzero"`
 	// Inputs are the states that the event consumed or refers to, and Receipts those that it produced.
 	Inputs      []Input                 `json:"inputs,omitempty"`
 	Receipts    []Receipt               `json:"receipts,omitempty"`
@@ -33,6 +35,7 @@ type Event struct {
 	ConfirmedBy label.Set `json:"confirmed_by,omitzero"`
 	// Adopted holds the ledgers whose earlier endorsements a settlement took over.
 	Adopted    label.Set `json:"adopted,omitzero"`
+	TaintedBy  label.Set `json:"tainted_by,omitzero"`
 	DisputedBy label.Set `json:"disputed_by,omitzero"`
 }
 
@@ -75,7 +78,7 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	details := &source.Details
 	event := Event{
 		Type: strings.ToLower(details.Kind.String()), Ledger: source.Ledger, Height: source.Height, Time: source.Time.Time(),
-		OrderID: details.ID, Receipts: NewReceipts(ListPointers(details.Receipts)), Reason: details.Reason.Describe(),
+		OrderID: details.ID, Reference: source.Reference, Receipts: NewReceipts(ListPointers(details.Receipts)), Reason: details.Reason.Describe(),
 	}
 	for _, input := range details.Inputs {
 		event.Inputs = append(event.Inputs, Input{ID: input.ID, Version: input.Version, Ledger: input.Source})

@@ -20,3 +20,20 @@ type ProvenReceipt struct {
 func NewProvenReceipt(proven *client.ProvenReceipt) ProvenReceipt {
 	return ProvenReceipt{Receipt: NewReceipt(&proven.ReceiptView), CertifiedBy: proven.Ledger, Height: proven.Height, AsOf: proven.Time.Time()}
 }
+
+// ProvenTrade is the JSON form of a verified proof of a trade.
+type ProvenTrade struct {
+	Outcome
+	Order Order `json:"order"`
+	// CertifiedBy settled the order in its block at Height, at the time SettledAt.
+	CertifiedBy label.LedgerID `json:"certified_by"`
+	Height      uint64         `json:"height"`
+	SettledAt   time.Time      `json:"settled_at"`
+}
+
+// NewProvenTrade returns the JSON form of proven.
+func NewProvenTrade(proven *client.ProvenTrade) (ProvenTrade, error) {
+	order, err := NewOrder(proven.Request)
+	outcome := Outcome{Outcome: client.Saved.String(), OrderID: order.OrderID, Reference: order.Reference, Receipts: NewReceipts(ListPointers(proven.Outputs))}
+	return ProvenTrade{outcome, order, order.Destination, proven.Height, proven.Time.Time()}, err
+}

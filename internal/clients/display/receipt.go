@@ -105,8 +105,9 @@ func ListPointers(views []message.ReceiptView) []*message.ReceiptView {
 
 // Outcome is the JSON form of an outcome.
 type Outcome struct {
-	Outcome string          `json:"outcome"`
-	OrderID receipt.OrderID `json:"order_id"`
+	Outcome   string          `json:"outcome"`
+	OrderID   receipt.OrderID `json:"order_id"`
+	Reference string          `json:"reference,omitempty"`
 	// Reason starts with a stable identifier if the request is refused. For a
 	// pending one it is the last failure seen, if any.
 	Reason   string    `json:"reason"`
@@ -122,7 +123,7 @@ const UnknownIDNotice = "No ledger knows this order ID. Check it for a typing er
 func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	result := Outcome{
 		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
-		Receipts: NewReceipts(ListPointers(outcome.Receipts)),
+		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)),
 	}
 	if outcome.Cause != nil {
 		result.Reason = outcome.Cause.Error()

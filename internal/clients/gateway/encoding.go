@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -74,7 +75,9 @@ func writeError(response http.ResponseWriter, err error) {
 }
 
 func selectStatus(result any) int {
-	switch outcome, _ := result.(display.Outcome); outcome.Outcome {
+	single, _ := result.(display.Outcome)
+	many, _ := result.(display.Endorsements)
+	switch cmp.Or(single.Outcome, many.Outcome) {
 	case client.Pending.String():
 		return http.StatusAccepted
 	case client.Refused.String():

@@ -34,10 +34,12 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"POST /v1/redeem":   {g.submitOperation(func() wallet.Operation { return new(wallet.Redeem) }), mayWrite, ""},
 		"POST /v1/endorse":  {g.submitOperation(func() wallet.Operation { return new(wallet.Endorse) }), mayWrite, ""},
 
-		"POST /v1/batch": {g.parseBatch, mayWrite, "encoding"},
+		"POST /v1/endorsements": {g.endorseReceipts, mayWrite, ""},
+		"POST /v1/batch":        {g.parseBatch, mayWrite, "encoding"},
 
 		"GET /v1/orders/{id}":       {g.getOutcome, mayRead, ""},
 		"GET /v1/orders/{id}/proof": {g.exportTradeProof, mayRead, ""},
+		"POST /v1/orders/verify":    {g.verifyTradeProof, mayRead, ""},
 		"POST /v1/orders/create":    {g.createOrder, mayRead, ""},
 		"POST /v1/orders/show":      {g.showOrder, mayRead, ""},
 		"POST /v1/orders/sign":      {g.signOrder, mayWrite, "key"},

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -29,21 +31,78 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	if err := cmp.Or(waitError, limitError); err != nil {
 		return nil, err
 	}
-	position, err := g.parseFeedPosition(request, ledgers)
-	var feed client.FeedPage
+	feed := feedCall{gateway: g, owner: owner, ledgers: ledgers, limit: limit}
+	feed.position, err = g.parseFeedPosition(request, ledgers)
 	for err == nil && ctx.Err() == nil {
-		feed, err = g.client.WaitForFeed(ctx, owner, ledgers, &position, limit, wait-time.Since(startedAt))
-		if len(feed.Events) > 0 || !feed.HasMore || time.Since(startedAt) >= max(wait, maxPageDuration) {
+		err = feed.readPage(ctx, wait-time.Since(startedAt))
+		elapsed := time.Since(startedAt)
+		if len(feed.page.Events)+len(feed.alerts) > 0 || elapsed >= wait && (!feed.page.HasMore || elapsed >= maxPageDuration) {
 			break
 		}
 	}
+	g.client.AddReferences(ctx, feed.page.Events)
+	events := display.NewEvents(g.client.Manifest(), feed.page.Events)
+	for index := range feed.alerts {
+		events = append(events, display.NewAlertEvent(g.client.Manifest(), &feed.alerts[index], time.Now()))
+	}
 	return map[string]any{
-		"events": display.NewEvents(g.client.Manifest(), feed.Events), "next_cursor": encodeCursor(position),
-		"has_more": feed.HasMore, "unavailable_ledgers": feed.Unavailable,
+		"events": events, "next_cursor": encodeCursor(feed.position), "has_more": feed.page.HasMore, "unavailable_ledgers": feed.page.Unavailable,
 	}, err
 }
 
-func (g *gateway) parseFeedPosition(request *http.Request, ledgers label.Set) (position client.FeedPosition, err error) {
+// feedPosition is the content of a cursor.
+type feedPosition struct {
+	client.FeedPosition
+	Alerts client.AlertPosition `json:"alerts,omitempty"`
+}
+
+// feedCall reads an owner's events and, once it has reached their end, its alerts.
+type feedCall struct {
+	gateway  *gateway
+	owner    client.Owner
+	ledgers  label.Set
+	limit    int
+	position feedPosition
+	page     client.FeedPage
+	alerts   []client.Alert
+}
+
+func (f *feedCall) readPage(ctx context.Context, wait time.Duration) error {
+	isInterrupted, err := f.waitForEvents(ctx, wait)
+	if isInterrupted {
+		_, err = f.waitForEvents(ctx, 0)
+	}
+	if err != nil || f.page.HasMore {
+		return err
+	}
+	f.alerts = f.gateway.alerts.ReadAlerts(ctx, f.owner, f.ledgers, f.position.Alerts, f.limit-len(f.page.Events))
+	f.page.HasMore = f.position.Alerts.HasMore() && len(f.page.Events)+len(f.alerts) == f.limit
+	return nil
+}
+
+// waitForEvents changes nothing if a new suspect interrupts it.
+func (f *feedCall) waitForEvents(ctx context.Context, wait time.Duration) (isInterrupted bool, err error) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if wait > 0 {
+		watcher.Go(func() {
+			f.gateway.alerts.WaitForSuspects(waitContext, f.ledgers, f.position.Alerts)
+			cancel()
+		})
+	}
+	position := f.position.FeedPosition
+	page, err := f.gateway.client.WaitForFeed(waitContext, f.owner, f.ledgers, &position, f.limit, wait)
+	if waitContext.Err() != nil && ctx.Err() == nil {
+		return true, err
+	}
+	f.page, f.position.FeedPosition = page, position
+	return false, err
+}
+
+func (g *gateway) parseFeedPosition(request *http.Request, ledgers label.Set) (position feedPosition, err error) {
+	position.Alerts = client.AlertPosition{}
 	text := request.URL.Query().Get("cursor")
 	if text == "now" {
 		position.Heights, err = g.client.GetFeedEnd(request.Context(), ledgers)

@@ -48,6 +48,7 @@ type gateway struct {
 	writeSlots    chan struct{}
 	batchSlots    chan struct{}
 	feedSlots     chan struct{}
+	alerts        *client.AlertReader
 	settler       *settler
 	metrics       *metrics
 	readiness     readinessCache
@@ -86,7 +87,7 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 	locator, metrics := client.NewLocator(connection), newMetrics(connection)
 	return &gateway{
 		wallet: &wallet.Wallet{Client: connection, Profile: profile, Locator: locator}, client: connection, metrics: metrics,
-		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile),
+		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile), alerts: client.NewAlertReader(connection),
 		settler: &settler{
 			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders),
 			store: NewOrderStore(profile), version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),

@@ -34,7 +34,7 @@ func summarizeHistory(history display.History, id receipt.ID) summarizedHistory 
 
 func (g *gateway) getHistory(request *http.Request) (any, error) {
 	history, selected, err := g.histories.getPage(request, func() (summarizedHistory, int, error) {
-		history, found, err := g.wallet.GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+		history, found, err := getWallet(request).GetHistory(request.Context(), getLedgerParameter(request), request.PathValue("id"))
 		return summarizeHistory(display.NewHistory(g.client.Manifest(), &history, &found), found.State.ID), len(history.Events), err
 	})
 	history.Events = history.Events[selected.start:selected.end]

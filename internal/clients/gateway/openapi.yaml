@@ -76,6 +76,35 @@ paths:
         "202": {$ref: "#/components/responses/Pending"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/endorsements:
+    post:
+      operationId: endorseReceipts
+      summary: Endorse many receipts, each independently. It is safe to repeat, so it needs no idempotency key.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/EndorsementSelection"}}}}
+      responses:
+        "200": {description: All are endorsed., content: {application/json: {schema: {$ref: "#/components/schemas/Endorsements"}}}}
+        "202": {description: Some are undecided., content: {application/json: {schema: {$ref: "#/components/schemas/Endorsements"}}}}
+        "409":
+          description: Some are not endorsed, or an error.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Endorsements"}, {$ref: "#/components/schemas/Error"}]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/batch:
+    post:
+      operationId: settleBatch
+      summary: Settle a file of up to 1,000,000 trades and 256 MiB in dependency order. The timeout applies to each trade.
+      parameters:
+        - {name: encoding, in: query, description: Applies to a file without a byte-order mark., schema: {type: string, default: utf-8}}
+        - {$ref: "#/components/parameters/Timeout"}
+      requestBody:
+        required: true
+        description: One Trade per line, or CSV whose columns are its fields.
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Trade"}}, text/csv: {schema: {type: string}}}
+      responses:
+        "200":
+          description: One line per trade, as each ends, and then the summary. Without the summary, send the file again.
+          content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchLine"}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/orders/{id}:
     get:
@@ -86,6 +115,22 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         "202": {$ref: "#/components/responses/Pending"}
         "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/{id}/proof:
+    get:
+      operationId: exportTradeProof
+      summary: Get a SAVED transfer, merge, split or swap with its signatures and its certificate.
+      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Timeout"}]
+      responses:
+        "200": {description: The proof file., content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/verify:
+    post:
+      operationId: verifyTradeProof
+      summary: Verify the proof of a trade against the manifest. It contacts no ledger.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
+      responses:
+        "200": {description: The trade., content: {application/json: {schema: {$ref: "#/components/schemas/ProvenTrade"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/orders/create:
     post:
@@ -482,8 +527,58 @@ components:
         outcome: {enum: [SAVED, REFUSED, PENDING]}
         recorded: {type: boolean, description: "False if no ledger has a record of this order ID, which may be mistyped. Absent if that is unknown."}
         order_id: {$ref: "#/components/schemas/OrderID"}
+        reference: {type: string, description: Absent if empty.}
         reason: {type: string, description: "For REFUSED: a stable identifier, a colon and an explanation."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+    ProvenTrade:
+      allOf: [{$ref: "#/components/schemas/Outcome"}]
+      required: [order, certified_by, height, settled_at]
+      properties:
+        order: {$ref: "#/components/schemas/Order"}
+        certified_by: {$ref: "#/components/schemas/Ledger"}
+        height: {type: integer}
+        settled_at: {$ref: "#/components/schemas/Time"}
+    Trade:
+      type: object
+      description: The body of the endpoint that op names, with two more fields. A receipt can also be written T#N, for output N, from 1, of the trade with id T.
+      required: [id, op]
+      properties:
+        id: {type: string, maxLength: 256, description: The trade's idempotency key.}
+        op: {enum: [issue, transfer, merge, split, redeem, endorse]}
+    BatchLine:
+      oneOf:
+        - {$ref: "#/components/schemas/TradeResult"}
+        - {type: object, required: [summary], properties: {summary: {type: object, description: The count of each outcome., additionalProperties: {type: integer}}}}
+    TradeResult:
+      type: object
+      required: [id, line, outcome]
+      oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Error"}]
+      properties:
+        id: {type: string}
+        line: {type: integer}
+        outcome: {enum: [SAVED, REFUSED, PENDING, SKIPPED, ERROR]}
+        replayed: {type: boolean, description: An earlier request signed this trade.}
+    EndorsementSelection:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      oneOf: [{required: [receipts]}, {required: [exposed_to]}]
+      properties:
+        receipts: {type: array, items: {$ref: "#/components/schemas/ReceiptID"}}
+        exposed_to: {$ref: "#/components/schemas/LedgerName", description: Selects the endorsable receipts of this ledger's exposure.}
+        ledger: {$ref: "#/components/schemas/LedgerName", description: "The controller. For exposed_to, the default is each ledger whose operator key the profile has."}
+    Endorsements:
+      type: object
+      required: [outcome, order_ids, receipts, failures]
+      properties:
+        outcome: {enum: [SAVED, REFUSED, PENDING]}
+        order_ids: {type: array, items: {$ref: "#/components/schemas/OrderID"}}
+        receipts: {type: array, description: The endorsed receipts., items: {$ref: "#/components/schemas/Receipt"}}
+        failures:
+          type: array
+          items:
+            type: object
+            required: [id, outcome, reason]
+            properties: {id: {$ref: "#/components/schemas/ReceiptID"}, outcome: {enum: [REFUSED, PENDING]}, reason: {type: string}}
     Share:
       type: object
       required: [issuer, quantity]
@@ -559,7 +654,9 @@ components:
       type: object
       required: [type, description, ledger, height, time]
       properties:
-        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed, reclaimed]}
+        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed, reclaimed, tainted]}
+        reference: {type: string, description: "Absent if the reader may not see the order, or its ledger did not supply it."}
+        tainted_by: {$ref: "#/components/schemas/Ledgers"}
         description: {type: string}
         ledger: {$ref: "#/components/schemas/Ledger"}
         height: {type: integer}

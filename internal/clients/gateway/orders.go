@@ -59,21 +59,17 @@ func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any
 	return display.NewOutcome(g.client.Manifest(), &outcome), err
 }
 
-func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
-	id, err := receipt.ParseOrderID(request.PathValue("id"))
+func (g *gateway) endorseReceipts(request *http.Request) (any, error) {
+	var selection wallet.Endorsements
+	err := decodeBody(request, &selection)
+	if err == nil && selection.ExposedTo != "" {
+		err = getCall(request).limits.checkPermissions(mayAccessAllOwners)
+	}
 	if err != nil {
-		return nil, wallet.NewInputError("%w", err)
+		return nil, err
 	}
-	var file json.RawMessage
-	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
-	switch {
-	case err != nil:
-	case stored != nil:
-		file, err = g.client.EncodeTradeProof(stored, &outcome)
-	default:
-		file, err = g.client.ExportTradeProof(request.Context(), id)
-	}
-	return file, err
+	result, err := getWallet(request).EndorseReceipts(request.Context(), &selection)
+	return display.NewEndorsements(&result), err
 }
 
 func (g *gateway) getOutcome(request *http.Request) (any, error) {

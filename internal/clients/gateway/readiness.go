@@ -3,11 +3,10 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -51,14 +50,19 @@ func (g *gateway) findUnreadyCause() string {
 	case time.Now().After(g.client.CertificateExpiry()):
 		return "the client certificate has expired"
 	}
-	_, errs := incident.CallLedgers(g.client.Keyring().LedgerCount(), func(ledger label.LedgerID) (struct{}, error) {
-		_, err := g.client.GetFeedEnd(ctx, label.NewSet(ledger))
-		if err == nil {
-			cancel()
-		}
-		return struct{}{}, err
-	})
-	if !slices.Contains(errs, nil) {
+	var hasAnswer atomic.Bool
+	var queries sync.WaitGroup
+	for ledger := range label.NewRangeSet(g.client.Keyring().LedgerCount()).All() {
+		queries.Go(func() {
+			heights, err := g.client.GetFeedEnd(ctx, label.NewSet(ledger))
+			if err == nil && len(heights) > 0 {
+				hasAnswer.Store(true)
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	if !hasAnswer.Load() {
 		return "no ledger answers"
 	}
 	return ""

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
@@ -18,6 +20,8 @@ type keyCache struct {
 	signers  sync.Map // receipt.PublicKey to func() client.Signer
 	contacts sync.Map // set of receipt.PublicKey
 	names    sync.Map // key name to keyFile
+	// loadedVersion is the modification time of the key directory at the last maybeLoadKeys.
+	loadedVersion atomic.Int64
 }
 
 type keyFile struct {
@@ -50,6 +54,19 @@ func (c *keyCache) loadKeys(profile identity.Profile) error {
 		c.signers.LoadOrStore(identity.GetPublicKey(named.Key), sync.OnceValue(func() client.Signer { return client.NewSigner(named.Key) }))
 	}
 	return err
+}
+
+// maybeLoadKeys leaves errors to the calls that need a particular key.
+func (c *keyCache) maybeLoadKeys(profile identity.Profile) {
+	path, _ := profile.KeyPath("any")
+	info, err := os.Stat(filepath.Dir(path))
+	if err != nil || info.ModTime().UnixNano() == c.loadedVersion.Load() {
+		return
+	}
+	err = c.loadKeys(profile)
+	if err == nil {
+		c.loadedVersion.Store(info.ModTime().UnixNano())
+	}
 }
 
 func (c *keyCache) findSigner(profile identity.Profile, publicKey receipt.PublicKey) (client.Signer, error) {

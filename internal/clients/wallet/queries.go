@@ -35,7 +35,23 @@ func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText strin
 		return client.History{}, client.Receipt{}, err
 	}
 	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	w.Client.AddOrderIDs(ctx, history.Events, w.listOwnOwners(history.Events)...)
+	w.Client.AddReferences(ctx, history.Events)
 	return history, found[0], err
+}
+
+// listOwnOwners returns the owners in events that w can sign for.
+func (w *Wallet) listOwnOwners(events []client.Event) (owners []client.Owner) {
+	findSigner, isSeen := w.newSignerIndex(), map[receipt.PublicKey]bool{}
+	for _, event := range events {
+		for _, view := range event.Details.Receipts {
+			owner := client.Owner{PublicKey: view.State.Owner, Signer: findSigner(view.State.Owner)}
+			if owner.Signer != nil && !isSeen[owner.PublicKey] {
+				owners, isSeen[owner.PublicKey] = append(owners, owner), true
+			}
+		}
+	}
+	return owners
 }
 
 // ExportProof returns a proof file of the receipt that FindReceipts selects.
@@ -82,13 +98,9 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 	if len(idTexts) == 0 || len(idTexts) > receipt.MaxInputs {
 		return nil, NewInputError("receipt count is %d, expected 1 to %d", len(idTexts), receipt.MaxInputs)
 	}
-	ids := make([]receipt.ID, len(idTexts))
-	for index, text := range idTexts {
-		var err error
-		ids[index], err = receipt.ParseID(text)
-		if err != nil {
-			return nil, newValueError(err)
-		}
+	ids, err := parseReceiptIDs(idTexts)
+	if err != nil {
+		return nil, err
 	}
 	if ledger == "" {
 		return search(ctx, ids...)
@@ -98,6 +110,17 @@ func (w *Wallet) readReceipts(ctx context.Context, ledger LedgerName, idTexts []
 		return nil, err
 	}
 	return w.Client.LocateReceiptsAt(ctx, ledgerID, ids...)
+}
+
+func parseReceiptIDs(texts []string) (ids []receipt.ID, err error) {
+	ids = make([]receipt.ID, len(texts))
+	for index, text := range texts {
+		ids[index], err = receipt.ParseID(text)
+		if err != nil {
+			return nil, newValueError(err)
+		}
+	}
+	return ids, nil
 }
 
 func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, search searchFunc, idTexts ...string) ([]client.Receipt, error) {

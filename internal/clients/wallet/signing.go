@@ -31,6 +31,20 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 	return w.parent.FindSigner(publicKey)
 }
 
+// newSignerIndex returns FindSigner for many keys of which most are absent: it reads the
+// profile again only if that has changed, and returns nil instead of an error.
+func (w *Wallet) newSignerIndex() func(receipt.PublicKey) client.Signer {
+	cache := w.getKeyCache()
+	cache.maybeLoadKeys(w.Profile)
+	return func(publicKey receipt.PublicKey) (signer client.Signer) {
+		_, isPresent := cache.signers.Load(publicKey)
+		if isPresent {
+			signer, _ = w.FindSigner(publicKey)
+		}
+		return signer
+	}
+}
+
 func (w *Wallet) hasSeveralSigners() (bool, error) {
 	if w.parent != nil {
 		return len(w.allowedSigners) > 1, nil
@@ -58,13 +72,12 @@ func (w *Wallet) signOrder(request *client.Request, err error) (*client.Request,
 }
 
 func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error) {
-	manifest := w.Client.Manifest()
-	if err := request.Validate(len(manifest.Ledgers)); err != nil {
+	if err := request.Validate(len(w.Client.Manifest().Ledgers)); err != nil {
 		return nil, NewInputError("%w", err)
 	}
-	signer, err := w.FindSigner(manifest.Ledgers[request.Ledger].OperatorKey)
+	signer, err := w.findOperator(request.Ledger)
 	if err != nil {
-		return nil, fmt.Errorf("sign as operator of %s: %w", manifest.DescribeLedger(request.Ledger), err)
+		return nil, err
 	}
 	request.SignAsOperator(signer)
 	return request, nil

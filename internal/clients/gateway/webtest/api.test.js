@@ -2,7 +2,10 @@
 // serves. It validates every response against that description.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Ajv2020 } from "ajv/dist/2020.js";
 import { parse } from "yaml";
 import { TestNetwork } from "./network.js";
@@ -16,16 +19,16 @@ const succeededOperations = new Set();
 
 /**
  * @param {string} operationId
- * @param {{body?: unknown, parameters?: Record<string, string>, headers?: Record<string, string>, status?: number}} [options]
+ * @param {{body?: unknown, parameters?: Record<string, string>, headers?: Record<string, string>, status?: number, profile?: {url: string, token: string}}} [options]
  */
-async function callApi(operationId, { body, parameters = {}, headers = {}, status = 200 } = {}) {
+async function callApi(operationId, { body, parameters = {}, headers = {}, status = 200, profile = network } = {}) {
   const { path, method, responses } = operations.get(operationId) ?? assert.fail(`no operation ${operationId}`);
   const query = new URLSearchParams(Object.entries(parameters).filter(([name]) => !path.includes(`{${name}}`)));
-  const url = `${network.url}${path.replace(/{(\w+)}/g, (_, name) => encodeURIComponent(parameters[name]))}?${query}`;
+  const url = `${profile.url}${path.replace(/{(\w+)}/g, (_, name) => encodeURIComponent(parameters[name]))}?${query}`;
   const response = await fetch(url, {
     method,
     body: JSON.stringify(body),
-    headers: { Authorization: `Bearer ${network.token}`, ...headers },
+    headers: { Authorization: `Bearer ${profile.token}`, ...headers },
   });
   const result = await response.json();
   assert.equal(response.status, status, JSON.stringify(result));
@@ -50,6 +53,21 @@ async function fetchAllPages(operationId, field, parameters) {
     cursor = page.next_cursor;
   }
   return items;
+}
+
+/** @param {string} file */
+function postBatch(file) {
+  return fetch(`${network.url}/v1/batch`, { method: "POST", body: file, headers: { Authorization: `Bearer ${network.token}` } });
+}
+
+/** Returns the results in file order, and the summary. @param {string} file */
+async function settleBatch(file) {
+  const text = await (await postBatch(file)).text();
+  const results = text.trim().split("\n").map((line) => JSON.parse(line));
+  for (const result of results) assert.ok(validator.validate("openapi#/components/schemas/BatchLine", structuredClone(result)), JSON.stringify(result));
+  succeededOperations.add("settleBatch");
+  const { summary } = results.pop();
+  return { summary, results: results.sort((first, second) => first.line - second.line) };
 }
 
 /** @returns {Promise<string>} */
@@ -213,6 +231,83 @@ test("a limited token acts only for its keys, or only reads, until it is revoked
   assert.deepEqual(network.runCommand("gateway", "token", "list").tokens, [{ name: "dashboard", read_only: true }]);
 });
 
+test("a batch settles in dependency order, and skips the dependents of a failed trade", async () => {
+  const [a, b, c] = [await createOwner(), await createOwner(), await createOwner()];
+  const [x, y, z] = [await issueCopper(0, a), await issueCopper(1, c), await issueCopper(0, a)];
+  const file = `id;op;receipts;from_owner;to_owner;to_ledger;quantities;trust
+    resale;transfer;${x};${b};${c};2;;
+    sale;transfer;${x};${a};${b};1;;
+    lot;merge;parts#2 ${y};${c};;0;;
+    parts;split;${x};${c};;;10t;
+    second-sale;transfer;sale#1;${a};${c};0;;
+    untrusted;transfer;${z};${a};${b};1;;0
+    move;transfer;${z};;;2;;\n`;
+  const { results, summary } = await settleBatch(file);
+  assert.equal(results.map((result) => result.error?.code ?? result.outcome).join(" "), "SAVED SAVED SAVED SAVED precondition_failed REFUSED dependency_failed");
+  assert.deepEqual(summary, { SAVED: 4, REFUSED: 1, PENDING: 0, SKIPPED: 1, ERROR: 1 });
+  assert.deepEqual([results[2].receipts[0].quantity, results[2].receipts[0].owner], ["40000000000", c]);
+  assert.equal((await callApi("getReceipt", { parameters: { id: z } })).controller, 0);
+  const replayed = results.map((result) => (result.error ? result : { ...result, replayed: true }));
+  assert.deepEqual((await settleBatch(file)).results, replayed);
+  // The saved dependents of an edited trade are not reported as skipped.
+  const edited = await settleBatch(file.replace(`${b};1;;`, `${b};0;;`));
+  assert.deepEqual([edited.results[1].error.code, edited.summary.SAVED], ["idempotency_key_reused", 3]);
+  const body = { receipts: [x], from_owner: a, to_owner: b, to_ledger: 1 };
+  assert.equal((await callApi("transfer", { body, headers: { "Idempotency-Key": "sale" } })).order_id, results[1].order_id);
+});
+
+test("a batch that is resent to a second gateway after a crash settles each trade once", async () => {
+  const [owner, chainCount, hopCount] = [await createOwner(), 100, 8];
+  const trades = [];
+  for (let chain = 0; chain < chainCount; chain++) {
+    trades.push({ id: `C${chain}`, op: "issue", ledger: 0, owner, kind: "copper/A", quantity: "1t", warrant: `C${chain}` });
+    for (let hop = 1; hop <= hopCount; hop++) trades.push({ id: `C${chain}-${hop}`, op: "transfer", receipts: [`C${chain}#1`], to_ledger: (hop % 2) * 2 });
+  }
+  const file = trades.map((trade) => JSON.stringify(trade)).join("\n");
+  const [crashing, stream] = [network.gateway, (await postBatch(file)).body?.getReader()];
+  await stream?.read();
+  await network.startGateway();
+  const resent = settleBatch(file);
+  await setTimeout(30);
+  crashing?.kill("SIGKILL");
+  assert.equal((await resent).summary.SAVED, trades.length);
+  /** @type {{receipts: {version: number}[]}} */
+  const { receipts } = await callApi("listHoldings", { parameters: { owner, limit: "1000" } });
+  const { results } = await settleBatch(file);
+  const expectedVersion = results[0].receipts[0].version + hopCount;
+  assert.deepEqual(receipts.map((receipt) => receipt.version), Array(chainCount).fill(expectedVersion));
+});
+
+test("a participant sees its sale with the reference, and its gateway proves it without the ledgers", async () => {
+  const seller = (await callApi("createKey", { body: { name: "seller" } })).public_key;
+  const [id, profile] = [await issueCopper(0, seller), await network.startClient("participant", "seller")];
+  const body = { receipts: [id], to_ledger: 2, to_owner: network.runCommand("key", "create", "buyer").address, reference: "T-17" };
+  const parameters = { id: (await callApi("transfer", { body, profile })).order_id };
+  await callApi("transfer", { body: { receipts: [id], to_ledger: 2, reference: "private" } });
+  /** @param {{events: {type: string, reference?: string}[]}} page */
+  const listReferences = (page) => page.events.filter((event) => event.type === "settled").map((event) => event.reference);
+  assert.deepEqual(listReferences(await callApi("readFeed", { parameters: { owner: seller }, profile })), ["T-17"]);
+  assert.deepEqual(listReferences(await callApi("getHistory", { parameters: { id }, profile })), ["T-17", undefined]);
+  assert.deepEqual(listReferences(profile.runCommand("history", id)), ["T-17", undefined]);
+  assert.deepEqual(listReferences(network.runCommand("history", id)), ["T-17", "private"]);
+  assert.equal(profile.runCommand("order", "status", parameters.id).reference, "T-17");
+  const path = join(network.directory, "trade.json");
+  const trade = profile.runCommand("order", "proof", parameters.id, "--output", path);
+  assert.deepEqual(await callApi("verifyTradeProof", { body: await callApi("exportTradeProof", { parameters }) }), trade);
+
+  network.killLedger(2);
+  await profile.killGateway();
+  await profile.startGateway();
+  assert.equal((await callApi("getOutcome", { parameters, profile })).reference, "T-17");
+  const file = await callApi("exportTradeProof", { parameters, profile });
+  writeFileSync(path, JSON.stringify(file));
+  assert.deepEqual(profile.runCommand("proof", "verify", path), trade);
+  file.signed_order.signatures = [];
+  await callApi("verifyTradeProof", { body: file, status: 400 });
+  assert.equal((await fetch(`${profile.url}/ready`)).status, 200);
+  network.runCommand("devnet", "up", "--detach");
+});
+
 test("two owners sign one swap", async () => {
   const owners = [await createOwner(), await createOwner()];
   const transfers = [
@@ -245,8 +340,17 @@ test("an order that waits for an issuer that is down is PENDING, and its retry i
   assert.equal((await callApi("transfer", request)).order_id, pending.order_id);
 });
 
+/** @type {{owner: string, ids: string[], waitingPage: ReturnType<typeof callApi>}} */
+let taint;
+
 test("an incident has evidence and exposure", async () => {
   const id = await issueCopper(1, await createOwner());
+  const owner = await createOwner();
+  const ids = [await issueCopper(0, owner), await issueCopper(0, owner), await issueCopper(0, owner), await issueCopper(0, owner)];
+  for (const to_ledger of [1, 2]) await callApi("transfer", { body: { receipts: ids.slice(1), to_ledger } });
+  const cursor = (await callApi("readFeed", { parameters: { owner } })).next_cursor;
+  taint = { owner, ids: ids.slice(1).sort(), waitingPage: callApi("readFeed", { parameters: { owner, cursor, wait: "40s", limit: "2" } }) };
+  await setTimeout(300);
   network.runCommand("evidence", "declare", "1", "--reason", "empty warehouse", "--yes");
   assert.equal((await callApi("listIncidents")).incidents[0].accused, 1);
   const body = await callApi("exportEvidence", { parameters: { ledger: "1" } });
@@ -254,6 +358,31 @@ test("an incident has evidence and exposure", async () => {
   assert.equal((await callApi("submitEvidence", { body })).accused, 1);
   const exposed = await fetchAllPages("getExposure", "receipts", { ledger: "1" });
   assert.equal(exposed.find((receipt) => receipt.id === id).class, "issued");
+});
+
+test("a waiting feed reports each tainted receipt once", async () => {
+  const first = await taint.waitingPage;
+  const second = await callApi("readFeed", { parameters: { owner: taint.owner, cursor: first.next_cursor } });
+  const third = await callApi("readFeed", { parameters: { owner: taint.owner, cursor: second.next_cursor } });
+  assert.deepEqual([first.has_more, second.has_more], [true, false]);
+  assert.deepEqual(
+    [...first.events, ...second.events, ...third.events].map((event) => [event.type, event.receipts[0].id, event.tainted_by]),
+    taint.ids.map((id) => ["tainted", id, [1]]),
+  );
+});
+
+test("an operator endorses many receipts, or all that are endorsable", async () => {
+  const keyName = "OPKEY";
+  const profile = await network.startClient("operator", keyName, "--ledger", "2");
+  const unknown = "0".repeat(31).concat("1");
+  const partial = await callApi("endorseReceipts", { body: { receipts: [taint.ids[0], unknown] }, profile, status: 409 });
+  assert.deepEqual([partial.receipts[0].tainted_by, partial.failures[0].id], [[], unknown]);
+  assert.equal(profile.runCommand("endorse", taint.ids[0], taint.ids[1]).receipts.length, 2);
+  /** @type {{receipts: {id: string}[]}} */
+  const { receipts } = await callApi("endorseReceipts", { body: { exposed_to: 1 }, profile });
+  assert.deepEqual(taint.ids.filter((id) => receipts.some((receipt) => receipt.id === id)), [taint.ids[2]]);
+  assert.deepEqual(profile.runCommand("endorse", "--exposed-to", "1"), { outcome: "SAVED", order_ids: [], receipts: [], failures: [] });
+  await callApi("endorseReceipts", { body: { exposed_to: 1 }, profile: network.clients[0], status: 403 });
 });
 
 test("every described operation was called and needs the token", async () => {

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 
 /** A profile directory and its gateway, run through the tessera binary. */
 export class TestProfile {
@@ -26,7 +27,10 @@ export class TestProfile {
 
   async startGateway(address = "127.0.0.1:0") {
     const gateway = spawn(this.executable, [...this.globalFlags, "gateway", "--listen", address], {
-      stdio: ["ignore", "pipe", "inherit"],
+      stdio: ["ignore", "pipe", "pipe"],
+    });
+    createInterface(gateway.stderr).on("line", (line) => {
+      if (!line.includes('"msg":"request"')) console.error(line);
     });
     this.gateway = gateway;
     const [output] = await once(gateway.stdout, "data");

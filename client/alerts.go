@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// suspectsLifetime is how long all callers of an AlertReader share a ledger's answer.
+	suspectsLifetime = time.Second
+	// suspectsGracePeriod is how long a poll delays its callers for a slow ledger.
+	suspectsGracePeriod = 200 * time.Millisecond
+	// listingRetryDelay keeps a ledger that fails to list holdings from delaying every call.
+	listingRetryDelay = 30 * time.Second
+)
+
+// Alert reports that a receipt's label names ledgers that have become suspect. No block has an
+// event for that: one piece of evidence, or one unanswered challenge, affects all such receipts.
+type Alert struct {
+	Receipt *message.ReceiptView
+	// TaintedBy and DisputedBy hold only the ledgers that are new to the AlertPosition.
+	TaintedBy, DisputedBy label.Set
+}
+
+// AlertPosition records, by controller, what one owner has been alerted of. It can be stored as JSON.
+type AlertPosition map[label.LedgerID]AlertProgress
+
+// HasMore reports whether a limit has cut a list of alerts short.
+func (p AlertPosition) HasMore() bool {
+	for _, progress := range p {
+		if progress.Partial != (api.Suspects{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// AlertProgress is an AlertPosition at one controller.
+type AlertProgress struct {
+	Reported api.Suspects `json:"reported,omitzero"`
+	// Partial holds the suspects that are reported only for the receipts up to LastKey.
+	Partial api.Suspects `json:"partial,omitzero"`
+	LastKey receipt.ID   `json:"last_key,omitzero"`
+}
+
+// listUnreported returns the suspects to report next, of which an interrupted list comes first.
+func (p AlertProgress) listUnreported(current api.Suspects) api.Suspects {
+	if p.Partial != (api.Suspects{}) {
+		return p.Partial
+	}
+	return api.Suspects{Faulty: current.Faulty.Subtract(p.Reported.Faulty), Disputed: current.Disputed.Subtract(p.Reported.Disputed)}
+}
+
+// appendAlerts appends the alerts of holdings until alerts has limit elements, and advances p past them.
+func (p *AlertProgress) appendAlerts(alerts []Alert, holdings []*message.ReceiptView, unreported api.Suspects, limit int) []Alert {
+	compareKeys := func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
+	slices.SortFunc(holdings, func(a, b *message.ReceiptView) int { return compareKeys(a.ComputeKey(), b.ComputeKey()) })
+	for _, view := range holdings {
+		alert := Alert{view, view.Label.Ledgers().Intersect(unreported.Faulty), view.Label.DisputedBy.Intersect(unreported.Disputed)}
+		switch {
+		case alert.TaintedBy.IsEmpty() && alert.DisputedBy.IsEmpty():
+		case p.LastKey != receipt.ID{} && compareKeys(view.ComputeKey(), p.LastKey) <= 0:
+		case len(alerts) >= limit:
+			p.Partial = unreported
+			return alerts
+		default:
+			alerts, p.LastKey = append(alerts, alert), view.ComputeKey()
+		}
+	}
+	*p = AlertProgress{Reported: api.Suspects{Faulty: p.Reported.Faulty.Union(unreported.Faulty), Disputed: p.Reported.Disputed.Union(unreported.Disputed)}}
+	return alerts
+}
+
+// AlertReader complements the feeds of any number of owners. It lists an owner's holdings only
+// after a ledger has become suspect. It is safe for concurrent use.
+type AlertReader struct {
+	client *Client
+	mutex  sync.Mutex
+	// suspects has the last answer of each ledger, unless its last poll failed.
+	suspects        map[label.LedgerID]api.Suspects
+	listingFailedAt [label.MaxLedgers]time.Time
+	polling         label.Set
+	polledAt        time.Time
+	// pollEnded is closed once the ledgers have answered the last poll, or its grace period is over.
+	pollEnded <-chan struct{}
+}
+
+// NewAlertReader returns an AlertReader that reads through c.
+func NewAlertReader(c *Client) *AlertReader {
+	return &AlertReader{client: c, suspects: map[label.LedgerID]api.Suspects{}}
+}
+
+// ReadAlerts returns up to limit new alerts for the receipts of owner on ledgers, and advances
+// position, which must not be nil. A ledger that does not answer is left to a later call. A receipt
+// that arrives tainted or disputed gets no alert, because its event in the feed shows that.
+func (r *AlertReader) ReadAlerts(ctx context.Context, owner Owner, ledgers label.Set, position AlertPosition, limit int) (alerts []Alert) {
+	var affected label.Set
+	unreported := map[label.LedgerID]api.Suspects{}
+	for ledger, current := range r.listSuspects(ledgers) {
+		progress, isKnown := position[ledger]
+		if isKnown { // A challenge that is answered late ends its dispute, and another can follow.
+			progress.Reported.Disputed = progress.Reported.Disputed.Intersect(current.Disputed)
+			position[ledger] = progress
+		}
+		unreported[ledger] = progress.listUnreported(current)
+		if unreported[ledger] != (api.Suspects{}) {
+			affected.Add(ledger)
+		}
+	}
+	responses := callLedgers(affected, func(ledger label.LedgerID) ([]*message.ReceiptView, error) {
+		views, unavailable, err := r.client.ListHoldings(ctx, owner, label.NewSet(ledger))
+		if !unavailable.IsEmpty() {
+			r.maybeDeferLedger(ctx, ledger)
+			return nil, ErrUnavailable
+		}
+		return views, err
+	})
+	for range cap(responses) {
+		response := <-responses
+		if response.err == nil {
+			progress := position[response.ledger]
+			alerts = progress.appendAlerts(alerts, response.value, unreported[response.ledger], limit)
+			position[response.ledger] = progress
+		}
+	}
+	return alerts
+}
+
+// maybeDeferLedger records a failed listing, unless the caller's ctx has caused it.
+func (r *AlertReader) maybeDeferLedger(ctx context.Context, ledger label.LedgerID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ctx.Err() == nil {
+		r.listingFailedAt[ledger] = time.Now()
+	}
+}
+
+// WaitForSuspects returns once ReadAlerts has holdings to examine, or ctx ends. It checks every second, first after one.
+func (r *AlertReader) WaitForSuspects(ctx context.Context, ledgers label.Set, position AlertPosition) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(suspectsLifetime):
+		}
+		for ledger, current := range r.listSuspects(ledgers) {
+			if position[ledger].listUnreported(current) != (api.Suspects{}) {
+				return
+			}
+		}
+	}
+}
+
+// listSuspects yields recent answers of ledgers. The loop's body runs under the mutex.
+func (r *AlertReader) listSuspects(ledgers label.Set) iter.Seq2[label.LedgerID, api.Suspects] {
+	return func(yield func(label.LedgerID, api.Suspects) bool) {
+		<-r.maybeStartPoll()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for ledger, suspects := range r.suspects {
+			if ledgers.Contains(ledger) && time.Since(r.listingFailedAt[ledger]) > listingRetryDelay && !yield(ledger, suspects) {
+				return
+			}
+		}
+	}
+}
+
+func (r *AlertReader) maybeStartPoll() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.polledAt) < suspectsLifetime {
+		return r.pollEnded
+	}
+	r.client.startFaultMonitor()
+	idle := label.NewRangeSet(r.client.keyring.LedgerCount()).Subtract(r.polling)
+	gracePeriod, endGracePeriod := context.WithTimeout(r.client.ctx, suspectsGracePeriod)
+	r.polling, r.polledAt, r.pollEnded = r.polling.Union(idle), time.Now(), gracePeriod.Done()
+	go func() {
+		defer endGracePeriod()
+		var polls sync.WaitGroup
+		for ledger := range idle.All() {
+			polls.Go(func() { r.pollLedger(ledger) })
+		}
+		polls.Wait()
+	}()
+	return r.pollEnded
+}
+
+// pollLedger prefers the ledger's own faulty set to the client's, because only from then on do its events
+// show the taint. The client's counts for a ledger that is faulty itself, or too old to know the query.
+func (r *AlertReader) pollLedger(ledger label.LedgerID) {
+	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
+	defer cancel()
+	var suspects api.Suspects
+	answer, err := r.client.QueryMatching(ctx, ledger, api.QuerySuspects, nil)
+	if err == nil {
+		err = json.Unmarshal(answer, &suspects)
+	}
+	proven, isUnknownQuery := r.client.faults.getProvenFaults(), errors.Is(err, ErrInvalidRequest)
+	if isUnknownQuery || proven.Contains(ledger) {
+		suspects.Faulty = suspects.Faulty.Union(proven)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.polling = r.polling.Subtract(label.NewSet(ledger))
+	if err == nil || isUnknownQuery {
+		r.suspects[ledger] = suspects
+	} else {
+		delete(r.suspects, ledger)
+	}
+}

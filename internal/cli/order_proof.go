@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func newOrderProofCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use: "proof ORDER_ID", Short: "Write the proof of a saved order, for 'tessera proof verify'", Args: cobra.ExactArgs(1),
+	}
+	path := command.Flags().String("output", "", "proof file to write")
+	markFlagsRequired(command, "output")
+	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, arguments []string) error {
+		id, err := receipt.ParseOrderID(arguments[0])
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		encoded, err := s.client.ExportTradeProof(ctx, id)
+		if err != nil {
+			return err
+		}
+		err = durable.ReplaceFile(*path, encoded, 0o600)
+		if err != nil {
+			return err
+		}
+		return env.printTradeProof(s.client.Manifest(), *path, encoded)
+	})
+}
+
+func (env *environment) printTradeProof(manifest *proof.Manifest, path string, encoded []byte) error {
+	proven, err := client.VerifyTradeProof(manifest, encoded)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	trade, err := display.NewProvenTrade(&proven)
+	if err != nil {
+		return err
+	}
+	return env.printResult(trade, func(output io.Writer) {
+		fmt.Fprintf(output, "Valid proof of a trade. %s saved it in block %d at %v.\nIts receipts may have moved or been tainted since.\n\n",
+			manifest.DescribeLedger(trade.CertifiedBy), proven.Height, proven.Time)
+		env.newDescriber(manifest).writeOrder(output, &trade.Order)
+	})
+}

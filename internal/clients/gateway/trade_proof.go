@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// exportTradeProof needs no ledger for an order that a gateway of this profile has settled.
+func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
+	id, err := receipt.ParseOrderID(request.PathValue("id"))
+	if err != nil {
+		return nil, wallet.NewInputError("%w", err)
+	}
+	var file json.RawMessage
+	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
+	switch {
+	case err != nil:
+	case stored != nil:
+		file, err = g.client.EncodeTradeProof(stored, &outcome)
+	default:
+		file, err = g.client.ExportTradeProof(request.Context(), id)
+	}
+	return file, err
+}
+
+func (g *gateway) verifyTradeProof(request *http.Request) (any, error) {
+	proven, err := client.VerifyTradeProof(g.client.Manifest(), getCall(request).body)
+	if err != nil {
+		return nil, err
+	}
+	return display.NewProvenTrade(&proven)
+}
