@@ -7,8 +7,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"time"
-
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // runGatewayBatch settles one file with a chain of sales for each receipt. Its latencies run from the start of the upload.

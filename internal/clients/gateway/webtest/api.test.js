@@ -372,8 +372,7 @@ test("a waiting feed reports each tainted receipt once", async () => {
 });
 
 test("an operator endorses many receipts, or all that are endorsable", async () => {
-  const keyName = "OPKEY";
-  const profile = await network.startClient("operator", keyName, "--ledger", "2");
+  const profile = await network.startClient("operator", "operator-2", "--ledger", "2");
   const unknown = "0".repeat(31).concat("1");
   const partial = await callApi("endorseReceipts", { body: { receipts: [taint.ids[0], unknown] }, profile, status: 409 });
   assert.deepEqual([partial.receipts[0].tainted_by, partial.failures[0].id], [[], unknown]);
