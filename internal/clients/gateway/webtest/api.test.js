@@ -63,8 +63,12 @@ function postBatch(file) {
 /** Returns the results in file order, and the summary. @param {string} file */
 async function settleBatch(file) {
   const text = await (await postBatch(file)).text();
-  const results = text.trim().split("\n").map((line) => JSON.parse(line));
-  for (const result of results) assert.ok(validator.validate("openapi#/components/schemas/BatchLine", structuredClone(result)), JSON.stringify(result));
+  const results = text
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+  for (const result of results)
+    assert.ok(validator.validate("openapi#/components/schemas/BatchLine", structuredClone(result)), JSON.stringify(result));
   succeededOperations.add("settleBatch");
   const { summary } = results.pop();
   return { summary, results: results.sort((first, second) => first.line - second.line) };
@@ -243,7 +247,10 @@ test("a batch settles in dependency order, and skips the dependents of a failed 
     untrusted;transfer;${z};${a};${b};1;;0
     move;transfer;${z};;;2;;\n`;
   const { results, summary } = await settleBatch(file);
-  assert.equal(results.map((result) => result.error?.code ?? result.outcome).join(" "), "SAVED SAVED SAVED SAVED precondition_failed REFUSED dependency_failed");
+  assert.equal(
+    results.map((result) => result.error?.code ?? result.outcome).join(" "),
+    "SAVED SAVED SAVED SAVED precondition_failed REFUSED dependency_failed",
+  );
   assert.deepEqual(summary, { SAVED: 4, REFUSED: 1, PENDING: 0, SKIPPED: 1, ERROR: 1 });
   assert.deepEqual([results[2].receipts[0].quantity, results[2].receipts[0].owner], ["40000000000", c]);
   assert.equal((await callApi("getReceipt", { parameters: { id: z } })).controller, 0);
@@ -261,7 +268,8 @@ test("a batch that is resent to a second gateway after a crash settles each trad
   const trades = [];
   for (let chain = 0; chain < chainCount; chain++) {
     trades.push({ id: `C${chain}`, op: "issue", ledger: 0, owner, kind: "copper/A", quantity: "1t", warrant: `C${chain}` });
-    for (let hop = 1; hop <= hopCount; hop++) trades.push({ id: `C${chain}-${hop}`, op: "transfer", receipts: [`C${chain}#1`], to_ledger: (hop % 2) * 2 });
+    for (let hop = 1; hop <= hopCount; hop++)
+      trades.push({ id: `C${chain}-${hop}`, op: "transfer", receipts: [`C${chain}#1`], to_ledger: (hop % 2) * 2 });
   }
   const file = trades.map((trade) => JSON.stringify(trade)).join("\n");
   const [crashing, stream] = [network.gateway, (await postBatch(file)).body?.getReader()];
@@ -275,7 +283,10 @@ test("a batch that is resent to a second gateway after a crash settles each trad
   const { receipts } = await callApi("listHoldings", { parameters: { owner, limit: "1000" } });
   const { results } = await settleBatch(file);
   const expectedVersion = results[0].receipts[0].version + hopCount;
-  assert.deepEqual(receipts.map((receipt) => receipt.version), Array(chainCount).fill(expectedVersion));
+  assert.deepEqual(
+    receipts.map((receipt) => receipt.version),
+    Array(chainCount).fill(expectedVersion),
+  );
 });
 
 test("a participant sees its sale with the reference, and its gateway proves it without the ledgers", async () => {
@@ -379,7 +390,10 @@ test("an operator endorses many receipts, or all that are endorsable", async () 
   assert.equal(profile.runCommand("endorse", taint.ids[0], taint.ids[1]).receipts.length, 2);
   /** @type {{receipts: {id: string}[]}} */
   const { receipts } = await callApi("endorseReceipts", { body: { exposed_to: 1 }, profile });
-  assert.deepEqual(taint.ids.filter((id) => receipts.some((receipt) => receipt.id === id)), [taint.ids[2]]);
+  assert.deepEqual(
+    taint.ids.filter((id) => receipts.some((receipt) => receipt.id === id)),
+    [taint.ids[2]],
+  );
   assert.deepEqual(profile.runCommand("endorse", "--exposed-to", "1"), { outcome: "SAVED", order_ids: [], receipts: [], failures: [] });
   await callApi("endorseReceipts", { body: { exposed_to: 1 }, profile: network.clients[0], status: 403 });
 });
