@@ -70,7 +70,7 @@ func (g *gateway) parseBatch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch.body = nil
+	batch.body, batch.wallet = nil, batch.wallet.FreezeOwners()
 	return batch, tradefile.LinkTrades(batch.trades, batch.wallet.ParseOwner)
 }
 

@@ -4,14 +4,41 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// FreezeOwners returns a wallet like w that resolves each name of an owner once, so that
+// the name means one key throughout a file.
+func (w *Wallet) FreezeOwners() *Wallet {
+	return &Wallet{Client: w.Client, Profile: w.Profile, Locator: w.Locator, parent: w, parsedOwners: new(sync.Map)}
+}
+
+func (w *Wallet) findParsedOwner(text string) (publicKey receipt.PublicKey, isFound bool) {
+	if w.parsedOwners != nil {
+		entry, _ := w.parsedOwners.Load(text)
+		publicKey, isFound = entry.(receipt.PublicKey)
+	}
+	return publicKey, isFound
+}
+
 // ParseOwner resolves the recipient of a receipt: an address, or the name of a
 // key or contact. Hexadecimal has no checksum, so it must match a key or contact.
 func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
+	publicKey, isFound := w.findParsedOwner(text)
+	if isFound {
+		return publicKey, nil
+	}
+	publicKey, err := w.parseRecipient(text)
+	if err == nil && w.parsedOwners != nil {
+		w.parsedOwners.Store(text, publicKey)
+	}
+	return publicKey, err
+}
+
+func (w *Wallet) parseRecipient(text string) (receipt.PublicKey, error) {
 	publicKey, err := w.parseCurrentOwner(text)
 	if err != nil {
 		return receipt.PublicKey{}, err
@@ -36,6 +63,10 @@ func (w *Wallet) ParseOwner(text string) (receipt.PublicKey, error) {
 // parseCurrentOwner resolves an owner who receives nothing. It accepts any
 // hexadecimal key, so that receipts that were given to an invalid key can be listed.
 func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
+	parsed, isFound := w.findParsedOwner(text)
+	if isFound {
+		return parsed, nil
+	}
 	if publicKey, err := receipt.ParsePublicKey(text); err == nil {
 		return publicKey, nil
 	}

@@ -25,7 +25,7 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 	switch {
 	case w.parent == nil:
 		return w.keys.findSigner(w.Profile, publicKey)
-	case !w.allowedSigners[publicKey]:
+	case w.allowedSigners != nil && !w.allowedSigners[publicKey]:
 		return nil, fmt.Errorf("%w: the token may not sign for %v", ErrSignerNotAllowed, publicKey.Address())
 	}
 	return w.parent.FindSigner(publicKey)
@@ -46,8 +46,11 @@ func (w *Wallet) newSignerIndex() func(receipt.PublicKey) client.Signer {
 }
 
 func (w *Wallet) hasSeveralSigners() (bool, error) {
-	if w.parent != nil {
+	switch {
+	case w.allowedSigners != nil:
 		return len(w.allowedSigners) > 1, nil
+	case w.parent != nil:
+		return w.parent.hasSeveralSigners()
 	}
 	return w.keys.hasSeveralKeys(w.Profile)
 }

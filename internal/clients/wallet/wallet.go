@@ -6,6 +6,7 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
@@ -25,9 +26,11 @@ type Wallet struct {
 	Locator *client.Locator
 
 	keys keyCache
-	// parent is set by RestrictSigners. Such a wallet signs only with allowedSigners.
+	// parent is the wallet that this one is derived from. It signs only with allowedSigners, unless that is nil.
 	parent         *Wallet
 	allowedSigners map[receipt.PublicKey]bool
+	// parsedOwners is set by FreezeOwners. It maps the valid arguments of ParseOwner to their results.
+	parsedOwners *sync.Map
 }
 
 func (w *Wallet) getKeyCache() *keyCache {
