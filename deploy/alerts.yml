@@ -96,3 +96,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Ledger {{ $labels.ledger }} executes older rules than its newest binary supports; 'tessera status' lists the versions."
+      - alert: TesseraGatewayLosesProofs
+        expr: increase(tessera_gateway_unstored_proofs_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has settled orders whose proofs only the ledgers have; check its /ready."

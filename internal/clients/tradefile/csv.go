@@ -2,6 +2,7 @@ package tradefile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,17 +10,20 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/importer"
 )
 
+// notePrefix marks the columns that are ignored. Any other unknown name may be a misspelled field.
+const notePrefix = "note"
+
 // The columns are the fields of the JSON form, except that receipts also stands for receipt.
 var (
-	// A value of these columns that was cut off fails its trade.
-	selfCheckingColumns = []string{"op", "from_owner", "from_ledger", "expected_version", "deadline", "confirmed", "allow_tainted", "by_issuer"}
-	schema              = importer.Schema{
+	// A value of these columns that was cut off could settle another trade than the intended one.
+	truncatableColumns = strings.Fields("id receipts to_owner to_ledger quantities trust ledger owner kind quantity warrant")
+	schema             = importer.Schema{
 		Required: []string{"id", "op"}, Identifier: "id", ErrEncoding: errEncoding,
 		IsTruncatable: func(column string) bool {
 			return column != "" && !slices.Contains(selfCheckingColumns, fieldNamer.Replace(column))
 		},
 	}
-	columns    = append(strings.Fields("id receipts to_owner to_ledger quantities trust reference ledger owner kind quantity warrant"), selfCheckingColumns...)
+	columns    = slices.Concat(truncatableColumns, strings.Fields("op from_owner from_ledger expected_version deadline reference confirmed allow_tainted by_issuer"))
 	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
 	// listSeparators omits the space where a name can have one, and the comma where it can be a decimal mark.
 	listSeparators = map[string]string{"receipts": ";|\n, ", "from_owner": ";|\n, ", "expected_version": ";|\n ", "trust": ";|\n,", "quantities": ";|\n"}
@@ -29,13 +33,16 @@ var (
 func listRows(text string) (sources []source, _ error) {
 	table, err := importer.FindTable(text, &schema)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("it does not start with a JSON object, and %w", err)
 	}
 	var names []string
 	for _, column := range table.ListColumns() {
 		name := fieldNamer.Replace(column)
+		if strings.HasPrefix(name, notePrefix) {
+			name = ""
+		}
 		if name != "" && (!slices.Contains(columns, name) || slices.Contains(names, name)) {
-			return nil, fmt.Errorf("column %.64q is unknown or repeated, expected one of %s", column, strings.Join(columns, ", "))
+			return nil, fmt.Errorf("column %.64q is unknown or repeated, expected a name that starts with %q or one of %s", column, notePrefix, strings.Join(columns, ", "))
 		}
 		names = append(names, name)
 	}
@@ -57,8 +64,11 @@ func convertRow(names []string, row importer.Row) ([]byte, error) {
 	fields := map[string]any{"op": op}
 	for index, name := range names {
 		cell, separators := row.Cells[index], listSeparators[name]
+		if strings.HasSuffix(name, "ledger") || name == "expected_version" {
+			cell = strings.TrimSuffix(cell, ".0") // Data frames write an integer column that has gaps as floats.
+		}
 		switch {
-		case cell == "" || name == "op":
+		case cell == "" || name == "op" || name == "":
 		case name == "receipts" && op != "transfer" && op != "merge":
 			fields["receipt"] = cell
 		case separators != "":
@@ -75,6 +85,9 @@ func convertRow(names []string, row importer.Row) ([]byte, error) {
 		default:
 			fields[name] = cell
 		}
+	}
+	if op == "transfer" && fields["from_owner"] != nil && fields["to_owner"] == nil && slices.Contains(names, "to_owner") {
+		return nil, errors.New("to_owner is empty; to keep the owner, repeat from_owner")
 	}
 	return json.Marshal(fields)
 }

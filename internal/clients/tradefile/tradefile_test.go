@@ -84,6 +84,7 @@ func TestInvalidFiles(t *testing.T) {
 		header + "1,transfer,$X,a,\xe9\n":                            "parameter encoding",
 		header + "1,transfer,$X,a,b":                                 "may be truncated",
 		header + "1,transfer,$X,a\n":                                 "may be truncated",
+		header + "1,transfer,$X,a,\n":                                "to_owner is empty",
 		header + "1,transfer,12,a,b\n":                               "hexadecimal",
 		header + "1,transfer,$X,,\n1,transfer,$Y,,\n":                `line 3: id "1" is also in line 2`,
 		header + "1,transfer,2#1,,\n":                                "a trade in this file",
@@ -104,8 +105,8 @@ func TestInvalidFiles(t *testing.T) {
 func TestSpreadsheetFormEqualsJSONLines(t *testing.T) {
 	fromJSON, jsonError := readTrades(`{"id":"1","op":"split","receipt":"$X","quantities":["1 t","2t"],"confirmed":true}` + "\n" +
 		`{"id":"2","op":"merge","receipts":["1#2","$Y"],"to_ledger":3,"from_owner":"a"}`)
-	fromCSV, csvError := readTrades("\ufeffTrades of Monday\r\n\r\nID;Op;Receipts;Quantities;To Ledger;from_owner;Confirmed;\r\n" +
-		"1;Split;$X;\"1 t; 2t\";;;TRUE;\r\n;;;;;;;\r\n2;merge;1#2, $Y;;3;a;FALSE;")
+	fromCSV, csvError := readTrades("\ufeffTrades of Monday\r\n\r\nID;Op;Receipts;Quantities;To Ledger;from_owner;Confirmed;Notes\r\n" +
+		"1;Split;$X;\"1 t; 2t\";;;TRUE;\r\n;;;;;;;\r\n2;merge;1#2, $Y;;3.0;a;FALSE;by phone")
 	if jsonError != nil || csvError != nil {
 		t.Fatal(jsonError, csvError)
 	}
