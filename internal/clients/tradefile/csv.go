@@ -20,7 +20,7 @@ var (
 	schema             = importer.Schema{
 		Required: []string{"id", "op"}, Identifier: "id", ErrEncoding: errEncoding,
 		IsTruncatable: func(column string) bool {
-			return column != "" && !slices.Contains(selfCheckingColumns, fieldNamer.Replace(column))
+			return slices.Contains(truncatableColumns, fieldNamer.Replace(column))
 		},
 	}
 	columns    = slices.Concat(truncatableColumns, strings.Fields("op from_owner from_ledger expected_version deadline reference confirmed allow_tainted by_issuer"))
