@@ -68,6 +68,9 @@ func (d *describer) writeHistory(output io.Writer, history *display.History) {
 	if !history.PrunedLedgers.IsEmpty() {
 		fmt.Fprintf(output, "\nEarlier events may be missing: the archive is pruned at %s.\n", display.DescribeLedgers(d.manifest, history.PrunedLedgers))
 	}
+	if !history.RetiredLedgers.IsEmpty() {
+		fmt.Fprintf(output, "\nThe events at retired ledgers are missing: %s.\n", display.DescribeLedgers(d.manifest, history.RetiredLedgers))
+	}
 	if history.Truncated {
 		fmt.Fprintf(output, "\nThe history is incomplete: it exceeds the limit of %d events.\n", client.MaxHistoryEvents)
 	}

@@ -40,7 +40,7 @@ func (r *run) newArchiveReader(ledger label.LedgerID, heights reclaim.Heights, i
 
 func (a *archiveReader) hasUnreadBlocks() bool { return a.unread.Through > a.unread.After }
 
-func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, err error) {
+func (a *archiveReader) readRecords(ctx context.Context) ([]reclaim.Record, error) {
 	heights := a.unread
 	heights.After = max(heights.After+reclaim.MaxPageBlocks, heights.Through) - reclaim.MaxPageBlocks
 	page, err := queryLedger[reclaim.RecordsPage](ctx, a.Network, a.ledger, reclaim.QueryRecords, reclaim.RecordsQuery{Heights: heights, Retired: a.retired})
@@ -48,8 +48,17 @@ func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, 
 	if err != nil {
 		return nil, err
 	}
-	heights.After, a.unread.Through, a.time = page.After, page.After, page.Time
-	for _, record := range page.Records {
+	a.unread.Through, a.time = page.After, page.Time
+	return page.Records, nil
+}
+
+func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, err error) {
+	highestHeight := a.unread.Through
+	records, err := a.readRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range records {
 		if record.Request != nil {
 			a.awaitInputs(record.Request)
 			continue
@@ -60,7 +69,7 @@ func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, 
 			statements = append(statements, &statement{Statement: parsed, witnesses: []witness{{a.ledger, record}}})
 		}
 	}
-	return a.appendOwnExports(ctx, statements, heights)
+	return a.appendOwnExports(ctx, statements, reclaim.Heights{After: a.unread.Through, Through: highestHeight})
 }
 
 func checkPageEnd(heights reclaim.Heights, after uint64) error {

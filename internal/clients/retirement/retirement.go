@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// maxRounds bounds the scans of one run. Each further one follows progress at an issuer.
-	maxRounds = 64
+	// maxScanCount bounds the scans of one run. Each further one follows progress at an issuer.
+	maxScanCount = 64
 	// pollsPerReport is the number of calls of Network.WaitForPoll between two reports of a wait.
 	pollsPerReport = 20
 )
@@ -64,9 +64,10 @@ type run struct {
 	Config
 	retired, remaining label.Set
 	// progress and scans are indexed by ledger.
-	progress [label.MaxLedgers]reclaim.Progress
-	scans    [label.MaxLedgers]*archiveScan
-	report   reportBuilder
+	progress  [label.MaxLedgers]reclaim.Progress
+	scans     [label.MaxLedgers]*archiveScan
+	scanCount int
+	report    reportBuilder
 }
 
 func newRun(config Config, retired label.Set) *run {
@@ -84,11 +85,7 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	r := newRun(config, config.Keyring.RetiredLedgers())
 	r.ReportProgress("Sealing ledgers %v at the %d remaining ledgers.", r.retired, r.remaining.Len())
 	err = r.callLedgers(ctx, r.remaining, r.waitForSeals)
-	changed := r.remaining
-	for round := 0; err == nil && !changed.IsEmpty(); round++ {
-		if round == maxRounds {
-			return Report{}, fmt.Errorf("the registries of ledgers %v still change after %d scans", changed, maxRounds)
-		}
+	for changed := r.remaining; err == nil && !changed.IsEmpty(); {
 		changed, err = r.runRound(ctx, changed)
 	}
 	if err != nil {
@@ -135,13 +132,16 @@ func (r *run) runRound(ctx context.Context, changed label.Set) (label.Set, error
 		})
 	}
 	err = r.callLedgers(ctx, r.remaining, r.reclaimDigests)
-	changed = label.Set{}
-	for issuer := range r.remaining.All() {
-		if r.scans[issuer].isOutdated {
-			changed.Add(issuer)
+	return r.listOutdatedScans(), err
+}
+
+func (r *run) listOutdatedScans() (ledgers label.Set) {
+	for ledger := range r.remaining.All() {
+		if r.scans[ledger].isOutdated {
+			ledgers.Add(ledger)
 		}
 	}
-	return changed, err
+	return ledgers
 }
 
 func (r *run) callLedgers(ctx context.Context, ledgers label.Set, call func(context.Context, label.LedgerID) error) error {
@@ -215,13 +215,19 @@ func (r *run) waitForSeals(ctx context.Context, ledger label.LedgerID) error {
 
 // planRelays scans the changed ledgers, and returns the statements that apply at each issuer.
 func (r *run) planRelays(ctx context.Context, changed label.Set) (map[label.LedgerID][]reclaim.Statement, error) {
-	r.ReportProgress("Searching the archives of %d ledgers.", changed.Len())
-	err := r.callLedgers(ctx, changed, r.scanArchive)
-	if err != nil {
-		return nil, err
+	for ; !changed.IsEmpty(); changed = r.listOutdatedScans() {
+		r.scanCount++
+		if r.scanCount > maxScanCount {
+			return nil, fmt.Errorf("the registries of ledgers %v still change after %d scans", changed, maxScanCount)
+		}
+		r.ReportProgress("Searching the archives of %d ledgers.", changed.Len())
+		err := r.callLedgers(ctx, changed, r.scanArchive)
+		if err != nil {
+			return nil, err
+		}
 	}
 	openOrders := r.collectOpenOrders()
-	err = r.callLedgers(ctx, r.remaining, func(ctx context.Context, ledger label.LedgerID) error {
+	err := r.callLedgers(ctx, r.remaining, func(ctx context.Context, ledger label.LedgerID) error {
 		return r.scans[ledger].fetchOrders(ctx, openOrders)
 	})
 	if err != nil {

@@ -55,7 +55,7 @@ func (r *run) scanArchive(ctx context.Context, ledger label.LedgerID) error {
 	}
 	scan := &archiveScan{run: r, ledger: ledger, heights: heights, registry: map[receipt.Digest]*reclaim.Preimage{}}
 	r.scans[ledger] = scan
-	reader := r.newArchiveReader(ledger, heights, func(receipt.OrderID) bool { return true })
+	reader := r.newArchiveReader(ledger, heights, selectAllOrders)
 	for pageCount := 1; reader.hasUnreadBlocks(); pageCount++ {
 		err = scan.scanPage(ctx, reader)
 		if err != nil {
@@ -65,8 +65,27 @@ func (r *run) scanArchive(ctx context.Context, ledger label.LedgerID) error {
 			r.ReportProgress("Ledger %d has searched %d of %d blocks.", ledger, heights.Through-reader.unread.Through, heights.Through-heights.After)
 		}
 	}
-	return scan.addRegisteredDigests(ctx, scan.listSuppliedCandidates())
+	err = scan.addRegisteredDigests(ctx, scan.listSuppliedCandidates())
+	if err != nil {
+		return err
+	}
+	return scan.detectConcurrentRelay(ctx)
 }
+
+// detectConcurrentRelay sets s.isOutdated if a relay of another run, possibly an interrupted one, was committed
+// during the scan. The scan may then have neither the digest that it consumed nor the one that it produced.
+func (s *archiveScan) detectConcurrentRelay(ctx context.Context) error {
+	latest, err := s.Network.GetArchivedHeights(ctx, s.ledger)
+	reader := s.newArchiveReader(s.ledger, reclaim.Heights{After: s.heights.Through, Through: latest.Through}, selectAllOrders)
+	for err == nil && reader.hasUnreadBlocks() && !s.isOutdated {
+		var records []reclaim.Record
+		records, err = reader.readRecords(ctx)
+		s.isOutdated = slices.ContainsFunc(records, func(record reclaim.Record) bool { return record.IsAuthorized })
+	}
+	return err
+}
+
+func selectAllOrders(receipt.OrderID) bool { return true }
 
 func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader) error {
 	highestHeight := reader.unread.Through

@@ -63,6 +63,8 @@ type Record struct {
 	// Message is a statement or a SettleNotice of Author. SendTime is receipt.Never if it was relayed.
 	Message  []byte            `json:"message,omitempty"`
 	SendTime receipt.Timestamp `json:"send_time,omitzero"`
+	// IsAuthorized means that the authority relayed Message.
+	IsAuthorized bool `json:"is_authorized,omitzero"`
 	// Request is an order to a retired ledger, of which the ledger that answers is a source.
 	Request []byte `json:"request,omitempty"`
 }
@@ -77,17 +79,17 @@ type RecordsPage struct {
 
 // AppendRecords appends the records of the block at height that concern retired.
 func AppendRecords(records []Record, retired label.Set, height uint64, requests [][]byte, deliveries []*proof.Delivery) []Record {
-	maybeAppendMessage := func(author label.LedgerID, encoded []byte, sendTime receipt.Timestamp) {
-		kind := wire.PeekKind(encoded)
-		isAuthorRetired := retired.Contains(author)
-		if kind == message.KindSettleNotice && isAuthorRetired || kind.IsStatement() && (isAuthorRetired || isDestinedFor(retired, encoded)) {
-			records = append(records, Record{Height: height, Author: author, Message: bytes.Clone(encoded), SendTime: sendTime})
+	maybeAppendMessage := func(record Record) {
+		kind, isAuthorRetired := wire.PeekKind(record.Message), retired.Contains(record.Author)
+		if kind == message.KindSettleNotice && isAuthorRetired || kind.IsStatement() && (isAuthorRetired || isDestinedFor(retired, record.Message)) {
+			record.Height, record.Message = height, bytes.Clone(record.Message)
+			records = append(records, record)
 		}
 	}
 	for _, delivery := range deliveries {
 		for _, batch := range delivery.Batches {
 			for _, encoded := range batch.Messages {
-				maybeAppendMessage(delivery.Sender(), encoded, batch.Time)
+				maybeAppendMessage(Record{Author: delivery.Sender(), Message: encoded, SendTime: batch.Time})
 			}
 		}
 	}
@@ -96,7 +98,9 @@ func AppendRecords(records []Record, retired label.Set, height uint64, requests 
 			records = append(records, Record{Height: height, Request: bytes.Clone(encoded)})
 		}
 		for _, statement := range ListRelayedStatements(encoded) {
-			maybeAppendMessage(statement.Author, statement.Message, receipt.Never)
+			maybeAppendMessage(Record{
+				Author: statement.Author, Message: statement.Message, SendTime: receipt.Never, IsAuthorized: hasKind(encoded, message.RequestAuthorityRelay),
+			})
 		}
 	}
 	return records

@@ -125,6 +125,7 @@ func TestPlantedRetirementBugs(t *testing.T) {
 		{"holder_need_not_seal", "TestRetirementWaits", common + "preimage.go", "seals[producer].Contains(holder)", "!seals[producer].IsEmpty()"},
 		{"digest_stays_registered", random, "reclaim.go", "l.registry.Delete(preimage.digest[:])", ""},
 		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(record.Request)", ""},
+		{"concurrent_relay", "TestRetirementRescans", command + "scan.go", "return record.IsAuthorized", "return false"},
 		{"old_settle_is_missed", "TestRetirementCompletes", command + "scan.go", "max(s.droppedHeight, highestHeight)", "min(0, highestHeight)"},
 	} {
 		bugs = append(bugs, planted.Bug{

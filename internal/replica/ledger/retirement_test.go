@@ -186,6 +186,24 @@ func TestRetirementAppliesClaimsInAnyOrder(t *testing.T) {
 	c.requireOwner(ledgerB, alice)
 }
 
+func TestRetirementRescansAfterARelayOfAnInterruptedRun(t *testing.T) {
+	for queryIndex := range 20 {
+		c := newRetirementCase(t)
+		c.moveBothToF()
+		c.blockRoutesFromF(ledgerA)
+		c.transferReceipt(&c.ofAlice, ledgerF, bob)
+		delayed := reclaim.EncodeStatements([]reclaim.Statement{{Author: ledgerF, Message: c.queues[route{ledgerF, ledgerA}][0].encoded}})
+		c.beforeCall = func(message.RequestKind) (err error) {
+			queryIndex--
+			if queryIndex == 0 {
+				_, err = c.newAuthority().SubmitRequest(t.Context(), ledgerA, message.RequestAuthorityRelay, delayed)
+			}
+			return err
+		}
+		c.retireF()
+	}
+}
+
 func TestRetirementDoesNotHalfApplyAClaim(t *testing.T) {
 	c := newRetirementCase(t)
 	c.moveBothToF()

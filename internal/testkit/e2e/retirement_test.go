@@ -72,7 +72,7 @@ func TestRetirement(t *testing.T) {
 		"/owners/" + p.buyerKey.Address().String() + "/holdings": `"unavailable_ledgers":[]`,
 		"/owners/" + p.buyerKey.Address().String() + "/events":   `"unavailable_ledgers":[]`,
 	} {
-		requireContains(t, strings.Join(strings.Fields(gateway.sendRequest(t, path, "")), ""), expected)
+		requireContains(t, strings.Join(strings.Fields(gateway.sendRequest(t, "/v1"+path, "")), ""), expected)
 	}
 }
 
@@ -102,6 +102,9 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	merge.Sign(holder.signer)
 	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
 	holder.transferReceipt(holder.issueReceipt(destroyedLedger), 0)
+	for _, input := range merge.InputStates {
+		holder.waitForStatus(input.Controller, input.ID, message.StatusConsumed)
+	}
 	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
 	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+2)
 

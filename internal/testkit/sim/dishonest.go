@@ -145,7 +145,7 @@ func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 				d.checker.RecordSettlement(event.ID)
 			}
 			if event.Kind == message.EventReclaimed {
-				d.checker.RecordReclaim(&event)
+				d.recordReclaim(&event)
 			}
 		}
 		d.recordedEventCounts[id] = len(d.Events(id))

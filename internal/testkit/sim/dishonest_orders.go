@@ -15,9 +15,10 @@ const dishonestOrderLifetime = 10 * time.Second
 
 // knownOrder is an order that a client submitted or a dishonest ledger forged.
 type knownOrder struct {
-	id      receipt.OrderID
-	request message.Request
-	states  []receipt.State
+	id       receipt.OrderID
+	request  message.Request
+	states   []receipt.State
+	isSigned bool
 }
 
 func (d *dishonestNetwork) issueReceipts(issuer label.LedgerID, count int) []receipt.State {
@@ -40,8 +41,19 @@ func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
 	for _, owner := range order.request.Order.AppendOwners(nil) {
 		order.request.Signatures = append(order.request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(order.id)})
 	}
+	order.isSigned = true
 	d.checker.RecordSignedOrder(order.id, &order.request.Order, order.states)
 	return order
+}
+
+// recordReclaim records the signed orders again, because some may already spend the new receipts.
+func (d *dishonestNetwork) recordReclaim(event *message.Event) {
+	d.checker.RecordReclaim(event)
+	for _, order := range d.orders {
+		if order.isSigned {
+			d.checker.RecordSignedOrder(order.id, &order.request.Order, order.states)
+		}
+	}
 }
 
 func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...receipt.State) *knownOrder {
