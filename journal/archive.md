@@ -59,7 +59,20 @@ Compaction runs backwards, which needs one pass and no window in memory. The pri
 | Compaction at full speed | 520; 348; 340 | 135; 76; 73 | 664; 657; 653 | 3.6 and 1.4 |
 
 All replicas had started together, so all compacted at about the same time. A compaction now pauses for a third of the time that its
-blocks took, and for less behind a backlog.
+blocks took, and for less behind a backlog. A later commit, on another 32-core machine:
+
+| Variant | Transfer p99, ms | Read p99, ms | Replica CPU, µs |
+|---|---|---|---|
+| No compaction (one run) | 176 | 34 | 547 |
+| Pauses | 231; 291 | 53; 72 | 657; 648 |
+| Pauses, no spare thread during them, S2 when short of CPU (one run) | 303 | 70 | 646 |
+
+**Pauses did not remove the cost.** Compaction adds 45 to 110 µs in these runs, of which its own thread explains about 25. We guessed
+that a sleeping task, which makes a replica run a second thread, caused the rest. The last row shows no such gain. Page faults for
+each compaction's buffers, and the reads and deletions on the one shared disk, are the untested suspects.
+
+With `shared_machine`, a frame uses S2 while under a quarter of CPU time is idle, because CPU then limits the rate. By the first table that saves
+25 µs over four replicas. The archive's size shows that the last run hardly used it, and it has not been measured at saturation.
 
 ## What went wrong
 

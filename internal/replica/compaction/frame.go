@@ -158,6 +158,9 @@ func (d *frameDecoder) decodeFrame(frame []byte) (expectedChecksum uint64, err e
 
 // DecodeFrame returns the entries of frame in the order of AddEntry, as compact ones.
 func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
+	if len(frame) > 0 && frame[0] == fastFrameCodec {
+		return decodeFastFrame(frame)
+	}
 	var decoder frameDecoder
 	decoder.appendOrderIDs = new(orderHasher).appendOrderIDs
 	expectedChecksum, err := decoder.decodeFrame(frame)

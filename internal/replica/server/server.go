@@ -132,16 +132,12 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	disk := &syncMonitor{FS: dependencies.FS}
 	logger := dependencies.Logger.With("replica", self.ID.String())
-	storageOptions := config.StorageOptions(genesis)
-	storageOptions.Logger, storageOptions.GetArchiveFreeBytes = logger, config.measureArchiveFreeBytes
-	storageOptions.Sleep = func(duration time.Duration) {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+	var tuner *sharedmachine.Tuner
+	if config.SharedMachine {
+		tuner = sharedmachine.NewTuner()
 	}
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
+	store, err := storage.Open(config.joinArchiveVolume(disk), config.buildServingOptions(ctx, genesis, logger, tuner))
 	if err != nil {
 		return err
 	}
@@ -157,10 +153,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, store: store, logger: logger, loop: newEventLoop(dependencies.Clock)}
-	if config.SharedMachine {
-		s.tuner = sharedmachine.NewTuner()
-	}
+	s := &server{identity: self, store: store, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
 	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {

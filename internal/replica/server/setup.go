@@ -2,11 +2,15 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -56,6 +60,23 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 		BufferedIO:     c.BufferedIO,
 		Identity:       fmt.Sprintf("network %s, ledger %d, genesis version %d", genesis.Network, c.Ledger, genesis.Version),
 	}
+}
+
+// buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
+func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner) storage.Options {
+	options := c.StorageOptions(genesis)
+	options.Logger, options.GetArchiveFreeBytes = logger, c.measureArchiveFreeBytes
+	options.Sleep = func(duration time.Duration) {
+		tuner.RecordTaskPause(duration)
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	if c.SharedMachine {
+		options.IsShortOfCPU = sharedmachine.NewShortageDetector()
+	}
+	return options
 }
 
 func (c Config) loadIdentity() (self *identity.Replica, genesis *proof.Manifest, err error) {

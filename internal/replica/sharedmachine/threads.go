@@ -3,6 +3,7 @@ package sharedmachine
 import (
 	"math"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -40,6 +41,8 @@ type threadGovernor struct {
 	// busySince is when taskCount last left zero.
 	busySince        time.Time
 	spareThreadUntil time.Time
+	// pacedUntil is when a task that pauses counts as a long one again.
+	pacedUntil atomic.Pointer[time.Time]
 }
 
 func newThreadGovernor() *threadGovernor {
@@ -65,10 +68,15 @@ func (g *threadGovernor) adjustThreads() {
 func (g *threadGovernor) addTasks(now time.Time, difference int) {
 	if g.taskCount == 0 {
 		g.busySince = now
-	} else if now.Sub(g.busySince) >= longTaskDuration {
+	} else if g.isLongTask(now) {
 		g.spareThreadUntil = now.Add(spareThreadDuration)
 	}
 	g.taskCount += difference
+}
+
+func (g *threadGovernor) isLongTask(now time.Time) bool {
+	pacedUntil := g.pacedUntil.Load()
+	return now.Sub(g.busySince) >= longTaskDuration && (pacedUntil == nil || now.After(*pacedUntil))
 }
 
 func (g *threadGovernor) recordUsage(usedCores float64) {
@@ -77,7 +85,7 @@ func (g *threadGovernor) recordUsage(usedCores float64) {
 
 func (g *threadGovernor) chooseThreadCount(now time.Time) int {
 	threadCount := max(int(math.Ceil(g.peakCores/coresPerThread)), 1)
-	if now.Before(g.spareThreadUntil) || (g.taskCount > 0 && now.Sub(g.busySince) >= longTaskDuration) {
+	if now.Before(g.spareThreadUntil) || (g.taskCount > 0 && g.isLongTask(now)) {
 		threadCount++
 	}
 	return min(threadCount, g.maxThreadCount)

@@ -36,6 +36,15 @@ func (t *Tuner) AddTasks(difference int) {
 	}
 }
 
+// RecordTaskPause keeps a task that mostly sleeps from adding a thread, which
+// would cost more CPU time than the task. It is safe on any thread.
+func (t *Tuner) RecordTaskPause(duration time.Duration) {
+	const maxWorkBetweenPauses = 50 * time.Millisecond
+	if t != nil {
+		t.threads.pacedUntil.Store(new(time.Now().Add(duration + maxWorkBetweenPauses)))
+	}
+}
+
 // GetIdleCPURatio implements replica.Config.GetIdleCPURatio. It returns 1 on a dedicated
 // machine, where no other replica could use the CPU time that fewer blocks would save.
 func (t *Tuner) GetIdleCPURatio() float64 {

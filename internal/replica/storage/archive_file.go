@@ -58,13 +58,13 @@ type archiveWriter struct {
 	created segment
 	output  *appender
 	encoder compaction.FrameEncoder
+	pacer   *compactionPacer
 	// frameTable has the lowest height and the extent of each frame.
 	frameTable []byte
 }
 
 // writeArchiveFile durably creates an archive file from the compact entries that descend from lastHeight.
-// onProgress may be nil.
-func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], onProgress func(entryBytes int)) (created *segment, err error) {
+func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], pacer *compactionPacer) (created *segment, err error) {
 	temporaryName := formatTemporaryArchiveName(lastHeight)
 	output, err := createAppender(s.volumes, temporaryName)
 	if err != nil {
@@ -76,8 +76,8 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	if s.options.SegmentBytes > 0 {
 		frameBytes = min(frameBytes, int(s.options.SegmentBytes))
 	}
-	writer := &archiveWriter{output: output}
-	writer.encoder.OnProgress = onProgress
+	writer := &archiveWriter{output: output, pacer: pacer}
+	writer.encoder.OnProgress = pacer.addBytes
 	writer.encoder.ReserveBytes(frameBytes)
 	for entry, err := range entries {
 		if err == nil && writer.encoder.CountInputBytes() >= frameBytes {
@@ -110,7 +110,11 @@ func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
 
 // writeFrame flushes each frame, so that no large write delays a sync of the log.
 func (w *archiveWriter) writeFrame() error {
-	frame, err := w.encoder.FinishFrame()
+	finishFrame := w.encoder.FinishFrame
+	if w.pacer.isShortOfCPU != nil && w.pacer.isShortOfCPU() {
+		finishFrame = w.encoder.FinishFastFrame
+	}
+	frame, err := finishFrame()
 	if err != nil {
 		return err
 	}

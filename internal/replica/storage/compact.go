@@ -85,7 +85,7 @@ func (s *Store) hasHeights(firstHeight, lastHeight uint64) bool {
 func (s *Store) compactSegments(sources []*segment) error {
 	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
 	scanner, pacer := &segmentScanner{store: s, sources: sources}, s.newCompactionPacer(sources)
-	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry), pacer.addBytes)
+	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry), pacer)
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)

@@ -15,9 +15,10 @@ const (
 	removalWeightDivisor = 4
 )
 
-// compactionPacer distributes the pauses of one compaction over its bytes.
+// compactionPacer distributes the pauses of one compaction over its bytes. The zero value never pauses.
 type compactionPacer struct {
 	sleep              func(time.Duration)
+	isShortOfCPU       func() bool
 	nanosecondsPerByte float64
 	pendingBytes       int
 }
@@ -31,7 +32,7 @@ func (s *Store) newCompactionPacer(sources []*segment) *compactionPacer {
 	if s.hasCompactionBacklog(last.endHeight()) {
 		pause /= backlogSpeedup
 	}
-	return &compactionPacer{sleep: s.options.Sleep, nanosecondsPerByte: float64(pause) / float64(sumBytes(sources))}
+	return &compactionPacer{sleep: s.options.Sleep, isShortOfCPU: s.options.IsShortOfCPU, nanosecondsPerByte: float64(pause) / float64(sumBytes(sources))}
 }
 
 // hasCompactionBacklog reports whether a large compaction from height on is due too. It requires the mutex.

@@ -87,6 +87,20 @@ func TestCompactionSurvivesACrashAtEachOperation(t *testing.T) {
 	}
 }
 
+func TestOneArchiveFileMixesCodecs(t *testing.T) {
+	volumes, options, frameCount := createCompactableHistory(t), eagerCompaction, 0
+	options.IsShortOfCPU = func() bool {
+		frameCount++
+		return frameCount%2 == 0
+	}
+	store := openStore(t, volumes.join(), options)
+	runTasks(store)
+	requireCompacted(t, volumes, store)
+	if frameCount < 3 {
+		t.Errorf("the file has %d frames, expected at least 3", frameCount)
+	}
+}
+
 func TestCompactionSurvivesAFullDisk(t *testing.T) {
 	t.Parallel()
 	original := createCompactableHistory(t)

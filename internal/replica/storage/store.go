@@ -37,6 +37,8 @@ type Options struct {
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
 	Sleep func(time.Duration)
+	// IsShortOfCPU, if set, selects a faster codec with larger output. Only a task calls it.
+	IsShortOfCPU func() bool
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
 	RetentionBytes int64
