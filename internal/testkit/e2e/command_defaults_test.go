@@ -14,6 +14,7 @@ func TestCommandDefaults(t *testing.T) {
 	shared.createKey("alice")
 	for name, run := range map[string]func(*testing.T, profile){
 		"private proof": testProofIsPrivate, "empty owner": testEmptyOwnerIsRefused, "declined order": testDeclinedOrderIsNotOpen,
+		"locator": testLocatorFindsCurrentStates,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, profile{t: t, directory: shared.directory}) })
 	}
