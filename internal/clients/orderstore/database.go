@@ -41,6 +41,8 @@ const (
 	// keyLockCount is far above the number of writes that wait for one sync.
 	keyLockCount     = 1 << 16
 	deleteBatchBytes = 1 << 20
+	// maxWriteStall is how long Pebble may block writes, as on a full disk, before further commands fail.
+	maxWriteStall = 10 * time.Second
 )
 
 type commandKind uint8
@@ -68,6 +70,8 @@ type database struct {
 	// usage is held for reading by each command, because Pebble panics once it is closed.
 	usage    sync.RWMutex
 	isClosed atomic.Bool
+	// stalledAt is nil unless Pebble blocks writes.
+	stalledAt atomic.Pointer[time.Time]
 	// keyLocks are held until a write is synced, because Pebble shows it to readers earlier.
 	keyLocks [keyLockCount]sync.Mutex
 }
@@ -77,18 +81,23 @@ type errorLogger struct{ pebble.Logger }
 
 func (errorLogger) Infof(string, ...any) {}
 
-func openDatabase(fileSystem vfs.FS, directory string) (*database, error) {
+func openDatabase(fileSystem vfs.FS, directory string) (_ *database, err error) {
+	d := &database{}
 	options := &pebble.Options{
 		FS: fileSystem, Logger: errorLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
+		EventListener: &pebble.EventListener{
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.stalledAt.Store(new(time.Now())) },
+			WriteStallEnd:   func() { d.stalledAt.Store(nil) },
+		},
 	}
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
-	db, err := pebble.Open(directory, options)
-	return &database{db: db}, err
+	d.db, err = pebble.Open(directory, options)
+	return d, err
 }
 
 func (d *database) Close() error {
@@ -103,6 +112,10 @@ func (d *database) executeCommand(ctx context.Context, command *Command) (Record
 	defer d.usage.RUnlock()
 	if d.isClosed.Load() {
 		return Record{}, errClosed
+	}
+	stalledAt := d.stalledAt.Load()
+	if stalledAt != nil && time.Since(*stalledAt) > maxWriteStall {
+		return Record{}, fmt.Errorf("writes have been blocked for over %v; check the disk", maxWriteStall)
 	}
 	switch command.Kind {
 	case commandFindByKey, commandCompareAndSwap:

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -83,6 +84,7 @@ func (s *lieScript) waitForOverdueChallenge(states ...receipt.State) {
 			s.err = fmt.Errorf("ledger %d shows %+v, expected it to be disputed", states[0].Controller, views[index])
 		}
 	}
+	s.waitForDisputeAlert(states[0])
 	order := s.signTransferWithOptions(states[0], honestIssuer, client.Options{Lifetime: lieOptions.Lifetime})
 	if s.err != nil {
 		return
@@ -91,5 +93,22 @@ func (s *lieScript) waitForOverdueChallenge(states ...receipt.State) {
 	s.err = err
 	if err == nil && outcome.Reason != message.ReasonDisputed {
 		s.err = fmt.Errorf("order %v is %v with reason %v, expected reason disputed", order.ID, outcome.Status, outcome.Reason)
+	}
+}
+
+// waitForDisputeAlert requires that the owner of state is alerted of the liar's overdue challenge.
+func (s *lieScript) waitForDisputeAlert(state receipt.State) {
+	reader, position := client.NewAlertReader(s.Client), client.AlertPosition{}
+	isExpected := func(alert client.Alert) bool {
+		return alert.Receipt.State.ID == state.ID && alert.DisputedBy.Contains(s.liar)
+	}
+	for ; s.err == nil; time.Sleep(100 * time.Millisecond) {
+		alerts := reader.ReadAlerts(s.ctx, client.Owner{PublicKey: state.Owner, Signer: s.Owner}, label.NewSet(state.Controller), position, math.MaxInt)
+		if slices.ContainsFunc(alerts, isExpected) {
+			return
+		}
+		if s.ctx.Err() != nil {
+			s.err = fmt.Errorf("the owner of receipt %v has no alert of its dispute: %w", state.ID, s.ctx.Err())
+		}
 	}
 }
