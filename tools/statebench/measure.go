@@ -79,11 +79,14 @@ func (b *benchmark) addInBatches(start, end int, addRecord func(number int)) (er
 	for ; start < end && err == nil; start += b.Options.AgeingIDCount {
 		err = b.commitAndCheckpoint(func() {
 			for number := start; number < min(start+b.Options.AgeingIDCount, end); number++ {
+				if number%lookupBatchSize == 0 {
+					b.prefetchTombstones(number, number+lookupBatchSize)
+				}
 				addRecord(number)
 			}
 		})
 	}
-	return err
+	return errors.Join(err, b.waitForCheckpoint())
 }
 
 func (b *benchmark) consumeIDs() error {
@@ -112,6 +115,7 @@ func (b *benchmark) transferReceipts() error {
 			}
 		})
 	}
+	err = errors.Join(err, b.waitForCheckpoint())
 	b.Transfers = b.costs.summarizeWrites(o.CheckpointCount, o.CheckpointCount*o.TransferCount)
 	return err
 }

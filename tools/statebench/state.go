@@ -32,6 +32,8 @@ type state struct {
 	tables                         *table.Store
 	tombstones, receipts, registry *table.Table
 	costs                          checkpointCosts
+	// writeResult is nil unless a checkpoint is being written, which also updates costs.
+	writeResult chan error
 }
 
 // checkpointCosts sums the checkpoints since it was last reset.
@@ -94,16 +96,35 @@ func (s *state) Close() error {
 	return s.store.Close()
 }
 
-// commitAndCheckpoint runs write in a transaction, and stores a checkpoint after it.
+// commitAndCheckpoint runs write in a transaction, and starts to store a checkpoint in the background.
 func (s *state) commitAndCheckpoint(write func()) error {
 	s.tables.Begin()
 	write()
-	if err := s.tables.Commit(); err != nil {
+	if err := errors.Join(s.tables.Commit(), s.waitForCheckpoint()); err != nil {
 		return err
 	}
 	startTime := time.Now()
 	checkpoint := s.tables.Checkpoint()
-	capturedTime := time.Now()
+	s.costs.captureTime += time.Since(startTime)
+	s.writeResult = make(chan error)
+	go func() { s.writeResult <- s.writeCheckpoint(checkpoint) }()
+	return nil
+}
+
+func (s *state) waitForCheckpoint() error {
+	if s.writeResult == nil {
+		return nil
+	}
+	err := <-s.writeResult
+	s.writeResult = nil
+	if err == nil {
+		s.tables.CompleteCheckpoint()
+	}
+	return err
+}
+
+func (s *state) writeCheckpoint(checkpoint *table.Checkpoint) error {
+	startTime := time.Now()
 	root, files, err := checkpoint.WriteFiles(s.store.CreateDataFile)
 	if err != nil {
 		return err
@@ -113,11 +134,18 @@ func (s *state) commitAndCheckpoint(write func()) error {
 		return err
 	}
 	err = errors.Join(file.AppendChunk(root), file.Commit(files), file.Close())
-	s.tables.CompleteCheckpoint()
-	s.costs.captureTime += capturedTime.Sub(startTime)
-	s.costs.writeTime += time.Since(capturedTime)
-	s.costs.maxWriteTime = max(s.costs.maxWriteTime, time.Since(capturedTime))
+	s.costs.writeTime += time.Since(startTime)
+	s.costs.maxWriteTime = max(s.costs.maxWriteTime, time.Since(startTime))
 	return err
+}
+
+// prefetchTombstones prefetches the IDs from start up to end, as the execution of a block does.
+func (s *state) prefetchTombstones(start, end int) {
+	var id [idSize]byte
+	for number := start; number < end; number++ {
+		s.tombstones.PrefetchAbsent(fillPseudorandom(id[:], number))
+	}
+	s.tables.FinishPrefetches()
 }
 
 // fillPseudorandom fills buffer with incompressible bytes that depend only on number, and returns it.

@@ -98,6 +98,12 @@ func (t *Table) queueColdPrefetch(key []byte) {
 	}
 	t.cold.queuedKeys = append(t.cold.queuedKeys, key...)
 	t.cold.tree.VisitFilterLines(key, PrefetchBytes)
+	t.cold.deletions.PrefetchAbsentNow(key)
+	for _, frozen := range t.cold.frozen {
+		if frozen.records.residentCount > 0 {
+			frozen.records.index.prefetchBuckets(makeIndexEntry(t.hashKey(key), 0))
+		}
+	}
 }
 
 func (t *Table) prefetchColdBlocks() {

@@ -3,6 +3,7 @@ package cold
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -53,6 +54,9 @@ func (w *runWriter) addRecord(next sortedRecord) error {
 	}
 	if len(w.block) == 0 {
 		w.fences = append(binary.BigEndian.AppendUint64(w.fences, next.hash), next.key...)
+	}
+	if len(w.hashes) == cap(w.hashes) {
+		w.hashes = slices.Grow(w.hashes, 2*len(w.hashes)) // append would grow it by only a quarter.
 	}
 	w.block, w.hashes = append(w.block, next.record...), append(w.hashes, next.hash)
 	w.run.recordCount++

@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -52,30 +51,12 @@ func (u *Update) Flush() error {
 }
 
 func (u *Update) writeBatch() error {
-	type entry struct {
-		hash   uint64
-		offset int
-	}
 	layout, batch := u.Tree.Layout, u.batch
+	entries := layout.sortBatch(batch)
 	u.batch = u.batch[:0]
-	entries := make([]entry, len(batch)/layout.getRecordSize())
-	for index := range entries {
-		offset := index * layout.getRecordSize()
-		entries[index] = entry{layout.getSortKey(batch[offset:]).hash, offset}
-	}
-	getRecord := func(e entry) sortedRecord {
-		record := batch[e.offset:][:layout.getRecordSize()]
-		return sortedRecord{sortKey{e.hash, record[1:][:layout.KeySize]}, record}
-	}
-	slices.SortFunc(entries, func(first, second entry) int {
-		if first.hash != second.hash {
-			return cmp.Compare(first.hash, second.hash)
-		}
-		return compareSortKeys(getRecord(first).sortKey, getRecord(second).sortKey)
-	})
 	return u.addRun(0, func() (next sortedRecord, _ error) {
 		if len(entries) > 0 {
-			next, entries = getRecord(entries[0]), entries[1:]
+			next, entries = layout.getBatchRecord(batch, entries[0]), entries[1:]
 		}
 		return next, nil
 	})
