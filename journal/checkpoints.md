@@ -1,0 +1,59 @@
+# Incremental checkpoints and cold files
+
+## The problem
+
+`b3ceb6e` rewrote the whole state every 15 s although 1.7% of the records had changed: 7.6 KB per transfer over four replicas. Each
+snapshot also rewrote every tombstone, and each start loaded them into Pebble again. With 30 million, p99 went from 150 to 348 ms and
+a restart from 4 to 78 s.
+
+One constraint shaped everything: a replica accepts a snapshot only if two peers offer the same digest. The files must therefore be a
+function of the committed blocks, whatever a replica has reverted, restored or written late.
+
+## Records in memory
+
+Only the last option was built. The others' figures are estimates from unit costs.
+
+| Option | Written per transfer | Why not |
+|---|---|---|
+| Changed pages | 7.6 KB | Every page changes in 15 s. |
+| Four times the interval | 1.9 KB | A replay of up to 20 s, and still linear in the state. |
+| Changed slots, and a base every 10 minutes | 1.4 to 2.5 KB | The base is the old burst. Deltas queue behind it, and there are two mechanisms. |
+| Changed slots, plus the oldest pages for half as many bytes | 1.5 KB, measured | Chosen. |
+
+The 1.5 KB is the growth of the `.data` files in 30 s at 30,000/s (32 cores, 20 million receipts, `measure steady`, one run). It is a
+lower bound, because some files were removed meanwhile. The busiest ledger wrote 18 to 21 MB per checkpoint before compression.
+
+Copying one byte for every `r` changed ones writes `1 + 1/r` times the changes, and a start reads `1 + r` times the state. `r = 2` costs
+little at a start, because chunks are read and verified in parallel: see the restart below.
+
+Changed slots are marked at commit, from the undo log. Marking them at each write would include reverted blocks, which differ between
+replicas. For the same reason no checkpoint can be skipped, so they queue, and the seventeenth makes the commit wait.
+
+## Cold records
+
+Pebble's files differ between replicas, so they cannot be named by hash, and a hit cost 14 µs. One size-tiered sequence of sorted files would
+in time merge 8 GB at once, and all later checkpoints would wait. A tree with 8 children per node and three levels bounds a merge to about
+100 MiB up to 240 million records. Filters have 12 bits per key; with the block index that is 1.66 bytes.
+
+A table leaves memory whole, by a swap of pointers, so the serial thread does no work per record. The cost is that a recent tombstone is
+read from the page cache too.
+
+## Restart and upgrade
+
+On 32 cores with 20 million receipts, a follower of the busiest ledger was killed while `bench age` saturated that ledger. It had 650 MB
+of cold files, about 20 million IDs. It loaded its 2.2 GB snapshot in 0.85 s, had replayed after 2.6 s and was ready after 7.2 s (one run).
+The machine had to be returned before the ageing ended, so this run gave no aged p99 and no rebuild time.
+
+A `b3ceb6e` ledger with 11 million tombstones, some in Pebble, was upgraded one replica at a time with SIGKILL. Its first checkpoint wrote
+846 MB in 58 s at a load average of 80, while 8 more queued and transfers continued. In another run, a wiped `b3ceb6e` replica
+installed a snapshot for which one old and one new peer vouched.
+
+## What failed
+
+- **Sorting the free list does not shrink a slab.** Records that expire at the high end return to the head of the list and are reused at
+  once: 100 records kept 200,100 slots. Slots above a limit now stay out of the list. Moving records would break resumed scans.
+- **A restart loop.** A start reads only a cold file's index. The replay then reached the same damaged block, and the replica restarted
+  without end. The simulator found it within 150 seeds. A restore now refuses a file with known damage.
+- **Omitting empty tables** changed the table numbers in version 1 snapshots of stores that were not given the release's table list.
+- I expected 1.2 µs of CPU per ID for ageing. The first benchmark took 2.9 on a crowded machine: 19% were filter probes without
+  prefetching, 10% copies, and 5% the comparison sort. All three were changed together.
