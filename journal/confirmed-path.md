@@ -89,7 +89,8 @@ A single transfer went from 13.4 to 10.5 µs and from 994 to 859 bytes.
 
 **At the peak, a basket's receipt still costs 0.52 to 0.54 of a transfer, where the aim was a third.** A receipt in a basket needs the same
 records, label and event as a single one; it shares only decisions, signatures and the client's call. And 3,000 baskets with about
-five issuers each keep nearly as many blocks and channels busy as 30,000 transfers.
+five issuers each probably keep nearly as many blocks and channels busy as 30,000 transfers. Saturation at 40 ledgers was not measured. One pair of runs
+with 4 ledgers on the overloaded 8-core machine, where blocks are large, gave 283 µs per transfer and 1,288 per basket, or 0.46.
 
 ## Merges
 
