@@ -64,9 +64,10 @@ func (s *session) beginAttempt(replica *stream, cancel context.CancelFunc) endpo
 }
 
 // handleConnection records that replica has responded on a new stream. It takes the lock.
-func (s *session) handleConnection(replica *stream) {
+func (s *session) handleConnection(replica *stream, roundTrip time.Duration) {
 	s.lock()
 	defer s.unlock()
+	s.machine.Pacer.AddRoundTripSample(roundTrip)
 	s.setStreamError(replica, nil)
 }
 

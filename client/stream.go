@@ -83,6 +83,7 @@ func (s *session) runStream(ctx context.Context, replica *stream, target endpoin
 	if err != nil {
 		return err
 	}
+	openedAt := time.Now()
 	group.Go(func() error {
 		// After io.EOF, Recv returns the stream's status.
 		if err := s.sendBatches(ctx, replica, exchange); !errors.Is(err, io.EOF) {
@@ -90,7 +91,7 @@ func (s *session) runStream(ctx context.Context, replica *stream, target endpoin
 		}
 		return nil
 	})
-	group.Go(func() error { return s.receiveBatches(replica, exchange) })
+	group.Go(func() error { return s.receiveBatches(replica, exchange, openedAt) })
 	return group.Wait()
 }
 
@@ -114,14 +115,14 @@ func (s *session) sendBatches(ctx context.Context, replica *stream, exchange ser
 	}
 }
 
-func (s *session) receiveBatches(replica *stream, exchange service.Replica_ExchangeClient) error {
+func (s *session) receiveBatches(replica *stream, exchange service.Replica_ExchangeClient, openedAt time.Time) error {
 	batch := new(api.ResponseBatch)
 	for isFirst := true; ; isFirst = false {
 		if err := exchange.RecvMsg(batch); err != nil {
 			return err
 		}
 		if isFirst {
-			s.handleConnection(replica)
+			s.handleConnection(replica, time.Since(openedAt))
 		}
 		s.handleResponses(replica, batch)
 		if len(batch.Headers)+len(batch.Outcomes)+len(batch.AcceptedTags)+len(batch.NotFound)+

@@ -155,7 +155,9 @@ func (r *runner) monitorProgress() {
 		case <-ticker.C:
 		}
 		r.mutex.Lock()
-		r.updateWeightLimit()
+		if !r.DropShed {
+			r.updateWeightLimit()
+		}
 		phase, finishedCount, runningCount, failedCount := r.phase, r.finishedCount, r.runningCount.Load(), r.measurements.FailedCount
 		newFailures := r.measurements.Failures[printedFailureCount:]
 		r.mutex.Unlock()

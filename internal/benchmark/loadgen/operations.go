@@ -69,8 +69,8 @@ func (w *worker) prepareTask(current *task) error {
 	if err := w.loadInputs(current); err != nil {
 		return err
 	}
-	if w.isObsoleteTransfer(current) {
-		w.dropTask(current)
+	if w.isObsoleteTransfer(current) || w.isBlockedTooLong(current) {
+		w.dropTask(current, skippedKey)
 		return nil
 	}
 	if current.operationType == workload.Read {

@@ -171,6 +171,9 @@ func (r *runner) startClock() {
 		r.OnStart()
 	}
 	r.setPhase("load")
+	if r.DropShed {
+		r.weightLimit.Store(maxOutageWeight) // The schedule must not stop before the SDK sheds.
+	}
 	r.mutex.Lock()
 	r.measurements.SetupRetryCounts = maps.Clone(r.measurements.RetryCounts)
 	r.mutex.Unlock()

@@ -37,14 +37,14 @@ func NewLimiter(maxQueueDelay time.Duration) *Limiter {
 func (l *Limiter) SetRoundTrip(roundTrip time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.limits.minBaseLatency = 2 * roundTrip
+	l.limits.minBaseLatency = min(2*roundTrip, maxLatencySample/2)
 }
 
 // Permit is an admitted order. The zero value is none.
 type Permit struct {
-	admittedAt time.Duration
-	route      Route
-	states     [roleCount]windowState
+	admittedAt  time.Duration
+	route       Route
+	isEvaluated [roleCount]bool
 }
 
 func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
@@ -95,7 +95,7 @@ func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, 
 	}
 	permit = Permit{admittedAt: now, route: route}
 	for role, w := range l.getWindows(route) {
-		permit.states[role] = w.addOrder(now)
+		permit.isEvaluated[role] = w.addOrder(now)
 	}
 	return permit, 0, false
 }
@@ -110,7 +110,7 @@ func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome boo
 	for role, w := range l.getWindows(permit.route) {
 		w.removeOrder(permit.admittedAt)
 		if hasOutcome {
-			w.recordOutcome(now, now-permit.admittedAt, permit.states[role])
+			w.recordOutcome(now, now-permit.admittedAt, permit.isEvaluated[role])
 		}
 	}
 }

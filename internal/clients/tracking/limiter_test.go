@@ -104,6 +104,16 @@ func TestOverloadKeepsGoodputAndLatencyInEachRole(t *testing.T) {
 	}
 }
 
+func TestBacklogAtStartIsNotTakenForBaseLatency(t *testing.T) {
+	limiter := NewLimiter(testQueueDelay)
+	early := &flow{limiter: limiter, rate: 3 * modelCapacity, end: 30 * time.Second}
+	late := &flow{limiter: limiter, rate: early.rate, start: early.end, end: time.Minute}
+	bottleneck{latency: modelBlockTime, stallEnd: 5 * time.Second}.runFlows(early, late)
+	if len(late.latencies) < modelCapacity*27 || late.getP99() > 2*time.Second {
+		t.Errorf("%d orders have outcomes, expected 90%% of the capacity with a p99 of at most 2s", len(late.latencies))
+	}
+}
+
 func TestSustainableLoadIsNotShed(t *testing.T) {
 	for name, test := range map[string]struct {
 		bottleneck

@@ -76,7 +76,12 @@ func (p *Pacer) GetLinger() time.Duration {
 // addDirectSample records an answer to an entry that involved no other ledger.
 func (p *Pacer) addDirectSample(estimate *latencyEstimate, startedAt, now time.Duration) {
 	estimate.addSample(startedAt, now)
-	latency, lowest := now-startedAt, p.GetRoundTrip()
+	p.AddRoundTripSample(now - startedAt)
+}
+
+// AddRoundTripSample records the latency of any answer of a replica.
+func (p *Pacer) AddRoundTripSample(latency time.Duration) {
+	lowest := p.GetRoundTrip()
 	if latency > 0 && (lowest == 0 || latency < lowest) {
 		p.roundTrip.Store(int64(latency))
 	}

@@ -1,17 +1,15 @@
 package tracking
 
 import (
-	"cmp"
 	"time"
 )
 
 const (
-	// A window always admits this many orders, or large orders.
+	// A window always admits this many orders, or large orders, per slotCount seconds. Their outcomes
+	// reopen a window that is full of orders for a ledger that is down.
 	minWindowSize      = 256
 	minLargeWindowSize = 32
-	// An order counts for up to slotCount seconds, so that those that wait
-	// for a ledger that is down do not close the windows of the others.
-	slotCount = 4
+	slotCount          = 4
 	// measurementPeriod is at least the time between two blocks.
 	measurementPeriod = 250 * time.Millisecond
 	// Each period halves the weight of the earlier ones.
@@ -19,25 +17,25 @@ const (
 	peakDecay   = 0.97
 	// A window is enforced only while outcomes show this fraction of the permitted queueing delay.
 	// A burst, a stall or a ledger that is down therefore sheds nothing by itself.
-	enforcementFraction = 0.3
+	enforcementFraction = 0.4
 	// The permitted delay falls by up to maxYieldFraction with the fraction of orders that are
 	// shed. A client far above the capacity thus yields to one that merely shares its queues.
-	maxYieldFraction = 0.7
+	maxYieldFraction = 0.6
 	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
-	// The moving averages move by these fractions of the difference.
-	latencyDivisor     = 64
-	baseLatencyDivisor = 8
+	// Each outcome moves recentLatency by this fraction of the difference.
+	latencyDivisor = 64
+	// baseLatencyDecay applies per period with a queue, in case the base latency was one too.
+	baseLatencyDecay = 0.8
 )
 
 type delayLimits struct{ maxQueueDelay, minBaseLatency time.Duration }
 
 // periodTotals are sums over one or more measurement periods. Times are in seconds.
 type periodTotals struct {
-	duration, shedCount                   float64
-	outcomeCount, latency                 float64
-	unloadedOutcomeCount, unloadedLatency float64
+	duration, shedCount   float64
+	outcomeCount, latency float64
 }
 
 // window limits the unfinished orders of one ledger in one role by Little's
@@ -46,15 +44,16 @@ type window struct {
 	limits  *delayLimits
 	minSize int
 	// slots counts the unfinished orders by the second of their admission, up to lastSecond.
-	slots           [slotCount]int
-	lastSecond      int64
-	unfinishedCount int
+	slots      [slotCount]int
+	lastSecond int64
+	// recentCount is the sum of slots.
+	recentCount, unfinishedCount int
 
 	periodStart     time.Duration
 	period, history periodTotals
-	// recentLatency follows the last outcomes. baseLatency follows those of orders that were
-	// admitted below minSize, so a slow disk or link widens the window and a backlog does not.
-	recentLatency, baseLatency, lowestLatency time.Duration
+	recentLatency   time.Duration
+	// baseLatency is one that shedding did not reduce, such as that of a slow disk.
+	baseLatency time.Duration
 	// peakThroughput carries a client that sheds little through a short drop of its throughput.
 	peakThroughput float64
 	// evaluatedLatency is the lowest since evaluationStart of the orders that were admitted while shedding, or 0.
@@ -66,7 +65,7 @@ func (w *window) advanceSlots(now time.Duration) {
 	w.lastSecond = max(w.lastSecond, second-slotCount)
 	for w.lastSecond < second {
 		w.lastSecond++
-		w.unfinishedCount -= w.slots[w.lastSecond%slotCount]
+		w.recentCount -= w.slots[w.lastSecond%slotCount]
 		w.slots[w.lastSecond%slotCount] = 0
 	}
 }
@@ -77,14 +76,14 @@ func (w *window) getShedFraction() float64 {
 
 // getLatencyLimits returns the latency from which the window is enforced, and the one that it then permits.
 func (w *window) getLatencyLimits() (threshold, target float64) {
-	baseLatency := max(w.baseLatency, w.lowestLatency, w.limits.minBaseLatency).Seconds()
+	baseLatency := max(w.baseLatency, w.limits.minBaseLatency).Seconds()
 	queueDelay := w.limits.maxQueueDelay.Seconds()
 	return baseLatency + enforcementFraction*queueDelay, baseLatency + (1-maxYieldFraction*w.getShedFraction())*queueDelay
 }
 
 func (w *window) isFull() bool {
 	history := &w.history
-	if w.unfinishedCount < w.minSize || history.outcomeCount == 0 {
+	if w.recentCount < w.minSize || history.outcomeCount == 0 {
 		return false
 	}
 	threshold, target := w.getLatencyLimits()
@@ -96,12 +95,10 @@ func (w *window) isFull() bool {
 	return float64(w.unfinishedCount) >= throughput*target
 }
 
-// windowState is that of a window when it admitted an order.
-type windowState struct{ isUnloaded, isShedding bool }
-
-func (w *window) addOrder(now time.Duration) windowState {
+// addOrder reports whether the order's latency will show the effect of shedding.
+func (w *window) addOrder(now time.Duration) (isEvaluated bool) {
 	w.adjustCount(now, 1)
-	return windowState{isUnloaded: w.unfinishedCount <= w.minSize, isShedding: w.history.shedCount >= 1}
+	return w.history.shedCount >= 1 && w.unfinishedCount == w.recentCount
 }
 
 func (w *window) removeOrder(admittedAt time.Duration) { w.adjustCount(admittedAt, -1) }
@@ -110,26 +107,22 @@ func (w *window) adjustCount(admittedAt time.Duration, difference int) {
 	second := int64(admittedAt / time.Second)
 	if second > w.lastSecond-slotCount {
 		w.slots[second%slotCount] += difference
-		w.unfinishedCount += difference
+		w.recentCount += difference
 	}
+	w.unfinishedCount += difference
 }
 
 // recordOutcome ends a period only at an outcome, so a period holds whole blocks.
-func (w *window) recordOutcome(now, latency time.Duration, admission windowState) {
+func (w *window) recordOutcome(now, latency time.Duration, isEvaluated bool) {
 	if now-w.periodStart >= measurementPeriod {
 		w.endPeriod(now)
 	}
 	latency = min(latency, maxLatencySample)
 	w.recentLatency += (latency - w.recentLatency) / latencyDivisor
-	w.lowestLatency = min(cmp.Or(w.lowestLatency, latency), latency)
 	w.period.outcomeCount++
 	w.period.latency += latency.Seconds()
-	if admission.isShedding && latency < maxLatencySample {
+	if isEvaluated && latency < maxLatencySample {
 		w.evaluateShedding(now, latency)
-	}
-	if admission.isUnloaded {
-		w.period.unloadedOutcomeCount++
-		w.period.unloadedLatency += latency.Seconds()
 	}
 }
 
@@ -164,8 +157,10 @@ func (w *window) endPeriod(now time.Duration) {
 	history.outcomeCount = periodDecay*history.outcomeCount + period.outcomeCount
 	history.latency = periodDecay*history.latency + period.latency
 	w.peakThroughput = max(peakDecay*w.peakThroughput, history.outcomeCount/history.duration)
-	if period.unloadedOutcomeCount > 0 {
-		w.baseLatency += (convertSeconds(period.unloadedLatency/period.unloadedOutcomeCount) - w.baseLatency) / baseLatencyDivisor
+	meanLatency := history.latency / history.outcomeCount
+	threshold, _ := w.getLatencyLimits()
+	if meanLatency > threshold {
+		w.baseLatency = convertSeconds(baseLatencyDecay * w.baseLatency.Seconds())
 	}
-	w.baseLatency = min(w.baseLatency, convertSeconds(history.latency/history.outcomeCount))
+	w.baseLatency = min(w.baseLatency, convertSeconds(meanLatency))
 }
