@@ -210,8 +210,9 @@ func (r *Replica) advanceStorage() clock.Instant {
 }
 
 func (r *Replica) checkStorage() error {
-	if r.config.CheckStorage == nil {
-		return nil
+	err := r.snapshotter.CheckProgress()
+	if err != nil || r.config.CheckStorage == nil {
+		return err
 	}
 	return r.config.CheckStorage(r.engine.Tables().SizeBytes())
 }

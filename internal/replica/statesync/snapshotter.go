@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -126,6 +127,14 @@ func (s *Snapshotter) HandleCommit() {
 	if s.windowLogBytes/interval != previousBytes/interval {
 		s.captureState()
 	}
+}
+
+// CheckProgress returns an error if the writes are so far behind that commits would soon wait for them.
+func (s *Snapshotter) CheckProgress() error {
+	if len(s.writes) >= maxQueuedWrites/2 {
+		return fmt.Errorf("%d checkpoints wait for the disk, expected fewer than %d", len(s.writes), maxQueuedWrites/2)
+	}
+	return nil
 }
 
 func (s *Snapshotter) captureState() {

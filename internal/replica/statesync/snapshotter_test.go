@@ -16,6 +16,7 @@ import (
 
 // fakeSource is the source and the store of a Snapshotter, and its one snapshot file.
 type fakeSource struct {
+	isIncremental bool
 	storagetypes.SnapshotWriter
 	SnapshotStore
 	tables      *table.Store
@@ -31,7 +32,7 @@ func (*fakeSource) CommittedHeight() uint64            { return 1 }
 func (f *fakeSource) CommittedTime() receipt.Timestamp { return f.blockTime }
 func (f *fakeSource) LogBytes() int64                  { return f.logBytes }
 func (*fakeSource) SetPruneLimit(uint64, int64)        {}
-func (*fakeSource) UsesFormatVersion1() bool           { return true }
+func (f *fakeSource) UsesFormatVersion1() bool         { return !f.isIncremental }
 func (*fakeSource) Close() error                       { return nil }
 
 func (*fakeSource) ReadEntry(uint64) (storagetypes.Entry, error) { return storagetypes.Entry{}, nil }
@@ -116,6 +117,19 @@ func TestSnapshotWriteDurationIsIndependentOfRoundDuration(t *testing.T) {
 	for _, roundDuration := range []time.Duration{time.Millisecond, 400 * time.Millisecond} {
 		if delay := measureWriteDelay(t, roundDuration, 0, 1); delay < 0 || delay > roundDuration {
 			t.Errorf("with rounds of %v, the delay is %v, expected at most one round", roundDuration, delay)
+		}
+	}
+}
+
+func TestCheckpointBacklogIsReportedBeforeCommitsWait(t *testing.T) {
+	snapshotter, source := newTestSnapshotter(t, looptest.NewHost().Loop)
+	defer snapshotter.abandonWrites()
+	source.isIncremental = true
+	for count := 1; count < maxQueuedWrites; count++ {
+		snapshotter.captureState()
+		err := snapshotter.CheckProgress()
+		if (err != nil) != (count >= maxQueuedWrites/2) {
+			t.Errorf("with %d queued checkpoints, the error is %v", count, err)
 		}
 	}
 }
