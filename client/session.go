@@ -42,7 +42,6 @@ type session struct {
 	streams         [proof.ReplicaCount]*stream
 	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight atomic.Uint64
-	roundTrip       atomic.Int64 // the lowest latency so far in nanoseconds, or 0
 	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
 	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
 	readinessCheck  singleflight.Group

@@ -45,13 +45,9 @@ type stream struct {
 	cancelAttempt context.CancelFunc
 	// err is why the last connection failed. It is nil while the stream is open
 	// and during the first attempt to open it with its endpoint.
-	err       error
-	queued    api.EncodedRequests
-	flushed   chan struct{} // signals that queued is due
-	view      uint64        // as claimed by the replica
-	decidedAt time.Duration // when the replica last reported a decision
-	// latestAcceptedStart is the start time of the last request that the replica accepted.
-	latestAcceptedStart time.Duration
+	err     error
+	queued  api.EncodedRequests
+	flushed chan struct{} // signals that queued is due
 }
 
 func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQueuedBytes }

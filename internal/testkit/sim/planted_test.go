@@ -35,7 +35,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../../replica/consensus/ping.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
 		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
-		{"expiry_from_one_replica", randomSeeds, "call.go", "c.covered.Len() >= proof.QuorumSize", "c.covered.Len() >= 1"},
+		{"expiry_from_one_replica", randomSeeds, "../../clients/tracking/responses.go", "t.expired.Len() >= proof.QuorumSize", "t.expired.Len() >= 1"},
 		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/scheduler.go",
 			"!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height &&",
 			"func() bool { s.config.Consensus.(*consensus.Core).RevertExecution(); return engine != nil }() &&"},
