@@ -142,11 +142,7 @@ func (s *session) scheduleFlush(interval time.Duration) {
 	if s.flushTimer != nil && (interval >= s.flushInterval || !s.flushTimer.Stop()) {
 		return
 	}
-	dueTime := s.flushedAt + interval
-	if dueTime > s.now {
-		dueTime = dueTime.Round(s.client.linger) // The flushes of all ledgers share their wake-ups.
-	}
-	s.flushTimer, s.flushInterval = time.AfterFunc(dueTime-s.now, s.flush), interval
+	s.flushTimer, s.flushInterval = time.AfterFunc(s.flushedAt+interval-s.now, s.flush), interval
 }
 
 func (s *session) flush() {
