@@ -21,7 +21,7 @@ The first version lingered 10 ms, asked all four replicas after 300 ms of silenc
 60 ms, and ordered a read after 1 s. With 40 ledgers the latency passed those thresholds, so a slow network got up to four times the
 requests, and followers verified them one by one.
 
-Now each interval is a bounded multiple of the ledger's recent latency (`client/pacing.go`), early repeats have a budget of 5% of requests
+Now each interval is a bounded multiple of the ledger's recent latency (`internal/clients/tracking/pacing.go`), early repeats have a budget of 5% of requests
 plus 10 per scan, a watch waits for other entries, and a read mismatch joins the next batch instead of going to the fourth replica.
 A broken connection still fails over at once. One repeat after 3 to 10 s ignores the budget, or a leader that falsely claims acceptance
 could hold a client to 5% of its rate.

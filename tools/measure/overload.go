@@ -32,6 +32,8 @@ type overloadFigures struct {
 	GoodputRatio float64 `json:"goodput_ratio"`
 	// BurstP99 covers the transfers of the bursting client that were saved during the burst.
 	BurstP99 float64 `json:"burst_p99_ms"`
+	// BurstScheduleLag is the longest delay of an operation before its first SDK call.
+	BurstScheduleLag float64 `json:"burst_schedule_lag_ms"`
 	// BurstRetries includes the dropped operations.
 	BurstRetries map[string]int `json:"burst_retries,omitempty"`
 }
@@ -143,7 +145,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 	goodput := roundToHundredths(saved.TransfersPerSecond + output.measurements.ComputeWindow(burstStart, end).TransfersPerSecond)
 	result.Overload = &overloadFigures{
 		Capacity: capacity, Goodput: goodput, GoodputRatio: computeRatio(goodput, float64(capacity)),
-		BurstP99: saved.TransferLatency.P99, BurstRetries: added.output.report.Retries,
+		BurstP99: saved.TransferLatency.P99, BurstScheduleLag: added.output.report.MaxScheduleLag, BurstRetries: added.output.report.Retries,
 	}
 	return err
 }

@@ -80,13 +80,13 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of search",
 		},
 		{
-			Name: "timeout_reported_as_refusal", File: "../../client/retry.go",
-			Old: "Outcome{Cause: s.explainDelay(t.lastError)}", New: "Outcome{Status: Refused}",
+			Name: "timeout_reported_as_refusal", File: "../../client/tracker.go",
+			Old: "finished.outcome.Cause = h.explainDelay(cause)", New: "finished.outcome.Status = Refused",
 			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",
 		},
 		{
 			Name: "read_from_one_replica", File: "../../client/read.go",
-			Old: "agreeing.count() >= proof.QuorumSize", New: "agreeing.count() >= 1",
+			Old: "agreeing.Len() >= proof.QuorumSize", New: "agreeing.Len() >= 1",
 			TestArguments: arguments, ExpectedOutput: "violation of fresh_read",
 		},
 		{

@@ -26,7 +26,7 @@ func (r *runner) isObsoleteTransfer(current *task) bool {
 
 // isBlockedTooLong reports whether current has queued behind earlier lines on its receipts, where the SDK cannot shed it.
 func (r *runner) isBlockedTooLong(current *task) bool {
-	return r.mayDropTask(current) && current.retryCount == 0 && time.Duration(current.predecessorEnd.Load())-current.scheduled > maxBlockedTime
+	return r.mayDropTask(current) && current.retryCount == 0 && time.Duration(current.predecessorEnd.Load())-current.releasedAt > maxBlockedTime
 }
 
 // dropTask finishes current without a measurement.
