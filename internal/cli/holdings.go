@@ -37,7 +37,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		}
 		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
 		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": unavailable}
-		if ledger == "" && ledgers.Len() < s.client.Keyring().LedgerCount() {
+		if ledger == "" && ledgers.Len() < s.client.Keyring().RemainingLedgers().Len() {
 			env.printProgress("Only %s is listed: other ledgers need the owner's key or an auditor certificate.", display.DescribeLedgers(s.client.Manifest(), ledgers))
 		}
 		if errors.Is(err, client.ErrTaintUnverified) {

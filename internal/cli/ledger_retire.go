@@ -100,7 +100,9 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	if options.isDryRun {
 		report, err = retirement.EstimateReclaims(ctx, config, ledger)
 	} else {
-		report, err = retirement.RetireLedger(ctx, config, proof.NewRetirement(network.Authority, manifest.Network, ledger, options.reason))
+		signed := proof.NewRetirement(network.Authority, manifest.Network, ledger, options.reason)
+		network.NotifyRetiredLedger(ctx, signed)
+		report, err = retirement.RetireLedger(ctx, config, signed)
 	}
 	if errors.Is(err, client.ErrUnavailable) && !options.isDryRun {
 		return fmt.Errorf("%w; repeat the command once that ledger answers, or retire it too", err)

@@ -52,7 +52,7 @@ func (g *gateway) findUnreadyCause() string {
 	}
 	var hasAnswer atomic.Bool
 	var queries sync.WaitGroup
-	for ledger := range label.NewRangeSet(g.client.Keyring().LedgerCount()).All() {
+	for ledger := range g.client.Keyring().RemainingLedgers().All() {
 		queries.Go(func() {
 			heights, err := g.client.GetFeedEnd(ctx, label.NewSet(ledger))
 			if err == nil && len(heights) > 0 {

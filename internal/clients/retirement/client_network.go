@@ -21,8 +21,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// callTimeout is how long a ledger may leave one call unanswered before the run fails.
 	callTimeout = time.Minute
-	// firstHeightTimeout is how long a replica has to report the start of its archive.
-	firstHeightTimeout = 2 * time.Second
+	// optionalCallTimeout bounds a call whose answer the run can do without.
+	optionalCallTimeout = 2 * time.Second
 )
 
 // ClientNetwork is the Network of a client with an auditor's certificate.
@@ -57,7 +57,7 @@ func (n ClientNetwork) GetArchivedHeights(ctx context.Context, ledger label.Ledg
 // listFirstHeights returns the sorted answers of the replicas that answer.
 func (n ClientNetwork) listFirstHeights(ctx context.Context, ledger label.LedgerID) (heights []uint64) {
 	for index := range uint8(proof.ReplicaCount) {
-		queryContext, cancel := context.WithTimeout(ctx, firstHeightTimeout)
+		queryContext, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 		answer, err := n.Client.QueryReplica(queryContext, proof.ReplicaID{Ledger: ledger, Index: index}, reclaim.QueryFirstHeight, nil)
 		cancel()
 		var height uint64
@@ -98,6 +98,14 @@ func (n ClientNetwork) SubmitRequest(ctx context.Context, ledger label.LedgerID,
 		err = errors.Join(fmt.Errorf("%w: the %v request is %v", client.ErrUnavailable, kind, outcome.Status), outcome.Cause)
 	}
 	return outcome.Event(), err
+}
+
+// NotifyRetiredLedger makes a ledger that is honest and still running refuse further orders, which would be void.
+// It must precede RetireLedger, after which the client no longer calls that ledger.
+func (n ClientNetwork) NotifyRetiredLedger(ctx context.Context, retirement *proof.Retirement) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	_, _ = n.SubmitRequest(ctx, retirement.Declaration.Ledger, message.RequestRetire, retirement.AppendTo(nil)) // It is usually gone.
 }
 
 // WaitForPoll implements Network.

@@ -78,6 +78,12 @@ func (c *retirementCase) blockRoutesFromF(receivers ...label.LedgerID) {
 	}
 }
 
+func (a *authorityNetwork) submitRetirementOfF(receiver label.LedgerID) {
+	delete(a.honest, ledgerF)
+	_, err := a.SubmitRequest(a.t.Context(), receiver, message.RequestRetire, proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil))
+	a.requireNoError(err)
+}
+
 // retireF retires F twice, since a repetition must change nothing.
 func (c *retirementCase) retireF(claims ...retirement.Claim) {
 	c.t.Helper()
@@ -228,9 +234,7 @@ func TestRetirementRequestsNeedTheAuthority(t *testing.T) {
 	c.enqueueMessage(ledgerC, sentMessage{to: ledgerA, encoded: (&message.Message{Kind: message.KindSealed, Accused: ledgerB, Payload: forged.AppendTo(nil)}).AppendTo(nil)})
 	c.deliverMessages()
 
-	delete(c.honest, ledgerF)
-	_, err = c.SubmitRequest(t.Context(), ledgerA, message.RequestRetire, proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil))
-	c.requireNoError(err)
+	c.submitRetirementOfF(ledgerA)
 	for _, request := range []*message.Request{
 		{Kind: message.RequestRetire, Payload: forged.AppendTo(nil)},
 		{Kind: message.RequestReclaim, Payload: preimages},
@@ -257,9 +261,7 @@ func TestRetirementWaitsForTheHoldersSeal(t *testing.T) {
 	claim := c.transferReceipt(&c.ofAlice, ledgerC, bob)
 	summary, err := (&receipt.PartialOrder{Order: claim.Request.Order}).ComputeSummary()
 	c.requireNoError(err)
-	delete(c.honest, ledgerF)
-	_, err = c.SubmitRequest(t.Context(), ledgerA, message.RequestRetire, proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil))
-	c.requireNoError(err)
+	c.submitRetirementOfF(ledgerA)
 	transit := &reclaim.Preimage{Form: reclaim.FormTransit, State: claim.InputStates[0], Order: &summary}
 	event, err := c.SubmitRequest(t.Context(), ledgerA, message.RequestReclaim, reclaim.EncodePreimages([]*reclaim.Preimage{transit}))
 	if err != nil || len(event.Receipts) > 0 {
@@ -323,6 +325,15 @@ func TestRetirementLeavesNothingWaiting(t *testing.T) {
 	}
 }
 
+func TestRetirementStopsAnHonestLedgersOrders(t *testing.T) {
+	c := newRetirementCase(t)
+	c.moveBothToF()
+	c.submitRetirementOfF(ledgerF)
+	c.swapAtF()
+	c.retireF()
+	c.requireOwner(ledgerA, alice)
+}
+
 func TestRetirementSplitsAMergedReceipt(t *testing.T) {
 	c := newRetirementCase(t)
 	states := []receipt.State{c.ofAlice, c.ofBob}
@@ -348,8 +359,7 @@ func TestRetirementTakesPrunedStateFromAClaim(t *testing.T) {
 func TestRetirementReachesAdmittedAndUpgradedLedgers(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(ledgerF), 0)
 	n.archives, n.nodes[ledgerB].rulesVersion = map[label.LedgerID][]archivedBlock{}, 1
-	_, err := n.newAuthority().SubmitRequest(t.Context(), ledgerA, message.RequestRetire, proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil))
-	n.requireNoError(err)
+	n.newAuthority().submitRetirementOfF(ledgerA)
 	n.deliverMessages()
 	if !n.nodes[ledgerB].FaultyLedgers().Union(n.nodes[ledgerB].RetiredLedgers()).IsEmpty() {
 		t.Error("a ledger on rules version 1 has executed Sealed")
@@ -358,7 +368,7 @@ func TestRetirementReachesAdmittedAndUpgradedLedgers(t *testing.T) {
 	manifest := newManifest(make([]proof.Policies, 4))
 	n.addLedger(manifest, true, 0)
 	for _, id := range []label.LedgerID{ledgerA, ledgerB} {
-		_, err = n.newAuthority().SubmitRequest(t.Context(), id, message.RequestUpdateManifest, manifest.Encode())
+		_, err := n.newAuthority().SubmitRequest(t.Context(), id, message.RequestUpdateManifest, manifest.Encode())
 		n.requireNoError(err)
 	}
 	n.deliverMessages()

@@ -12,7 +12,7 @@ const LEDGER_PROBLEMS = [
   { name: "no quorum", isActive: (status) => !status.ready },
 ];
 
-/** @typedef {{ledgers: LedgerStatus[], timeMs: number}} Sample */
+/** @typedef {{ledgers: LedgerStatus[], retired: number[], timeMs: number}} Sample */
 
 /** A rate since an older sample would not be current. */
 const MAX_SAMPLE_AGE_MS = 30_000;
@@ -95,7 +95,7 @@ function renderBacklogs(ledgers) {
 }
 
 /** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
-function renderSample({ ledgers, timeMs }, previous) {
+function renderSample({ ledgers, retired, timeMs }, previous) {
   const rows = ledgers.map((status) => [
     createElement("span", {}, status.operator, createElement("span", { className: "muted" }, `\u00a0(${status.ledger})`)),
     createHealthBadges(status),
@@ -113,6 +113,7 @@ function renderSample({ ledgers, timeMs }, previous) {
     createElement("h1", {}, "Network"),
     unready.length > 0 ? createNotice(describeOutage(unready), "warning", OUTAGE_ADVICE) : "",
     createSection("Ledgers", createTable(LEDGER_COLUMNS, rows)),
+    retired.length > 0 ? createHint(`Retired: ${formatLedgers(retired)}.`) : "",
     ...renderBacklogs(ledgers),
   ];
 }
@@ -120,9 +121,9 @@ function renderSample({ ledgers, timeMs }, previous) {
 /** @returns {Promise<View>} */
 export async function loadNetwork() {
   const [previous, timeMs] = [latestSample, performance.now()];
-  /** @type {{ledgers: LedgerStatus[]}} */
-  const { ledgers } = await fetchResource(["status"]);
-  const sample = { ledgers, timeMs };
+  /** @type {{ledgers: LedgerStatus[], retired?: number[]}} */
+  const { ledgers, retired = [] } = await fetchResource(["status"]);
+  const sample = { ledgers, retired, timeMs };
   latestSample = sample;
   return { state: [ledgers, ledgers.map((status) => formatRate(status, timeMs, previous))], render: () => renderSample(sample, previous) };
 }

@@ -1,0 +1,34 @@
+// The gateway starts before the retirement, so it has to learn of it while it runs.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { TestNetwork } from "./network.js";
+import { ConsoleTab, launchBrowser } from "./tab.js";
+
+const network = new TestNetwork();
+const browser = await launchBrowser();
+after(async () => {
+  await browser.close();
+  await network.stop();
+});
+
+test("a stranded receipt's page leads to its replacement", async () => {
+  await network.start("--ledgers", "3");
+  network.runCommand("key", "create", "alice");
+  const flags = ["--ledger", "0", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"];
+  const { id } = network.runCommand("issue", ...flags).receipts[0];
+  network.runCommand("transfer", id, "--to-ledger", "2");
+  network.killLedger(2);
+  network.runCommand("ledger", "retire", "2", "--reason", "destroyed", "--yes");
+  const [replacementId] = network.runCommand("show", id).reclaimed_as;
+
+  const tab = new ConsoleTab(await browser.newPage(), network, "auditor", "desktop");
+  await tab.openPage(`receipt/${id}`);
+  await tab.signIn();
+  await tab.waitForText("stranded at a retired ledger");
+  await tab.getSection("Successors, as created").locator(`a[href$="${replacementId}"]`).click();
+  await tab.waitForText("ACTIVE");
+  await tab.openPage("network");
+  await tab.waitForText("Retired: Chicago");
+  assert.doesNotMatch(await tab.readText(), /no quorum/);
+  assert.deepEqual(tab.errors, []);
+});
