@@ -25,12 +25,13 @@ func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 		l.completeRequest(&message.Event{Kind: message.EventAlreadyFaulty, ID: id, Ledger: accused})
 		return
 	}
+	// The digests of earlier blocks depend on the order of these writes.
+	l.recordFault(accused, &request.Request)
 	l.decideRequest(&id, DecisionCompleted, message.ReasonNone)
-	l.commitFault(id, accused, &request.Request)
+	l.announceFault(id, accused, &request.Request)
 }
 
-// commitFault makes accused faulty, and forwards the payload of request to all other ledgers.
-func (l *Ledger) commitFault(id receipt.OrderID, accused label.LedgerID, request *message.Request) {
+func (l *Ledger) recordFault(accused label.LedgerID, request *message.Request) {
 	l.faulty.Add(accused)
 	l.settings.Put([]byte{settingFaulty}, l.faulty.AppendTo(nil))
 	l.faults.Put([]byte{byte(accused)}, append(appendTime([]byte{byte(request.Kind)}, l.block.Time), request.Payload...))
@@ -38,6 +39,10 @@ func (l *Ledger) commitFault(id receipt.OrderID, accused label.LedgerID, request
 	for sender := range label.MaxLedgers {
 		l.forwardedFaults.Delete([]byte{byte(accused), byte(sender)})
 	}
+}
+
+// announceFault emits the event, and forwards the payload of request to all other ledgers.
+func (l *Ledger) announceFault(id receipt.OrderID, accused label.LedgerID, request *message.Request) {
 	l.emitEvent(&message.Event{Kind: message.EventLedgerFaulty, ID: id, Ledger: accused, Payload: request.AppendTo(nil)})
 	l.output.AddIndexKey(indexkey.Faults)
 	l.unblockOrders(awaitedUpgradesKey)

@@ -81,7 +81,8 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 		return
 	}
 	if !l.faulty.Contains(retired) {
-		l.commitFault(receipt.OrderID{}, retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
+		l.recordFault(retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
+		l.announceFault(receipt.OrderID{}, retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
 	}
 	if retired == l.id {
 		return
