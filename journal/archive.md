@@ -31,7 +31,7 @@ those IDs and refers to repeated fields. Only its encoder knows the layouts, so 
 We also guessed that it would be faster than a library, because it searches no random bytes. It is four times slower than S2:
 a transfer has about 55 operations, and the check repeats them. Predicted tokens lost because half of the tokens were mispredicted.
 
-**Both targets are missed.** With the index, a transfer keeps 516 bytes, or 2.06 KB, and compaction takes 10.5 µs. S2 would meet
+**Both targets are missed.** With the index and 4 MiB frames, a transfer keeps 516 bytes, or 2.06 KB, and compaction takes 10.5 µs. S2 would meet
 the CPU target and keep 3.1 KB. We chose the bytes, which are paid for permanently. Of what remains, signatures are 176 bytes, receipt IDs,
 origins and input digests about 125, headers and proofs 43, and owner keys about 30. Sending the owner's signature only to the issuer would save
 over 60. Decoding takes 3.8 µs, so a 4 MiB frame takes 11 ms; 1 MiB frames would make a lookup four times cheaper for 10% more bytes.
@@ -68,8 +68,11 @@ blocks took, and for less behind a backlog. A later commit, on another 32-core m
 | Pauses, no spare thread during them, S2 when short of CPU (one run) | 303 | 70 | 646 |
 
 **Pauses did not remove the cost.** Compaction adds 45 to 110 µs in these runs, of which its own thread explains about 25. We guessed
-that a sleeping task, which makes a replica run a second thread, caused the rest. The last row shows no such gain. Page faults for
-each compaction's buffers, and the reads and deletions on the one shared disk, are the untested suspects.
+that a sleeping task, which makes a replica run a second thread, caused the rest. The last row shows no such gain.
+
+A profile of 3 ledgers on a busy 8-core machine (21 s, S2, a compaction per 32 blocks, one run each) points at memory. Page faults took
+2.7% of 2,899 samples without compaction, 12.5% of 4,301 with 4 MiB frames, and 5.7% of 3,109 with 1 MiB frames. A frame is therefore a quarter of a
+segment: 1 MiB on quiet ledgers and 4 MiB on busy ones. The size is then between the 471 and 516 bytes above. This has not run at 40 ledgers.
 
 With `shared_machine`, a frame uses S2 while under a quarter of CPU time is idle, because CPU then limits the rate. By the first table that saves
 25 µs over four replicas. The archive's size shows that the last run hardly used it, and it has not been measured at saturation.

@@ -31,7 +31,7 @@ var (
 		return compressor
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(math.MaxUint32))
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(math.MaxUint32))
 		return decompressor
 	})
 )

@@ -17,8 +17,8 @@ const (
 	archiveSuffix = ".archive"
 	// archiveNameFormat holds a whole segment description, so that Open reads no archive file for it.
 	archiveNameFormat = "%020d_%d_%d_%d_%d_%016x" + archiveSuffix
-	// defaultFrameBytes is the size at which a frame ends, before compression. A read decodes one frame.
-	defaultFrameBytes = 4 << 20
+	// maxFrameBytes bounds the size at which a frame ends, before compression. A read decodes one frame.
+	maxFrameBytes = 4 << 20
 	// archiveTrailerBytes is the size of the extent of the frame table, which ends the file.
 	archiveTrailerBytes = 8
 )
@@ -72,10 +72,7 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	}
 	defer func() { err = errors.Join(err, output.file.Close()) }()
 	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
-	frameBytes := defaultFrameBytes
-	if s.options.SegmentBytes > 0 {
-		frameBytes = min(frameBytes, int(s.options.SegmentBytes))
-	}
+	frameBytes := s.computeFrameBytes()
 	writer := &archiveWriter{output: output, pacer: pacer}
 	writer.encoder.OnProgress = pacer.addBytes
 	writer.encoder.ReserveBytes(frameBytes)
@@ -95,6 +92,17 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	created.sizeBytes = output.size()
 	created.archiveName = formatArchiveName(created)
 	return created, output.publishFile(s.volumes, temporaryName, created.archiveName)
+}
+
+// computeFrameBytes gives a quiet ledger smaller frames. The encoder needs three times
+// their size, and the page faults for that would cost more than its few blocks.
+func (s *Store) computeFrameBytes() int {
+	if s.options.SegmentBytes > 0 {
+		return int(min(s.options.SegmentBytes, maxFrameBytes))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(min(s.computeSegmentBytes()/4, maxFrameBytes))
 }
 
 func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
