@@ -38,6 +38,23 @@ in time merge 8 GB at once, and all later checkpoints would wait. A tree with 8 
 A table leaves memory whole, by a swap of pointers, so the serial thread does no work per record. The cost is that a recent tombstone is
 read from the page cache too.
 
+One run of `statebench -consumed-ids 300000000 -ageing-ids-per-checkpoint 930000 -receipts 500000 -checkpoints 10` gave the following.
+The times are wall times on 8 cores with a load average of 25 to 120, so they are upper bounds.
+
+| At 300 million consumed IDs | Result |
+|---|---|
+| Memory after a start | 500 MB, or 1.67 bytes per ID |
+| Disk | 8.6 GB in 160 files |
+| Start with an empty page cache | 0.59 s |
+| Written, merges included | 194 bytes per ID, 6.7 times what is kept |
+| Longest checkpoint | 10 s |
+| Prefetched lookup of an absent ID: cached; uncached | 1.0; 5.2 µs |
+| Prefetched lookup of a present ID: cached; uncached | 10.5; 37 µs |
+| The same without prefetching, uncached | 143 µs |
+
+The peak freezes batches of 116,000 records instead, which adds an estimated 1.5 rewrites. The cached hit is not clearly faster than
+Pebble's was on a quieter machine; the gains are the start, the snapshots and the overlapping of disk reads.
+
 ## Restart and upgrade
 
 On 32 cores with 20 million receipts, a follower of the busiest ledger was killed while `bench age` saturated that ledger. It had 650 MB
