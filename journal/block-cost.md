@@ -97,6 +97,7 @@ Four ledgers ran on 16 machines of 8 cores, with a standalone replica's settings
 
 None has an effect above the noise. All three are now in `internal/replica/sharedmachine`, which only `shared_machine` enables. A standalone
 replica under a CPU quota also no longer stretches its interval because of a slow disk or link. Saturation was not compared.
+An idle devnet of 160 replicas and two auditors used 0.28 core over 15 s, on 8 cores that other work had overloaded.
 
 With 130,000/s offered, this cluster saved about 95,000/s in the seconds of full load. By the ledgers' shares, that load on the busiest
 one corresponds to 150,000 to 170,000/s on 40 ledgers. Its leader committed 9.4 full blocks per second, and its event loop spent:
