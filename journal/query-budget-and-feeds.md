@@ -42,3 +42,20 @@ The next run, at half the transfer rate, served 41,562 pages without a failure a
 
 Late verification has a price. A replica cannot report an invalid signature without revealing the activity, so the SDK verifies its own signatures first.
 A client with a forged one can also try to time the 30 µs of that verification. A subscription outlives its signature's expiry until the stream ends; it reveals heights, not events.
+
+## Results
+
+`measure -ledgers 40 -receipts 1000000 -rate 30000 -seconds 18 readers:baskets=0` on 32 cores as an unprivileged user, alternating: 10,000 feeds, two scans and
+4,000 key queries start together and last 6 s. Both versions had the new SDK, which polls replicas of `b3ceb6e` for each owner, 64 at a time per ledger and client.
+
+| Replicas | p99 over the normal one | Transfers/s meanwhile | Feed pages served; unavailable | Scans |
+|---|---|---|---|---|
+| `b3ceb6e` | 21.1, 20.3, 22.3 | 12,089, 11,796, 12,170 | 0; 14 to 258 | 0 |
+| Budget and shared feeds | 6.0, 7.2, 7.7 | 29,882, 29,109, 28,834 | 15,199 to 18,249; 519 to 2,015 | 10 to 12 |
+
+**That misses the target of 1.5.** There is no profile of these runs. The likely cause is the start: 1.6 million subscriptions, each with an index search, in the same few
+seconds, which the unavailable pages show were still under way. A budget per replica does not protect a machine that runs 160 replicas for 11 certificates.
+Two changes followed and are **not measured**: a table of the last active height of 16,384 buckets of owners replaces the search for a recent cursor, and a response byte is charged
+8 ns instead of 4, as measured for key queries. The steady state after the subscriptions has not been measured on 32 cores either.
+
+The index files of these runs took 132 bytes per transfer over all replicas, without the buffers in memory.

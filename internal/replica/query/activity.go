@@ -32,12 +32,12 @@ func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (respo
 		s.removeFollower(current, owner)
 	}
 	reports := current.takeReports()
-	added, refused := s.addFollowers(current, parameters.Added)
+	unknown, refused := s.addFollowers(current, parameters.Added)
 	return response{
-		isCached: len(added) == 0 && !slices.ContainsFunc(reports, func(report ownerReport) bool { return !report.isAuthorized }),
+		isCached: len(unknown) == 0 && !slices.ContainsFunc(reports, func(report ownerReport) bool { return !report.isAuthorized }),
 		build: func() ([]byte, error) {
-			for _, f := range added {
-				if f.access.AfterHeight < height && mayHaveEvents(q.meter, &f.access) {
+			for _, f := range unknown {
+				if mayHaveEvents(q.meter, &f.access) {
 					reports = append(reports, ownerReport{f, height})
 				}
 			}
@@ -47,7 +47,8 @@ func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (respo
 	}, nil
 }
 
-func (s *Service) addFollowers(current *subscription, encodedOwners []byte) (added []*follower, refused []api.OwnerActivity) {
+// addFollowers returns the followers whose earlier activity only the index knows, and the owners that it does not follow.
+func (s *Service) addFollowers(current *subscription, encodedOwners []byte) (unknown []*follower, refused []api.OwnerActivity) {
 	seesAllOwners := current.client.CanSeeLedger(s.loop.ID().Ledger)
 	for encoded := range slices.Chunk(encodedOwners, api.FollowedOwnerBytes) {
 		access := api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(encoded))
@@ -59,9 +60,12 @@ func (s *Service) addFollowers(current *subscription, encodedOwners []byte) (add
 			refused = append(refused, api.OwnerActivity{Owner: access.Owner, Height: api.ActivityUnknown})
 			continue
 		}
-		f.isAuthorized, added = seesAllOwners, append(added, f)
+		f.isAuthorized = seesAllOwners
+		if !s.isKnownQuiet(&access) {
+			unknown = append(unknown, f)
+		}
 	}
-	return added, refused
+	return unknown, refused
 }
 
 // selectAuthorized verifies a follower's signature at its first report, so that an idle owner costs

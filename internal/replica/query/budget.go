@@ -14,7 +14,7 @@ const (
 	recordCost        = 100 * time.Nanosecond // in a scan
 	holdingsRangeCost = 20 * time.Microsecond
 	queryCost         = 10 * time.Microsecond
-	bodyByteCost      = 4 * time.Nanosecond // of a query or its response
+	bodyByteCost      = 8 * time.Nanosecond // of a query or its response
 	signatureCost     = 30 * time.Microsecond
 	indexLookupCost   = 30 * time.Microsecond
 	blockReadCost     = 100 * time.Microsecond

@@ -135,8 +135,7 @@ func TestFeedReadsOnlyTheBlocksOfItsOwner(t *testing.T) {
 
 func TestIncompleteIndexOrArchiveHidesNoEvent(t *testing.T) {
 	f := newFeedFixture(t, session.RoleAuditor)
-	f.commitBlock()
-	f.commitBlock()
+	f.committedHeight = 2 // before the start of the replica
 	f.indexErr = storagetypes.ErrIndexIncomplete
 	f.sendQuery(api.QueryFeed, api.FeedQuery{FromHeight: 1, ToHeight: 2})
 	f.host.FinishTasks()
@@ -146,6 +145,14 @@ func TestIncompleteIndexOrArchiveHidesNoEvent(t *testing.T) {
 	f.indexErr, f.firstHeight = nil, 2
 	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller}, api.FollowedOwner{Owner: buyer, AfterHeight: 1})
 	f.expectActivity(api.OwnerActivity{Owner: seller, Height: 2})
+}
+
+func TestIdleOwnerWithARecentCursorNeedsNoSearch(t *testing.T) {
+	f := newFeedFixture(t, session.RoleAuditor)
+	f.commitBlock(receipt.PublicKey{7: 1})
+	f.indexErr = storagetypes.ErrIndexIncomplete
+	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller})
+	f.expectActivity()
 }
 
 func TestSubscriptionReportsEachActiveOwnerOnce(t *testing.T) {
@@ -207,6 +214,7 @@ func TestParticipantFollowsOnlyOwnersThatSignedForItsCertificate(t *testing.T) {
 			access.CertificateKey[0] = test.claimedKey
 			f.commitBlock(owner)
 			idle := api.FollowedOwner{Expiry: f.host.Loop.WallTime().Add(time.Minute), CertificateKey: receipt.PublicKey{9}}
+			copy(idle.Owner[6:8], owner[6:8]) // The same bucket, so that the query needs a search in the background.
 			f.sendActivityQuery(0, access, idle)
 			f.commitBlock(owner)
 			f.sendActivityQuery(1) // It must not overtake the first query.

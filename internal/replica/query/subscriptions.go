@@ -12,6 +12,8 @@ import (
 // maxFollowers bounds the followed owners of all clients, which take about 300 bytes each.
 const maxFollowers = 4 * api.MaxFollowedOwners
 
+const activityBucketCount = 1 << 14
+
 // follower is one owner in one subscription.
 type follower struct {
 	subscription *subscription
@@ -60,13 +62,17 @@ type subscriptionTable struct {
 	byOwnerKey     map[uint64][]*follower
 	followerCounts map[receipt.PublicKey]int // by certificate
 	followerCount  int
+	// lastActiveHeights has the last block above startHeight of any owner in each bucket.
+	// It saves the index search for an idle owner with a recent cursor.
+	lastActiveHeights [activityBucketCount]uint64
+	startHeight       uint64
 }
 
 // skipTo ends all subscriptions unless the last recorded block is at height: a snapshot has replaced blocks that they missed.
 func (t *subscriptionTable) skipTo(height uint64) {
 	if t.height != height || t.byClient == nil {
 		*t = subscriptionTable{
-			height: height, byClient: map[session.ClientID]*subscription{},
+			height: height, startHeight: height, byClient: map[session.ClientID]*subscription{},
 			byOwnerKey: map[uint64][]*follower{}, followerCounts: map[receipt.PublicKey]int{},
 		}
 	}
@@ -77,10 +83,16 @@ func (t *subscriptionTable) RecordActivity(height uint64, ownerKeys []uint64) {
 	t.skipTo(height - 1)
 	t.height = height
 	for _, key := range ownerKeys {
+		t.lastActiveHeights[key%activityBucketCount] = height
 		for _, f := range t.byOwnerKey[key] {
 			f.markActive(height)
 		}
 	}
+}
+
+// isKnownQuiet reports whether the recorded blocks prove that an owner has no event above its AfterHeight.
+func (t *subscriptionTable) isKnownQuiet(access *api.FollowedOwner) bool {
+	return access.AfterHeight >= max(t.startHeight, t.lastActiveHeights[indexkey.ForOwner(access.Owner[:])%activityBucketCount])
 }
 
 func (t *subscriptionTable) startSubscription(client session.Client) *subscription {
