@@ -81,8 +81,9 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 		return
 	}
 	if !l.faulty.Contains(retired) {
-		l.recordFault(retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
-		l.announceFault(receipt.OrderID{}, retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
+		request := &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)}
+		l.recordFault(retired, request)
+		l.announceFault(receipt.OrderID{}, retired, request)
 	}
 	if retired == l.id {
 		return
