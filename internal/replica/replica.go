@@ -127,10 +127,10 @@ func (r *Replica) HandlePeerDisconnect(peer proof.ReplicaID) {
 // HandOver gives up the leadership. It reports whether the replica can stop without
 // delaying its ledger: it has no successor, or one that has committed a block.
 func (r *Replica) HandOver() (isComplete bool) {
-	if r.repair != nil || r.core.CheckReady() != nil {
+	hasSuccessor := r.repair == nil && r.core.HandOver()
+	if !hasSuccessor {
 		return true
 	}
-	r.core.HandOver()
 	return !r.core.IsLeader() && (r.engine.Committed().Certificate.View == r.core.View() || r.getOldestPendingTime() == clock.Never)
 }
 

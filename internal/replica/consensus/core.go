@@ -181,11 +181,14 @@ func (c *Core) HandleDisconnect(index uint8) {
 	c.peers[index].isDisconnected, c.peers[index].reachableUntil = true, 0
 }
 
-// HandOver makes a leader time out, upon which its followers do so at once.
-func (c *Core) HandOver() {
-	if c.IsLeader() && c.canSign() && !c.hasTimedOut() {
+// HandOver makes a leader time out, upon which its followers do so at once. It does
+// nothing and reports false if the other replicas have no quorum without this one.
+func (c *Core) HandOver() (hasSuccessor bool) {
+	hasSuccessor = c.countVotingReplicas() > proof.QuorumSize && c.canSign()
+	if hasSuccessor && c.IsLeader() && !c.hasTimedOut() {
 		c.requestView(c.state.View+1, &c.counters.LeaderUnavailableTimeouts)
 	}
+	return hasSuccessor
 }
 
 // Tick takes every step that the recorded messages and the time allow. An

@@ -59,15 +59,20 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 }
 
-// CheckReady returns nil if the replica can take part in a commit, and
-// otherwise an error that matches ErrNotReady and names the cause.
-func (c *Core) CheckReady() error {
+func (c *Core) countVotingReplicas() int {
 	votingCount := 1
 	for index := range c.peers {
 		if c.peers[index].reachableUntil > c.timers.elapsed && !c.peers[index].isRecovering {
 			votingCount++
 		}
 	}
+	return votingCount
+}
+
+// CheckReady returns nil if the replica can take part in a commit, and
+// otherwise an error that matches ErrNotReady and names the cause.
+func (c *Core) CheckReady() error {
+	votingCount := c.countVotingReplicas()
 	stall := c.timers.elapsed - c.timers.stallStart
 	latestKeys, _ := c.keyring.CurrentKeys(c.domain.Ledger)
 	switch {
