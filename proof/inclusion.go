@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/batchhash"
@@ -39,6 +40,11 @@ func VerifyInclusions(deliveries []*Delivery, errs []error) {
 }
 
 func (d *Delivery) verifyDigests(batchDigests []Hash) error {
+	// ProveMessage adds up to one step per batch, and nobody could parse a longer proof.
+	if len(d.Steps)+len(d.Batches) > maxHashSteps {
+		return fmt.Errorf("%w: delivery from ledger %d has %d hash steps and %d batches, expected at most %d together",
+			ErrInvalidProof, d.Sender(), len(d.Steps), len(d.Batches), maxHashSteps)
+	}
 	if err := d.Links.Verify(&d.Certified.Header); err != nil {
 		return err
 	}

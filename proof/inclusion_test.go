@@ -60,3 +60,34 @@ func BenchmarkInclusion(b *testing.B) {
 		}
 	})
 }
+
+// newPaddedDelivery returns a delivery whose header commits to its batches through stepCount steps.
+func newPaddedDelivery(batchCount, stepCount int) *Delivery {
+	delivery, root := new(Delivery), Hash{}
+	for sequence := range uint64(batchCount) {
+		batch := Batch{Messages: [][]byte{[]byte("message")}}
+		delivery.Batches, root = append(delivery.Batches, batch), HashPair(root, batch.ComputeDigest(sequence))
+	}
+	delivery.Steps, delivery.LeafPath.LeafCount = make([]HashStep, stepCount), 1
+	for range stepCount {
+		root = HashPair(root, Hash{})
+	}
+	delivery.Certified.Header = Header{Height: 1, ChannelsRoot: ChannelLeaf{SentRoot: root}.Hash()}
+	delivery.Certified.Certificate.Signers = 1<<QuorumSize - 1
+	return delivery
+}
+
+func TestDeliveryVerifiesOnlyIfItsMessagesAreProvable(t *testing.T) {
+	for _, counts := range [][2]int{{1, 2047}, {1, 2048}, {MaxDeliveryBatches, 1024}, {MaxDeliveryBatches, 1025}} {
+		// Logged blocks may have any of them, so all must parse.
+		delivery, err := ParseDelivery(newPaddedDelivery(counts[0], counts[1]).AppendTo(nil))
+		if err != nil {
+			t.Fatalf("batch and step counts %v: %v", counts, err)
+		}
+		inclusionErr := delivery.VerifyInclusion()
+		_, statementErr := ParseStatementProof(new(delivery.ProveMessage(0, 0)).AppendTo(nil))
+		if (inclusionErr == nil) != (statementErr == nil) {
+			t.Errorf("batch and step counts %v: the delivery's error is %v, but its statement's is %v", counts, inclusionErr, statementErr)
+		}
+	}
+}
