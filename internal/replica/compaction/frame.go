@@ -50,11 +50,12 @@ type FrameEncoder struct {
 	checker      frameDecoder
 }
 
-// ReserveBytes allocates the memory for frames of about inputBytes at once.
-func (e *FrameEncoder) ReserveBytes(inputBytes int) {
+// Reset removes the added entries, and allocates the memory for frames of about inputBytes at once.
+func (e *FrameEncoder) Reset(inputBytes int) {
+	e.entryOffsets = e.entryOffsets[:0]
 	inputBytes += inputBytes / 4
-	e.entries, e.fields.text = slices.Grow(e.entries, inputBytes), slices.Grow(e.fields.text, inputBytes)
-	e.frame, e.fields.literals = slices.Grow(e.frame, inputBytes/3), slices.Grow(e.fields.literals, inputBytes/3)
+	e.entries, e.fields.text = slices.Grow(e.entries[:0], inputBytes), slices.Grow(e.fields.text[:0], inputBytes)
+	e.frame, e.fields.literals = slices.Grow(e.frame[:0], inputBytes/3), slices.Grow(e.fields.literals[:0], inputBytes/3)
 }
 
 // AddEntry copies entry into the frame. Descending heights compress best.

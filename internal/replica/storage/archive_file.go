@@ -57,25 +57,26 @@ func parseArchiveNames(names []string) (archived []*segment) {
 type archiveWriter struct {
 	created segment
 	output  *appender
-	encoder compaction.FrameEncoder
+	encoder *compaction.FrameEncoder
 	pacer   *compactionPacer
 	// frameTable has the lowest height and the extent of each frame.
 	frameTable []byte
 }
 
 // writeArchiveFile durably creates an archive file from the compact entries that descend from lastHeight.
-func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], pacer *compactionPacer) (created *segment, err error) {
+func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], pacer *compactionPacer, buffers *compactionBuffers) (created *segment, err error) {
 	temporaryName := formatTemporaryArchiveName(lastHeight)
 	output, err := createAppender(s.volumes, temporaryName)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, output.file.Close()) }()
+	output.buffer = buffers.output[:0]
+	defer func() { buffers.output, err = output.buffer, errors.Join(err, output.file.Close()) }()
 	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
 	frameBytes := s.computeFrameBytes()
-	writer := &archiveWriter{output: output, pacer: pacer}
+	writer := &archiveWriter{output: output, encoder: &buffers.encoder, pacer: pacer}
 	writer.encoder.OnProgress = pacer.addBytes
-	writer.encoder.ReserveBytes(frameBytes)
+	writer.encoder.Reset(frameBytes)
 	for entry, err := range entries {
 		if err == nil && writer.encoder.CountInputBytes() >= frameBytes {
 			err = writer.writeFrame()

@@ -3,11 +3,8 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"io"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
-	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 const (
@@ -21,6 +18,13 @@ const (
 	maxBytesScale     = 4
 	maxBlocksScale    = 64
 )
+
+// compactionBuffers outlive a compaction. The runtime would return their memory to the kernel
+// between two compactions, and faulting it in again costs more than the compaction itself.
+type compactionBuffers struct {
+	input, output []byte
+	encoder       compaction.FrameEncoder
+}
 
 // selectCompaction returns the consecutive log segments to compact next, if any. It requires the mutex.
 func (s *Store) selectCompaction() (selected []*segment) {
@@ -84,8 +88,11 @@ func (s *Store) hasHeights(firstHeight, lastHeight uint64) bool {
 // them only after that file is durable.
 func (s *Store) compactSegments(sources []*segment) error {
 	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
-	scanner, pacer := &segmentScanner{store: s, sources: sources}, s.newCompactionPacer(sources)
-	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, scanner.readEntry), pacer)
+	if s.compactionBuffers == nil {
+		s.compactionBuffers = new(compactionBuffers)
+	}
+	reader, pacer := &backwardReader{store: s, buffer: &s.compactionBuffers.input}, s.newCompactionPacer(sources)
+	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, reader.readEntry), pacer, s.compactionBuffers)
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)
@@ -119,66 +126,4 @@ func (s *Store) skipCompaction(sources []*segment) {
 	for _, source := range sources {
 		source.skipsCompaction = true
 	}
-}
-
-// scanReadBytes bounds one read, so that it does not delay a sync of the log.
-const scanReadBytes = 1 << 20
-
-// segmentScanner reads each of its segments once, as a whole, and reuses the memory.
-type segmentScanner struct {
-	store   *Store
-	sources []*segment
-	current *segment
-	scanned *segment
-	buffer  []byte
-}
-
-// readEntry returns an entry that is valid until a call for another segment.
-func (r *segmentScanner) readEntry(height uint64) (storagetypes.Entry, error) {
-	index := searchSegments(r.sources, height)
-	if index == len(r.sources) {
-		return r.store.ReadEntry(height)
-	}
-	if r.current != r.sources[index] {
-		r.current = r.sources[index]
-		if err := r.scanCurrent(); err != nil {
-			return storagetypes.Entry{}, r.store.classifyReadError(r.current, err)
-		}
-	}
-	location := r.scanned.memoryIndex.locations[height-r.scanned.firstHeight]
-	block, _, _ := parseRecord(r.buffer[location.block.offset:], r.scanned.salt, location.block.offset)
-	commit, _, _ := parseRecord(r.buffer[location.commit.offset:], r.scanned.salt, location.commit.offset)
-	return buildEntry(block.fields[0], commit), nil
-}
-
-func (r *segmentScanner) scanCurrent() (err error) {
-	file, err := r.store.directory.Open(r.current.logName(), ModeDirect)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	size := roundUpToPage(int(r.current.sizeBytes))
-	if size > len(r.buffer) {
-		r.buffer = allocateAligned(size + size/8)
-	}
-	offset := 0
-	for chunk := range slices.Chunk(r.buffer[:size], scanReadBytes) {
-		count, err := file.ReadAt(chunk, int64(offset))
-		offset += count
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return err
-		}
-	}
-	scan, err := scanSegment(r.buffer[:offset], r.current.firstHeight)
-	if err != nil {
-		return err
-	}
-	r.scanned = scan.segment
-	if r.scanned.commitCount < r.current.commitCount {
-		return ErrCorrupt
-	}
-	return nil
 }

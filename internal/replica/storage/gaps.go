@@ -58,7 +58,7 @@ func (s *Store) writeGroups(groups [][]storagetypes.Entry) (created []*segment, 
 	created = make([]*segment, len(groups))
 	for index, entries := range slices.Backward(groups) {
 		if entries[0].IsCompact {
-			created[index], err = s.writeArchiveFile(entries[len(entries)-1].Height, iterateBackward(entries), &compactionPacer{})
+			created[index], err = s.writeArchiveFile(entries[len(entries)-1].Height, iterateBackward(entries), &compactionPacer{}, new(compactionBuffers))
 		} else {
 			created[index], err = s.writeClosedSegment(entries)
 		}

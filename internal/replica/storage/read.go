@@ -174,12 +174,17 @@ func (s *Store) readLogRecord(height uint64, kind recordKind) (record, segmentVi
 			return record{}, view, s.classifyReadError(view.original, err)
 		}
 	}
-	r, _, valid := parseRecord(data, view.salt, location.offset)
+	r, err := view.parseExpectedRecord(data, location, height, kind)
+	return r, view, s.classifyReadError(view.original, err)
+}
+
+// parseExpectedRecord decodes the record at the start of data, which was read at location.
+func (v *segmentView) parseExpectedRecord(data []byte, location extent, height uint64, kind recordKind) (record, error) {
+	r, _, valid := parseRecord(data, v.salt, location.offset)
 	if !valid || r.kind != kind || r.height != height {
-		return record{}, view, s.classifyReadError(view.original, fmt.Errorf("%w: invalid record for height %d in %s at offset %d",
-			ErrCorrupt, height, view.logName(), location.offset))
+		return record{}, fmt.Errorf("%w: invalid record for height %d in %s at offset %d", ErrCorrupt, height, v.logName(), location.offset)
 	}
-	return r, view, nil
+	return r, nil
 }
 
 func (s *Store) readExtent(view segmentView, location extent) ([]byte, error) {

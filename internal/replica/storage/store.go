@@ -108,6 +108,8 @@ type Store struct {
 	staleDownload sync.Once
 	readCache     atomic.Pointer[readWindow]
 	archiveCache  archiveCache
+	// Only the running task uses compactionBuffers, which is nil until the first compaction.
+	compactionBuffers *compactionBuffers
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {
