@@ -72,8 +72,14 @@ type database struct {
 	isClosed atomic.Bool
 	// stalledAt is nil unless Pebble blocks writes.
 	stalledAt atomic.Pointer[time.Time]
-	// keyLocks are held until a write is synced, because Pebble shows it to readers earlier.
-	keyLocks [keyLockCount]sync.Mutex
+	keyLocks  [keyLockCount]keyLock
+}
+
+// keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
+type keyLock struct {
+	sync.Mutex
+	// unboundKey is the key of the last command if that found no binding. It saves the second search of a new key.
+	unboundKey []byte
 }
 
 // errorLogger omits Pebble's routine messages. A failed log write still ends the process.
@@ -130,12 +136,18 @@ func (d *database) executeCommand(ctx context.Context, command *Command) (Record
 	return Record{}, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandDeleteBefore)
 }
 
-func (d *database) executeKeyCommand(command *Command) (Record, error) {
+func (d *database) executeKeyCommand(command *Command) (current Record, err error) {
 	lock := &d.keyLocks[xxhash.Sum64String(command.Key)%keyLockCount]
 	lock.Lock()
 	defer lock.Unlock()
 	key, record := encodeIdempotencyKey(command.Key), &command.Record
-	current, err := d.readBinding(key)
+	if !bytes.Equal(key, lock.unboundKey) {
+		current, err = d.readBinding(key)
+	}
+	lock.unboundKey = nil
+	if err == nil && !current.Exists() && command.Kind == commandFindByKey {
+		lock.unboundKey = key
+	}
 	switch {
 	case err != nil || command.Kind == commandFindByKey:
 		return current, err
