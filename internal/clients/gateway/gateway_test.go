@@ -73,6 +73,7 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 		{"GET /ready", "", "", 503, "no ledger answers"},
 		{"GET /metrics", "", "", 401, "unauthorized"},
 		{"GET /metrics", "token", "", 200, `request_duration_seconds_count{route="/ready",status="503"} 1`},
+		{"GET /metrics", "token", "", 200, "\ntessera_gateway_unstored_proofs_total 0"},
 		{"GET /v1/keys", "", "", 401, "unauthorized"},
 		{"GET /v1/keys?token=token", "toke", "", 401, "unauthorized"},
 		{"GET /v1/network", "token", "", 200, "Antwerp"},

@@ -20,13 +20,14 @@ import (
 )
 
 // The database has these entries. An order ID starts with its deadline, so the large
-// values arrive almost in key order, and compactions seldom rewrite old ones.
+// values arrive almost in key order, and compactions seldom rewrite old ones. Orders sort
+// first, so that a new file with both kinds of entry does not span the old orders.
 //
 //	prefixKey, idempotency key            order ID, fingerprint
 //	prefixOrder, order ID, suffixRequest  request
 //	prefixOrder, order ID, suffixOutcome  outcome
 const (
-	prefixKey, prefixOrder       = 'k', 'o'
+	prefixOrder, prefixKey       = 1, 2
 	suffixRequest, suffixOutcome = 'r', 's'
 	bindingBytes                 = len(receipt.OrderID{}) + len(receipt.Digest{})
 	// maxLiteralKeyBytes of a key are stored as they are, so that consecutive trade numbers share blocks.
@@ -66,7 +67,8 @@ type Command struct {
 }
 
 type database struct {
-	db *pebble.DB
+	db        *pebble.DB
+	committer committer
 	// usage is held for reading by each command, because Pebble panics once it is closed.
 	usage    sync.RWMutex
 	isClosed atomic.Bool
@@ -214,18 +216,17 @@ func (d *database) readOrder(id receipt.OrderID) (Record, error) {
 
 // writeRecord atomically writes those of key, record.Request and record.Outcome that are not nil.
 func (d *database) writeRecord(key []byte, record *Record) error {
-	batch := d.db.NewBatch() // Only an indexed batch can fail in Set.
-	defer batch.Close()
+	entries := make([]entry, 0, 3)
 	if key != nil {
-		_ = batch.Set(key, append(record.OrderID[:], record.Fingerprint[:]...), nil)
+		entries = append(entries, entry{key, append(record.OrderID[:], record.Fingerprint[:]...)})
 	}
 	if record.Request != nil {
-		_ = batch.Set(encodeOrderKey(record.OrderID, suffixRequest), record.Request, nil)
+		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixRequest), record.Request})
 	}
 	if record.Outcome != nil {
-		_ = batch.Set(encodeOrderKey(record.OrderID, suffixOutcome), record.Outcome, nil)
+		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixOutcome), record.Outcome})
 	}
-	return batch.Commit(pebble.Sync)
+	return d.committer.commitEntries(d.db, entries)
 }
 
 // deleteBefore deletes the keys first, so that an interruption leaves no key without its request.

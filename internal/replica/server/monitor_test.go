@@ -139,7 +139,7 @@ func TestMonitoring(t *testing.T) {
 		t.Error("the alert rules use no metric")
 	}
 	for _, selector := range selectors {
-		isClientMetric := strings.HasPrefix(selector, "tessera_auditor_") || strings.HasPrefix(selector, "tessera_certificate_")
+		isClientMetric := regexp.MustCompile(`^tessera_(auditor|certificate|gateway)_`).MatchString(selector)
 		if !isClientMetric && !strings.Contains(metrics, "\n"+selector) {
 			t.Errorf("an alert rule uses %s, which the replica does not export", selector)
 		}

@@ -1,0 +1,50 @@
+# The gateway's store and the batch
+
+The gateway wrote a file, with two syncs, for each idempotency key, and read all 40 ledgers to find each input. The target is 30,000 trades/s on
+8 cores, which allows 267 µs of CPU per trade. **The runs below miss it.**
+
+## The store
+
+Several gateways may share a profile, and keys never expire. I chose by reading, and built only the last of these:
+
+- SQLite is safe across processes, but a B-tree rewrites a page for each random key, and reads one from disk once it outgrows memory.
+- bbolt has that cost, and one process.
+- Pebble, an LSM tree, also has one process. The lock holder serves the others over a Unix socket, and they take over when it exits.
+  The price: gateways of one profile need one host, and a paused holder stops the others' keyed requests.
+
+Keys map to 64 bytes. Requests and proofs are under the order ID, which starts with the deadline, so old ones are seldom compacted. My first layout put
+keys before orders, so a flushed file could span every old order. Pebble shows a write to readers before it is synced, so a concurrent retry
+could have sent an order that a power loss then forgets. A lock per key covers the sync; without it `TestVisibleBindingSurvivesPowerLoss` fails.
+
+`BenchmarkTrades` with 2 million random keys on 8 threads stored 80,000 trades/s, at 89 µs each in the second tenth and 102 µs in the last. Larger stores are not measured.
+A trade took about 0.7 KB in a run of 15,000.
+
+## The batch
+
+A trade's `id` is its idempotency key, so a batch has no state of its own. A malformed line rejects the file, because it could be a link of any chain.
+With plain retry rules, a crash would refuse the thousands of trades that were stored but unsent, and skip their chains. So the batch signs those again,
+by a compare-and-swap that competes with recording the refusal. After SIGKILL a fifth into 15,000 trades, and a pause past their deadlines, the resent file
+saved all of them, and each receipt had the expected version.
+
+## Measurements
+
+`measure -ledgers 40 gateway:connections=2000,seconds=6` and `gateway-batch`, unprivileged, on one 32-core virtual machine that also ran the
+160 replicas and the load. The gateway had 8 threads. The host was busy: steal time was a quarter of the time used. These are single, short runs.
+
+| Gateway | Trades/s | p99 | CPU per trade |
+|---|---|---|---|
+| b3ceb6e, single requests | 1,673 | 1,852 ms | 2,769 µs |
+| with the store and proofs | 2,937 | 1,454 ms | 2,012 µs |
+| and remembered controllers and shared searches | 10,843; 7,960 under a profiler | 660; 1,530 ms | 484; 578 µs |
+| the same with 8,000 connections | 8,377 | 2,265 ms | 640 µs |
+| batch of 300,000; of 180,000 | 14,018; 17,251 | | 415; 352 µs |
+
+I expected the files to be the worst gap; the search was twice as large. `GOGC=300` gave 17,002 and 13,292/s for batches and 10,443 and 6,668/s for
+single requests, which is noise, so it was dropped.
+
+What remains is flat. Of a batch's CPU, the store has 19%, garbage collection 16%, building and signing 14% (the signature 4%), receiving from replicas 8%, and
+JSON 7%; first touches of memory are 12%, spread over those. Single requests add about 18% for HTTP and its sockets. A batch on 4 ledgers
+on the 8-core machine took 214 µs per trade, of which resolving owners' names was about a tenth; a batch now resolves each once.
+
+After these runs, the store began to commit each group of writes as one sorted batch. In three alternating runs of 200,000 trades, the last tenth went from
+70, 84 and 81 µs to 56, 56 and 81 µs. The next step would be a batch without a goroutine per trade, which builds a chain's next order from the previous outcome instead of reading it.
