@@ -32,7 +32,7 @@ func (c *checker) checkHistory(recorded *call) {
 	}
 	hasReachedLiar := false
 	for _, o := range c.outputs[recorded.ReceiptID] {
-		c.require(isListed[o] || !recorded.isComplete() || o.producer.End >= recorded.Start, ruleHistory, recorded,
+		c.require(isListed[o] || !recorded.isComplete() || o.producer.End >= recorded.Start, c.selectEventRule(ruleHistory, recorded, o), recorded,
 			"version %d of receipt %v is missing", o.Version, o.ID)
 		c.computeAncestry(o)
 		hasReachedLiar = hasReachedLiar || o.reached.Intersects(c.dishonest)
@@ -41,26 +41,32 @@ func (c *checker) checkHistory(recorded *call) {
 		ruleNoDispute, recorded, "receipt %v or an ancestor was disputed, and reached only honest ledgers", recorded.ReceiptID)
 }
 
-// checkFeeds requires that the pages of an owner's feed create each of its receipts once.
+// checkFeeds requires that the pages of each reader of an owner's feed create each of its receipts once.
 func (c *checker) checkFeeds(calls []call) {
-	eventCounts, lastPages := map[*output]int{}, map[receipt.PublicKey]*call{}
+	pages := map[int][]*call{}
 	for index := range calls {
-		if page := &calls[index]; page.Kind == callFeed {
-			lastPages[page.Owner] = page
-			for _, created := range c.listCreatedOutputs(ruleFeed, page) {
-				if created.Owner == page.Owner {
-					eventCounts[created]++
-				}
-			}
+		page := &calls[index]
+		if page.Kind == callFeed {
+			pages[page.FeedIndex] = append(pages[page.FeedIndex], page)
 		}
 	}
-	for _, last := range lastPages {
-		c.require(last.isComplete() || last.IsPruned, ruleProgress, last, "the feed did not reach its end: %s", last.Error)
+	for _, feed := range pages {
+		c.checkFeed(feed)
 	}
+}
+
+func (c *checker) checkFeed(pages []*call) {
+	eventCounts, last := map[*output]int{}, pages[len(pages)-1]
+	for _, page := range pages {
+		for _, created := range c.listCreatedOutputs(ruleFeed, page) {
+			eventCounts[created]++
+		}
+	}
+	c.require(last.isComplete() || last.IsPruned, ruleProgress, last, "the feed did not reach its end: %s", last.Error)
 	for _, outputs := range c.outputs {
 		for _, o := range outputs {
-			if last := lastPages[o.Owner]; last != nil {
-				c.require(eventCounts[o] == 1 || eventCounts[o] == 0 && !last.isComplete(), ruleFeed, last,
+			if o.Owner == last.Owner {
+				c.require(eventCounts[o] == 1 || eventCounts[o] == 0 && !last.isComplete(), c.selectEventRule(ruleFeed, pages[0], o), last,
 					"version %d of receipt %v has %d events, expected 1", o.Version, o.ID, eventCounts[o])
 			}
 		}

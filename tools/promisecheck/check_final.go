@@ -14,7 +14,10 @@ func (c *checker) checkFinalState(calls []call) {
 	live := map[receipt.ID]message.ReceiptView{}
 	for index := range calls {
 		recorded := &calls[index]
-		if !recorded.IsFinal || recorded.Kind == callFeed || !c.require(recorded.Error == "" && recorded.Unavailable.IsEmpty(), ruleProgress, recorded,
+		if !recorded.IsFinal || recorded.Kind == callFeed || recorded.Kind == callStatus {
+			continue
+		}
+		if !c.require(recorded.Error == "" && recorded.Unavailable.IsEmpty(), ruleProgress, recorded,
 			"unavailable ledgers are %v, error: %s", recorded.Unavailable, recorded.Error) {
 			continue
 		}
@@ -35,6 +38,7 @@ func (c *checker) checkFinalState(calls []call) {
 		default:
 		}
 	}
+	c.checkShedOrders(live)
 	c.require(len(c.outputs) > 0, ruleProgress, &call{Kind: callSubmit}, "no order was saved")
 	for id, outputs := range c.outputs {
 		last := outputs[len(outputs)-1]

@@ -35,8 +35,10 @@ func (c *checker) checkTaint(recorded *call, view *message.ReceiptView, origin *
 	expected := view.Label.Ledgers().Intersect(c.dishonest)
 	c.require(view.TaintedBy == expected || !isDetected && view.TaintedBy.IsSubsetOf(expected), ruleTaint, recorded,
 		"receipt %v is tainted by %v, expected %v", origin.ID, view.TaintedBy, expected)
-	c.require(decided == nil || !isDetected || expected.IsEmpty() || decided.AllowsTainted, ruleOrderTerms, recorded,
-		"order %v saved the tainted receipt %v without allow_tainted", recorded.OrderID, origin.ID)
+	if decided != nil && isDetected && !expected.IsEmpty() {
+		c.require(decided.AllowsTainted, ruleOrderTerms, recorded,
+			"order %v saved the tainted receipt %v without allow_tainted", recorded.OrderID, origin.ID)
+	}
 	c.require(view.Label.DisputedBy.IsEmpty() || origin.reached.Intersects(c.dishonest), ruleNoDispute, recorded,
 		"receipt %v is disputed by %v, and reached only honest ledgers", origin.ID, view.Label.DisputedBy)
 }

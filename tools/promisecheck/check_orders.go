@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,41 +13,12 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-type rule string
-
-const (
-	ruleSingleControl rule = "single_control"
-	ruleCompleteLabel rule = "complete_label"
-	ruleBoundedLabel  rule = "bounded_label"
-	ruleFreshRead     rule = "fresh_read"
-	ruleAtomicity     rule = "atomicity"
-	ruleProgress      rule = "progress"
-	ruleIsolation     rule = "isolation"
-	ruleSearch        rule = "search"
-	ruleUnverified    rule = "unverified"
-	ruleFinalOutcome  rule = "final_outcome"
-	ruleTaint         rule = "taint"
-	ruleListing       rule = "listing"
-	ruleHistory       rule = "history"
-	ruleFeed          rule = "feed"
-	ruleReconcile     rule = "reconcile"
-	ruleRetirement    rule = "retirement"
-	ruleNoDispute     rule = "no_dispute"
-	ruleOrderTerms    rule = "order_terms"
-	ruleUniqueWarrant rule = "unique_warrant"
-	ruleIdempotency   rule = "idempotency"
-	ruleInterface     rule = "interface"
-)
-
-type violation struct {
-	rule rule
-	text string
-}
-
 // decision is the first final answer to an order, or else its last call.
 type decision struct {
 	*call
 	submittedAt time.Duration
+	// height is that of the block that saved the order, or 0.
+	height uint64
 }
 
 // output is a state that a saved order produced. Restorations raise its version
@@ -63,9 +33,19 @@ type output struct {
 	controllers, reached label.Set
 }
 
+// networkFacts is what the checker knows besides the calls.
+type networkFacts struct {
+	dishonest       label.Set
+	initialPolicy   message.Policy
+	keepsAllHistory bool
+	// logStarts is the result of findLogStarts before the final phase.
+	logStarts map[label.LedgerID]uint64
+}
+
 // checker derives the true history from the saved orders alone.
 type checker struct {
-	dishonest label.Set
+	networkFacts
+	report
 	decisions map[receipt.OrderID]*decision
 	// outputs are in ascending order of version.
 	outputs map[receipt.ID][]*output
@@ -73,20 +53,23 @@ type checker struct {
 	unsaved map[receipt.ID][]*decision
 	// detectedAt holds a time by which an honest ledger had committed the evidence.
 	detectedAt map[label.LedgerID]time.Duration
-	violations []violation
+	// policyChanges are the saved ones, in ascending order of version.
+	policyChanges map[label.LedgerID][]*call
+	shedOrders    []*call
 }
 
 // checkCalls requires that the one dishonest ledger, if any, follows the protocol
 // for the recorded receipts, and that it was detected before the final reads.
-func checkCalls(calls []call, dishonest label.Set) []violation {
+func checkCalls(calls []call, facts networkFacts) report {
 	c := &checker{
-		dishonest: dishonest, decisions: map[receipt.OrderID]*decision{},
+		networkFacts: facts, policyChanges: map[label.LedgerID][]*call{}, decisions: map[receipt.OrderID]*decision{},
 		outputs: map[receipt.ID][]*output{}, unsaved: map[receipt.ID][]*decision{}, detectedAt: map[label.LedgerID]time.Duration{},
 	}
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.End, b.End) })
 	calls = c.checkRetirement(calls)
 	c.resolveIdempotencyKeys(calls)
 	c.collectEvidence(calls)
+	c.collectPolicies(calls)
 	c.collectDecisions(calls)
 	c.collectOutputs()
 	isIssued := map[string]bool{}
@@ -95,13 +78,17 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 			c.linkInputs(decided)
 			c.checkConservation(decided)
 			c.checkTerms(decided)
-			c.require(decided.Warrant == "" || !isIssued[decided.Warrant], ruleUniqueWarrant, decided.call, "warrant %s is issued twice", decided.Warrant)
+		}
+		if decided.Status == client.Saved && decided.Warrant != "" {
+			c.require(!isIssued[decided.Warrant], ruleUniqueWarrant, decided.call, "warrant %s is issued twice", decided.Warrant)
 			isIssued[decided.Warrant] = true
 		}
 	}
 	for index := range calls {
 		recorded := &calls[index]
 		c.checkOutage(recorded)
+		c.checkOldDisks(recorded)
+		c.checkArchive(recorded)
 		c.checkCode(recorded)
 		switch recorded.Kind {
 		case callFind:
@@ -110,6 +97,8 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 			c.checkListing(recorded)
 		case callHistory:
 			c.checkHistory(recorded)
+		case callGetPolicy:
+			c.checkPolicyRead(recorded)
 		case callReconcile:
 			c.checkBalances(recorded)
 		default:
@@ -118,27 +107,24 @@ func checkCalls(calls []call, dishonest label.Set) []violation {
 	c.checkReads(calls)
 	c.checkFeeds(calls)
 	c.checkFinalState(calls)
-	return c.violations
-}
-
-func (c *checker) require(condition bool, broken rule, recorded *call, format string, arguments ...any) bool {
-	if !condition {
-		prefix := fmt.Sprintf("%s at ledger %d with start %d: ", recorded.formatName(), recorded.Ledger, recorded.Start)
-		c.violations = append(c.violations, violation{broken, prefix + fmt.Sprintf(format, arguments...)})
-	}
-	return condition
+	return c.report
 }
 
 func (c *checker) collectDecisions(calls []call) {
 	lastCalls := map[callKind]map[receipt.OrderID]*call{callSubmit: {}, callStatus: {}}
 	for index := range calls {
 		recorded := &calls[index]
+		if recorded.IsShed {
+			c.shedOrders = append(c.shedOrders, recorded)
+			continue
+		}
 		if lastCalls[recorded.Kind] == nil ||
 			!c.require(recorded.OrderID != receipt.OrderID{}, ruleProgress, recorded, "key %s never got an order: %s", recorded.IdempotencyKey, recorded.Error) {
 			continue
 		}
 		lastCalls[recorded.Kind][recorded.OrderID] = recorded
-		decided := cmp.Or(c.decisions[recorded.OrderID], &decision{recorded, recorded.Start})
+		decided := cmp.Or(c.decisions[recorded.OrderID], &decision{call: recorded, submittedAt: recorded.Start})
+		decided.height = max(decided.height, recorded.Height)
 		c.decisions[recorded.OrderID], decided.submittedAt = decided, min(decided.submittedAt, recorded.Start)
 		if decided.Status == client.Pending {
 			decided.call = recorded
@@ -246,12 +232,18 @@ func (c *checker) checkConservation(decided *decision) {
 
 func (c *checker) checkTerms(decided *decision) {
 	for _, view := range decided.Views {
-		if view.Status.IsLive() {
-			c.require(view.Confirmed || !decided.IsConfirmedMode, ruleOrderTerms, decided.call,
-				"order %v in confirmed mode saved the unconfirmed receipt %v", decided.OrderID, view.State.ID)
-			c.require(view.Confirmed || !decided.IsUnderRequireConfirmed, ruleOrderTerms, decided.call,
+		if !view.Status.IsLive() {
+			continue
+		}
+		if decided.IsConfirmedMode {
+			c.require(view.Confirmed, ruleOrderTerms, decided.call, "order %v in confirmed mode saved the unconfirmed receipt %v", decided.OrderID, view.State.ID)
+		}
+		if c.isUnderRequireConfirmed(decided) {
+			c.require(view.Confirmed, ruleOrderTerms, decided.call,
 				"order %v saved the unconfirmed receipt %v under the policy require_confirmed", decided.OrderID, view.State.ID)
-			c.require(decided.Trusted.IsEmpty() || view.Label.Ledgers().IsSubsetOf(decided.Trusted), ruleOrderTerms, decided.call,
+		}
+		if !decided.Trusted.IsEmpty() {
+			c.require(view.Label.Ledgers().IsSubsetOf(decided.Trusted), ruleOrderTerms, decided.call,
 				"order %v saved label %v, and trusts only %v", decided.OrderID, view.Label, decided.Trusted)
 		}
 	}

@@ -10,12 +10,14 @@ import (
 // checkOutage checks a call during which some ledgers were known to be stopped.
 func (c *checker) checkOutage(recorded *call) {
 	hasLiveView := slices.ContainsFunc(recorded.Views, func(view message.ReceiptView) bool { return view.Status.IsLive() })
-	c.require(!recorded.MustSucceed || hasLiveView && recorded.Error == "" && (recorded.Kind != callSubmit || recorded.Status == client.Saved),
-		ruleIsolation, recorded, "the call failed while only the unrelated ledgers %v were stopped: %s %s", recorded.Stopped, recorded.Reason, recorded.Error)
+	if recorded.MustSucceed {
+		c.require(hasLiveView && recorded.Error == "" && (recorded.Kind != callSubmit || recorded.Status == client.Saved),
+			ruleIsolation, recorded, "the call failed while only the unrelated ledgers %v were stopped: %s %s", recorded.Stopped, recorded.Reason, recorded.Error)
+	}
 	if len(recorded.Views) == 0 {
 		return
 	}
-	if recorded.Kind == callFind || recorded.Kind == callHoldings {
+	if !recorded.Stopped.IsEmpty() && (recorded.Kind == callFind || recorded.Kind == callHoldings) {
 		c.require(recorded.Stopped.IsSubsetOf(recorded.Unavailable), ruleUnverified, recorded,
 			"unavailable ledgers are %v, expected at least %v", recorded.Unavailable, recorded.Stopped)
 	}

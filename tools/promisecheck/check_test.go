@@ -24,6 +24,7 @@ const (
 	sourceReadIndex // the first of the final phase
 	destinationReadIndex
 	finalHoldingsIndex
+	finalStatusIndex
 	historyIndex
 	feedIndex
 	reconcileIndex
@@ -65,6 +66,7 @@ func buildValidRecord() []call {
 		feedIndex:            {Kind: callFeed, Events: buildEvents()},
 		reconcileIndex:       {Kind: callReconcile, Balances: []balance{{Kind: recordedKind, Outstanding: "5", Difference: "0"}}},
 	}
+	calls[finalStatusIndex] = calls[statusIndex]
 	for index := range calls {
 		calls[index].Start, calls[index].End, calls[index].IsFinal = time.Duration(2*index), time.Duration(2*index+1), index >= sourceReadIndex
 	}
@@ -129,9 +131,18 @@ var alterations = []struct {
 	{ruleReconcile, "outstanding", func(c []call) { c[reconcileIndex].Balances = nil }},
 	{ruleOrderTerms, "trusts only", func(c []call) { c[transferIndex].Trusted.Add(1) }},
 	{ruleOrderTerms, "confirmed mode", func(c []call) { c[transferIndex].IsConfirmedMode, c[transferIndex].Views[0].Confirmed = true, false }},
-	{ruleOrderTerms, "require_confirmed", func(c []call) {
-		c[transferIndex].IsUnderRequireConfirmed, c[transferIndex].Views[0].Confirmed = true, false
+	{ruleOrderTerms, "require_confirmed", func(c []call) { c[transferIndex].Views[0].Confirmed = false }},
+	{rulePolicy, "expected one of", func(c []call) { c[evidenceIndex].Kind = callGetPolicy }},
+	{rulePolicy, "saved policy version", func(c []call) {
+		c[evidenceIndex] = call{Kind: callSetPolicy, Status: client.Saved, Policy: message.Policy{Version: 2}}
 	}},
+	{ruleOldDisk, "answered with 2", func(c []call) { c[destinationReadIndex].OldDiskCount = 2 }},
+	{ruleOldDisk, "did not answer", func(c []call) { c[evidenceIndex] = call{Kind: callClaims, OldDiskCount: 1, Error: "timeout"} }},
+	{ruleOverload, "was shed", func(c []call) { c[transferIndex].IsShed = true }},
+	{ruleRetention, "is pruned", func(c []call) { c[historyIndex].IsPruned = true }},
+	{ruleCompaction, "expected SAVED", func(c []call) { c[transferIndex].Height, c[finalStatusIndex].Status = 1, client.Pending }},
+	{ruleCompaction, "is missing", func(c []call) { c[issueIndex].Height, c[historyIndex].Events = 1, c[historyIndex].Events[1:] }},
+	{ruleCompaction, "has 0 events", func(c []call) { c[issueIndex].Height, c[feedIndex].Events = 1, c[feedIndex].Events[1:] }},
 	{ruleUniqueWarrant, "issued twice", func(c []call) { c[transferIndex].Warrant = c[issueIndex].Warrant }},
 	{ruleIdempotency, "has the orders", func(c []call) { c[issueIndex].IdempotencyKey = c[transferIndex].IdempotencyKey }},
 	{ruleIdempotency, "another body", func(c []call) { c[keyReuseIndex].Code = 200 }},
@@ -142,6 +153,13 @@ var alterations = []struct {
 	}},
 }
 
+func listViolations(calls []call, dishonest ...label.LedgerID) []violation {
+	return checkCalls(calls, networkFacts{
+		dishonest: label.NewSet(dishonest...), initialPolicy: message.Policy{RequireConfirmed: true},
+		keepsAllHistory: true, logStarts: map[label.LedgerID]uint64{0: 2, 1: 2},
+	}).violations
+}
+
 func requireViolation(t *testing.T, violations []violation, expected rule, text string) {
 	t.Helper()
 	if !slices.ContainsFunc(violations, func(found violation) bool { return found.rule == expected && strings.Contains(found.text, text) }) {
@@ -150,20 +168,33 @@ func requireViolation(t *testing.T, violations []violation, expected rule, text 
 }
 
 func TestEachRuleCatchesAnAlteredRecord(t *testing.T) {
-	if violations := checkCalls(buildValidRecord(), label.Set{}); len(violations) > 0 {
+	violations := listViolations(buildValidRecord())
+	if len(violations) > 0 {
 		t.Fatalf("the valid record has violations %v", violations)
 	}
 	for _, alteration := range alterations {
 		calls := buildValidRecord()
 		alteration.alterRecord(calls)
-		requireViolation(t, checkCalls(calls, label.Set{}), alteration.rule, alteration.text)
+		requireViolation(t, listViolations(calls), alteration.rule, alteration.text)
+	}
+}
+
+func TestRuleThatNeverAppliesFailsTheRun(t *testing.T) {
+	result := checkCalls(buildValidRecord(), networkFacts{})
+	for _, unchecked := range []rule{ruleIsolation, ruleUnverified, rulePolicy, ruleOldDisk, ruleOverload, ruleRetention, ruleCompaction, ruleRetirement} {
+		if result.checkCoverage([]rule{unchecked}) == nil {
+			t.Errorf("rule %s has %d checks, expected 0 and an error", unchecked, result.checkCounts[unchecked])
+		}
+	}
+	if err := result.checkCoverage([]rule{ruleSingleControl}); err != nil {
+		t.Error(err)
 	}
 }
 
 func TestTaintIsRequiredOnceTheControllerHasEvidence(t *testing.T) {
 	calls := buildValidRecord()[:sourceReadIndex]
 	calls[evidenceIndex] = call{Kind: callEvidence, Incidents: []incident{{Accused: 0, CommittedBy: label.NewSet(1)}}}
-	violations := checkCalls(calls, label.NewSet(0))
+	violations := listViolations(calls, 0)
 	requireViolation(t, violations, ruleTaint, "holdings via sdk")
 	requireViolation(t, violations, ruleOrderTerms, "without allow_tainted")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"log"
 	"maps"
 	"slices"
 	"time"
@@ -23,14 +24,11 @@ const (
 // reads every receipt at every ledger, its history and every listing.
 func (r *recorder) recordFinalState() {
 	time.Sleep(maxLifetime)
+	log.Printf("submitting %d orders again", len(r.orders))
 	var group errgroup.Group
 	group.SetLimit(finalConcurrency)
 	for _, signed := range r.orders {
-		group.Go(func() error {
-			r.submitOrder(signed, finalCallTimeout)
-			r.requestStatus(drawWeightedInterface(), signed, finalCallTimeout)
-			return nil
-		})
+		group.Go(func() error { r.submitOrder(signed, finalCallTimeout); return nil })
 	}
 	_ = group.Wait() // The errors are in the record.
 	isKnown := map[receipt.ID]bool{}
@@ -47,6 +45,10 @@ func (r *recorder) recordFinalState() {
 		}
 	}
 	r.isFinalPhase = true
+	log.Printf("reading %d outcomes by ID, and %d receipts", len(r.orders), len(ids))
+	for _, signed := range r.orders {
+		group.Go(func() error { r.requestStatus(drawWeightedInterface(), signed, finalCallTimeout); return nil })
+	}
 	for ledger := range ledgers.All() {
 		for _, view := range r.readClaims(finalCallTimeout, ledger, ids...) {
 			if view.Status.IsLive() {
@@ -56,18 +58,31 @@ func (r *recorder) recordFinalState() {
 		}
 	}
 	_ = group.Wait()
+	log.Print("reading the feeds and listings")
+	for feedIndex := range r.feeds {
+		group.Go(func() error { r.readFeedToEnd(feedIndex); return nil })
+	}
+	_ = group.Wait()
 	r.recordFinalListings()
+}
+
+func (r *recorder) readFeedToEnd(feedIndex int) {
+	timeout := finalCallTimeout
+	if feedIndex >= ownerCount {
+		timeout = finalPhaseTimeout // It covers the whole run.
+	}
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && r.ctx.Err() == nil; time.Sleep(retryDelay) {
+		page := r.readFeedPage(feedIndex)
+		if page.IsPruned || page.isComplete() {
+			return
+		}
+	}
 }
 
 func (r *recorder) recordFinalListings() {
 	for ownerIndex := range ownerCount {
 		for _, via := range allInterfaces {
 			r.listHoldings(via, finalCallTimeout, ownerIndex)
-		}
-		for deadline := time.Now().Add(finalCallTimeout); time.Now().Before(deadline); time.Sleep(retryDelay) {
-			if page := r.readFeedPage(ownerIndex); page.IsPruned || page.isComplete() {
-				break
-			}
 		}
 	}
 	for _, kind := range []callKind{callEvidence, callExposure, callReconcile} {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 )
@@ -64,7 +65,12 @@ func (g *gateway) restartProcess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	process.Stderr = os.Stderr
+	logFile, err := os.OpenFile(filepath.Join(g.profileDirectory, "gateways.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	process.Stderr = logFile
 	output, err := process.StdoutPipe()
 	if err != nil {
 		return err

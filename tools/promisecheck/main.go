@@ -18,41 +18,38 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/cli"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 )
 
-const maxPrintedViolationsPerRule = 10
-
 type options struct {
-	network        devnet.Options
-	background     workload.Parameters
-	workerCount    int
-	schedulePath   string
-	hasDoubleSpend bool
-	hasLateStart   bool
-	hasOutages     bool
-	hasRetirement  bool
-	keepsRecord    bool
+	network                                  devnet.Options
+	background                               workload.Parameters
+	workerCount                              int
+	schedulePath                             string
+	hasDoubleSpend                           bool
+	hasLateStart                             bool
+	hasOutages                               bool
+	hasRetirement                            bool
+	keepsRecord                              bool
+	hasPolicyChanges                         bool
+	hasOldDisks                              bool
+	expectsCompaction                        bool
+	consumedIDCount                          int
+	peakRate, peakReceiptCount, overloadRate int
 }
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	exitIfChildProcess(ctx)
-	violations, err := runCheck(ctx, parseOptions(os.Args[1:]))
-	violationCounts := map[rule]int{}
-	for _, found := range violations {
-		violationCounts[found.rule]++
-		if violationCounts[found.rule] <= maxPrintedViolationsPerRule {
-			fmt.Printf("%s: %s\n", found.rule, found.text)
-		}
-	}
-	if err != nil || len(violations) > 0 {
-		log.Fatalf("FAILED: violations by rule: %v, error: %v", violationCounts, err)
+	result, err := runCheck(ctx, parseOptions(os.Args[1:]))
+	result.printResults()
+	if err != nil || len(result.violations) > 0 {
+		log.Fatalf("FAILED: %d violations, error: %v", len(result.violations), err)
 	}
 	fmt.Println("PASSED both checks")
 }
@@ -84,6 +81,13 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasLateStart, "late-start", false, "before the faults, one replica of each ledger first starts late, and another gets a recreated disk")
 	flags.BoolVar(&parsed.hasOutages, "outages", true, "after the faults, kill one ledger, and then pause all but one")
 	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; skipped with -retention-size")
+	flags.IntVar(&parsed.peakRate, "peak-rate", 0, "transfers per second of a second background load, which writes no history and lasts until the outages")
+	flags.IntVar(&parsed.peakReceiptCount, "peak-receipts", 100_000, "receipts of that load")
+	flags.IntVar(&parsed.overloadRate, "overload-rate", 0, "after the faults, add this many transfers per second for a few seconds; it must exceed the capacity")
+	flags.IntVar(&parsed.consumedIDCount, "consumed-ids", 0, "before the faults, age ledger 0 by this many consumed IDs")
+	flags.BoolVar(&parsed.hasPolicyChanges, "policy-changes", false, "change the policy of each ledger every few seconds, until the outages")
+	flags.BoolVar(&parsed.hasOldDisks, "old-disks", false, "after the faults, recover ledgers from one to four old disks, and replace all disks of one in turn")
+	flags.BoolVar(&parsed.expectsCompaction, "expect-compaction", false, "fail unless the load caused the compaction of a recorded order")
 	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
@@ -112,90 +116,65 @@ func (o *options) loadFaults() (faults []chaos.Fault, err error) {
 	return append(faults, scheduled...), err
 }
 
+// listExpectedRules returns the rules that a run with these options must check.
+func (o *options) listExpectedRules() []rule {
+	expected := []rule{
+		ruleSingleControl, ruleCompleteLabel, ruleBoundedLabel, ruleFreshRead, ruleAtomicity, ruleProgress, ruleSearch, ruleFinalOutcome, ruleTaint,
+		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
+	}
+	keepsAllHistory := o.network.RetentionSize == 0
+	for optional, isEnabled := range map[rule]bool{
+		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement && keepsAllHistory, ruleRetention: keepsAllHistory,
+		rulePolicy: o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.expectsCompaction,
+	} {
+		if isEnabled {
+			expected = append(expected, optional)
+		}
+	}
+	return expected
+}
+
 // runCheck removes the network's directory only if the run passes.
-func runCheck(ctx context.Context, o options) ([]violation, error) {
+func runCheck(ctx context.Context, o options) (report, error) {
 	o.background.LedgerCount = o.network.LedgerCount
 	if err := o.background.Validate(); err != nil {
-		return nil, err
+		return report{}, err
 	}
 	faults, err := o.loadFaults()
 	if err != nil {
-		return nil, err
+		return report{}, err
 	}
 	dishonest, err := chaos.ListDishonestLedgers(faults, o.network.LedgerCount)
 	if err != nil {
-		return nil, err
+		return report{}, err
 	}
 	o.background.LedgerCount -= len(dishonest)
 	if o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
-		return nil, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
+		return report{}, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
+	}
+	if o.hasDoubleSpend && o.hasPolicyChanges {
+		return report{}, errors.New("-double-spend and -policy-changes exclude each other, because the lie depends on the policy")
 	}
 	directory, err := os.MkdirTemp("", "promisecheck-")
 	if err != nil {
-		return nil, err
+		return report{}, err
 	}
 	log.Printf("starting %d ledgers in %s", o.network.LedgerCount, directory)
 	cluster, err := chaos.StartCluster(ctx, directory, o.network, dishonest...)
 	if err != nil {
-		return nil, err
+		return report{}, err
 	}
-	calls, err := recordCalls(ctx, cluster, faults, dishonest, o)
+	facts := networkFacts{
+		dishonest: label.NewSet(dishonest...), keepsAllHistory: o.network.RetentionSize == 0,
+		initialPolicy: message.Policy{RequireConfirmed: o.network.Policies.RequireConfirmed, ManualEndorsement: o.network.Policies.ManualEndorsement},
+	}
+	calls, err := recordCalls(ctx, cluster, faults, &facts, o)
 	err = errors.Join(err, cluster.Stop(), writeCalls(filepath.Join(directory, "calls.jsonl"), calls))
 	printCallCounts(calls)
-	violations := checkCalls(calls, label.NewSet(dishonest...))
-	if err != nil || len(violations) > 0 || o.keepsRecord {
-		return violations, err
+	result := checkCalls(calls, facts)
+	err = errors.Join(err, result.checkCoverage(o.listExpectedRules()))
+	if err != nil || len(result.violations) > 0 || o.keepsRecord {
+		return result, err
 	}
-	return nil, os.RemoveAll(directory)
-}
-
-func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, dishonest []label.LedgerID, o options) ([]call, error) {
-	var background bytes.Buffer
-	if err := workload.Generate(&background, o.background); err != nil {
-		return nil, err
-	}
-	finishFirstStart := func() error { return nil }
-	if o.hasLateStart {
-		var err error
-		finishFirstStart, err = delayFirstStart(ctx, cluster)
-		if err != nil {
-			return nil, err
-		}
-	}
-	r, err := openRecorder(ctx, cluster.Directory)
-	if err != nil {
-		return nil, err
-	}
-	defer r.closeClients()
-	var loops loopGroup
-	r.startWorkers(&loops, o.workerCount, o.background.Seed)
-	r.startObservers(&loops)
-	err = finishFirstStart()
-	if err == nil {
-		err = runBackgroundLoad(ctx, cluster, &background, faults)
-	}
-	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
-	defer timer.Stop()
-	if err == nil && o.hasOutages {
-		err = r.recordOutages(cluster)
-	}
-	err = errors.Join(err, loops.stopLoops())
-	r.recordFinalState()
-	if err == nil && o.hasRetirement && o.network.RetentionSize == 0 {
-		err = r.recordRetirement(cluster, dishonest)
-	}
-	return r.calls, err
-}
-
-func runBackgroundLoad(ctx context.Context, cluster *chaos.Cluster, background *bytes.Buffer, faults []chaos.Fault) error {
-	result, err := cluster.RunTrace(ctx, background, faults,
-		loadgen.Options{Deadline: 5 * time.Second, StallTimeout: loadgen.DefaultStallTimeout, Progress: os.Stderr})
-	if err != nil {
-		return err
-	}
-	result.WriteText(os.Stdout)
-	if !result.Passed {
-		return errors.New("the background run failed")
-	}
-	return nil
+	return result, os.RemoveAll(directory)
 }

@@ -36,12 +36,12 @@ func requirePassingRun(t *testing.T, arguments ...string) {
 		t.Skip("starts replica processes")
 	}
 	t.Setenv("TMPDIR", t.TempDir())
-	violations, err := runCheck(t.Context(), parseOptions(arguments))
+	result, err := runCheck(t.Context(), parseOptions(arguments))
 	if err != nil {
 		t.Error(err)
 	}
 	isReported := map[rule]bool{}
-	for _, found := range violations {
+	for _, found := range result.violations {
 		if !isReported[found.rule] {
 			isReported[found.rule] = true
 			t.Errorf("violation of %s: %s", found.rule, found.text)

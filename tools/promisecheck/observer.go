@@ -73,9 +73,10 @@ func (r *recorder) auditNetwork(kind callKind, via clientInterface, timeout time
 }
 
 // readFeedPage uses the SDK for the first owner, and the gateways for the others.
-func (r *recorder) readFeedPage(ownerIndex int) call {
-	owner, feed := r.getOwner(ownerIndex), &r.feeds[ownerIndex]
-	terms := call{Kind: callFeed, Owner: owner.PublicKey}
+func (r *recorder) readFeedPage(feedIndex int) call {
+	ownerIndex := feedIndex % ownerCount
+	owner, feed := r.getOwner(ownerIndex), &r.feeds[feedIndex]
+	terms := call{Kind: callFeed, FeedIndex: feedIndex, Owner: owner.PublicKey}
 	if ownerIndex > 0 {
 		terms.Interface = viaGateway
 	}

@@ -34,7 +34,8 @@ const (
 // faults, these are known to the record, so the rules can require an answer or a warning.
 func (r *recorder) recordOutages(cluster *chaos.Cluster) error {
 	routes := [][]label.LedgerID{{sourceLedger}, {destinationLedger, killedLedger, sourceLedger}}
-	if !r.requiresConfirmation(destinationLedger) {
+	destination := r.readPolicy(destinationLedger)
+	if destination.Error == "" && !destination.Policy.RequireConfirmed {
 		routes = append(routes, []label.LedgerID{killedLedger, sourceLedger}) // A fast transfer needs no issuer.
 	}
 	states := make([]receipt.State, len(routes))
@@ -92,25 +93,29 @@ func (r *recorder) runDuringOutage(cluster *chaos.Cluster, kind chaos.Kind, ledg
 }
 
 // createReceiptAlong issues a receipt at the first ledger of route, and moves it through the others in confirmed mode.
-func (r *recorder) createReceiptAlong(route []label.LedgerID) (state receipt.State, err error) {
-	options := client.Options{Lifetime: outageCallTimeout, Confirmed: true}
-	for index, ledger := range route {
-		var signed order
-		if index == 0 {
-			signed = r.signIssuance(ledger, rand.Text(), r.owners[0].PublicKey(), options.Lifetime)
-		} else {
-			signed, err = r.signTransfer(state, ledger, state.Owner, options)
-			if err != nil {
-				return state, err
-			}
-		}
-		result := r.submitUntilFinal(signed, outageCallTimeout)
-		if len(result.outputStates) != 1 {
-			return state, fmt.Errorf("order %v is %v %s without a fault, expected SAVED", result.OrderID, result.Status, result.Reason)
-		}
-		state = result.outputStates[0]
+func (r *recorder) createReceiptAlong(route []label.LedgerID) (receipt.State, error) {
+	state, err := r.saveOrder(r.signIssuance(route[0], rand.Text(), r.owners[0].PublicKey(), outageCallTimeout))
+	for index := 1; index < len(route) && err == nil; index++ {
+		state, err = r.moveReceipt(state, route[index], state.Owner)
 	}
-	return state, nil
+	return state, err
+}
+
+func (r *recorder) moveReceipt(input receipt.State, destination label.LedgerID, owner receipt.PublicKey) (receipt.State, error) {
+	signed, err := r.signTransfer(input, destination, owner, client.Options{Lifetime: outageCallTimeout, Confirmed: true})
+	if err != nil {
+		return receipt.State{}, err
+	}
+	return r.saveOrder(signed)
+}
+
+// saveOrder returns the only output of signed.
+func (r *recorder) saveOrder(signed order) (receipt.State, error) {
+	result := r.submitUntilFinal(signed, outageCallTimeout)
+	if len(result.outputStates) != 1 {
+		return receipt.State{}, fmt.Errorf("order %v is %v %s without a fault, expected SAVED", result.OrderID, result.Status, result.Reason)
+	}
+	return result.outputStates[0], nil
 }
 
 // findAndMoveReceipt makes calls that the killed ledger must not block.

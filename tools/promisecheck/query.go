@@ -85,6 +85,19 @@ func (r *recorder) runCommand(ctx context.Context, recorded *call, timeout time.
 	return decodeResponse(output, recorded)
 }
 
+// runOperatorCommand runs a command that must succeed, and does not record it.
+func (r *recorder) runOperatorCommand(arguments ...string) error {
+	command, err := newTesseraCommand(r.ctx, r.profileDirectory, arguments...)
+	if err != nil {
+		return err
+	}
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("tessera %s: %w: %s", strings.Join(arguments, " "), err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
 func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time.Duration, q query) error {
 	selected := r.gateways[rand.IntN(len(r.gateways))]
 	if recorded.MustSucceed {

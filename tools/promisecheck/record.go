@@ -33,6 +33,8 @@ const (
 	callFeed      callKind = "feed"
 	callEvidence  callKind = "evidence"
 	callRetire    callKind = "retire"
+	callSetPolicy callKind = "set_policy"
+	callGetPolicy callKind = "get_policy"
 	callReconcile callKind = "reconcile"
 )
 
@@ -58,6 +60,8 @@ type call struct {
 	HasOneRunningLedger bool      `json:",omitzero"`
 	// MustSucceed reports that the call depends on no ledger or gateway that has a fault.
 	MustSucceed bool `json:",omitzero"`
+	// OldDiskCount is the number of replicas of Ledger that were started on old disks before the call.
+	OldDiskCount int `json:",omitzero"`
 	// Ledger is the one that was read, an order's destination, or the subject of an exposure.
 	Ledger  label.LedgerID
 	OrderID receipt.OrderID `json:",omitzero"`
@@ -73,8 +77,10 @@ type call struct {
 	AllowsTainted   bool      `json:",omitzero"`
 	Trusted         label.Set `json:",omitzero"`
 	Warrant         string    `json:",omitzero"`
-	// IsUnderRequireConfirmed reports that the destination has that policy, and controls none of the inputs.
-	IsUnderRequireConfirmed bool `json:",omitzero"`
+	// Policy is the one that was set or read.
+	Policy message.Policy `json:",omitzero"`
+	// FeedIndex identifies the reader of a feed. Each reader starts at the first block.
+	FeedIndex int `json:",omitzero"`
 	// With an IdempotencyKey the gateway reads the input, whose version may exceed that in Inputs.
 	IdempotencyKey string `json:",omitzero"`
 
@@ -88,6 +94,10 @@ type call struct {
 	Incidents   []incident            `json:",omitempty"`
 	Unavailable label.Set             `json:",omitzero"`
 	HasMore     bool                  `json:",omitzero"`
+	// Height is that of the block that saved the order. Only the SDK reports it.
+	Height uint64 `json:",omitzero"`
+	// IsShed reports that the only submission of an order failed with client.ErrOverloaded.
+	IsShed bool `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.
 	IsPruned          bool `json:",omitzero"`
 	IsDuplicate       bool `json:",omitzero"`
@@ -157,10 +167,12 @@ func printCallCounts(calls []call) {
 	counts := map[string]int{}
 	for _, recorded := range calls {
 		name := recorded.formatName()
-		if recorded.Kind == callSubmit || recorded.Kind == callStatus || recorded.Kind == callEndorse {
+		if recorded.Kind == callSubmit || recorded.Kind == callStatus || recorded.Kind == callEndorse || recorded.Kind == callSetPolicy {
 			name += " " + recorded.Status.String()
 		}
 		switch {
+		case recorded.IsShed:
+			name += " (shed)"
 		case recorded.IsPruned:
 			name += " (pruned)"
 		case recorded.IsTaintUnverified:

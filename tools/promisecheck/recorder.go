@@ -47,7 +47,8 @@ type recorder struct {
 	// The gateways and the commands share profileDirectory.
 	profileDirectory string
 	gateways         [2]*gateway
-	feeds            [ownerCount]feedReader
+	// The first ownerCount feeds are followed during the run, and the others are read only at its end.
+	feeds [2 * ownerCount]feedReader
 	// isFinalPhase changes only while no call is in progress.
 	isFinalPhase bool
 	// stoppedLedgers is nil outside the outages.
@@ -144,6 +145,9 @@ func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(
 
 func (c *call) setOutcome(outcome client.Outcome, err error) error {
 	c.Status, c.Reason, c.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
+	if outcome.Status == client.Saved {
+		c.Height = outcome.Proof().Certified.Header.Height
+	}
 	return err
 }
 

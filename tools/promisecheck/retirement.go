@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log"
 	"maps"
 	"slices"
 
@@ -21,6 +22,7 @@ func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.Le
 				return err
 			}
 		}
+		log.Printf("retiring ledger %d", ledger)
 		arguments := []string{"ledger", "retire", fmt.Sprint(ledger), "--reason", "promisecheck", "--yes"}
 		r.recordQuery(call{Kind: callRetire, Interface: viaCLI, Ledger: ledger}, finalPhaseTimeout, query{arguments: arguments})
 	}

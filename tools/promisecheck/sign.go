@@ -11,10 +11,6 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func (r *recorder) requiresConfirmation(ledger label.LedgerID) bool {
-	return r.writer.Manifest().Ledgers[ledger].Policies.RequireConfirmed
-}
-
 func (r *recorder) signOrder(request *client.Request, terms call) order {
 	for _, owner := range r.owners {
 		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
@@ -23,8 +19,6 @@ func (r *recorder) signOrder(request *client.Request, terms call) order {
 	}
 	request.AllowUnavailable = true // The promises also cover exports to a ledger that is down.
 	terms.OrderID = request.ID
-	terms.IsUnderRequireConfirmed = r.requiresConfirmation(terms.Ledger) &&
-		!slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Controller == terms.Ledger })
 	return order{request: request, terms: terms}
 }
 

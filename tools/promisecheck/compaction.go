@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// findLogStarts returns, for each ledger, the lowest height in the log of any of its replicas.
+// Only the compact archive can serve the blocks below it.
+func findLogStarts(cluster *chaos.Cluster) (map[label.LedgerID]uint64, error) {
+	starts := map[label.LedgerID]uint64{}
+	for _, id := range cluster.ListReplicas() {
+		config, err := cluster.LoadConfig(id)
+		if err != nil {
+			return nil, err
+		}
+		segments, _ := fs.Glob(os.DirFS(config.DataDirectory), "*.log") // The pattern is valid.
+		if len(segments) == 0 {
+			return nil, fmt.Errorf("%s has no log segment", config.DataDirectory)
+		}
+		height, err := strconv.ParseUint(strings.TrimSuffix(segments[0], ".log"), 10, 64)
+		if err != nil {
+			return nil, err
+		}
+		if id.Index == 0 || height < starts[id.Ledger] {
+			starts[id.Ledger] = height
+		}
+	}
+	return starts, nil
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+)
+
+// maxExtraPeakSeconds is how long the peak load can outlast the scheduled faults.
+const maxExtraPeakSeconds = 240
+
+// recordCalls runs all phases, and sets facts.logStarts.
+func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fault, facts *networkFacts, o options) (_ []call, err error) {
+	finishFirstStart := func() error { return nil }
+	if o.hasLateStart {
+		finishFirstStart, err = delayFirstStart(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+	}
+	r, err := openRecorder(ctx, cluster.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer r.closeClients()
+	var loops loopGroup
+	r.startWorkers(&loops, o.workerCount, o.background.Seed)
+	r.startObservers(&loops)
+	err = finishFirstStart()
+	if err == nil {
+		err = r.recordUnderLoad(cluster, faults, o)
+	}
+	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
+	defer timer.Stop()
+	if err == nil && o.hasOutages {
+		err = r.recordOutages(cluster)
+	}
+	if err != nil {
+		log.Printf("skipping to the final state: %v", err)
+	}
+	err = errors.Join(err, loops.stopLoops())
+	logStarts, logError := findLogStarts(cluster)
+	facts.logStarts, err = logStarts, errors.Join(err, logError)
+	r.recordFinalState()
+	if err == nil && o.hasRetirement && facts.keepsAllHistory {
+		err = r.recordRetirement(cluster, facts.dishonest.Members())
+	}
+	exits, restartError := cluster.RestartExited()
+	if len(exits) > 0 {
+		err = errors.Join(err, fmt.Errorf("unexpected exits: %q", exits))
+	}
+	return r.calls, errors.Join(err, restartError)
+}
+
+// recordUnderLoad ages the network, and then runs the faults, the overload and the old disks beside the peak load.
+func (r *recorder) recordUnderLoad(cluster *chaos.Cluster, faults []chaos.Fault, o options) (err error) {
+	ledgerCount, seed := o.background.LedgerCount, o.background.Seed
+	peak := prepareLoad(r.ctx, "peak load", cluster.Directory, workload.Parameters{
+		LedgerCount: ledgerCount, ReceiptCount: o.peakReceiptCount, Rate: o.peakRate, Seconds: o.background.Seconds + maxExtraPeakSeconds, Seed: seed + 1,
+	}, false)
+	burst := prepareLoad(r.ctx, "overload", cluster.Directory, workload.Parameters{
+		LedgerCount: ledgerCount, ReceiptCount: o.overloadRate * overloadReceiptsPerRate, Rate: o.overloadRate, Seconds: overloadSeconds, Seed: seed + 2,
+	}, true)
+	var policyChanges loopGroup
+	defer func() { err = errors.Join(err, burst.stopLoad(), peak.stopLoad(), policyChanges.stopLoops()) }()
+	if o.consumedIDCount > 0 {
+		log.Printf("consuming %d IDs", o.consumedIDCount)
+		err = r.runOperatorCommand("bench", "age", "--consumed-ids", fmt.Sprint(o.consumedIDCount))
+	}
+	err = errors.Join(err, peak.waitUntilPrepared(), burst.waitUntilPrepared())
+	if err != nil {
+		return err
+	}
+	peak.startLoad()
+	if o.hasPolicyChanges {
+		r.startPolicyChanges(&policyChanges, seed)
+	}
+	err = runBackgroundLoad(r.ctx, cluster, o.background, faults)
+	if err == nil && burst != nil {
+		err = r.recordOverload(burst)
+	}
+	if err == nil && o.hasOldDisks {
+		err = r.recordDiskReplacements(cluster)
+	}
+	return err
+}
+
+func runBackgroundLoad(ctx context.Context, cluster *chaos.Cluster, parameters workload.Parameters, faults []chaos.Fault) error {
+	var trace bytes.Buffer
+	if err := workload.Generate(&trace, parameters); err != nil {
+		return err
+	}
+	result, err := cluster.RunTrace(ctx, &trace, faults,
+		loadgen.Options{Deadline: 5 * time.Second, StallTimeout: loadgen.DefaultStallTimeout, Progress: os.Stderr})
+	if err != nil {
+		return err
+	}
+	result.WriteText(os.Stdout)
+	if !result.Passed {
+		return errors.New("the background run failed")
+	}
+	return nil
+}
