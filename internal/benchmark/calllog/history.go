@@ -39,6 +39,8 @@ const (
 	Saved   = "SAVED"
 	Refused = "REFUSED"
 	Pending = "PENDING"
+	// Shed is a call that failed with client.ErrOverloaded, and so must have had no effect.
+	Shed = "SHED"
 )
 
 // The values of Receipt.Status.
@@ -104,8 +106,8 @@ type Receipt struct {
 func (r *Record) validate() error {
 	switch r.Type {
 	case TypeIssue, TypeOrder:
-		if !slices.Contains([]string{Saved, Refused, Pending}, r.Outcome) {
-			return fmt.Errorf("outcome is %q, expected SAVED, REFUSED or PENDING", r.Outcome)
+		if !slices.Contains([]string{Saved, Refused, Pending, Shed}, r.Outcome) {
+			return fmt.Errorf("outcome is %q, expected SAVED, REFUSED, PENDING or SHED", r.Outcome)
 		}
 	case TypeRead, TypeEndorsements, TypeFault:
 	default:

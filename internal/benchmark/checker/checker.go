@@ -97,11 +97,13 @@ type Checker struct {
 	directRecordCount int32
 	orders            []*order
 	orderByID         map[receipt.OrderID]*order
-	chains            []*chain
-	chainByID         map[receipt.ID]*chain
-	faults            []fault
-	events            [label.MaxLedgers][]message.Event
-	result            Result
+	// shedOrders explain no state, and count as unfinished for isolation.
+	shedOrders []*order
+	chains     []*chain
+	chainByID  map[receipt.ID]*chain
+	faults     []fault
+	events     [label.MaxLedgers][]message.Event
+	result     Result
 }
 
 // New returns a Checker without records.

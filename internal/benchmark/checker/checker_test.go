@@ -105,6 +105,7 @@ func addStalledOrders(records namedRecords, ledger label.LedgerID) {
 func TestValidHistoryPasses(t *testing.T) {
 	records := newValidHistory()
 	addStalledOrders(records, 1)
+	records["shed"] = newOrder(11, calllog.Shed, 2, newTransfer(calllog.Input{ID: firstID}))
 	result, err := checkEncoded(encodeRecords(t, records))
 	if err != nil || result.ViolationCount != 0 || result.ReceiptCount != 3 || result.SavedOrderCount != 3 || result.ArchiveCheckCount != 1 {
 		t.Fatalf("result is %+v, error is %v", result, err)
@@ -123,6 +124,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		}},
 		{"second_controller", checker.SingleControl, func(r namedRecords) { r["copy"] = newRead(27, newView(firstID, calllog.Active, 1, 2, 0, 2)) }},
 		{"saved_and_refused", checker.SingleControl, func(r namedRecords) { r["pending"].Outcome = calllog.Refused }},
+		{"shed_order_took_effect", checker.SingleControl, func(r namedRecords) { r["merge"].Outcome = calllog.Shed }},
 		{"saved_output_lost", checker.SingleControl, func(r namedRecords) { r["final output"].Receipts[0].Status = calllog.Unknown }},
 		{"version_gap", checker.SingleControl, func(r namedRecords) { delete(r, "refused"); delete(r, "read restored") }},
 		{"wrong_source", checker.SingleControl, func(r namedRecords) { r["transfer"].Items[0].Inputs[0].Source = 2 }},

@@ -23,7 +23,8 @@ const recoveryDuration = 10 * time.Second
 // start in the first half of a fault and involve no affected ledger, most must
 // finish before the fault ends.
 func (c *Checker) checkIsolation() {
-	slices.SortFunc(c.orders, func(a, b *order) int { return cmp.Compare(a.start, b.start) })
+	orders := slices.Concat(c.orders, c.shedOrders)
+	slices.SortFunc(orders, func(a, b *order) int { return cmp.Compare(a.start, b.start) })
 	for _, current := range c.faults {
 		duration := current.end.Sub(current.start)
 		if duration < minIsolationDuration {
@@ -35,9 +36,9 @@ func (c *Checker) checkIsolation() {
 				affected = affected.Union(other.ledgers)
 			}
 		}
-		first := sort.Search(len(c.orders), func(index int) bool { return c.orders[index].start >= current.start })
+		first := sort.Search(len(orders), func(index int) bool { return orders[index].start >= current.start })
 		startedCount, finishedCount := 0, 0
-		for _, order := range c.orders[first:] {
+		for _, order := range orders[first:] {
 			if order.start > current.start.Add(duration/2) {
 				break
 			}
@@ -45,7 +46,7 @@ func (c *Checker) checkIsolation() {
 				continue
 			}
 			startedCount++
-			if order.outcome != calllog.Pending && order.end < current.end {
+			if order.outcome != calllog.Pending && order.outcome != calllog.Shed && order.end < current.end {
 				finishedCount++
 			}
 		}
@@ -66,7 +67,7 @@ func (c *Checker) findInvolvedLedgers(order *order) label.Set {
 	for _, item := range order.items {
 		for _, input := range item.Inputs {
 			involved.Add(input.Source)
-			if versions := c.chainByID[input.ID].versions; len(versions) > 0 {
+			if versions := c.getChain(input.ID).versions; len(versions) > 0 {
 				for _, share := range versions[0].state.Backing {
 					involved.Add(share.Issuer)
 				}

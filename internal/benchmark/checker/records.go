@@ -80,6 +80,10 @@ func (c *Checker) addRecord(at call, record *calllog.Record) {
 // submission and the first final answer.
 func (c *Checker) addOrder(at call, record *calllog.Record) {
 	added := &order{call: at, id: record.OrderID, destination: record.Ledger, outcome: record.Outcome, items: record.Items, visibleAt: math.MaxInt64}
+	if added.outcome == calllog.Shed {
+		c.shedOrders = append(c.shedOrders, added)
+		return
+	}
 	known := c.orderByID[added.id]
 	if known == nil {
 		c.orderByID[added.id] = added

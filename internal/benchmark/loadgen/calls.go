@@ -64,6 +64,9 @@ func (r *runner) submitRequest(request *client.Request, handle func(client.Outco
 		if outcome.Status == client.Refused {
 			record.Reason = outcome.Reason.String()
 		}
+		if errors.Is(err, client.ErrOverloaded) {
+			record.Outcome = calllog.Shed
+		}
 		r.History.WriteRecord(record)
 		handle(outcome, err)
 	})
