@@ -32,6 +32,9 @@ type StatusResult struct {
 	RulesVersion  *uint8 `json:"rules_version,omitempty"`
 	// SheddingCause is why the replica admits no new orders, or empty.
 	SheddingCause string `json:"shedding_cause,omitempty"`
+	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
+	MissingHeight  uint64 `json:"missing_height,omitempty"`
+	CopyingHistory bool   `json:"copying_history,omitempty"`
 	// RequestsCommitted counts from the replica's start.
 	RequestsCommitted uint64 `json:"requests_committed"`
 }

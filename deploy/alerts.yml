@@ -48,6 +48,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} admits no new orders for lack of storage; see 'tessera status'."
+      - alert: TesseraCopyingHistory
+        expr: tessera_copying_history == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} is still copying history from its peers; replace none of their disks."
       - alert: TesseraStepsParked
         expr: min_over_time(tessera_records{kind="parked_steps"}[10m]) > 1000
         labels: { severity: warning }

@@ -124,6 +124,9 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 		if replica.SheddingCause != "" {
 			problems = append(problems, fmt.Sprintf("replica %d admits no new orders: %.200q", replica.Index, replica.SheddingCause))
 		}
+		if replica.CopyingHistory {
+			problems = append(problems, fmt.Sprintf("replica %d is copying the history up to block %d; replace no other disk yet", replica.Index, replica.MissingHeight))
+		}
 	}
 	for faulty := range ledger.FaultyLedgers.All() {
 		problems = append(problems, fmt.Sprintf("%s is known to be faulty", manifest.DescribeLedger(faulty)))

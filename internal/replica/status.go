@@ -42,6 +42,9 @@ type Status struct {
 	BinaryVersion   string            `json:"binary_version"`
 	// SheddingCause is why the replica admits no new orders, or empty.
 	SheddingCause string `json:"shedding_cause,omitempty"`
+	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
+	MissingHeight  uint64 `json:"missing_height,omitempty"`
+	CopyingHistory bool   `json:"copying_history,omitempty"`
 	// RulesVersion is that of the execution rules in effect.
 	RulesVersion uint8 `json:"rules_version"`
 	Counters
@@ -60,6 +63,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
+	status.MissingHeight, status.CopyingHistory = r.loader.GetMissingHistory()
 	_, shortage := r.diskGuard.CheckAdmission()
 	if shortage != nil {
 		status.SheddingCause = shortage.Error()
@@ -80,6 +84,7 @@ func (r *Replica) getStatusResult() api.StatusResult {
 		Ready: status.Ready, Cause: status.Cause, Leader: status.Leader, View: status.View,
 		Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
 		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion, SheddingCause: status.SheddingCause,
+		MissingHeight: status.MissingHeight, CopyingHistory: status.CopyingHistory,
 		ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
 	}
 }

@@ -806,6 +806,8 @@ components:
         height: {type: integer}
         requests_committed: {type: integer}
         shedding_cause: {type: string, description: Why the replica admits no new orders.}
+        missing_height: {type: integer, description: The highest block that the archive lacks.}
+        copying_history: {type: boolean, description: Whether the replica is copying that block from its peers.}
         binary_version: {type: string}
         rules_version: {type: integer}
     ChannelBacklog:

@@ -47,6 +47,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeFlag("leader", "Whether the replica leads its view.", sample.Leader)
 	output.writeFlag("storage_shedding", "Whether the replica sheds new orders for lack of storage.", sample.SheddingCause != "")
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
+	output.writeFlag("copying_history", "Whether the replica is copying missing history from its peers.", sample.CopyingHistory)
+	output.writeGauge("missing_height", "The highest block that the archive lacks, or 0.", float64(sample.MissingHeight))
 	output.write("build_info", "Always 1; the label is the binary's version.", prometheus.GaugeValue, 1, prometheus.Labels{"version": sample.BinaryVersion})
 	output.writeGauge("rules_version", "The version of the execution rules in effect.", float64(sample.RulesVersion))
 	output.writeGauge("supported_rules_version", "The highest rules version that the binary can execute.", float64(ledger.LatestRulesVersion))

@@ -49,12 +49,17 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 	return func() { _ = monitor.Close() }, nil
 }
 
+// serveReadiness tells an operator when to go on to the next replica, so it also waits for the history.
 func (s *server) serveReadiness(response http.ResponseWriter, _ *http.Request) {
-	if status, _ := s.sampleReplica(); !status.Ready {
+	status, _ := s.sampleReplica()
+	switch {
+	case !status.Ready:
 		http.Error(response, "not ready: "+status.Cause, http.StatusServiceUnavailable)
-		return
+	case status.CopyingHistory:
+		http.Error(response, fmt.Sprintf("not ready: copying the history up to block %d", status.MissingHeight), http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(response, "ready")
 	}
-	fmt.Fprintln(response, "ready")
 }
 
 func (s *server) serveStatus(response http.ResponseWriter, _ *http.Request) {

@@ -35,6 +35,8 @@ type backfill struct {
 	lastHeight uint64 // of the latest round
 	isBusy     bool
 	round      *backfillRound
+	// Each set has the peers whose latest answer in that form was empty, or had entries.
+	peersWithoutWhole, peersWithoutCompact, peersWithCompact proof.SignerSet
 
 	verified      []storagetypes.Entry // descending
 	verifiedBytes int
@@ -71,9 +73,36 @@ func (b *backfill) handleResponse(from uint8, response *Message) {
 	default:
 		return
 	}
+	peer, lacking := proof.SignerSet(1)<<from, proof.SignerSet(0)
 	if len(round.digests[from]) == 0 {
-		round.lackingPeers |= 1 << from
+		lacking = peer
 	}
+	round.lackingPeers |= lacking
+	if b.isCompact {
+		b.peersWithoutCompact = b.peersWithoutCompact&^peer | lacking
+		b.peersWithCompact = (b.peersWithCompact | peer) &^ lacking
+	} else {
+		b.peersWithoutWhole = b.peersWithoutWhole&^peer | lacking
+	}
+}
+
+// hasTooFewSources reports whether the peers lack the next entry in both forms.
+func (b *backfill) hasTooFewSources() bool {
+	lacking := b.peersWithoutWhole & b.peersWithoutCompact
+	if b.timeout == maxRequestTimeout {
+		lacking = b.peersWithoutWhole &^ b.peersWithCompact // A peer that does not compact never answers in that form.
+	}
+	return b.failureCount > 0 && lacking.Len() >= attestationQuorum
+}
+
+// GetMissingHistory returns the highest block that the archive lacks, or 0. isCopying is
+// false once the peers have answered that too few of them have it. Silence is no such answer.
+func (s *Syncer) GetMissingHistory() (height uint64, isCopying bool) {
+	_, height, found := s.store.FindGap()
+	if !found {
+		return 0, false
+	}
+	return height, len(s.backfill.verified) > 0 || !s.backfill.hasTooFewSources()
 }
 
 // selectAttestedEntries returns the prefix of the entries on which enough peers agree.

@@ -56,3 +56,34 @@ func TestBackfillFromPeersWithDifferentForms(t *testing.T) {
 		})
 	}
 }
+
+func TestHistoryIsCopyingUntilPeersDenyHavingIt(t *testing.T) {
+	for name, test := range map[string]struct{ isSilent, ignoresCompactForm bool }{
+		"silent_peers": {isSilent: true}, "pruned_peers": {}, "pruned_peers_without_compact_messages": {ignoresCompactForm: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			isServing := false
+			c.filter = func(from uint8, message *Message) bool {
+				isCompact := message.Kind == KindCompactEntries || message.Kind == KindCompactDigests
+				if isServing || from == 3 || !isCompact && message.Kind != KindEntries && message.Kind != KindDigests {
+					return true
+				}
+				message.Entries, message.Digests = nil, nil
+				return !test.isSilent && (!isCompact || !test.ignoresCompactForm)
+			}
+			c.commitAndSnapshot(20)
+			syncer := c.nodes[0].syncer
+			c.runUntil(time.Minute, func() bool { return syncer.backfill.timeout == maxRequestTimeout })
+			height, isCopying := syncer.GetMissingHistory()
+			if height == 0 || isCopying != test.isSilent {
+				t.Fatalf("missing height is %d and isCopying is %t, expected a positive height and %t", height, isCopying, test.isSilent)
+			}
+			isServing = true
+			c.runUntil(2*time.Minute, func() bool {
+				height, isCopying = syncer.GetMissingHistory()
+				return height == 0 && !isCopying
+			})
+		})
+	}
+}

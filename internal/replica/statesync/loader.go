@@ -89,6 +89,11 @@ func (l *Loader) Progress() (height uint64, storedChunks, totalChunks int) {
 	return l.syncer.Progress()
 }
 
+// GetMissingHistory is Syncer.GetMissingHistory.
+func (l *Loader) GetMissingHistory() (height uint64, isCopying bool) {
+	return l.syncer.GetMissingHistory()
+}
+
 // Advance fetches and installs a snapshot if one is worth it, and returns when to call it again.
 func (l *Loader) Advance(core Consensus) clock.Instant {
 	l.loop.Halt(l.config.Store.Err())
