@@ -49,7 +49,7 @@ func prepareLoad(ctx context.Context, name, directory string, parameters workloa
 }
 
 func (l *unrecordedLoad) runGenerator(ctx context.Context, parameters workload.Parameters, options loadgen.Options) error {
-	sdk, err := client.Open(options.Profile.Directory)
+	sdk, err := openNewClient(options.Profile.Directory, l.name)
 	if err != nil {
 		return err
 	}

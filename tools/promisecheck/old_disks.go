@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -93,7 +94,7 @@ func (o *ledgerOperator) waitUntilReady() error {
 	return o.visitReplicas(proof.ReplicaCount, func(replica replicaFiles) error {
 		for ; ; time.Sleep(retryDelay) {
 			status := o.cluster.GetReplicaStatus(o.ctx, replica.id)
-			if status.Ready {
+			if isReady(ctx, status.MonitorAddress) {
 				return nil
 			}
 			if ctx.Err() != nil {
@@ -101,6 +102,19 @@ func (o *ledgerOperator) waitUntilReady() error {
 			}
 		}
 	})
+}
+
+func isReady(ctx context.Context, monitorAddress string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+monitorAddress+"/ready", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 // recordOldDisks sells a receipt, and restarts oldCount replicas on copies from before that sale.

@@ -59,7 +59,11 @@ type recorder struct {
 	orders []order
 }
 
-func openRecorder(ctx context.Context, directory string) (_ *recorder, err error) {
+func openRecorder(ctx context.Context, networkDirectory string) (*recorder, error) {
+	directory, err := createProfile(networkDirectory, "back office")
+	if err != nil {
+		return nil, err
+	}
 	r := &recorder{start: time.Now(), profileDirectory: directory, gateways: [...]*gateway{newGateway(directory), newGateway(directory)}}
 	config, err := client.LoadConfig(directory)
 	if err != nil {
@@ -80,11 +84,11 @@ func openRecorder(ctx context.Context, directory string) (_ *recorder, err error
 		}
 		r.owners = append(r.owners, client.NewSigner(key))
 	}
-	r.writer, err = client.New(config)
+	r.writer, err = openNewClient(networkDirectory, "writer")
 	if err != nil {
 		return nil, err
 	}
-	r.reader, err = client.New(config)
+	r.reader, err = openNewClient(networkDirectory, "reader")
 	if err != nil {
 		r.writer.Close()
 		return nil, err
