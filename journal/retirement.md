@@ -60,3 +60,12 @@ a dishonest remaining ledger could invent a `SettleNotice`, and half-apply a `co
 
 After these fixes, 1,500 random schedules and 300 simulator seeds pass. All 15 planted bugs are caught: 11 by the ledger's tests, three by
 the simulator and one by promisecheck.
+
+## Speed
+
+With 1 million stranded receipts at 30,000 transfers per second on 32 cores, three runs took 14.2, 14.2 and 12.6 s. The search alone took
+6.4, 6.2 and 5.7 s at the start of the load, and 11.1, 12.7 and 8.2 s about 20 s later. So 20 s of history at the peak added 2.5 to 6.4 s,
+much more than I had guessed for a filter that decodes nothing. It was not profiled. The suspects are the query budget of one certificate,
+decoding compact frames, and reading one page at a time from two replicas. At that ratio design 3 does not serve years of history at the
+peak rate. The next step would be a background list, per issuer and outside replicated state, of the archive position of each unconsumed
+digest, which compaction could maintain.
