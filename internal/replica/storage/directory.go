@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -71,6 +73,16 @@ func (d directoryFS) Lock() (io.Closer, error) {
 }
 
 type directoryFile struct{ *os.File }
+
+// ReadAt ends at an unaligned end of the file. os.File continues from that offset,
+// which direct I/O rejects if the file has grown meanwhile.
+func (f directoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if count%pageBytes != 0 && errors.Is(err, syscall.EINVAL) {
+		err = io.EOF
+	}
+	return count, err
+}
 
 func (f directoryFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
