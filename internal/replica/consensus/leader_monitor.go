@@ -27,7 +27,8 @@ const (
 	minRoundDelay = 25 * time.Millisecond
 	// roundTripMultiple allows twice the two round trips of a round.
 	roundTripMultiple = 4
-	// slowPeriod is how long rounds must be slow. It takes minSlowRoundCount of them.
+	// slowPeriod is how long rounds must be slow. It takes minSlowRoundCount of them, or
+	// fewer very slow ones, but never just one.
 	slowPeriod        = 1200 * time.Millisecond
 	minSlowRoundCount = 5
 
@@ -83,7 +84,7 @@ func (c *Core) pingPeers(includesLeader bool) {
 func (c *Core) recordPingResponse(from uint8, response uint64) {
 	m := &c.monitor
 	if response == m.ping && response != 0 && from != c.Leader() {
-		m.roundTrip += (min(c.timers.elapsed-m.pingedAt, maxBusyInterval) - m.roundTrip) / 4
+		m.roundTrip += (min(c.timers.elapsed-m.pingedAt, maxBusyInterval) - m.roundTrip) / 2
 	}
 }
 
@@ -111,12 +112,12 @@ func (c *Core) monitorRound(interval time.Duration) {
 		m.slowTime, m.roundTrip = max(m.slowTime-2*interval, 0), m.roundTrip-m.roundTrip/64
 		return
 	}
-	// workTime is measured only from the second slow round on.
-	if m.slowTime > 0 && c.timers.elapsed-m.pingedAt >= minPingTimeout {
+	// workTime is measured only from the second slow round on, so a small first delay may be own work.
+	if (m.slowTime > 0 || delay > minPingTimeout) && c.timers.elapsed-m.pingedAt >= minPingTimeout {
 		c.pingPeers(false)
 	}
 	limit := slowPeriod << m.backoffCount
-	m.slowTime = min(m.slowTime+min(interval, slowPeriod/minSlowRoundCount), limit)
+	m.slowTime = min(m.slowTime+min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2), limit)
 	if m.slowTime == limit {
 		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
 	}
@@ -131,7 +132,7 @@ func (c *Core) getSilenceDeadline() time.Duration {
 	case m.pingedAt <= max(m.heardAt, c.timers.lastCommit):
 		return max(m.heardAt, c.timers.lastCommit) + max(minSilence, 2*m.blockInterval)
 	}
-	timeout := max(minPingTimeout+roundTripMultiple*m.roundTrip, 2*c.timers.getPeakLatency(m.pingedAt))
+	timeout := minPingTimeout + roundTripMultiple*m.roundTrip + 2*m.blockInterval
 	return max(m.pingedAt+timeout<<m.backoffCount, m.suspicions[c.index].expiry)
 }
 
@@ -171,6 +172,7 @@ func (c *Core) isSuspicionShared() bool {
 }
 
 func (m *leaderMonitor) recordTimeout(now time.Duration) {
+	m.expectsBlock = true
 	m.backoffCount, m.backoffEnd = min(m.backoffCount+1, maxSuspicionBackoffCount), now+suspicionBackoffDuration
 }
 

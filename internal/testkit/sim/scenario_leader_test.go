@@ -75,6 +75,10 @@ func (s *busyScenario) delayPackets(drawDelay func() time.Duration, matches func
 	})
 }
 
+func (s *busyScenario) delayLink(node *Node, delay time.Duration) {
+	s.delayPackets(func() time.Duration { return delay }, func(p *Packet) bool { return p.From == node || p.To == node })
+}
+
 var roleNames = map[label.LedgerID]string{issuer: "issuer", source: "source", destination: "destination"}
 
 func TestSilentLeaderIsReplacedWithinASecond(t *testing.T) {
@@ -102,9 +106,8 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 	for name, slowDown := range map[string]func(*busyScenario, *Node){
 		"very_slow_disk": func(_ *busyScenario, node *Node) { node.SyncDuration = 400 * time.Millisecond },
 		"slow_disk":      func(_ *busyScenario, node *Node) { node.SyncDuration = 120 * time.Millisecond },
-		"slow_link": func(s *busyScenario, node *Node) {
-			s.delayPackets(func() time.Duration { return 50 * time.Millisecond }, func(p *Packet) bool { return p.From == node || p.To == node })
-		},
+		"very_slow_link": func(s *busyScenario, node *Node) { s.delayLink(node, 200*time.Millisecond) },
+		"slow_link":      func(s *busyScenario, node *Node) { s.delayLink(node, 50*time.Millisecond) },
 	} {
 		for ledger, role := range roleNames {
 			for index, position := range []string{"leader", "next_leader"} {
