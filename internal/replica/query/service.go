@@ -80,6 +80,7 @@ type Service struct {
 
 	feedBlocks   *lru.Cache[uint64, *feedBlock]
 	observations observationCache
+	keys         keysCache
 	receiptsRead uint64
 }
 

@@ -24,20 +24,6 @@ func (s *Service) handlePolicy(request) (response, error) {
 	return newJSONResponse(s.config.Ledger.Policy()), nil
 }
 
-func (s *Service) handleKeys(_ request, known api.KeysQuery) (response, error) {
-	var result api.KeysResult
-	keyring, ledgerID := s.config.Keyring, s.loop.ID().Ledger
-	manifest := keyring.Manifest()
-	if manifest.Version > known.ManifestVersion {
-		result.Manifest = manifest.Encode()
-	}
-	if keyring.CurrentEpoch(ledgerID) > known.Epoch {
-		result.EpochChain = keyring.EncodeEpochChain(ledgerID)
-	}
-	result.Retirements = keyring.ListRetirements(known.Retired)
-	return newJSONResponse(result), nil
-}
-
 func (s *Service) handleBacklog(q request) (response, error) {
 	records := s.config.Ledger.CountRecords()
 	openOrders, openOrderCount := s.sampleOpenOrders(records)
