@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// QueryActivity takes an ActivityQuery and returns an ActivityResult. It tells a
+// QueryActivity takes an encoded ActivityQuery and returns an ActivityResult in JSON. It tells a
 // client which of many owners have new feed events, so that it reads only their feeds.
 const QueryActivity = "activity"
 
@@ -26,10 +27,38 @@ const (
 type ActivityQuery struct {
 	// Sequence is 0 to start with an empty set, and otherwise one more than that of the
 	// last answered query. Any other value gets NOT_FOUND, as does a set that the replica has lost.
-	Sequence uint64 `json:"sequence"`
-	// Added holds concatenated results of FollowedOwner.AppendTo.
-	Added   []byte              `json:"added,omitempty"`
-	Removed []receipt.PublicKey `json:"removed,omitempty"`
+	Sequence uint64
+	Added    []FollowedOwner
+	Removed  []receipt.PublicKey
+}
+
+// Encode returns the fields in order, each list after its length. JSON would take most of a subscription's time.
+func (q *ActivityQuery) Encode() []byte {
+	buffer := binary.BigEndian.AppendUint64(make([]byte, 0, (1+len(q.Added))*followedOwnerBytes), q.Sequence)
+	buffer = codec.AppendCount(buffer, len(q.Added))
+	for index := range q.Added {
+		buffer = q.Added[index].appendTo(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(q.Removed))
+	for _, owner := range q.Removed {
+		buffer = append(buffer, owner[:]...)
+	}
+	return buffer
+}
+
+// ParseActivityQuery reverses Encode.
+func ParseActivityQuery(encoded []byte) (ActivityQuery, error) {
+	return codec.ParseWith(encoded, func(q *ActivityQuery, reader *codec.Reader) {
+		q.Sequence = reader.ReadUint64()
+		q.Added = make([]FollowedOwner, reader.ReadCount("added owner", MaxActivityOwners))
+		for index := range q.Added {
+			q.Added[index].decodeFrom(reader)
+		}
+		q.Removed = make([]receipt.PublicKey, reader.ReadCount("removed owner", MaxActivityOwners))
+		for index := range q.Removed {
+			reader.ReadInto(q.Removed[index][:])
+		}
+	})
 }
 
 // FollowedOwner asks for an owner's activity in the blocks above AfterHeight. Unless the client
@@ -46,8 +75,7 @@ type FollowedOwner struct {
 	Signature      receipt.Signature
 }
 
-// FollowedOwnerBytes is the size of an encoded FollowedOwner.
-const FollowedOwnerBytes = 32 + 8 + 8 + 32 + 64
+const followedOwnerBytes = 32 + 8 + 8 + 32 + 64
 
 // Digest returns what the owner signs.
 func (f *FollowedOwner) Digest(network receipt.NetworkID) [32]byte {
@@ -55,20 +83,18 @@ func (f *FollowedOwner) Digest(network receipt.NetworkID) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry)))
 }
 
-// AppendTo appends the fields in order, with big-endian integers.
-func (f *FollowedOwner) AppendTo(buffer []byte) []byte {
+func (f *FollowedOwner) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, f.Owner[:]...), f.AfterHeight)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry))
 	return append(append(buffer, f.CertificateKey[:]...), f.Signature[:]...)
 }
 
-// ParseFollowedOwner reverses AppendTo.
-func ParseFollowedOwner(encoded [FollowedOwnerBytes]byte) FollowedOwner {
-	return FollowedOwner{
-		Owner: receipt.PublicKey(encoded[:32]), AfterHeight: binary.BigEndian.Uint64(encoded[32:]),
-		Expiry:         receipt.Timestamp(binary.BigEndian.Uint64(encoded[40:])),
-		CertificateKey: receipt.PublicKey(encoded[48:]), Signature: receipt.Signature(encoded[80:]),
-	}
+func (f *FollowedOwner) decodeFrom(reader *codec.Reader) {
+	reader.ReadInto(f.Owner[:])
+	f.AfterHeight = reader.ReadUint64()
+	f.Expiry = receipt.Timestamp(reader.ReadUint64())
+	reader.ReadInto(f.CertificateKey[:])
+	reader.ReadInto(f.Signature[:])
 }
 
 // ActivityResult lists the followed owners that may have events since the previous

@@ -104,7 +104,7 @@ func (c *Client) followOwner(owner Owner, ledgers label.Set, cursor FeedCursor) 
 type activitySource struct{ *Client }
 
 func (s activitySource) QueryActivity(ctx context.Context, replica proof.ReplicaID, query *api.ActivityQuery) (result api.ActivityResult, isLost bool, err error) {
-	answer, err := s.QueryReplica(ctx, replica, api.QueryActivity, encodeQuery(query))
+	answer, err := s.QueryReplica(ctx, replica, api.QueryActivity, query.Encode())
 	if err == nil {
 		err = json.Unmarshal(answer, &result)
 	}

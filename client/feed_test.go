@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -21,8 +20,7 @@ func TestWaitForFeedReadsOnlyTheLedgerWithActivity(t *testing.T) {
 	network.setScript(fakeScript{query: func(replica proof.ReplicaID, query *api.Query) []byte {
 		switch {
 		case query.Kind == api.QueryActivity:
-			var parameters api.ActivityQuery
-			_ = json.Unmarshal(query.Body, &parameters)
+			parameters, _ := api.ParseActivityQuery(query.Body)
 			result := api.ActivityResult{Height: min(parameters.Sequence, activeSequence)}
 			if replica.Ledger == destinationLedger && parameters.Sequence == activeSequence {
 				result.Owners = []api.OwnerActivity{{Owner: owner.PublicKey, Height: activeSequence}}

@@ -95,10 +95,10 @@ func (l *ledgerWatch) buildQuery(index uint8) (query *api.ActivityQuery, added [
 	if len(s.removed) == 0 { // Otherwise a later removal could undo the addition of an owner that has returned.
 		added = takeBatch(&s.added)
 	}
-	for _, f := range added {
-		access := f.access
-		access.AfterHeight = f.positions[l.id].cursor
-		query.Added = access.AppendTo(query.Added)
+	query.Added = make([]api.FollowedOwner, len(added))
+	for addedIndex, f := range added {
+		query.Added[addedIndex] = f.access
+		query.Added[addedIndex].AfterHeight = f.positions[l.id].cursor
 	}
 	return query, added
 }
@@ -124,10 +124,9 @@ func (l *ledgerWatch) applyResult(index uint8, query *api.ActivityQuery, added [
 	s := &l.subscriptions[index]
 	s.sequence, s.height = query.Sequence+1, result.Height
 	for addedIndex, f := range added {
-		sent := api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(query.Added[addedIndex*api.FollowedOwnerBytes:]))
 		claims := &f.positions[l.id]
 		claims.following |= 1 << index
-		claims.quietAfter[index] = min(sent.AfterHeight, result.Height)
+		claims.quietAfter[index] = min(query.Added[addedIndex].AfterHeight, result.Height)
 	}
 	for _, activity := range result.Owners {
 		f := l.followers[activity.Owner]

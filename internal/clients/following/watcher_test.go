@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,8 +65,7 @@ func (n *fakeNetwork) QueryActivity(_ context.Context, id proof.ReplicaID, query
 	for _, owner := range query.Removed {
 		delete(replica.reported, owner)
 	}
-	for encoded := range slices.Chunk(query.Added, api.FollowedOwnerBytes) {
-		added := api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(encoded))
+	for _, added := range query.Added {
 		replica.reported[added.Owner] = min(added.AfterHeight, n.height)
 	}
 	result.Height = n.height

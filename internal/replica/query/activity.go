@@ -13,11 +13,10 @@ import (
 var errNoSubscription = newError(api.ErrorCode_NOT_FOUND, "this stream follows no owners at that sequence; start again with sequence 0")
 
 // handleActivity follows the added owners at once, so that no block escapes while the index is searched for the earlier ones.
-func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (response, error) {
-	addedCount := len(parameters.Added) / api.FollowedOwnerBytes
-	if len(parameters.Added)%api.FollowedOwnerBytes != 0 || max(addedCount, len(parameters.Removed)) > api.MaxActivityOwners {
-		return response{}, newError(api.ErrorCode_INVALID, "added has %d bytes and removed has %d owners, expected at most %d owners in each, of %d bytes in added",
-			len(parameters.Added), len(parameters.Removed), api.MaxActivityOwners, api.FollowedOwnerBytes)
+func (s *Service) handleActivity(q request) (response, error) {
+	parameters, err := api.ParseActivityQuery(q.body)
+	if err != nil {
+		return response{}, attachCode(api.ErrorCode_INVALID, err)
 	}
 	height := s.config.Engine.CommittedHeight()
 	s.skipTo(height)
@@ -48,10 +47,9 @@ func (s *Service) handleActivity(q request, parameters api.ActivityQuery) (respo
 }
 
 // addFollowers returns the followers whose earlier activity only the index knows, and the owners that it does not follow.
-func (s *Service) addFollowers(current *subscription, encodedOwners []byte) (unknown []*follower, refused []api.OwnerActivity) {
+func (s *Service) addFollowers(current *subscription, owners []api.FollowedOwner) (unknown []*follower, refused []api.OwnerActivity) {
 	seesAllOwners := current.client.CanSeeLedger(s.loop.ID().Ledger)
-	for encoded := range slices.Chunk(encodedOwners, api.FollowedOwnerBytes) {
-		access := api.ParseFollowedOwner([api.FollowedOwnerBytes]byte(encoded))
+	for _, access := range owners {
 		var f *follower
 		if seesAllOwners || (access.CertificateKey == current.client.Key && s.isCurrentExpiry(access.Expiry)) {
 			f = s.addFollower(current, access)

@@ -78,6 +78,10 @@ func (f *feedFixture) sendQuery(kind string, parameters any) {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	f.sendBody(kind, body)
+}
+
+func (f *feedFixture) sendBody(kind string, body []byte) {
 	f.queriedHeight = f.committedHeight
 	f.host.AdvanceTime(time.Second)
 	f.service.ServeDeferred()
@@ -94,11 +98,8 @@ func (f *feedFixture) takeResult(result any) {
 }
 
 func (f *feedFixture) sendActivityQuery(sequence uint64, added ...api.FollowedOwner) {
-	query := api.ActivityQuery{Sequence: sequence}
-	for _, owner := range added {
-		query.Added = owner.AppendTo(query.Added)
-	}
-	f.sendQuery(api.QueryActivity, query)
+	query := api.ActivityQuery{Sequence: sequence, Added: added}
+	f.sendBody(api.QueryActivity, query.Encode())
 }
 
 func (f *feedFixture) expectActivity(expected ...api.OwnerActivity) {
@@ -149,10 +150,16 @@ func TestIncompleteIndexOrArchiveHidesNoEvent(t *testing.T) {
 
 func TestIdleOwnerWithARecentCursorNeedsNoSearch(t *testing.T) {
 	f := newFeedFixture(t, session.RoleAuditor)
-	f.commitBlock(receipt.PublicKey{7: 1})
 	f.indexErr = storagetypes.ErrIndexIncomplete
+	f.commitBlock(buyer) // Both owners share a bucket.
 	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller})
 	f.expectActivity()
+	f.commitBlock(seller)
+	f.commitBlock(buyer)
+	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller, AfterHeight: 2})
+	f.expectActivity()
+	f.sendActivityQuery(0, api.FollowedOwner{Owner: seller, AfterHeight: 1})
+	f.expectActivity(api.OwnerActivity{Owner: seller, Height: 3})
 }
 
 func TestSubscriptionReportsEachActiveOwnerOnce(t *testing.T) {
@@ -166,7 +173,7 @@ func TestSubscriptionReportsEachActiveOwnerOnce(t *testing.T) {
 	f.commitBlock()
 	f.sendActivityQuery(1)
 	f.expectActivity(api.OwnerActivity{Owner: buyer, Height: 2}, api.OwnerActivity{Owner: seller, Height: 4})
-	f.sendQuery(api.QueryActivity, api.ActivityQuery{Sequence: 2, Removed: []receipt.PublicKey{seller}})
+	f.sendBody(api.QueryActivity, (&api.ActivityQuery{Sequence: 2, Removed: []receipt.PublicKey{seller}}).Encode())
 	f.expectActivity()
 	f.commitBlock(seller)
 	f.sendActivityQuery(3)
@@ -189,7 +196,9 @@ func TestSubscriptionEndsWhenActivityMayBeLost(t *testing.T) {
 	f.commitBlock()
 	f.sendActivityQuery(2)
 	f.client.ExpectError(t, api.ErrorCode_NOT_FOUND)
-	f.sendQuery(api.QueryActivity, api.ActivityQuery{Added: []byte{1}})
+	f.sendBody(api.QueryActivity, []byte{1})
+	f.client.ExpectError(t, api.ErrorCode_INVALID)
+	f.sendActivityQuery(0, make([]api.FollowedOwner, api.MaxActivityOwners+1)...)
 	f.client.ExpectError(t, api.ErrorCode_INVALID)
 }
 
@@ -212,9 +221,11 @@ func TestParticipantFollowsOnlyOwnersThatSignedForItsCertificate(t *testing.T) {
 			access := api.FollowedOwner{Owner: owner, Expiry: f.host.Loop.WallTime().Add(test.lifetime), CertificateKey: receipt.PublicKey{test.signedKey}}
 			access.Signature = signature.NewSigner(key).Sign(access.Digest(f.service.config.Keyring.Network()))
 			access.CertificateKey[0] = test.claimedKey
-			f.commitBlock(owner)
 			idle := api.FollowedOwner{Expiry: f.host.Loop.WallTime().Add(time.Minute), CertificateKey: receipt.PublicKey{9}}
 			copy(idle.Owner[6:8], owner[6:8]) // The same bucket, so that the query needs a search in the background.
+			evicted := idle.Owner
+			evicted[0]++
+			f.commitBlock(evicted, owner)
 			f.sendActivityQuery(0, access, idle)
 			f.commitBlock(owner)
 			f.sendActivityQuery(1) // It must not overtake the first query.

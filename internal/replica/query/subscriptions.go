@@ -14,6 +14,24 @@ const maxFollowers = 4 * api.MaxFollowedOwners
 
 const activityBucketCount = 1 << 14
 
+// activityBucket has the last active owner of those that share it, and the last block of any earlier one.
+type activityBucket struct{ ownerKey, height, evictedHeight uint64 }
+
+func (b *activityBucket) recordOwner(ownerKey, height uint64) {
+	if b.ownerKey != ownerKey {
+		b.ownerKey, b.evictedHeight = ownerKey, b.height
+	}
+	b.height = height
+}
+
+// getMaxHeight returns an upper bound of the last recorded block of an owner.
+func (b *activityBucket) getMaxHeight(ownerKey uint64) uint64 {
+	if b.ownerKey == ownerKey {
+		return b.height
+	}
+	return b.evictedHeight
+}
+
 // follower is one owner in one subscription.
 type follower struct {
 	subscription *subscription
@@ -62,10 +80,9 @@ type subscriptionTable struct {
 	byOwnerKey     map[uint64][]*follower
 	followerCounts map[receipt.PublicKey]int // by certificate
 	followerCount  int
-	// lastActiveHeights has the last block above startHeight of any owner in each bucket.
-	// It saves the index search for an idle owner with a recent cursor.
-	lastActiveHeights [activityBucketCount]uint64
-	startHeight       uint64
+	// buckets cover the blocks above startHeight. They save the index search for an idle owner with a recent cursor.
+	buckets     [activityBucketCount]activityBucket
+	startHeight uint64
 }
 
 // skipTo ends all subscriptions unless the last recorded block is at height: a snapshot has replaced blocks that they missed.
@@ -83,7 +100,7 @@ func (t *subscriptionTable) RecordActivity(height uint64, ownerKeys []uint64) {
 	t.skipTo(height - 1)
 	t.height = height
 	for _, key := range ownerKeys {
-		t.lastActiveHeights[key%activityBucketCount] = height
+		t.buckets[key%activityBucketCount].recordOwner(key, height)
 		for _, f := range t.byOwnerKey[key] {
 			f.markActive(height)
 		}
@@ -92,7 +109,8 @@ func (t *subscriptionTable) RecordActivity(height uint64, ownerKeys []uint64) {
 
 // isKnownQuiet reports whether the recorded blocks prove that an owner has no event above its AfterHeight.
 func (t *subscriptionTable) isKnownQuiet(access *api.FollowedOwner) bool {
-	return access.AfterHeight >= max(t.startHeight, t.lastActiveHeights[indexkey.ForOwner(access.Owner[:])%activityBucketCount])
+	key := indexkey.ForOwner(access.Owner[:])
+	return access.AfterHeight >= max(t.startHeight, t.buckets[key%activityBucketCount].getMaxHeight(key))
 }
 
 func (t *subscriptionTable) startSubscription(client session.Client) *subscription {

@@ -59,7 +59,7 @@ var definitions = map[string]definition{
 	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
 	api.QueryHoldings:         {roleOwner, costState | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
-	api.QueryActivity:         {roleAny, costState | costArchive, decodeJSON((*Service).handleActivity)},
+	api.QueryActivity:         {roleAny, costState | costArchive, (*Service).handleActivity},
 	api.QueryBacklog:          {roleOperator, costState | costScan, (*Service).handleBacklog},
 	api.QueryWarrantMigration: {roleOperator, costState, (*Service).handleWarrantMigration},
 	api.QueryIssuance:         {roleOperator, costState | costArchive, (*Service).handleIssuance},
