@@ -1,17 +1,14 @@
 package loadgen
 
 import (
-	"time"
-
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/label"
 )
 
+// These keys of Report.Retries count the operations that Options.DropShed has dropped.
 const (
-	// These keys of Report.Retries count the operations that Options.DropShed has dropped
-	// because the SDK shed them, and before they reached the SDK.
-	droppedKey     = "dropped"
-	skippedKey     = "skipped"
-	maxBlockedTime = time.Second
+	DroppedTransfersKey = "dropped_transfers"
+	droppedReadsKey     = "dropped_reads"
 )
 
 // mayDropTask reports whether current is timed, and no later line needs a receipt that it creates.
@@ -19,18 +16,20 @@ func (r *runner) mayDropTask(current *task) bool {
 	return r.DropShed && current.isTimed && (current.operationType == workload.Transfer || current.operationType == workload.Read)
 }
 
-// isObsoleteTransfer reports whether a dropped transfer has left the receipt at current's destination.
-func (r *runner) isObsoleteTransfer(current *task) bool {
-	return r.mayDropTask(current) && current.operationType == workload.Transfer && current.inputs[0].state.Controller == current.destination
-}
-
-// isBlockedTooLong reports whether current has queued behind earlier lines on its receipts, where the SDK cannot shed it.
-func (r *runner) isBlockedTooLong(current *task) bool {
-	return r.mayDropTask(current) && current.retryCount == 0 && time.Duration(current.predecessorEnd.Load())-current.releasedAt > maxBlockedTime
+// maybeRedirectTransfer selects the next ledger if a dropped transfer has left the receipt
+// at current's destination. A local transfer would offer less load than the trace does.
+func (r *runner) maybeRedirectTransfer(current *task) {
+	if r.mayDropTask(current) && current.inputs[0].state.Controller == current.destination {
+		current.destination = label.LedgerID((int(current.destination) + 1) % len(r.operatorKeys))
+	}
 }
 
 // dropTask finishes current without a measurement.
-func (r *runner) dropTask(current *task, key string) {
+func (r *runner) dropTask(current *task) {
+	key := DroppedTransfersKey
+	if current.operationType == workload.Read {
+		key = droppedReadsKey
+	}
 	r.countRetry(key)
 	current.isTimed = false
 	r.finishTask(current, nil)

@@ -69,10 +69,6 @@ func (w *worker) prepareTask(current *task) error {
 	if err := w.loadInputs(current); err != nil {
 		return err
 	}
-	if w.isObsoleteTransfer(current) || w.isBlockedTooLong(current) {
-		w.dropTask(current, skippedKey)
-		return nil
-	}
 	if current.operationType == workload.Read {
 		w.readReceipt(current.destination, current.inputs[0].state.ID, current.onView)
 		return nil
@@ -112,6 +108,8 @@ func (r *runner) loadInputs(current *task) error {
 	switch current.operationType {
 	case workload.Split, workload.Read, workload.Redeem:
 		current.destination = current.inputs[0].state.Controller
+	case workload.Transfer:
+		r.maybeRedirectTransfer(current)
 	}
 	if current.newOwner != nil {
 		current.newOwner.ensureKey()

@@ -26,7 +26,7 @@ func computeRetryDelay(retryCount int) time.Duration {
 // handleCallError restarts current if the SDK has rejected its call before any effect, and otherwise fails it.
 func (r *runner) handleCallError(current *task, err error) {
 	if errors.Is(err, client.ErrOverloaded) && r.mayDropTask(current) {
-		r.dropTask(current, droppedKey)
+		r.dropTask(current)
 		return
 	}
 	if errors.Is(err, client.ErrOverloaded) && r.shouldRepeatCall(err) {

@@ -219,10 +219,6 @@ func (s *scheduler) releaseTask(due *task) {
 }
 
 func (s *scheduler) flushDueTasks() {
-	now := s.measureElapsed()
-	for _, due := range s.due {
-		due.releasedAt = now
-	}
 	s.ready.pushTasks(slices.DeleteFunc(s.due, func(due *task) bool { return !s.removeBlocker(due) })...)
 	s.due = s.due[:0]
 }
@@ -256,10 +252,6 @@ func (r *runner) finishTask(finished *task, err error) {
 	}
 	r.runningCount.Add(-int64(finished.countLines()))
 	measured := finished.buildSample(now, err)
-	if r.DropShed {
-		// The latency is that of an admitted call. Its delay in the generator shows as schedule lag.
-		measured.latency = now - finished.started
-	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

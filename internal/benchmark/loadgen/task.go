@@ -16,9 +16,7 @@ import (
 // task is one operation of the trace or one batch of issues. It is reused after
 // finishTask, so nothing may refer to it or to its inputs then.
 type task struct {
-	// releasedAt is when the scheduler reached the task, which is later than scheduled if it lags.
-	releasedAt time.Duration
-	id         uint32
+	id uint32
 	// blockerCount counts unfinished predecessors, less 1 once the task is due. At -1 the task starts.
 	blockerCount  atomic.Int32
 	operationType string
