@@ -22,6 +22,8 @@ const (
 	dropShedFlag    = "--drop-shed"
 	timedLinePrefix = `{"at_us":`
 	pipeBufferBytes = 1 << 16
+	// A burst's hot set has at least this many seconds of the capacity, so that most of it is idle while orders queue.
+	hotSetSeconds = 6
 )
 
 // overloadFigures describe a burst. The summary's other latencies are those of the client at the normal rate.
@@ -123,7 +125,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
 	}
 	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds)
-	added, err := prepareBurst(ctx, n.getNextWorkload(p.factor*capacity-p.rate, p.seconds))
+	added, err := prepareBurst(ctx, n.getNextWorkload(p.factor*capacity-p.rate, p.seconds).ExpandHotSet(hotSetSeconds*capacity))
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,15 @@ func (w Parameters) ReduceColdSet() Parameters {
 	return w
 }
 
+// ExpandHotSet returns the workload with at least hotBasketCount hot baskets. A receipt has one
+// transfer at a time, so the hot set divided by the latency limits the rate.
+func (w Parameters) ExpandHotSet(hotBasketCount int) Parameters {
+	_, previousCount := w.countBaskets()
+	w.hotBasketCount = max(previousCount, hotBasketCount)
+	w.ReceiptCount += (w.hotBasketCount - previousCount) * max(w.BasketSize, 1)
+	return w
+}
+
 // Validate checks the ranges of w's fields.
 func (w Parameters) Validate() error {
 	switch {
