@@ -3,13 +3,39 @@ package main
 import (
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
 )
+
+const (
+	// agingStepIDCount consumed IDs fill about one log segment.
+	agingStepIDCount = 100_000
+	agingStepDelay   = 5 * time.Second
+)
+
+func (r *recorder) consumeIDs(count int) error {
+	log.Printf("consuming %d IDs at ledger 0", count)
+	return r.runOperatorCommand("bench", "age", "--ledger", "0", "--consumed-ids", fmt.Sprint(count))
+}
+
+func (r *recorder) ageUntilCompacted(cluster *chaos.Cluster) error {
+	for {
+		starts, err := findLogStarts(cluster)
+		if err != nil || starts[0] > 1 {
+			return err
+		}
+		if err := r.consumeIDs(agingStepIDCount); err != nil {
+			return err
+		}
+		time.Sleep(agingStepDelay)
+	}
+}
 
 // findLogStarts returns, for each ledger, the lowest height in the log of any of its replicas.
 // Only the compact archive can serve the blocks below it.

@@ -70,7 +70,7 @@ func (l *unrecordedLoad) runGenerator(ctx context.Context, parameters workload.P
 	return err
 }
 
-// writeTrace writes whole lines of the standard workload until stopLoad.
+// writeTrace writes whole lines of the standard workload until endTrace.
 func (l *unrecordedLoad) writeTrace(output io.Writer, parameters workload.Parameters) error {
 	generated, generatedWriter := io.Pipe()
 	defer generated.Close()
@@ -112,20 +112,15 @@ func (l *unrecordedLoad) startLoad() {
 	}
 }
 
-// runToEnd returns once the generator has reached the end of its trace and read its final state.
-func (l *unrecordedLoad) runToEnd() error {
+func (l *unrecordedLoad) endTrace() { l.isStopped.Store(true) }
+
+// stopLoad returns once the generator has finished the operations that it has read, and checked its final state.
+func (l *unrecordedLoad) stopLoad() error {
 	if l == nil {
 		return nil
 	}
+	l.endTrace()
 	l.startLoad()
 	<-l.finished
 	return l.err
-}
-
-// stopLoad is runToEnd with the unread part of the trace omitted.
-func (l *unrecordedLoad) stopLoad() error {
-	if l != nil {
-		l.isStopped.Store(true)
-	}
-	return l.runToEnd()
 }

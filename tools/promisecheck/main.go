@@ -38,7 +38,7 @@ type options struct {
 	keepsRecord                              bool
 	hasPolicyChanges                         bool
 	hasOldDisks                              bool
-	expectsCompaction                        bool
+	hasCompaction                            bool
 	consumedIDCount                          int
 	peakRate, peakReceiptCount, overloadRate int
 }
@@ -83,11 +83,11 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; skipped with -retention-size")
 	flags.IntVar(&parsed.peakRate, "peak-rate", 0, "transfers per second of a second background load, which writes no history and lasts until the outages")
 	flags.IntVar(&parsed.peakReceiptCount, "peak-receipts", 100_000, "receipts of that load")
-	flags.IntVar(&parsed.overloadRate, "overload-rate", 0, "after the faults, add this many transfers per second for a few seconds; it must exceed the capacity")
+	flags.IntVar(&parsed.overloadRate, "overload-rate", 0, "after the faults, add this many transfers per second for a few seconds")
 	flags.IntVar(&parsed.consumedIDCount, "consumed-ids", 0, "before the faults, age ledger 0 by this many consumed IDs")
 	flags.BoolVar(&parsed.hasPolicyChanges, "policy-changes", false, "change the policy of each ledger every few seconds, until the outages")
 	flags.BoolVar(&parsed.hasOldDisks, "old-disks", false, "after the faults, recover ledgers from one to four old disks, and replace all disks of one in turn")
-	flags.BoolVar(&parsed.expectsCompaction, "expect-compaction", false, "fail unless the load caused the compaction of a recorded order")
+	flags.BoolVar(&parsed.hasCompaction, "compaction", false, "before the outages, age ledger 0 until all its replicas have compacted their first blocks")
 	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
@@ -125,7 +125,7 @@ func (o *options) listExpectedRules() []rule {
 	keepsAllHistory := o.network.RetentionSize == 0
 	for optional, isEnabled := range map[rule]bool{
 		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement && keepsAllHistory, ruleRetention: keepsAllHistory,
-		rulePolicy: o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.expectsCompaction,
+		rulePolicy: o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
 	} {
 		if isEnabled {
 			expected = append(expected, optional)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"flag"
 	"os"
 	"testing"
 
@@ -31,12 +32,18 @@ func TestOutagesAndDoubleSpendUnderRequireConfirmed(t *testing.T) {
 	requirePassingRun(t, "-ledgers=4", "-seconds=3", "-receipts=2000", "-workers=8", "-require-confirmed", "-double-spend", "-schedule="+os.DevNull)
 }
 
+func TestOperationsOnAnAgedNetwork(t *testing.T) {
+	requirePassingRun(t, "-ledgers=3", "-seconds=3", "-receipts=2000", "-workers=6", "-schedule="+os.DevNull, "-outages=false",
+		"-consumed-ids=150000", "-policy-changes", "-overload-rate=2000", "-old-disks", "-compaction")
+}
+
+// requirePassingRun appends the test binary's arguments after "--", with which a planted bug skips the phases that it does not need.
 func requirePassingRun(t *testing.T, arguments ...string) {
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
 	t.Setenv("TMPDIR", t.TempDir())
-	result, err := runCheck(t.Context(), parseOptions(arguments))
+	result, err := runCheck(t.Context(), parseOptions(append(arguments, flag.Args()...)))
 	if err != nil {
 		t.Error(err)
 	}
@@ -52,7 +59,39 @@ func requirePassingRun(t *testing.T, arguments ...string) {
 func TestPlantedBugs(t *testing.T) {
 	arguments := []string{"-run", "^TestShortRun$", "."}
 	outageArguments := []string{"-run", "^TestOutages", "."}
+	selectPhase := func(enablingFlag string) []string {
+		return []string{
+			"-run", "^TestOperations", ".", "-args", "--", "-consumed-ids=0", "-policy-changes=false", "-overload-rate=0",
+			"-old-disks=false", "-compaction=false", "-retirement=false", "-seconds=8", enablingFlag,
+		}
+	}
 	planted.Run(t, []planted.Bug{
+		{
+			Name: "policy_change_keeps_require_confirmed", File: "../../internal/replica/ledger/policy.go",
+			Old: "\tl.putAnnouncement(l.id,", New: "\tpolicy.RequireConfirmed = true\n\tl.putAnnouncement(l.id,",
+			TestArguments: selectPhase("-policy-changes"), ExpectedOutput: "violation of policy",
+		},
+		{
+			Name: "old_disk_is_trusted", File: "../../internal/replica/consensus/mark.go",
+			Old: "\t\treturn ErrNotIntact\n\t}", New: "\t\treturn ErrNotIntact\n\t} else if true {\n\t\treturn nil\n\t}",
+			TestArguments: selectPhase("-old-disks"), ExpectedOutput: "violation of old_disk",
+		},
+		{
+			Name: "shed_order_is_sent", File: "../../client/submit.go",
+			Old:           "\t\treturn\n\t}\n\tsources, decider := request.getRoute()\n\tunchecked",
+			New:           "\t\top.done = func(Outcome, error) {}\n\t}\n\tsources, decider := request.getRoute()\n\tunchecked",
+			TestArguments: selectPhase("-overload-rate=2000"), ExpectedOutput: "violation of overload",
+		},
+		{
+			Name: "rebuilt_replica_copies_no_history", File: "../../internal/replica/storage/gaps.go",
+			Old: ", firstHeight < above.firstHeight\n", New: ", false\n",
+			TestArguments: append(selectPhase("-old-disks"), "-peak-rate=2000"), ExpectedOutput: "violation of retention",
+		},
+		{
+			Name: "archive_returns_adjacent_block", File: "../../internal/replica/storage/archive_read.go",
+			Old: "return entries[index], nil", New: "return entries[max(index-1, 0)], nil",
+			TestArguments: selectPhase("-compaction"), ExpectedOutput: "violation of compaction",
+		},
 		{
 			Name: "retirement_misses_own_exports", File: "../../internal/clients/retirement/reader.go", Old: "a.awaitInputs(record.Request)", New: "",
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",

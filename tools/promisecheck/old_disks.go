@@ -53,6 +53,9 @@ func (r *recorder) recordDiskReplacements(cluster *chaos.Cluster) error {
 			if err == nil && ledger == proof.ReplicaCount%r.ledgerCount {
 				err = o.replaceDisksInTurn()
 			}
+			if err != nil {
+				r.cancel() // The ledger may stay halted, and every later call would wait for it.
+			}
 			return err
 		})
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -22,11 +24,12 @@ const (
 	overloadedLedger label.LedgerID = 0
 	// overloadCallInterval separates the recorded requests that share the client of the overload.
 	overloadCallInterval = 50 * time.Millisecond
+	overloadSyncDelay    = 700 * time.Millisecond
 )
 
 // recordOverload sends transfers through the client of burst, which sheds them like its own. It repeats
 // none that was shed, so that only the final reads show whether it had an effect.
-func (r *recorder) recordOverload(burst *unrecordedLoad) error {
+func (r *recorder) recordOverload(cluster *chaos.Cluster, burst *unrecordedLoad) error {
 	transfers := make([]order, overloadSeconds*time.Second/overloadCallInterval)
 	var group errgroup.Group
 	for index := range transfers {
@@ -42,7 +45,7 @@ func (r *recorder) recordOverload(burst *unrecordedLoad) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	group.Go(burst.runToEnd)
+	group.Go(func() error { return r.runBurst(cluster, burst) })
 	for _, signed := range transfers {
 		time.Sleep(overloadCallInterval)
 		group.Go(func() error {
@@ -53,6 +56,22 @@ func (r *recorder) recordOverload(burst *unrecordedLoad) error {
 		})
 	}
 	return group.Wait()
+}
+
+// runBurst also slows the disks of overloadedLedger in its second half, so that the burst exceeds the capacity of any machine.
+func (r *recorder) runBurst(cluster *chaos.Cluster, burst *unrecordedLoad) error {
+	const halfDuration = overloadSeconds * time.Second / 2
+	burst.startLoad()
+	time.Sleep(halfDuration)
+	endFault, err := cluster.InjectFault(r.ctx, chaos.Fault{
+		Kind: chaos.SlowDisk, Target: chaos.Selector(fmt.Sprint(overloadedLedger)), Delay: chaos.Duration{Duration: overloadSyncDelay},
+	})
+	if err != nil {
+		return err
+	}
+	time.Sleep(halfDuration)
+	burst.endTrace()
+	return endFault()
 }
 
 // checkShedOrders requires that an order whose only submission was shed left its input as it was.

@@ -40,18 +40,21 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	}
 	timer := time.AfterFunc(finalPhaseTimeout+2*time.Since(r.start), r.cancel)
 	defer timer.Stop()
-	if err == nil && o.hasOutages {
-		err = r.recordOutages(cluster)
-	}
 	if err != nil {
-		log.Printf("skipping to the final state: %v", err)
+		log.Printf("continuing after an error: %v", err)
+	}
+	if o.hasCompaction {
+		err = errors.Join(err, r.ageUntilCompacted(cluster))
+	}
+	if o.hasOutages {
+		err = errors.Join(err, r.recordOutages(cluster))
 	}
 	err = errors.Join(err, loops.stopLoops())
 	logStarts, logError := findLogStarts(cluster)
 	facts.logStarts, err = logStarts, errors.Join(err, logError)
 	r.recordFinalState()
-	if err == nil && o.hasRetirement && facts.keepsAllHistory {
-		err = r.recordRetirement(cluster, facts.dishonest.Members())
+	if o.hasRetirement && facts.keepsAllHistory {
+		err = errors.Join(err, r.recordRetirement(cluster, facts.dishonest.Members()))
 	}
 	exits, restartError := cluster.RestartExited()
 	if len(exits) > 0 {
@@ -67,13 +70,12 @@ func (r *recorder) recordUnderLoad(cluster *chaos.Cluster, faults []chaos.Fault,
 		LedgerCount: ledgerCount, ReceiptCount: o.peakReceiptCount, Rate: o.peakRate, Seconds: o.background.Seconds + maxExtraPeakSeconds, Seed: seed + 1,
 	}, false)
 	burst := prepareLoad(r.ctx, "overload", cluster.Directory, workload.Parameters{
-		LedgerCount: ledgerCount, ReceiptCount: o.overloadRate * overloadReceiptsPerRate, Rate: o.overloadRate, Seconds: overloadSeconds, Seed: seed + 2,
+		LedgerCount: ledgerCount, ReceiptCount: o.overloadRate * overloadReceiptsPerRate, Rate: o.overloadRate, Seconds: 2 * overloadSeconds, Seed: seed + 2,
 	}, true)
 	var policyChanges loopGroup
 	defer func() { err = errors.Join(err, burst.stopLoad(), peak.stopLoad(), policyChanges.stopLoops()) }()
 	if o.consumedIDCount > 0 {
-		log.Printf("consuming %d IDs", o.consumedIDCount)
-		err = r.runOperatorCommand("bench", "age", "--consumed-ids", fmt.Sprint(o.consumedIDCount))
+		err = r.consumeIDs(o.consumedIDCount)
 	}
 	err = errors.Join(err, peak.waitUntilPrepared(), burst.waitUntilPrepared())
 	if err != nil {
@@ -84,11 +86,13 @@ func (r *recorder) recordUnderLoad(cluster *chaos.Cluster, faults []chaos.Fault,
 		r.startPolicyChanges(&policyChanges, seed)
 	}
 	err = runBackgroundLoad(r.ctx, cluster, o.background, faults)
-	if err == nil && burst != nil {
-		err = r.recordOverload(burst)
+	timer := time.AfterFunc(finalPhaseTimeout, r.cancel)
+	defer timer.Stop()
+	if burst != nil {
+		err = errors.Join(err, r.recordOverload(cluster, burst))
 	}
-	if err == nil && o.hasOldDisks {
-		err = r.recordDiskReplacements(cluster)
+	if o.hasOldDisks {
+		err = errors.Join(err, r.recordDiskReplacements(cluster))
 	}
 	return err
 }
