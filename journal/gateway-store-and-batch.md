@@ -48,3 +48,13 @@ on the 8-core machine took 214 µs per trade, of which resolving owners' names w
 
 After these runs, the store began to commit each group of writes as one sorted batch. In three alternating runs of 200,000 trades, the last tenth went from
 70, 84 and 81 µs to 56, 56 and 81 µs. The next step would be a batch without a goroutine per trade, which builds a chain's next order from the previous outcome instead of reading it.
+
+The final code (4e3a3f1) ran three times each, alternately, on another such machine with 5% steal time. The hosts differ, so the gain over the table is not that of the code alone.
+
+| Load | Trades/s | p99 | CPU per trade |
+|---|---|---|---|
+| `gateway-batch` | 22,394; 23,147; 20,876 | | 256; 251; 268 µs |
+| `gateway:connections=4000,seconds=8` | 17,988; 17,223; 15,583 | 1,404; 1,324; 1,138 ms | 319; 340; 384 µs |
+
+Each run starts a new gateway on the same store, so it includes opening the store and 160 connections. The gateway used under 6 of its 8 cores on average. Single requests
+became dearer as the store grew to 1.3 million trades; I did not separate that from the host's noise.
