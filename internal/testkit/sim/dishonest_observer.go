@@ -19,10 +19,10 @@ type channelObserver struct {
 	// isAuditor submits the evidence against dishonest ledgers. Without it, only the ledgers detect lies.
 	isAuditor bool
 
-	// observedCounts is the number of batches seen, by sender and receiver.
-	observedCounts map[[2]label.LedgerID]uint64
-	statements     map[statementSubject][]proof.StatementProof
-	latestHeaders  map[label.LedgerID]proof.CertifiedHeader
+	// observedBatches is a set, because a lying leader can send a later batch first.
+	observedBatches map[batchID]bool
+	statements      map[statementSubject][]proof.StatementProof
+	latestHeaders   map[label.LedgerID]proof.CertifiedHeader
 }
 
 // statementSubject groups the statements of one author about one receipt or one order.
@@ -34,11 +34,16 @@ type statementSubject struct {
 
 func newChannelObserver(network *dishonestNetwork) *channelObserver {
 	observer := &channelObserver{
-		network: network, observedCounts: map[[2]label.LedgerID]uint64{},
+		network: network, observedBatches: map[batchID]bool{},
 		statements: map[statementSubject][]proof.StatementProof{}, latestHeaders: map[label.LedgerID]proof.CertifiedHeader{},
 	}
 	network.AddRule(observer.observePacket)
 	return observer
+}
+
+type batchID struct {
+	sender, receiver label.LedgerID
+	sequence         uint64
 }
 
 func (o *channelObserver) observePacket(packet *Packet) {
@@ -49,12 +54,15 @@ func (o *channelObserver) observePacket(packet *Packet) {
 	if err != nil {
 		return
 	}
-	channel := [2]label.LedgerID{delivery.Sender(), delivery.Receiver}
-	observedCount := o.observedCounts[channel]
-	if delivery.EndSequence() <= observedCount || delivery.VerifyInclusion() != nil || o.network.Client.keyring.VerifyCertificate(&delivery.Certified) != nil {
+	var newBatches []batchID
+	for sequence := delivery.FirstSequence; sequence < delivery.EndSequence(); sequence++ {
+		if id := (batchID{delivery.Sender(), delivery.Receiver, sequence}); !o.observedBatches[id] {
+			newBatches = append(newBatches, id)
+		}
+	}
+	if len(newBatches) == 0 || delivery.VerifyInclusion() != nil || o.network.Client.keyring.VerifyCertificate(&delivery.Certified) != nil {
 		return
 	}
-	o.observedCounts[channel] = delivery.EndSequence()
 	if previous, found := o.latestHeaders[delivery.Sender()]; found && o.network.honest.Contains(delivery.Sender()) {
 		fork := &proof.Evidence{Kind: proof.EvidenceFork, Fork: proof.Fork{Low: previous, High: delivery.Certified, Links: delivery.Links}}
 		if fork.Verify(o.network.Client.keyring) == nil {
@@ -62,10 +70,12 @@ func (o *channelObserver) observePacket(packet *Packet) {
 		}
 	}
 	o.latestHeaders[delivery.Sender()] = delivery.Certified
-	for batchIndex, batch := range delivery.Batches {
-		for index, encoded := range batch.Messages {
+	for _, id := range newBatches {
+		o.observedBatches[id] = true
+		batchIndex := int(id.sequence - delivery.FirstSequence)
+		for index, encoded := range delivery.Batches[batchIndex].Messages {
 			kind := wire.PeekKind(encoded)
-			if delivery.FirstSequence+uint64(batchIndex) >= observedCount && (kind.IsStatement() || kind == message.KindSettleNotice) {
+			if kind.IsStatement() || kind == message.KindSettleNotice {
 				o.observeStatement(delivery.ProveMessage(batchIndex, index))
 			}
 		}
