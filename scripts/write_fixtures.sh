@@ -16,6 +16,7 @@ trap 'run_tessera devnet down >/dev/null 2>&1 || true; rm -rf "$work_directory"'
 # Only the simulator's thresholds give a small directory a snapshot and closed segments.
 # It fails if NAME exists, so that no fixture is replaced.
 go test ./internal/testkit/sim -run 'TestDataDirectoryFixtures$' -add-data-fixture "$name"
+go test ./internal/replica/ledger -run 'TestRecordedBlocks$' -schedules 5 -add-block-fixture "$name"
 
 if (($# == 1)); then go build -o "$binary" ./cmd/tessera; fi
 run_tessera devnet up --ledgers 3 --endorse manual --detach

@@ -56,12 +56,8 @@ func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, 
 	target.PrepareBatches(batches)
 	defer batches[0].Release()
 	execute := func(batches []ledger.PreparedBatch) *blockOutput {
-		output := new(blockOutput)
-		target.store.BeginVersion1()
 		defer target.store.Rollback()
-		target.ExecuteBlock(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches, output)
-		var err error
-		output.writeDigest, err = target.store.WriteDigest()
+		output, err := target.executeUncommitted(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches)
 		n.requireNoError(err)
 		return output
 	}

@@ -70,6 +70,25 @@ type node struct {
 	blockTime    receipt.Timestamp
 	unresponsive label.Set
 	rulesVersion uint8
+	recorded     *recordedLedger
+}
+
+func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes int) *node {
+	store := table.NewStore(table.Options{Version1Names: ledger.ListVersion1Tables()})
+	created := ledger.New(ledger.Config{
+		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
+		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
+	}, store, symbolic.Verifier{})
+	return &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion}
+}
+
+// executeUncommitted leaves the block's transaction open.
+func (n *node) executeUncommitted(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) (_ *blockOutput, err error) {
+	output := new(blockOutput)
+	n.store.BeginVersion1()
+	n.ExecuteBlock(block, requests, batches, output)
+	output.writeDigest, err = n.store.WriteDigest()
+	return output, err
 }
 
 type route struct{ from, to label.LedgerID }
@@ -105,15 +124,13 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 }
 
 func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
-	id, store := label.LedgerID(len(n.nodes)), table.NewStore(table.Options{Version1Names: ledger.ListVersion1Tables()})
-	n.t.Cleanup(store.Close)
-	created := ledger.New(ledger.Config{
-		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
-		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
-	}, store, symbolic.Verifier{})
-	n.nodes = append(n.nodes, &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion})
+	id := label.LedgerID(len(n.nodes))
+	created := newNode(id, genesis, memoryBytes)
+	created.recorded = maybeStartRecording(n.t.Name(), id, genesis)
+	n.t.Cleanup(created.store.Close)
+	n.nodes = append(n.nodes, created)
 	if isHonest {
-		n.honest[id] = created
+		n.honest[id] = created.Ledger
 	}
 }
 
@@ -133,11 +150,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
 	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
 	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
-		output := new(blockOutput)
-		target.store.BeginVersion1()
-		target.ExecuteBlock(block, requests, batches, output)
-		var err error
-		output.writeDigest, err = target.store.WriteDigest()
+		output, err := target.executeUncommitted(block, requests, batches)
 		n.requireNoError(err)
 		return output
 	}
@@ -149,6 +162,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.t.Errorf("ledger %d, height %d: the block has different effects with summaries or after a rollback", id, target.height)
 	}
 	n.onBlock(output)
+	target.recorded.addBlock(block, requests, batches, output)
 	if n.archives != nil {
 		n.archives[id] = append(n.archives[id], newArchivedBlock(block.Time, requests, batches, output))
 	}
