@@ -21,6 +21,8 @@ type fetchState struct {
 	// pruned and failureCount are since the last commit.
 	pruned       proof.SignerSet
 	failureCount int
+	// hasProgressed is set if the replica was still behind after its last commit.
+	hasProgressed bool
 }
 
 func (c *Core) isBehind() bool { return c.CertifiedHeight() > c.CommittedHeight() }
@@ -31,6 +33,10 @@ func (c *Core) NeedsSnapshot() bool {
 	prunedCount := c.fetch.pruned.Len()
 	return c.isBehind() && (prunedCount >= weakQuorumSize || prunedCount > 0 && c.fetch.failureCount >= proof.ReplicaCount-1)
 }
+
+// IsCatchingUp reports whether the replica has committed a block since it fell behind.
+// Until then its peers may be on a fork, whose snapshot must not replace its state.
+func (c *Core) IsCatchingUp() bool { return c.fetch.hasProgressed }
 
 // InstallSnapshot continues from certified, which the caller has verified and
 // which must be above the committed height. The caller calls RevertExecution,

@@ -164,7 +164,7 @@ func (c *Core) setCommitted(certified *proof.CertifiedHeader) {
 		c.highest = certified
 	}
 	c.lock, c.lockedBlock, c.rejection = nil, nil, nil
-	c.fetch.pruned, c.fetch.failureCount = 0, 0
+	c.fetch.pruned, c.fetch.failureCount, c.fetch.hasProgressed = 0, 0, c.isBehind()
 	c.timers.recordCommit()
 	c.startRound()
 }

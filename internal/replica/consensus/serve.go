@@ -10,6 +10,8 @@ const (
 	maxServedBytes = 512 << 20
 	// blockReadCost is charged to maxServedBytes for each block besides its size.
 	blockReadCost = 8 << 10
+	// archiveReadCost is charged for a compacted header, whose whole frame is decoded.
+	archiveReadCost = maxFetchBytes
 )
 
 // servingState tracks the answers to one peer's FetchRequests.
@@ -35,8 +37,18 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 	default:
 		serving.isReading = true
 		var blocks []FetchedBlock
+		var parent *proof.CertifiedHeader
 		size, lastHeight := 0, c.CommittedHeight()
-		c.application.RunInBackground(func() { blocks, size = readBlocks(c.log, request.Height, lastHeight) }, func() {
+		c.application.RunInBackground(func() {
+			blocks, size = readBlocks(c.log, request.Height, lastHeight)
+			if len(blocks) == 0 && request.Height > firstHeight {
+				parent, size = readCertifiedHeader(c.log, request.Height-1), archiveReadCost
+			}
+		}, func() {
+			if parent != nil {
+				// The requester will install a snapshot, so only this header can show it a fork.
+				c.sendMessage(from, &Commit{*parent})
+			}
 			c.sendBlocks(from, request.Height, blocks, size)
 			next := serving.next
 			serving.isReading, serving.next = false, nil
@@ -81,11 +93,20 @@ func readCommittedBlock(log Log, height uint64) (fetched FetchedBlock, found boo
 	if err != nil {
 		return fetched, false
 	}
-	encodedHeader, _, err := log.ReadCommit(height)
+	block, err := ParseBlock(encodedBlock)
+	certified := readCertifiedHeader(log, height)
+	return FetchedBlock{Certified: certified, Block: block}, err == nil && certified != nil
+}
+
+// readCertifiedHeader returns nil if the header is unreadable.
+func readCertifiedHeader(log Log, height uint64) *proof.CertifiedHeader {
+	encoded, _, err := log.ReadCommit(height)
 	if err != nil {
-		return fetched, false
+		return nil
 	}
-	block, blockErr := ParseBlock(encodedBlock)
-	certified, headerErr := proof.ParseCertifiedHeader(encodedHeader)
-	return FetchedBlock{Certified: &certified, Block: block}, blockErr == nil && headerErr == nil
+	certified, err := proof.ParseCertifiedHeader(encoded)
+	if err != nil {
+		return nil
+	}
+	return &certified
 }

@@ -38,6 +38,8 @@ type LoaderStore interface {
 type Consensus interface {
 	// NeedsSnapshot reports whether the peers have pruned the replica's next block.
 	NeedsSnapshot() bool
+	// IsCatchingUp reports whether the peers' blocks are known to extend the replica's own.
+	IsCatchingUp() bool
 	CertifiedHeight() uint64
 }
 
@@ -120,7 +122,7 @@ func (l *Loader) computeMinSnapshotHeight(core Consensus) uint64 {
 		return 0
 	case core.NeedsSnapshot():
 		return height + 1
-	case core.CertifiedHeight() > height+maxLag:
+	case core.CertifiedHeight() > height+maxLag && (height == 0 || core.IsCatchingUp()):
 		return height + maxLag
 	default:
 		return 0
