@@ -80,6 +80,9 @@ type FeedQuery struct {
 	OwnerAccess
 	FromHeight uint64 `json:"from_height"`
 	ToHeight   uint64 `json:"to_height"`
+	// LastReason is the highest message.Reason that the client can decode. An event with a higher
+	// one gets the closest reason of rules version 1, so that it does not block the feed.
+	LastReason uint8 `json:"last_reason,omitempty"`
 }
 
 // EventsResult is one page of events in ledger order. Honest replicas with the

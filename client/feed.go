@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -171,7 +172,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
-	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height}
+	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height, LastReason: uint8(message.LastReason)}
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))

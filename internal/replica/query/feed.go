@@ -58,7 +58,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 	if err != nil {
 		return err
 	}
-	filter, blockCount := ownerFilter{owner: parameters.Owner}, 0
+	filter, blockCount := ownerFilter{owner: parameters.Owner, lastReason: message.Reason(parameters.LastReason)}, 0
 	for index, height := range heights {
 		if height > parameters.ToHeight {
 			break
@@ -115,7 +115,8 @@ func (s *Service) readFeedBlock(store *meter, height uint64) (*feedBlock, error)
 
 // ownerFilter selects the events of one block that concern an owner.
 type ownerFilter struct {
-	owner receipt.PublicKey
+	owner      receipt.PublicKey
+	lastReason message.Reason
 	// inputs holds the owner's inputs of each request in the block, because the
 	// events of a source do not name owners.
 	inputs map[receipt.OrderID][]receipt.ID
@@ -180,6 +181,9 @@ func (f *ownerFilter) matches(part *message.Event) bool {
 	case message.EventDisputed:
 		return true // appendDispute has checked the owner.
 	case message.EventRedeemed, message.EventRejected:
+		if part.Reason > f.lastReason {
+			part.Reason = part.Reason.MapToVersion1()
+		}
 		return f.inputs[part.ID] != nil
 	default:
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return view.State.Owner == f.owner }) ||
