@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -94,7 +95,9 @@ func (l *testLedger) commitBlock(urgent bool, receivers ...label.LedgerID) {
 
 func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool, receivers ...label.LedgerID) {
 	network, parent := l.network, l.certified.Header
-	if err := l.endpoints[3].VerifyProposedDeliveries(deliveries); err != nil {
+	// Each replica skips a quarter of the deliveries, so it takes two to check all.
+	err := errors.Join(l.endpoints[2].VerifyProposedDeliveries(deliveries), l.endpoints[3].VerifyProposedDeliveries(deliveries))
+	if err != nil {
 		network.t.Fatalf("a follower rejects the selection: %v", err)
 	}
 	l.store.Begin()

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -19,6 +20,7 @@ import (
 func newTestEngine(t *testing.T) *Engine {
 	engine := New(looptest.NewHost().Loop, Config{
 		Ledger: ledger.Config{Genesis: prooftest.NewManifest(2), Keyring: prooftest.NewKeyring(2)}, Channel: channel.DefaultOptions(), AfterCommit: func() {},
+		Verifier: symbolic.Verifier{},
 	})
 	t.Cleanup(engine.Close)
 	return engine
