@@ -46,15 +46,19 @@ func TestSchedules(t *testing.T) {
 		isFast bool
 	}{
 		{name: "process_faults", ledgerCount: 3, seconds: 8, faultCount: 4, expectsRetries: true},
+		{name: "process_faults", ledgerCount: 3, seconds: 8, faultCount: 4, expectsRetries: true, isFast: true},
 		{name: "unreachable_peer_ledger", ledgerCount: 3, seconds: 6, faultCount: 1, expectsRetries: true, expectsIsolation: true},
+		{name: "unreachable_peer_ledger", ledgerCount: 3, seconds: 6, faultCount: 1, expectsRetries: true, expectsIsolation: true, isFast: true},
 		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true},
 		{name: "network_faults", ledgerCount: 3, seconds: 8, faultCount: 6, expectsRetries: true, isFast: true},
 		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5},
 		{name: "disk_faults", ledgerCount: 3, seconds: 8, faultCount: 5, isFast: true},
 		{name: "lying_replicas", ledgerCount: 3, seconds: 8, faultCount: 1},
+		{name: "lying_replicas", ledgerCount: 3, seconds: 8, faultCount: 1, isFast: true},
 		{name: "provable_lies", ledgerCount: 8, seconds: 3},
 		{name: "unprovable_lies", ledgerCount: 8, seconds: 3},
 		{name: "parked_step_flood", ledgerCount: 4, seconds: 3},
+		{name: "parked_step_flood", ledgerCount: 4, seconds: 3, isFast: true},
 		{name: "collusion", ledgerCount: 5, seconds: 3},
 	} {
 		name := test.name

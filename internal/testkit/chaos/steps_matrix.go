@@ -61,6 +61,14 @@ var (
 	lastConfirm = blockSelector{Message: message.KindConfirm, SenderCount: mergeLedgerCount - 2}
 )
 
+var expiredTransferBlocks = []protocolBlock{
+	{stepDestination, "export", selectFirst(message.KindExport), true},
+	{stepSource, "return", selectFirst(message.KindReturn), true},
+	{stepIssuer, "return", selectFirst(message.KindReturn), true},
+	{stepIssuer, "restore", selectFirst(message.KindRestore), false},
+	{stepSource, "confirm", selectFirst(message.KindConfirm), false},
+}
+
 // stepScenarios lists, for a refused order, only the blocks that a saved one does not cause.
 var stepScenarios = []stepScenario{
 	{name: "transfer", needsFast: true, blocks: []protocolBlock{
@@ -80,13 +88,8 @@ var stepScenarios = []stepScenario{
 		{stepSource, "settle", selectFirst(message.KindSettleNotice), false},
 		{stepIssuer, "settle", selectFirst(message.KindSettle), false},
 	}},
-	{name: "expired_transfer", refusal: lateExport, blocks: []protocolBlock{
-		{stepDestination, "export", selectFirst(message.KindExport), true},
-		{stepSource, "return", selectFirst(message.KindReturn), true},
-		{stepIssuer, "return", selectFirst(message.KindReturn), true},
-		{stepIssuer, "restore", selectFirst(message.KindRestore), false},
-		{stepSource, "confirm", selectFirst(message.KindConfirm), false},
-	}},
+	{name: "expired_transfer", needsFast: true, refusal: lateExport, blocks: expiredTransferBlocks},
+	{name: "expired_confirmed_transfer", isConfirmed: true, refusal: lateExport, blocks: expiredTransferBlocks},
 	{name: "merge", isMerge: true, blocks: []protocolBlock{
 		{stepSource, "order", blockSelector{}, true},
 		{stepDestination, "first_export", selectFirst(message.KindExport), false},

@@ -26,6 +26,7 @@ func TestSteps(t *testing.T) {
 			"transfer/destination/export/proposed/kill/long",
 			"confirmed_transfer/issuer/export/certified/kill/short",
 			"expired_transfer/issuer/return/delivered/partition/short",
+			"expired_confirmed_transfer/issuer/return/synced/kill/short",
 		},
 		"merge": {
 			"merge/destination/decision/leader_delivered/kill/long",
