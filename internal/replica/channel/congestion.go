@@ -17,11 +17,14 @@ const congestionDelay = 2 * time.Second
 func (e *Endpoint) FindCongestedPeers() (congested label.Set) {
 	limit := e.certified.Header.Time.Add(-congestionDelay)
 	for index := range e.peers {
-		if id, peer := label.LedgerID(index), &e.peers[index]; peer.sentCount > peer.acknowledgedCount && peer.waitingSince > limit {
-			oldest := codec.NewReader(e.config.State.readBatch(id, peer.acknowledgedCount+1).encoded)
-			if sendTime := receipt.Timestamp(oldest.ReadUint64()); sendTime < limit {
-				congested.Add(id)
-			}
+		id, peer, sender := label.LedgerID(index), &e.peers[index], &e.senders[index]
+		if peer.sentCount == peer.acknowledgedCount || peer.waitingSince <= limit || sender.minBatchTime >= limit {
+			continue
+		}
+		oldest := codec.NewReader(e.config.State.readBatch(id, peer.acknowledgedCount+1).encoded)
+		sender.minBatchTime = receipt.Timestamp(oldest.ReadUint64())
+		if sender.minBatchTime < limit {
+			congested.Add(id)
 		}
 	}
 	return congested

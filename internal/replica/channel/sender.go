@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -32,6 +33,8 @@ type sender struct {
 	reportedCount, reportedBytes uint64
 	// sendTime is when to send the new batches, or else an acknowledgement alone.
 	sendTime clock.Instant
+	// minBatchTime is a lower bound of the unacknowledged batches' block times. It saves a read of the outbox per block.
+	minBatchTime receipt.Timestamp
 
 	// At retransmitTime, the peer should have acknowledged expectedCount batches.
 	retransmitTime clock.Instant
