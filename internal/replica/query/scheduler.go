@@ -147,9 +147,9 @@ func (s *scheduler) ServeDeferred() {
 	if len(s.rotation) == 0 {
 		return
 	}
-	rate, firstThrottled := s.computeWorkRate(), -1
+	firstThrottled := -1
 	for index, payer := range s.rotation {
-		payer.refill(s.loop.Now(), rate)
+		payer.refill(s.loop.Now(), s.computeWorkRate(payer))
 		if firstThrottled < 0 && (s.stepWork >= maxStepWork || s.stepBulkWork >= maxStepBulkWork) {
 			firstThrottled = index
 		}
@@ -161,8 +161,9 @@ func (s *scheduler) ServeDeferred() {
 	s.rotation = slices.DeleteFunc(s.rotation, s.maybeDeleteAccount)
 }
 
-func (s *scheduler) computeWorkRate() float64 {
-	if s.config.GetIdleCPURatio == nil {
+// computeWorkRate samples the idle CPU time only for a payer near its limit, because a sample costs hundreds of reads.
+func (s *scheduler) computeWorkRate(payer *account) float64 {
+	if s.config.GetIdleCPURatio == nil || payer.smallDebt+payer.bulkDebt < burstWork/2 {
 		return minWorkRate
 	}
 	return minWorkRate + (maxWorkRate-minWorkRate)*s.config.GetIdleCPURatio()
