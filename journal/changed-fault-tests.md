@@ -1,0 +1,58 @@
+# Fault tests that changed after b3ceb6e
+
+A reviewer who wrote none of the changes compared each fault test with its version at `b3ceb6e`. The sources were the authors' own
+lists, a token-level `git diff -M b3ceb6e` of the simulator, chaos, end-to-end, promisecheck, consensus, storage, state transfer, gossip and
+channel tests, and the list of test names that disappeared. No timeout was raised, no seed or seed count changed, and each removed
+fault test has a successor. The verdicts come from reading, unless a run is named.
+
+## Weaker, and restored
+
+Three losses had one cause. `require_confirmed` became the default, so tests that used the default stopped covering the fast path,
+which every ledger created with the old default still runs.
+
+| Test | Loss | Now |
+|---|---|---|
+| Simulator scenarios | Each draws one policy, so half no longer ran under `fast`. Nothing ran `-swap-policy`. | CI runs both. Both passed. |
+| Chaos `process_faults`, `unreachable_peer_ledger`, `lying_replicas`, `parked_step_flood` (unlisted) | Only `require_confirmed` | Both; the four new cases passed. |
+| Steps `expired_transfer` (unlisted) | Only `require_confirmed`, where the issuer prepares the Settle | `fast` again, and a new `expired_confirmed_transfer` |
+| Channel `network_test.go` (unlisted) | One endpoint verified each block, and it now skips every fourth delivery. | Two endpoints, which cover all |
+
+## Changed workload or expectation, accepted
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestSnapshotRemovesDecidedRequests` | The follower is cut off from the client, and padding waits for a snapshot. | Both establish the precondition. With `RemoveDecided` deleted, it still fails (run). |
+| `TestBacklogs/congested_links/channels` | 4 baskets instead of 3 | More load under the same limits |
+| `corrupt_synced_log` (storage, simulator), `TestDamageIsFoundWithoutARead` | Damage to an old record no longer requires a recovery. | The behavior changed. The storage test now requires a logged error, the lock and every block after the repair. Damage to the last vote still requires a recovery. |
+| `TestDiscardNeverExposesOlderState` | Replaced by `TestInterruptedRepairLosesNothingMore` | `DiscardFrom` is gone. |
+| Stale disks, rollbacks and duplicate processes (`"undetectable"`) | The mark is rolled back or removed too. | Otherwise the mark would stop the fault before the code under test saw it. The same holds for `truncateLogs`. |
+| `AllowUnavailable`, `TestUserCommandsWhileLedgerIsDown`, the two web tests with a dead ledger | The SDK no longer sends to a dead ledger. | The flag keeps the old export. The web tests reach `PENDING` through a dead issuer. |
+| Clock steps in consensus, gossip and `TestRetransmissionAfterClockCorrection` | Only the wall clock steps. | That is what a real step does; still 24 h and 3 s. |
+| Step cases and the simulator's `Finish` | The history checker replaces two control models. | `checker/control_test.go` has all six violations of the old table, and the planted bugs remain. The checker replays the events. |
+| "Exported twice" in `random_test.go` | Per variant | It follows the new evidence rule. The soundness check of genuine states is unchanged. |
+| Merge step cases; end-to-end faults, including `key_rotation_during_outage` (unlisted) | The new default policy only | Same assertions. A merge waits for its issuers under both policies. The end-to-end faults no longer run under `fast`; the chaos schedules and the simulator cover it. |
+| `TestArchiveQueryLimitIsPerCertificate` | A query waits instead of failing. | The behavior changed, and another test has the rejection. |
+| `dishonest_observer.go` (retirement seed 5006) | It records each batch, not a count. | It used to skip a batch that a later one overtook. It now checks a superset of the statements. |
+| `Node.stopWithError`, `DamageHeight`, `checkSafety` | Exemptions for a damaged data file, a compacted height and an uncommitted Reclaim | Each needs a state that `b3ceb6e` did not have. |
+
+New draws (challenges, policy changes, forged variants, the SDK's state machine) give old seeds other traces. A seed therefore no longer
+reproduces the run that it did, so the planted bugs are the evidence that the seeds still find faults. The simulator kept all of them.
+
+## Stricter, or mechanical
+
+Stricter: the failed-sync model of `memfs`, data files in every storage fault, derived index keys, compaction faults,
+`TestRulesUpgradeWaitsForReplicas`, `TestVersionGaps`, and promisecheck's final retirement.
+
+Mechanical: moved planted substitutions, the short message forms in scripts, breakpoints and `WithholdFrom`, `DisputeNotice` lines,
+the `owner_address` column, the field path of `silent_state_divergence`, the fault reports of the fake in
+`TestFaultyControllerCannotHideItsTaint`, and the new segment sizes.
+
+## A gap in the fixtures
+
+The pinned result digests of the ledger tests use rules version 0, and the data directory fixtures have no evidence or admission. So a
+change of execution under version 1 could pass them. `TestRecordedBlocks` now replays the scripts and five random schedules that
+`b3ceb6e` executed; its recorder was added to that commit's `network_test.go` with `go test -overlay`.
+
+A larger replay ran once. Of 1,046 ledgers from that commit's ledger tests (71,370 blocks), one differed, because its test sets the
+height by hand. All 1,648 chains of honest ledgers from its simulator reproduced their certified headers. 57 of them first failed, and
+passed with the 512-byte batches that their seeds had drawn.
