@@ -40,12 +40,12 @@ type plan struct {
 	operations   []operation
 }
 
-func generatePlan(path string, workload workload.Parameters) (*plan, error) {
+func generatePlan(path string, parameters workload.Parameters) (*plan, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(workload.Generate(file, workload), file.Close()); err != nil {
+	if err := errors.Join(workload.Generate(file, parameters), file.Close()); err != nil {
 		return nil, err
 	}
 	return loadPlan(path)
