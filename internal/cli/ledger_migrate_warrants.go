@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/importer"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -105,10 +106,9 @@ func waitForMigration(ctx context.Context, s *session, ledger label.LedgerID) (a
 		case !migration.IsRunning:
 			return migration, nil
 		}
-		select {
-		case <-ctx.Done():
+		isActive := timing.Sleep(ctx, migrationPollInterval)
+		if !isActive {
 			return migration, &exitError{code: exitPending, err: fmt.Errorf("the migration continues; unmigrated numbers: %d", migration.UnmigratedCount)}
-		case <-time.After(migrationPollInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -69,9 +70,8 @@ func (n *Network) pollReadiness(ctx context.Context, beforePoll func() error) er
 		for _, status := range statuses {
 			waiting = append(waiting, status.ReplicaID)
 		}
-		select {
-		case <-time.After(readinessPollInterval):
-		case <-ctx.Done():
+		isActive := timing.Sleep(ctx, readinessPollInterval)
+		if !isActive {
 			return fmt.Errorf("%d replicas are not ready (%s): %w", len(waiting), cause, ctx.Err())
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/aging"
 	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -175,7 +176,7 @@ func (n *network) timeReplicaStart(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
 	err = endFault()
 	for err == nil && !n.GetReplicaStatus(ctx, target).Ready {
-		sleepFor(ctx, startPollInterval)
+		timing.Sleep(ctx, startPollInterval)
 		err = ctx.Err()
 	}
 	return time.Since(start), err

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
 )
 
@@ -84,13 +85,13 @@ func (n *network) runWithFault(ctx context.Context, p parameters, result *summar
 	var start, end, recovered time.Time
 	third := convertSeconds(p.seconds) / 3
 	output, err := n.runLoad(ctx, n.getNextWorkload(p.rate, p.seconds), result, func() error {
-		sleepFor(ctx, third)
+		timing.Sleep(ctx, third)
 		start = time.Now()
 		endFault, err := beginFault()
 		if err != nil {
 			return err
 		}
-		sleepFor(ctx, cmp.Or(convertSeconds(p.faultSeconds), third))
+		timing.Sleep(ctx, cmp.Or(convertSeconds(p.faultSeconds), third))
 		end = time.Now()
 		endErr := endFault()
 		result.ReplicaExits, err = n.recoverReplicas(ctx)

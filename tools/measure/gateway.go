@@ -18,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -80,7 +81,7 @@ func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, end 
 		start := time.Now()
 		ledger = (ledger + 1) % *ledgerCount
 		err = g.postTransfer(ctx, state.ID, ledger)
-		for errors.Is(err, client.ErrOverloaded) && sleepFor(ctx, pollInterval) {
+		for errors.Is(err, client.ErrOverloaded) && timing.Sleep(ctx, pollInterval) {
 			err = g.postTransfer(ctx, state.ID, ledger)
 		}
 		latencies = append(latencies, time.Since(start))

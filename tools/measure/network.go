@@ -117,13 +117,4 @@ func (n *network) recoverReplicas(ctx context.Context) (newExitCount int, err er
 	return newExitCount, errors.Join(err, n.WaitUntilReady(ctx))
 }
 
-// sleepFor reports whether duration has passed before ctx has ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 func convertSeconds(seconds int) time.Duration { return time.Duration(seconds) * time.Second }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
 const (
@@ -131,7 +132,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 	}
 	var start, end time.Time
 	output, err := n.runLoad(ctx, normalLoad, result, func() error {
-		sleepFor(ctx, convertSeconds(p.normalSeconds))
+		timing.Sleep(ctx, convertSeconds(p.normalSeconds))
 		start = time.Now()
 		end = start.Add(convertSeconds(p.seconds))
 		return added.copyLinesWhile(func() bool { return time.Now().Before(end) })

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -46,7 +47,7 @@ func (r *readers) addCount(name string, count int) {
 // repeatCall makes call after firstDelay and then once per interval, until ctx ends.
 func (r *readers) repeatCall(ctx context.Context, name string, firstDelay, interval time.Duration, call func() error) {
 	r.tasks.Go(func() {
-		for delay := firstDelay; sleepFor(ctx, delay); {
+		for delay := firstDelay; timing.Sleep(ctx, delay); {
 			start := time.Now()
 			err := call()
 			if err == nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
 const (
@@ -49,7 +51,7 @@ func (n *network) startSampling(ctx context.Context) func() []sample {
 		var samples []sample
 		// A process that has exited keeps its last reading.
 		usageByPID := map[int]processUsage{}
-		for sleepFor(ctx, sampleInterval) {
+		for timing.Sleep(ctx, sampleInterval) {
 			current := sampleProcesses(usageByPID)
 			current.diskBytes = measureDisk(n.Directory)
 			samples = append(samples, current)

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
 const (
@@ -149,9 +150,8 @@ func (b *batchCall) settleTrade(ctx context.Context, job batchJob) (client.Outco
 		if !errors.Is(err, client.ErrOverloaded) {
 			return outcome, isReplayed && !isBuilt, err
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		isActive := timing.Sleep(ctx, delay)
+		if !isActive {
 			return outcome, false, err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
 const (
@@ -81,12 +83,8 @@ func (l *requestLog) writeLines(ctx context.Context, output io.Writer) {
 	defer close(l.done)
 	buffered := bufio.NewWriterSize(output, logBufferBytes)
 	encoder := slog.NewJSONHandler(buffered, nil)
-	for isLast := false; !isLast; {
-		select {
-		case <-ctx.Done():
-			isLast = true
-		case <-time.After(logFlushInterval):
-		}
+	for isActive := true; isActive; {
+		isActive = timing.Sleep(ctx, logFlushInterval)
 		for range len(l.lines) {
 			line := <-l.lines
 			record := slog.NewRecord(line.startedAt, slog.LevelInfo, "request", 0)

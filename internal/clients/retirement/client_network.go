@@ -11,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -110,10 +111,6 @@ func (n ClientNetwork) NotifyRetiredLedger(ctx context.Context, retirement *proo
 
 // WaitForPoll implements Network.
 func (ClientNetwork) WaitForPoll(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pollInterval):
-		return nil
-	}
+	timing.Sleep(ctx, pollInterval)
+	return ctx.Err()
 }

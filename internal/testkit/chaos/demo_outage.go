@@ -56,7 +56,7 @@ func (o *demoOutage) beginOutage(ctx context.Context, descendants []receipt.Stat
 		}
 		o.endFaults = append(o.endFaults, endFault)
 	}
-	err = sleepUntil(ctx, time.Now().Add(outageLeadTime))
+	err = sleepFor(ctx, outageLeadTime)
 	o.startHeight = o.findHeight(ctx)
 	return others, err
 }

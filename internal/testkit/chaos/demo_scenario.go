@@ -47,7 +47,7 @@ func runEquivocation(ctx context.Context, cluster *Cluster, options equivocation
 	report = &equivocationReport{UnrelatedCount: len(unrelated)}
 	err = trader.measureTaint(ctx, options, outage, report, progress)
 	if err == nil {
-		err = sleepUntil(ctx, time.Now().Add(options.loadDuration))
+		err = sleepFor(ctx, options.loadDuration)
 	}
 	transfers, loadErr := stopLoad()
 	err = errors.Join(err, loadErr)

@@ -180,7 +180,7 @@ func (s *lieScript) waitForView(state receipt.State, expected string, isExpected
 		if err == nil && isExpected(&views[0]) {
 			return
 		}
-		err = errors.Join(err, sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval)))
+		err = errors.Join(err, sleepFor(s.ctx, recoveryPollInterval))
 		if err != nil {
 			s.err = fmt.Errorf("ledger %d shows %+v, expected receipt %v to be %s: %w", state.Controller, views, state.ID, expected, err)
 		}

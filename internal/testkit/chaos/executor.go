@@ -108,7 +108,7 @@ func (c *Cluster) waitForReplicas(ctx context.Context, ids []proof.ReplicaID) er
 			ids = ids[1:]
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("replica %v is not ready after %v: %s", ids[0], recoveryTimeout, status.Cause)
-		} else if err := sleepUntil(ctx, time.Now().Add(recoveryPollInterval)); err != nil {
+		} else if err := sleepFor(ctx, recoveryPollInterval); err != nil {
 			return err
 		}
 	}

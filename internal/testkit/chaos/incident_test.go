@@ -83,7 +83,7 @@ func waitForAlarms(t *testing.T, cluster *Cluster, s *lieScript, id receipt.ID) 
 		for s.err == nil && !alarm.Match(content) {
 			content, s.err = os.ReadFile(auditor.LogFile)
 			if s.err == nil {
-				s.err = sleepUntil(s.ctx, time.Now().Add(recoveryPollInterval))
+				s.err = sleepFor(s.ctx, recoveryPollInterval)
 			}
 		}
 		if s.err != nil {

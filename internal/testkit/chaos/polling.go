@@ -4,14 +4,18 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
+// sleepFor returns the cause of ctx if it ends within duration.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	timing.Sleep(ctx, duration)
 	return context.Cause(ctx)
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	return sleepFor(ctx, time.Until(deadline))
 }
 
 // pollUntilSuccess calls check until it returns nil. Once ctx ends, it returns the last error from before that.
@@ -24,7 +28,7 @@ func pollUntilSuccess(ctx context.Context, interval time.Duration, check func() 
 		if ctx.Err() == nil || lastError == nil {
 			lastError = err
 		}
-		if err := sleepUntil(ctx, time.Now().Add(interval)); err != nil {
+		if err := sleepFor(ctx, interval); err != nil {
 			return fmt.Errorf("%w: %w", err, lastError)
 		}
 	}

@@ -126,7 +126,7 @@ func (c *Cluster) superviseReplicas(ctx context.Context, result *Result) (err er
 		result.Resources = append(result.Resources, c.sampleResources(int(time.Since(start)/time.Second)))
 		_, err = c.RestartExited()
 		if err == nil {
-			err = sleepUntil(ctx, time.Now().Add(superviseInterval))
+			err = sleepFor(ctx, superviseInterval)
 		}
 	}
 	return err

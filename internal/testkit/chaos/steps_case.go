@@ -160,7 +160,7 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 	if err := r.runToBreakpoint(ctx, point); err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, time.Now().Add(r.holdTime)); err != nil {
+	if err := sleepFor(ctx, r.holdTime); err != nil {
 		return err
 	}
 	endFault, err := r.injectFault(ctx, Fault{Kind: r.fault, Target: selectLedger(point.Ledger)})
