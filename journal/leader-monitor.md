@@ -1,0 +1,40 @@
+# Replacing a silent or slow leader
+
+## Problem
+
+At `b3ceb6e`, SIGSTOP of the busiest leader gave a network-wide p99 of 2.2 s, and a leader with 400 ms syncs was never replaced.
+Clients and other ledgers send only to the leader. Its followers learned of waiting input from a retransmission, after about 1 s, and
+only then started a view timer of at least 1 s. That timer adapts to slow commits, so it excused a slow leader.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+- **A shorter view timeout.** It still starts late. Timeouts are also permanent, so two false ones on different days change the view.
+- **Heartbeats.** At 100 ms, 40 ledgers send 1,200 more frames per second, also while idle.
+- **A learned baseline of the commit latency.** It misses a leader that is slow from the start or degrades gradually, and every ledger
+  changes its view when the host gets busy.
+- **Comparing the leader with the followers.** The leader needs only its two fastest followers. So if two followers both wait longer than
+  their own work and their round trip to each other explain, the leader is the cause. This needs no message while all is well.
+
+## What each part gains
+
+`scenario_leader_test.go` keeps three simulated ledgers busy, at a normal worst latency of 200 ms. Each of the silence monitor, the
+round monitor, the watcher sample and the round-trip allowance has a planted bug that removes it.
+
+## Wrong guesses
+
+- **Replacing the leader is enough.** A slow *follower* gave 0.3 to 1.4 s, because the SDK watches one follower and its timeouts adapt to it.
+  It now sends one watch in each 500 ms to a second follower. Part of that figure was the simulator's client, which starts half of its
+  requests at a random replica; these scenarios turn that off.
+- **Five slow rounds are soon enough.** With 200 ms on the leader's link a round takes 0.85 s, and p99 was still 2.0 s after 3 s on real
+  processes. A round now counts with its delay, up to half of the period.
+- **The ping timeout should follow the slowest recent commit**, as the view timeout does. A pause shortly after a bulk issuance then had a
+  worst second of 1.5 s on a loaded machine, and we took that memory of 20 s for the cause. The timeout now follows the block interval.
+- **A hand-over is always harmless.** With one replica already down, the successor proposed a block that could never commit, and its state
+  queries waited behind it. A leader now hands over only if the other three are reachable.
+
+## Left
+
+A leader whose *outgoing* bandwidth is low delays the proposal, before a follower starts timing the round. It is replaced only once that
+looks like silence, or delays the lock and the certificate too.
