@@ -127,6 +127,15 @@ func claimsReadiness(response queryResponse) bool {
 	return err == nil && status.Ready || errors.Is(response.err, ErrOverloaded)
 }
 
+// seemsDown reports whether too few replicas accept connections, or no quorum
+// has answered the last poll of monitorLedgers. It takes the lock.
+func (s *session) seemsDown() bool {
+	s.lock()
+	defer s.unlock()
+	silentSince := max(s.createdAt, time.Duration(s.reportedAt.Load()))
+	return s.now-silentSince > monitorInterval+recordGracePeriod || s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
+}
+
 // monitorLedgers keeps the manifest and the readiness of the ledgers in use current.
 func (c *Client) monitorLedgers() {
 	var checks sync.WaitGroup

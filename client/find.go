@@ -18,7 +18,7 @@ import (
 // How long a search waits for the remaining ledgers, so that one that is down
 // does not block receipts that are elsewhere.
 const (
-	// activeGracePeriod applies once every receipt has been found ACTIVE.
+	// activeGracePeriod applies once every receipt has been found ACTIVE, if the remaining ledgers seem down.
 	activeGracePeriod = 300 * time.Millisecond
 	// recordGracePeriod applies once every receipt has some record.
 	recordGracePeriod = 1500 * time.Millisecond
@@ -210,7 +210,7 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 			}
 		}
 		if awaited.IsSubsetOf(answered) && !slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
-			gracePeriod = time.After(activeGracePeriod)
+			gracePeriod = time.After(c.selectGracePeriod(answered))
 		} else if !slices.ContainsFunc(records, func(found []Receipt) bool { return found == nil }) {
 			gracePeriod = time.After(recordGracePeriod)
 		}
@@ -222,6 +222,17 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 		err = nil
 	}
 	return records, answered, err
+}
+
+// selectGracePeriod returns how long a search that has found ACTIVE records waits for the other ledgers.
+// One that is only slow or far away may hold the real receipt, of which a faster ledger has a copy.
+func (c *Client) selectGracePeriod(answered label.Set) time.Duration {
+	for ledger := range c.keyring.RemainingLedgers().Subtract(answered).All() {
+		if !c.getSession(ledger).seemsDown() {
+			return recordGracePeriod
+		}
+	}
+	return activeGracePeriod
 }
 
 // selectCopy returns the real one of several ACTIVE views of one ID. A receipt

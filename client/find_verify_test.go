@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
@@ -141,5 +142,26 @@ func TestCleanPlantedCopyDoesNotReplaceActiveReceipt(t *testing.T) {
 				t.Fatalf("result is %+v with error %v, expected %v", found, err, ErrDuplicateReceipt)
 			}
 		})
+	}
+}
+
+func TestSearchWaitsForSlowLedger(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	network.setScript(fakeScript{
+		query: func(proof.ReplicaID, *api.Query) []byte { return nil },
+		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			switch replica.Ledger {
+			case sourceLedger:
+				time.Sleep(2 * activeGracePeriod)
+			case destinationLedger:
+				return &message.ReceiptView{State: receipt.State{ID: id}}
+			}
+			return network.newView(id, 1, replica.Ledger)
+		},
+	})
+	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1})
+	if !errors.Is(err, ErrDuplicateReceipt) {
+		t.Fatalf("result is %+v with error %v, expected %v", found, err, ErrDuplicateReceipt)
 	}
 }

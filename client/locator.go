@@ -75,7 +75,7 @@ func (l *Locator) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Rece
 		return l.client.LocateReceipts(ctx, ids...)
 	}
 	records, answered := l.joinRound(ctx, ids)
-	// A round waits only briefly for a slow ledger, which is right only for ACTIVE receipts.
+	// A round waits only briefly for a ledger that seems down, which is right only for ACTIVE receipts.
 	if records == nil || slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
 		return l.client.LocateReceipts(ctx, ids...)
 	}
@@ -168,7 +168,7 @@ func (l *Locator) runNextRound() {
 			for index, records := range response.value {
 				round.records[index] = append(round.records[index], records...)
 			}
-			gracePeriod = time.After(activeGracePeriod)
+			gracePeriod = time.After(l.client.selectGracePeriod(round.answered))
 		}
 	}
 }

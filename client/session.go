@@ -67,12 +67,13 @@ type session struct {
 	flushInterval time.Duration
 	flushedAt     time.Duration
 	scannedAt     time.Duration
+	createdAt     time.Duration
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
-		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads),
+		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), createdAt: time.Since(clockOrigin),
 	}
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
