@@ -202,11 +202,7 @@ func (r *AlertReader) maybeStartPoll() <-chan struct{} {
 func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
 	defer cancel()
-	var suspects api.Suspects
-	answer, err := r.client.QueryMatching(ctx, ledger, api.QuerySuspects, nil)
-	if err == nil {
-		err = json.Unmarshal(answer, &suspects)
-	}
+	suspects, err := r.client.querySuspects(ctx, ledger)
 	proven, isUnknownQuery := r.client.faults.getProvenFaults(), errors.Is(err, ErrInvalidRequest)
 	if isUnknownQuery || proven.Contains(ledger) {
 		suspects.Faulty = suspects.Faulty.Union(proven)
@@ -219,4 +215,22 @@ func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	} else {
 		delete(r.suspects, ledger)
 	}
+}
+
+func (c *Client) querySuspects(ctx context.Context, ledger label.LedgerID) (suspects api.Suspects, err error) {
+	answer, err := c.QueryMatching(ctx, ledger, api.QuerySuspects, nil)
+	if err == nil {
+		err = json.Unmarshal(answer, &suspects)
+	}
+	return suspects, err
+}
+
+// ListDisputedLedgers returns the ledgers that, according to ledger, have left an auditor's challenge
+// unanswered. It disputes each of its receipts whose label names one. No evidence proves the claim.
+func (c *Client) ListDisputedLedgers(ctx context.Context, ledger label.LedgerID) (label.Set, error) {
+	suspects, err := c.querySuspects(ctx, ledger)
+	if errors.Is(err, ErrInvalidRequest) { // A release without this query has no challenges.
+		return label.Set{}, nil
+	}
+	return suspects.Disputed.Intersect(c.keyring.RemainingLedgers()), err
 }

@@ -33,7 +33,7 @@ func newEvidenceCommand(env *environment) *cobra.Command {
 }
 
 func newEvidenceListCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the faulty ledgers with their verified evidence", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the faulty ledgers with their verified evidence, and those with an unanswered challenge", Args: cobra.NoArgs}
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
 		result := incident.ListIncidents(ctx, s.client)
 		if err := incident.CheckAccess(result.Failures, s.client.Keyring().RemainingLedgers().Len()); err != nil {
@@ -45,6 +45,10 @@ func newEvidenceListCommand(env *environment) *cobra.Command {
 			}
 			for _, listed := range result.Incidents {
 				fmt.Fprintf(output, "%s\nCommitted by %d of %d ledgers.\n\n", listed.Description, listed.CommittedBy.Len(), s.client.Keyring().RemainingLedgers().Len())
+			}
+			for _, dispute := range result.Disputes {
+				fmt.Fprintf(output, "DISPUTED: %s\nThis is no proof. Receipts whose labels name it are disputed at: %s.\n\n",
+					dispute.Description, display.DescribeLedgers(s.client.Manifest(), dispute.ReportedBy))
 			}
 		}); err != nil {
 			return err

@@ -131,6 +131,10 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 	for faulty := range ledger.FaultyLedgers.All() {
 		problems = append(problems, fmt.Sprintf("%s is known to be faulty", manifest.DescribeLedger(faulty)))
 	}
+	for disputed := range ledger.DisputedLedgers.All() {
+		problems = append(problems, fmt.Sprintf("receipts whose labels name %s are disputed, because it has not answered a challenge; see 'tessera evidence list'",
+			manifest.DescribeLedger(disputed)))
+	}
 	for _, channel := range ledger.Channels {
 		if channel.StalledSeconds >= minAge.Seconds() {
 			problems = append(problems, fmt.Sprintf("%s has not acknowledged %d batches for %.0f s",

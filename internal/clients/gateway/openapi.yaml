@@ -315,7 +315,7 @@ paths:
   /v1/incidents:
     get:
       operationId: listIncidents
-      summary: List the faulty ledgers with their verified evidence.
+      summary: List the faulty ledgers with their verified evidence, and those with an unanswered challenge.
       parameters: [{$ref: "#/components/parameters/FailFast"}]
       responses:
         "200":
@@ -835,6 +835,7 @@ components:
         faulty: {type: boolean, description: The gateway has verified evidence or a declaration against the ledger.}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
         policies: {$ref: "#/components/schemas/Policies"}
+        disputed_ledgers: {$ref: "#/components/schemas/Ledgers"}
         backlog_error: {type: string, description: Why the remaining fields are unknown.}
         backlog_error_code: {enum: [unavailable, permission_denied, certificate_refused]}
         channels: {type: array, items: {$ref: "#/components/schemas/ChannelBacklog"}}
@@ -859,10 +860,19 @@ components:
         description: {type: string}
         committed_by: {$ref: "#/components/schemas/Ledgers"}
         committed_at: {$ref: "#/components/schemas/Time"}
+    Dispute:
+      type: object
+      description: A ledger that has left an auditor's challenge unanswered. The ledgers in reported_by dispute their receipts whose labels name it.
+      required: [accused, description, reported_by]
+      properties:
+        accused: {$ref: "#/components/schemas/Ledger"}
+        description: {type: string}
+        reported_by: {$ref: "#/components/schemas/Ledgers"}
     Incidents:
       type: object
-      required: [incidents, failures]
+      required: [incidents, disputes, failures]
       properties:
+        disputes: {type: array, items: {$ref: "#/components/schemas/Dispute"}}
         incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
         failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
     ExposureClass: {enum: [endorsable, unconfirmed, controlled, issued]}

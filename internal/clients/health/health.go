@@ -41,6 +41,8 @@ type Ledger struct {
 	Faulty bool `json:"faulty"`
 	// Policy is nil unless a quorum has reported it.
 	Policy *message.Policy `json:"policies"`
+	// DisputedLedgers holds those that, according to this ledger, have left a challenge unanswered.
+	DisputedLedgers label.Set `json:"disputed_ledgers,omitzero"`
 
 	// BacklogError says why the fields below it are unknown. Only the ledger's
 	// operator and auditors may see them.
@@ -78,6 +80,7 @@ func CollectLedger(ctx context.Context, connection *client.Client, ledger label.
 	result.Ready = result.CountReadyReplicas() >= proof.QuorumSize
 	if result.Ready {
 		result.Policy = CollectPolicy(ctx, connection, ledger, queryTimeout)
+		result.DisputedLedgers = collectDisputedLedgers(ctx, connection, ledger)
 	}
 	if err := result.collectBacklog(ctx, connection, minAge); err != nil {
 		result.BacklogError, result.BacklogErrorCode = err.Error(), client.ClassifyFailure(err)
@@ -94,6 +97,13 @@ func CollectPolicy(ctx context.Context, connection *client.Client, ledger label.
 		return nil
 	}
 	return &policy
+}
+
+func collectDisputedLedgers(ctx context.Context, connection *client.Client, ledger label.LedgerID) label.Set {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	disputed, _ := connection.ListDisputedLedgers(ctx, ledger) // Like the policy, they are omitted if unknown.
+	return disputed
 }
 
 // CollectReplicas asks each replica of ledger for its status.

@@ -34,18 +34,24 @@ func VerifyAccusation(keyring *proof.Keyring, accusation proof.Accusation) (Inci
 	return Incident{Accused: accusation.Accused(), Kind: accusation.KindName(), Description: description, Accusation: accusation}, err
 }
 
-// Incidents lists the faulty ledgers that the reachable ledgers know of.
+// Incidents lists the faulty and the disputed ledgers that the reachable ledgers know of.
 type Incidents struct {
 	Incidents []Incident `json:"incidents"`
+	Disputes  []Dispute  `json:"disputes"`
 	Failures  []Failure  `json:"failures"`
 }
 
-// ListIncidents asks every ledger for its faulty ledgers, and verifies the evidence against each.
+// ListIncidents asks every ledger for its faulty and disputed ledgers, and verifies the evidence against the faulty ones.
 func ListIncidents(ctx context.Context, c *client.Client) Incidents {
+	disputedByLedger := make([]label.Set, label.MaxLedgers)
 	incidentsByLedger, errs := CallLedgers(c.ListLedgers(ctx), func(ledger label.LedgerID) ([]Incident, error) {
-		return fetchIncidents(ctx, c, ledger)
+		incidents, err := fetchIncidents(ctx, c, ledger)
+		if err == nil {
+			disputedByLedger[ledger], err = fetchDisputedLedgers(ctx, c, ledger)
+		}
+		return incidents, err
 	})
-	result := Incidents{Incidents: []Incident{}, Failures: listFailures(errs)}
+	result := Incidents{Incidents: []Incident{}, Disputes: listDisputes(c.Manifest(), disputedByLedger), Failures: listFailures(errs)}
 	for ledger, incidents := range incidentsByLedger {
 		for _, incident := range incidents {
 			index, isListed := slices.BinarySearchFunc(result.Incidents, incident, func(a, b Incident) int { return cmp.Compare(a.Accused, b.Accused) })

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -114,7 +115,7 @@ func (s *forgeryScript) transferAndCheck(state receipt.State, destination label.
 	return state
 }
 
-// expectRealRecord checks the search, a read, a proof and the history.
+// expectRealRecord checks the search, a read, a proof, the show command and the history.
 func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Status) {
 	expectNoError(s.t, s.err)
 	found, err := s.Client.FindReceipts(s.ctx, state.ID)
@@ -131,6 +132,12 @@ func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Sta
 			s.t.Fatalf("%s returns %+v, expected %v %+v", call, view, status, state)
 		}
 	}
+	expectedText := "Status " + status.String()
+	if status.IsLive() {
+		expectedText = fmt.Sprintf("Version %d Kind %s Quantity 25 t", state.Version, state.Kind)
+	}
+	s.requireOutput(s.t, expectedText, "show", state.ID.String())
+	s.requireOutput(s.t, expectedText, "show", state.ID.String(), "--ledger", fmt.Sprint(state.Controller))
 	history, err := s.Client.GetHistory(s.ctx, state.Controller, state.ID)
 	expectNoError(s.t, err)
 	var versionCount uint64

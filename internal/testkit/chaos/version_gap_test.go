@@ -43,6 +43,9 @@ func TestVersionGaps(t *testing.T) {
 	}
 	honest := s.runHonestTraffic()
 	runScripts(s.liar, (*lieScript).runIssuerVersionGap, (*lieScript).runMovingCopy)
+	liarName := s.Client.Manifest().DescribeLedger(s.liar)
+	s.requireOutput(t, "DISPUTED: "+liarName, "evidence", "list")
+	s.requireOutput(t, "labels name "+liarName+" are disputed", "status", "--min-age", "0s")
 
 	var logs bytes.Buffer
 	for _, status := range cluster.ListAuditors() {

@@ -5,7 +5,7 @@ import { fetchResource } from "./api.js";
 const CHECK_TIMEOUT_MS = 10_000;
 
 /** @type {IncidentReport} */
-export let incidentReport = { incidents: [], failures: [] };
+export let incidentReport = { incidents: [], disputes: [], failures: [] };
 
 export async function loadIncidents() {
   incidentReport = await fetchResource(["incidents"], {}, CHECK_TIMEOUT_MS);
@@ -25,7 +25,8 @@ export function listTaintingLedgers(receipt) {
   return receipt.label.ledgers.filter((ledger) => faulty.includes(ledger));
 }
 
-/** Returns a text that changes whenever the known faults or outages do. */
+/** Returns a text that changes whenever the known faults, disputes or outages do. */
 export function computeFaultKey() {
-  return JSON.stringify([incidentReport.incidents.map(({ accused, committed_by }) => [accused, committed_by]), listUnavailableLedgers()]);
+  const faults = incidentReport.incidents.map(({ accused, committed_by }) => [accused, committed_by]);
+  return JSON.stringify([faults, incidentReport.disputes, listUnavailableLedgers()]);
 }

@@ -2,7 +2,7 @@ import { createDownloadButton } from "./buttons.js";
 import { createElement, createLink, createNotice, createSection } from "./elements.js";
 import { createFailureNotice } from "./errors.js";
 import { incidentReport } from "./faults.js";
-import { formatLedger, operatorNames } from "./names.js";
+import { formatLedger, operatorNames, summarizeLedgers } from "./names.js";
 
 /** @param {Incident} incident */
 function createIncidentSection({ accused, description, committed_by: committedBy = [] }) {
@@ -22,9 +22,16 @@ function createIncidentSection({ accused, description, committed_by: committedBy
   );
 }
 
+/** @param {Dispute} dispute */
+function createDisputeSection({ accused, description, reported_by: reportedBy }) {
+  const name = formatLedger(accused);
+  const consequence = `Receipts whose labels name ${name} are disputed at ${summarizeLedgers(reportedBy)}. Do not accept one until it answers.`;
+  return createSection(`${name} has an unanswered challenge`, createNotice(description, "bad", consequence));
+}
+
 /** @returns {Content[]} */
 function renderIncidents() {
-  const { incidents, failures } = incidentReport;
+  const { incidents, disputes, failures } = incidentReport;
   const emptyNotice =
     failures.length === 0
       ? createNotice("No ledger is known to be faulty.", "good")
@@ -32,8 +39,9 @@ function renderIncidents() {
   return [
     createElement("h1", {}, "Incidents"),
     createFailureNotice(failures),
-    incidents.length === 0 ? emptyNotice : "",
+    incidents.length + disputes.length === 0 ? emptyNotice : "",
     ...incidents.map(createIncidentSection),
+    ...disputes.map(createDisputeSection),
   ];
 }
 

@@ -110,3 +110,12 @@ test("the measurement finds a misplaced node and a scaled drawing", async () => 
   const defects = (await page.locator("svg").evaluate(listDefects)).join("\n");
   for (const expected of [/overlaps a node/, /hides edge/, /measures/]) assert.match(defects, expected);
 });
+
+test("Incidents shows an unanswered challenge instead of an all-clear", async () => {
+  const tab = await openLabel([{ from: 0, to: 1 }], "phone", VIEWPORTS.phone);
+  const disputes = [{ accused: 1, description: "It exported two versions.", reported_by: [0] }];
+  await tab.page.route("**/v1/incidents?*", (route) => route.fulfill({ json: { incidents: [], disputes, failures: [] } }));
+  await tab.page.getByRole("link", { name: "Incidents" }).click();
+  await tab.waitForText(`${OPERATORS[1]} has an unanswered challenge`);
+  assert.doesNotMatch(await tab.readText(), /No ledger is known/);
+});

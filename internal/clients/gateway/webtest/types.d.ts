@@ -107,8 +107,15 @@ interface Incident {
   committed_by?: number[];
 }
 
+interface Dispute {
+  accused: number;
+  description: string;
+  reported_by: number[];
+}
+
 interface IncidentReport {
   incidents: Incident[];
+  disputes: Dispute[];
   failures: Failure[];
 }
 
