@@ -155,7 +155,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 	slots := c.getSession(ledger).feedSlots
 	err := slots.Acquire(ctx, 1)
 	if err != nil {
-		return FeedPage{}, newTimeoutError(ctx, ledger, nil)
+		return FeedPage{}, c.newTimeoutError(ctx, ledger, nil)
 	}
 	defer slots.Release(1)
 	height, err := c.getHeight(ctx, ledger)

@@ -44,7 +44,7 @@ func (c *Client) GetPolicy(ctx context.Context, ledger label.LedgerID) (message.
 		var answer policyAnswer
 		select {
 		case <-ctx.Done():
-			return message.Policy{}, newTimeoutError(ctx, ledger, lastError)
+			return message.Policy{}, c.newTimeoutError(ctx, ledger, lastError)
 		case answer = <-answers:
 		}
 		if errors.Is(answer.err, ErrClosed) || errors.Is(answer.err, ErrLedgerRetired) {

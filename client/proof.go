@@ -41,7 +41,7 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 	case err != nil:
 		return nil, err
 	case outcome.Status == Pending:
-		return nil, newTimeoutError(ctx, ledger, outcome.Cause)
+		return nil, c.newTimeoutError(ctx, ledger, outcome.Cause)
 	case outcome.Status == Refused:
 		return nil, fmt.Errorf("%w: ledger %d did not certify the read: %s", ErrUnavailable, ledger, outcome.Reason.Describe())
 	case views[0].TaintedBy.Contains(ledger) && (len(outcome.Receipts) != 1 || !outcome.Receipts[0].TaintedBy.Contains(ledger)):

@@ -106,7 +106,7 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 	for responseCount, finalCount := 0, 0; finalCount < proof.QuorumSize; {
 		select {
 		case <-ctx.Done():
-			return newTimeoutError(ctx, ledger, lastError)
+			return c.newTimeoutError(ctx, ledger, lastError)
 		case <-timer.C:
 			queryNextReplica()
 		case response := <-responses:

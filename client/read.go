@@ -315,7 +315,7 @@ func (s *session) endReadBatch(batch *readBatch) {
 		case batch.invalid.HasHonestReplica():
 			s.failRead(entry.call, batch.lastError)
 		case entry.call.ctx.Err() != nil:
-			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
+			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
 		case s.now-entry.startedAt > s.machine.Pacer.GetQuorumReadTimeout() && batch.answered != 0:
 			overdue = append(overdue, entry)
 		default:
@@ -351,7 +351,7 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 			*entry.getView() = outcome.Receipts[index]
 			s.resolveRead(&entry)
 		case entry.call.ctx.Err() != nil:
-			s.failRead(entry.call, newTimeoutError(entry.call.ctx, s.ledger, outcome.Cause))
+			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, outcome.Cause))
 		default:
 			entry.startedAt = s.now
 			s.queuedReads = append(s.queuedReads, entry)
@@ -365,8 +365,8 @@ func (c *Client) newReadRequest(ledger label.LedgerID, ids []receipt.ID) *Reques
 	return c.buildRequest(message.Request{Kind: message.RequestRead, Ledger: ledger, ReceiptIDs: ids}, Options{Reference: rand.Text()})
 }
 
-func newTimeoutError(ctx context.Context, ledger label.LedgerID, cause error) error {
-	return addLastError(fmt.Errorf("%w: ledger %d did not answer: %w", ErrUnavailable, ledger, ctx.Err()), cause)
+func (c *Client) newTimeoutError(ctx context.Context, ledger label.LedgerID, cause error) error {
+	return addLastError(fmt.Errorf("%w: %s did not answer: %w", ErrUnavailable, c.Manifest().DescribeLedger(ledger), ctx.Err()), cause)
 }
 
 // addLastError appends only the text of cause, which is one replica's claim and may be nil.

@@ -156,7 +156,7 @@ func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
 	}
 	s.unlock()
 	if !s.client.verifyAccusations(ctx, s.ledger, reported.Intersect(suspects)) && ctx.Err() != nil {
-		return newTimeoutError(ctx, s.ledger, nil)
+		return s.client.newTimeoutError(ctx, s.ledger, nil)
 	}
 	return err
 }

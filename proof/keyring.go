@@ -151,7 +151,7 @@ func (k *Keyring) AppendCertificateItems(items []signing.Item, certified *Certif
 	case header.Network != k.Network():
 		return items, fmt.Errorf("%w: network is %s, expected %s", ErrInvalidCertificate, header.Network, k.Network())
 	case epochs == nil:
-		return items, fmt.Errorf("%w %d: the manifest has %d ledgers", ErrUnknownLedger, header.Ledger, k.LedgerCount())
+		return items, fmt.Errorf("%w %d: the manifest has %d ledgers; a ledger that was admitted later needs a newer manifest", ErrUnknownLedger, header.Ledger, k.LedgerCount())
 	case uint64(header.Epoch) >= uint64(len(epochs)):
 		return items, fmt.Errorf("%w: ledger %d, height %d: epoch is %d, latest known is %d",
 			ErrUnknownEpoch, header.Ledger, header.Height, header.Epoch, len(epochs)-1)

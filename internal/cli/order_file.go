@@ -169,7 +169,11 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 		}...)
 	}
 	for _, signer := range order.MissingSigners {
-		rows = appendRows(rows, "Not signed by", d.describeOwner(signer))
+		name := d.describeOwner(signer)
+		if d.manifest.HasLedger(order.Destination) && signer == d.manifest.Ledgers[order.Destination].OperatorKey {
+			name = "the operator of " + ledger
+		}
+		rows = appendRows(rows, "Not signed by", name)
 	}
 	writeTable(output, nil, rows)
 	rows = nil

@@ -67,7 +67,9 @@ func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
 
 // submitRequest submits request and prints its outcome.
 func (s *session) submitRequest(ctx context.Context, request *client.Request) error {
+	stopCheck := s.startIssuerCheck(ctx, request)
 	outcome, err := s.client.Submit(ctx, request)
+	stopCheck()
 	if err != nil {
 		return fmt.Errorf("order %v: %w", request.ID, err)
 	}

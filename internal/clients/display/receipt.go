@@ -40,7 +40,7 @@ type Receipt struct {
 	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 	// OwnerAddress is Owner in the form that people read.
-	OwnerAddress *receipt.Address `json:"owner_address"`
+	OwnerAddress *string `json:"owner_address"`
 }
 
 // Label is the JSON form of a label.
@@ -60,6 +60,10 @@ func listLedgers(ledgers label.Set) []int {
 
 // NewReceipt returns the JSON form of view, and shares its memory.
 func NewReceipt(view *message.ReceiptView) Receipt {
+	return newReceiptWithAddress(view, new(view.State.Owner.Address().String()))
+}
+
+func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Receipt {
 	state := &view.State
 	result := Receipt{
 		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: receipt.Backing{},
@@ -69,7 +73,7 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 	}
 	if view.Status.IsLive() {
 		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller
-		result.OwnerAddress = (*receipt.Address)(&state.Owner)
+		result.OwnerAddress = ownerAddress
 	}
 	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
 		result.MovedTo = &view.MovedTo
@@ -88,8 +92,13 @@ func NewFoundReceipt(found *client.Receipt) Receipt {
 // NewReceipts returns the JSON forms of views. The result is never nil.
 func NewReceipts(views []*message.ReceiptView) []Receipt {
 	receipts := make([]Receipt, len(views))
+	var ownerAddress *string
 	for index, view := range views {
-		receipts[index] = NewReceipt(view)
+		// Encoding an address is costly, and holdings have one owner.
+		if index == 0 || view.State.Owner != views[index-1].State.Owner {
+			ownerAddress = new(view.State.Owner.Address().String())
+		}
+		receipts[index] = newReceiptWithAddress(view, ownerAddress)
 	}
 	return receipts
 }

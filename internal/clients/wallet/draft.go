@@ -103,7 +103,10 @@ func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, ke
 			return err
 		}
 	}
-	if len(signers) != 1 {
+	if len(signers) == 0 {
+		return NewInputError("no available key is a signer of order %v; send the file to a party that 'order show' lists", request.ID)
+	}
+	if len(signers) > 1 {
 		return NewInputError("the keys of %d signers of order %v are available, expected 1: name the key to sign with", len(signers), request.ID)
 	}
 	if err := w.checkSellerIsImplied(&request.Order, "key"); err != nil {

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func (p profile) requirePolicy(expected message.Policy) {
@@ -54,4 +57,26 @@ func TestPolicyChange(t *testing.T) {
 	user.requirePolicy(message.Policy{Version: 1, ManualEndorsement: true, RequireConfirmed: true, AcceptedSources: label.NewSet(1)})
 	user.runCommand("policy", "set", "--ledger", "0", "--require-confirmed=false", "--accept-unconfirmed-from", "")
 	user.requirePolicy(message.Policy{Version: 2, ManualEndorsement: true})
+}
+
+func TestOrdersNameAnIssuerThatIsDown(t *testing.T) {
+	t.Parallel()
+	user, network := startDevnet(t, "--ledgers", "3")
+	id := user.issueCopper("Antwerp", user.createKey("holder"))
+	user.runCommand("transfer", id, "--to-ledger", "1")
+	for index := range uint8(proof.ReplicaCount) {
+		requireNoError(t, network.KillReplica(proof.ReplicaID{Index: index}))
+	}
+	requireContains(t, user.requireExitCode(1, "show", id, "--ledger", "0", "--timeout", "1s").stderr, "Antwerp (ledger 0) did not answer")
+	// The first orders wait with a warning. They stall the channel, after which the source refuses new ones.
+	waitUntil(t, func() error {
+		result := user.requireExitCode(3, "transfer", id, "--from-ledger", "1", "--to-ledger", "2", "--deadline", "12s")
+		if strings.Contains(result.stdout, "expired") {
+			requireContains(t, result.stderr, "the issuer Antwerp (ledger 0) is not ready")
+		}
+		if !strings.Contains(result.stdout, "its channel: Antwerp (ledger 0)") {
+			return fmt.Errorf("output is %q, expected a refusal that names the issuer", result.stdout)
+		}
+		return nil
+	})
 }

@@ -55,7 +55,7 @@ func (p *parties) issueTo(name string) (id string) {
 
 func (p *parties) requireOwner(id, name string) {
 	p.buyer.t.Helper()
-	requireDeepEqual(p.buyer.t, "owner", runForResult[display.Receipt](p.buyer, "show", id).OwnerAddress, new(p.keys[name].Address))
+	requireDeepEqual(p.buyer.t, "owner", runForResult[display.Receipt](p.buyer, "show", id).OwnerAddress, new(p.keys[name].Address.String()))
 }
 
 // mistypeKey returns key with one wrong digit, such that it is still a point of the curve.
@@ -205,7 +205,8 @@ func testSeparateRedemption(t *testing.T, p parties) {
 		id, path := p.issueTo("dave"), newProfile(t).joinPath("redemption.json")
 		requireContains(t, signers[0].requireExitCode(1, "redeem", id).stderr, "order create --redeem")
 		requireContains(t, signers[0].runCommand("order", "create", "--redeem", id, "--output", path), "redeems  copper/A  25 t")
-		p.broker.requireExitCode(1, "order", "sign", path, "--yes")
+		requireContains(t, p.buyer.runCommand("order", "show", path), "Not signed by  the operator of Alpha")
+		requireContains(t, p.broker.requireExitCode(1, "order", "sign", path, "--yes").stderr, "no available key is a signer")
 		for _, answer := range []string{"n\n", "\n", "", "yes, but later\n"} {
 			if signers[0].signWithAnswer(path, answer) == nil {
 				t.Fatalf("order sign succeeded with the answer %q", answer)
