@@ -119,6 +119,16 @@ func startFakeNetwork(t testing.TB) *fakeNetwork {
 
 func (n *fakeNetwork) setScript(script fakeScript) { n.script.Store(&script) }
 
+// connectToLedgers completes the handshakes, which on a loaded machine outlast the client's grace periods.
+func (n *fakeNetwork) connectToLedgers(t *testing.T) {
+	t.Helper()
+	for ledger := range n.client.keyring.RemainingLedgers().All() {
+		if !n.client.getSession(ledger).fetchKeys(newContext(t, hangTimeout)) {
+			t.Fatalf("ledger %d has no connected quorum", ledger)
+		}
+	}
+}
+
 func (r *fakeReplica) Exchange(stream service.Replica_ExchangeServer) error {
 	for {
 		batch, err := stream.Recv()

@@ -65,6 +65,7 @@ func TestPlantedRecordDoesNotReplaceExportedReceipt(t *testing.T) {
 			if errors.Is(test.err, ErrUnavailable) {
 				timeout = recordGracePeriod + pendingTimeout
 			}
+			network.connectToLedgers(t)
 			found, err := network.client.LocateReceipts(newContext(t, timeout), id)
 			if !errors.Is(err, test.err) || err == nil && found[0].Ledger != thirdLedger {
 				t.Fatalf("result is %+v with error %v, expected error %v", found, err, test.err)
@@ -122,6 +123,7 @@ func TestCleanPlantedCopyDoesNotReplaceActiveReceipt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
+			network.connectToLedgers(t)
 			var hasAnswered [proof.ReplicaCount]atomic.Bool
 			network.setScript(fakeScript{
 				query: func(proof.ReplicaID, *api.Query) []byte { return nil },
@@ -148,6 +150,7 @@ func TestCleanPlantedCopyDoesNotReplaceActiveReceipt(t *testing.T) {
 func TestSearchWaitsForSlowLedger(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)
+	network.connectToLedgers(t)
 	network.setScript(fakeScript{
 		query: func(proof.ReplicaID, *api.Query) []byte { return nil },
 		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {

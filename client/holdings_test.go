@@ -30,6 +30,7 @@ func TestHoldingsIncludeSettlementDuringListing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
+			network.connectToLedgers(t)
 			input, output := network.newView(inputID, 0, sourceLedger), network.newView(test.outputID, 1, destinationLedger)
 			input.Status, input.MovedTo = test.statusAtSource, destinationLedger
 			if test.isSold {
