@@ -15,7 +15,7 @@ import (
 
 // The receipts name an honest issuer, which never confirms them.
 func TestInventedReceiptsLeaveNoRecords(t *testing.T) {
-	const orderCount, receiptsPerOrder = 20, 500
+	const orderCount, receiptsPerOrder = 100, 100
 	_, s := startScriptWithLiars(t, proof.DefaultPolicies(), 1)
 	buyers := []label.LedgerID{firstBuyer, secondBuyer}
 	var orders []*client.Request
