@@ -17,7 +17,7 @@ func testSwapDraft(t *testing.T, f *fixture) {
 	requireError(t, err, client.ErrPreconditionFailed, first)
 	request, err := buildSwap("alice")
 	requireNoError(t, err)
-	requireError(t, f.operator.SignDraft(manifest, request, ""), client.ErrInvalidRequest, "keys of 0 signers")
+	requireError(t, f.operator.SignDraft(manifest, request, ""), client.ErrInvalidRequest, "no available key is a signer")
 	requireError(t, f.broker.SignDraft(manifest, request, ""), client.ErrInvalidRequest, "key is required")
 	requireError(t, f.broker.SignDraft(manifest, request, "bob"), client.ErrInvalidRequest, "not a signer")
 	requireError(t, f.broker.RestrictSigners(f.bob).SignDraft(manifest, request, "alice"), client.ErrPermissionDenied, "may not sign")
