@@ -43,6 +43,8 @@ type Receipt struct {
 	// ReclaimedAs holds the receipts by which issuers replaced this one after a retirement. If the
 	// record is live nevertheless, it is a copy that they will never confirm.
 	ReclaimedAs []receipt.ID
+	// Retired holds the retired ledgers at which the search ended, without a live record or a replacement.
+	Retired label.Set
 }
 
 func isActive(found Receipt) bool { return found.Status == message.StatusActive }

@@ -31,7 +31,9 @@ type Outcome struct {
 	// IsUnknownID reports that GetOutcome found the ID at no ledger. It may be mistyped,
 	// so Status says nothing about the order that the user meant.
 	IsUnknownID bool
-	OrderID     receipt.OrderID
+	// MayBeAtRetiredLedger qualifies IsUnknownID: a retired ledger, which cannot be asked, may have saved the order.
+	MayBeAtRetiredLedger bool
+	OrderID              receipt.OrderID
 	// Reference is that of the request, if the request is known.
 	Reference string
 	// Reason is set if Status is Refused.

@@ -15,6 +15,8 @@ import (
 // requestPollInterval is the time between two searches for a request at one ledger.
 const requestPollInterval = time.Second
 
+const retiredOrderAdvice = "the holdings of the seller and the buyer show whether the order took effect"
+
 // errNotReceived reports that a ledger lacked a request until the search timed out.
 var errNotReceived = errors.New("the ledger has not received the request")
 
@@ -33,7 +35,11 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 		response := <-responses
 		if response.err == nil {
 			cancelSearch()
-			return c.Watch(ctx, response.value)
+			outcome, err := c.Watch(ctx, response.value)
+			if errors.Is(err, ErrLedgerRetired) {
+				err = fmt.Errorf("%w; %s", err, retiredOrderAdvice)
+			}
+			return outcome, err
 		}
 		if errors.Is(response.err, errNotReceived) {
 			canArrive = true
@@ -41,14 +47,15 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 			lastError = response.err
 		}
 	}
+	unknown := Outcome{OrderID: id, IsUnknownID: true, MayBeAtRetiredLedger: !c.keyring.RetiredLedgers().IsEmpty()}
 	switch {
 	case lastError == nil && !c.keyring.RemainingLedgers().IsSubsetOf(searched):
 		return c.GetOutcome(ctx, id)
 	case lastError == nil && canArrive:
-		return Outcome{OrderID: id, IsUnknownID: true}, nil
-	case lastError == nil && !c.keyring.RetiredLedgers().IsEmpty():
-		return Outcome{OrderID: id, IsUnknownID: true},
-			fmt.Errorf("%w: no remaining ledger has order %v, and the retired ledgers %v cannot be asked", ErrNotFound, id, c.keyring.RetiredLedgers())
+		return unknown, nil
+	case lastError == nil && unknown.MayBeAtRetiredLedger:
+		return unknown, fmt.Errorf("%w: no remaining ledger has order %v, and the retired ledgers %v cannot be asked; %s",
+			ErrNotFound, id, c.keyring.RetiredLedgers(), retiredOrderAdvice)
 	case lastError == nil:
 		return Outcome{OrderID: id, IsUnknownID: true, Status: Refused, Reason: message.ReasonExpired}, nil
 	case ctx.Err() != nil:

@@ -88,5 +88,16 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 			}
 		}
 	}
+	for index := range results {
+		results[index].setRetired(c.keyring.RetiredLedgers())
+	}
 	return nil
+}
+
+func (r *Receipt) setRetired(retired label.Set) {
+	if r.Status == message.StatusUnknown {
+		r.Retired = retired
+	} else if r.Status == message.StatusMoved || r.Status == message.StatusConsumed {
+		r.Retired = retired.Intersect(label.NewSet(r.MovedTo))
+	}
 }

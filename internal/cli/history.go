@@ -32,7 +32,7 @@ func newHistoryCommand(env *environment) *cobra.Command {
 		}
 		result := display.NewHistory(s.client.Manifest(), &history, &found)
 		err = env.printResult(result, func(output io.Writer) {
-			s.writeUnverifiedNotice(output, &found)
+			s.writeSearchNotices(output, &found)
 			s.newDescriber().writeHistory(output, &result)
 		})
 		return cmp.Or(err, s.checkCompleteness(history.Unavailable))

@@ -62,7 +62,7 @@ func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
 	if outcome.Status == client.Refused {
 		consequence = "An order with exactly this ID has expired, and can never be saved."
 	}
-	fmt.Fprintf(output, "%s\n%v  order %v\n%s\n", display.UnknownIDNotice, outcome.Status, outcome.OrderID, consequence)
+	fmt.Fprintf(output, "%s\n%v  order %v\n%s\n", display.DescribeUnknownID(outcome), outcome.Status, outcome.OrderID, consequence)
 }
 
 // submitRequest submits request and prints its outcome.

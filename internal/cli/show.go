@@ -32,7 +32,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
 		return env.printResult(result, func(output io.Writer) {
-			s.writeUnverifiedNotice(output, &found[0])
+			s.writeSearchNotices(output, &found[0])
 			s.newDescriber().writeReceipt(output, view, result.Warrant)
 			for _, id := range result.ReclaimedAs {
 				fmt.Fprintf(output, "After a ledger's retirement, an issuer replaced it by receipt %v.\n", id)
@@ -41,9 +41,15 @@ func newShowCommand(env *environment) *cobra.Command {
 	})
 }
 
-func (s *session) writeUnverifiedNotice(output io.Writer, found *client.Receipt) {
-	if manifest := s.client.Manifest(); !found.Unavailable.IsEmpty() {
+// writeSearchNotices names the ledgers that the search could not ask.
+func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
+	manifest := s.client.Manifest()
+	if !found.Unavailable.IsEmpty() {
 		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
 			display.DescribeLedgers(manifest, found.Unavailable), manifest.DescribeLedger(found.Ledger))
+	}
+	if !found.Retired.IsEmpty() {
+		fmt.Fprintf(output, "Retired, and not searched: %s. If the receipt was merged or split there, 'tessera holdings' lists\n"+
+			"its owner's replacements. Metal that a retired ledger issued is not replaced.\n\n", display.DescribeLedgers(manifest, found.Retired))
 	}
 }

@@ -35,6 +35,8 @@ type Receipt struct {
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
 	ReclaimedAs []receipt.ID `json:"reclaimed_as,omitempty"`
+	// RetiredLedgers holds those at which the search ended, without a live record or a replacement.
+	RetiredLedgers []int `json:"retired_ledgers,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.
 	OpenOrder receipt.OrderID `json:"open_order_id,omitzero"`
 	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
@@ -85,7 +87,7 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 func NewFoundReceipt(found *client.Receipt) Receipt {
 	result := NewReceipt(&found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
-	result.ReclaimedAs = found.ReclaimedAs
+	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
 	return result
 }
 
@@ -125,8 +127,14 @@ type Outcome struct {
 	Recorded *bool `json:"recorded,omitempty"`
 }
 
-// UnknownIDNotice explains an outcome with IsUnknownID.
-const UnknownIDNotice = "No ledger knows this order ID. Check it for a typing error before you enter the trade again."
+// DescribeUnknownID explains an outcome with IsUnknownID.
+func DescribeUnknownID(outcome *client.Outcome) string {
+	if outcome.MayBeAtRetiredLedger {
+		return "No remaining ledger knows this order ID, but a retired one may have saved the order. " +
+			"Check the ID, and the holdings of the seller and the buyer, before you enter the trade again."
+	}
+	return "No ledger knows this order ID. Check it for a typing error before you enter the trade again."
+}
 
 // NewOutcome returns the JSON form of outcome.
 func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
@@ -142,9 +150,9 @@ func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	}
 	switch {
 	case outcome.IsUnknownID && outcome.Status == client.Refused:
-		result.Reason = outcome.Reason.String() + ": " + UnknownIDNotice
+		result.Reason = outcome.Reason.String() + ": " + DescribeUnknownID(outcome)
 	case outcome.IsUnknownID:
-		result.Reason = UnknownIDNotice
+		result.Reason = DescribeUnknownID(outcome)
 	}
 	return result
 }

@@ -617,6 +617,7 @@ components:
         id: {$ref: "#/components/schemas/ReceiptID"}
         version: {type: integer}
         status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, RECLAIMED, UNKNOWN]}
+        retired_ledgers: {type: array, items: {type: integer}, description: The retired ledgers at which the search ended without a live record or a replacement.}
         reclaimed_as: {type: array, items: {type: string}, description: The receipts by which the issuers replaced this one after a retirement.}
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}

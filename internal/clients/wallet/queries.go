@@ -126,9 +126,14 @@ func parseReceiptIDs(texts []string) (ids []receipt.ID, err error) {
 func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, search searchFunc, idTexts ...string) ([]client.Receipt, error) {
 	found, err := w.readReceipts(ctx, ledger, idTexts, search)
 	for _, record := range found {
-		if record.Status == message.StatusUnknown {
-			return nil, fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
+		if record.Status != message.StatusUnknown {
+			continue
 		}
+		err = fmt.Errorf("%w: receipt %v is UNKNOWN", client.ErrNotFound, record.State.ID)
+		if !record.Retired.IsEmpty() {
+			err = fmt.Errorf("%w, but the retired ledgers %v may have held it", err, record.Retired)
+		}
+		return nil, err
 	}
 	return found, err
 }

@@ -102,6 +102,8 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	merge.Sign(holder.signer)
 	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
 	holder.transferReceipt(holder.issueReceipt(destroyedLedger), 0)
+	localOrder := holder.signTransfer(holder.issueReceipt(destroyedLedger), destroyedLedger)
+	localID := holder.requireSaved(localOrder).Receipts[0].State.ID.String()
 	for _, input := range merge.InputStates {
 		holder.waitForStatus(input.Controller, input.ID, message.StatusConsumed)
 	}
@@ -136,6 +138,11 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	requireContains(t, p.buyer.runCommand("history", stranded[0].State.ID.String()), "for warrant")
 	requireContains(t, p.buyer.tryCommand("transfer", newID, "--to-ledger", name).stderr, "is retired")
 	requireContains(t, p.buyer.tryCommand("order", "status", openOrder.ID.String()).stderr, "is retired")
+	// Only the retired ledger knew this order and this receipt, which must not look like mistyped IDs.
+	localStatus := p.buyer.tryCommand("order", "status", localOrder.ID.String(), "--timeout", "5s")
+	requireContains(t, localStatus.stdout+localStatus.stderr, "holdings of the seller and the buyer")
+	requireDeepEqual(t, "retired ledgers", runForResult[display.Receipt](p.buyer, "show", localID).RetiredLedgers, []int{int(destroyedLedger)})
+	requireContains(t, p.buyer.runCommand("history", merge.InputStates[0].ID.String()), "Retired, and not searched")
 	requireContains(t, p.buyer.tryCommand("transfer", mergedID, "--to-ledger", "1").stderr, newID)
 	p.buyer.runCommand("transfer", newID, "--to-ledger", "1")
 }

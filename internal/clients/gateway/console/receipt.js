@@ -3,7 +3,7 @@ import { createDownloadButton } from "./buttons.js";
 import { createElement, createFieldList, createIdLink, createNotice, createSection } from "./elements.js";
 import { describeOutage, listFailures } from "./errors.js";
 import { createHistorySection, fetchHistory } from "./history.js";
-import { formatLedger, formatOwner, formatQuantity } from "./names.js";
+import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
 import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
 import { createTable } from "./tables.js";
 import { createTrustElements } from "./trust.js";
@@ -87,13 +87,18 @@ function renderEndedReceipt(receipt, history) {
   ];
 }
 
+/** @param {string} id @param {number[]} retired */
+function createUnknownNotice(id, retired = []) {
+  if (retired.length === 0) return createNotice(`No ledger knows the receipt ${id}.`, "warning", "Check the ID for a typing error.");
+  const advice = `It may have been at a retired one: ${formatLedgers(retired)}. Its owner's holdings list any replacement.`;
+  return createNotice(`No remaining ledger knows the receipt ${id}.`, "warning", advice);
+}
+
 /** @param {string} id @returns {Promise<View>} */
 export async function loadReceipt(id) {
   /** @type {Receipt} */
   const receipt = await fetchResource(["receipts", id]);
-  if (receipt.status === "UNKNOWN") {
-    return { render: () => [createNotice(`No ledger knows the receipt ${id}.`, "warning", "Check the ID for a typing error.")] };
-  }
+  if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers)] };
   if (receipt.controller !== null) return { state: receipt, render: () => renderLiveReceipt(receipt) };
   const history = await fetchHistory(id);
   const failures = listFailures(history);

@@ -17,6 +17,7 @@ test("a stranded receipt's page leads to its replacement", async () => {
   const flags = ["--ledger", "0", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"];
   const { id } = network.runCommand("issue", ...flags).receipts[0];
   network.runCommand("transfer", id, "--to-ledger", "2");
+  const ownMetal = network.runCommand("issue", "--ledger", "2", ...flags.slice(2)).receipts[0];
   network.killLedger(2);
   network.runCommand("ledger", "retire", "2", "--reason", "destroyed", "--yes");
   const [replacementId] = network.runCommand("show", id).reclaimed_as;
@@ -27,6 +28,8 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.waitForText("stranded at a retired ledger");
   await tab.getSection("Successors, as created").locator(`a[href$="${replacementId}"]`).click();
   await tab.waitForText("ACTIVE");
+  await tab.openPage(`receipt/${ownMetal.id}`);
+  await tab.waitForText("It may have been at a retired one: Chicago");
   await tab.openPage("network");
   await tab.waitForText("Retired: Chicago");
   assert.doesNotMatch(await tab.readText(), /no quorum/);

@@ -18,6 +18,7 @@ interface Receipt {
   controller: number | null;
   label: { ledgers: number[]; edges: Edge[]; removed: number[] };
   tainted_by: number[];
+  retired_ledgers?: number[];
   disputed_by: number[];
   controller_unverified?: boolean;
   unavailable_ledgers?: number[];
