@@ -57,7 +57,13 @@ func (n *network) startProcesses(ctx context.Context, parent string) error {
 	}
 	n.isStarted = true
 	// The policy is explicit, because its default differs between versions.
-	if err := newCommand(ctx, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags)).Run(); err != nil {
+	command := newCommand(ctx, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags))
+	if *devnetCPUs != "" {
+		command = exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", *devnetCPUs}, command.Args...)...)
+		command.Stderr = os.Stderr
+	}
+	err := command.Run()
+	if err != nil {
 		return err
 	}
 	opened, err := devnet.Open(directory)

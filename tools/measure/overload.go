@@ -35,10 +35,8 @@ type overloadFigures struct {
 	GoodputRatio float64 `json:"goodput_ratio"`
 	// OfferedRatio is GoodputRatio with the transfers that the SDK has shed. Below the factor, the generator was too slow.
 	OfferedRatio float64 `json:"offered_ratio"`
-	// BurstP99 covers the transfers of the bursting client that were saved during the burst.
+	// BurstP99 covers the transfers of the bursting client that were saved during the burst, with any lag of the generator.
 	BurstP99 float64 `json:"burst_p99_ms"`
-	// BurstScheduleLag is the longest delay of an operation before its first SDK call.
-	BurstScheduleLag float64 `json:"burst_schedule_lag_ms"`
 	// BurstRetries includes the dropped operations.
 	BurstRetries map[string]int `json:"burst_retries,omitempty"`
 }
@@ -148,12 +146,11 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 	burstStart := added.output.report.StartTime
 	saved := added.output.measurements.ComputeWindow(burstStart, end)
 	goodput := roundToHundredths(saved.TransfersPerSecond + output.measurements.ComputeWindow(burstStart, end).TransfersPerSecond)
-	// A generator that lags drops some transfers after the end of the burst.
-	droppedPerSecond := float64(added.output.report.Retries[loadgen.DroppedTransfersKey]) / max(added.output.report.ElapsedSeconds, float64(p.seconds))
+	droppedPerSecond := float64(added.output.report.Retries[loadgen.DroppedTransfersKey]) / float64(p.seconds)
 	result.Overload = &overloadFigures{
 		OfferedRatio: computeRatio(goodput+droppedPerSecond, float64(capacity)),
 		Capacity:     capacity, Goodput: goodput, GoodputRatio: computeRatio(goodput, float64(capacity)),
-		BurstP99: saved.TransferLatency.P99, BurstScheduleLag: added.output.report.MaxScheduleLag, BurstRetries: added.output.report.Retries,
+		BurstP99: saved.TransferLatency.P99, BurstRetries: added.output.report.Retries,
 	}
 	return err
 }

@@ -16,11 +16,12 @@ const minDriftSeconds, driftPartCount = 120, 6
 
 // summary is the output of one scenario.
 type summary struct {
-	Scenario string `json:"scenario"`
-	Cores    int    `json:"cores"`
-	Ledgers  int    `json:"ledgers"`
-	Receipts int    `json:"receipts"`
-	Flags    string `json:"flags,omitempty"`
+	Scenario   string `json:"scenario"`
+	Cores      int    `json:"cores"`
+	DevnetCPUs string `json:"devnet_cpus,omitempty"`
+	Ledgers    int    `json:"ledgers"`
+	Receipts   int    `json:"receipts"`
+	Flags      string `json:"flags,omitempty"`
 	*loadFigures
 	// ReplicaExits counts the exits that the scenario did not ask for.
 	ReplicaExits int `json:"replica_exits,omitempty"`
@@ -38,7 +39,7 @@ type summary struct {
 
 func newSummary(scenario string) *summary {
 	return &summary{
-		Scenario: scenario, Cores: runtime.NumCPU(), Ledgers: *ledgerCount, Receipts: *receiptCount,
+		Scenario: scenario, Cores: runtime.NumCPU(), DevnetCPUs: *devnetCPUs, Ledgers: *ledgerCount, Receipts: *receiptCount,
 		Flags: strings.TrimSpace(*devnetFlags + " " + *runFlags),
 	}
 }

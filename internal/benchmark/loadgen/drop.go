@@ -1,6 +1,8 @@
 package loadgen
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/label"
 )
@@ -8,12 +10,15 @@ import (
 // These keys of Report.Retries count the operations that Options.DropShed has dropped.
 const (
 	DroppedTransfersKey = "dropped_transfers"
-	droppedReadsKey     = "dropped_reads"
+	droppedOthersKey    = "dropped_others"
 )
 
-// mayDropTask reports whether current is timed, and no later line needs a receipt that it creates.
-func (r *runner) mayDropTask(current *task) bool {
-	return r.DropShed && current.isTimed && (current.operationType == workload.Transfer || current.operationType == workload.Read)
+func (r *runner) mayDropTask(current *task) bool { return r.DropShed && current.isTimed }
+
+// dependsOnDroppedTask reports whether current needs an output of a dropped operation.
+func (r *runner) dependsOnDroppedTask(current *task) bool {
+	isAbsent := func(input *record) bool { return input.getStatus() == recordAbsent }
+	return r.mayDropTask(current) && slices.ContainsFunc(current.records[:current.inputCount], isAbsent)
 }
 
 // maybeRedirectTransfer selects the next ledger if a dropped transfer has left the receipt
@@ -26,9 +31,9 @@ func (r *runner) maybeRedirectTransfer(current *task) {
 
 // dropTask finishes current without a measurement.
 func (r *runner) dropTask(current *task) {
-	key := DroppedTransfersKey
-	if current.operationType == workload.Read {
-		key = droppedReadsKey
+	key := droppedOthersKey
+	if current.operationType == workload.Transfer {
+		key = DroppedTransfersKey
 	}
 	r.countRetry(key)
 	current.isTimed = false

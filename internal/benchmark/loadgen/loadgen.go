@@ -43,7 +43,7 @@ type Options struct {
 	Profile identity.Profile
 	// Confirmed selects confirmed mode for transfers.
 	Confirmed bool
-	// DropShed drops a timed transfer or read that fails with client.ErrOverloaded,
+	// DropShed drops a timed operation that fails with client.ErrOverloaded, and those that need its outputs,
 	// so that a burst above the capacity leaves no backlog in the generator.
 	DropShed bool
 	// Deadline is the lifetime of each order. An expired order is retried as a new one.

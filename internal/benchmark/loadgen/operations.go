@@ -66,6 +66,10 @@ func (w *worker) prepareTask(current *task) error {
 	if w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
 	}
+	if w.dependsOnDroppedTask(current) {
+		w.dropTask(current)
+		return nil
+	}
 	if err := w.loadInputs(current); err != nil {
 		return err
 	}
