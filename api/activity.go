@@ -15,7 +15,7 @@ const QueryActivity = "activity"
 
 const (
 	// MaxActivityOwners bounds the owners that one ActivityQuery adds, and those that it removes.
-	MaxActivityOwners = 1024
+	MaxActivityOwners = 2048
 	// MaxFollowedOwners bounds the owners that all streams of one certificate follow at a replica.
 	MaxFollowedOwners = 1 << 17
 	// ActivityUnknown is the OwnerActivity.Height of an owner that the replica does not

@@ -16,6 +16,8 @@ const (
 	// Readers cause at most roundsPerSecond rounds of a ledger, after a burst of burstRounds.
 	roundsPerSecond = 4
 	burstRounds     = 16
+	// From busyFollowerCount owners on, a round counts twice: readers then request rounds without a pause.
+	busyFollowerCount = 256
 	// pollInterval separates the rounds for waiting readers. It leaves some of roundsPerSecond to the others.
 	pollInterval = 300 * time.Millisecond
 	queryTimeout = 3 * time.Second
@@ -81,7 +83,7 @@ func (l *ledgerWatch) runRounds() {
 		case <-l.wakeup:
 		case <-time.After(pollInterval):
 		}
-		_ = l.limiter.Wait(l.ctx)
+		_ = l.limiter.WaitN(l.ctx, l.getRoundCost())
 		current := l.takeRequestedRound()
 		var result round
 		result.answered, result.isFinished = l.queryReplicas()
@@ -94,6 +96,16 @@ func (l *ledgerWatch) runRounds() {
 		}
 		isRunning = l.finishRound(current, &result)
 	}
+}
+
+// getRoundCost takes the mutex.
+func (l *ledgerWatch) getRoundCost() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.followers) >= busyFollowerCount {
+		return 2
+	}
+	return 1
 }
 
 // takeRequestedRound takes the mutex.

@@ -148,7 +148,7 @@ func TestIdleOwnersShareTheirQueries(t *testing.T) {
 		readers.Wait()
 		time.Sleep(time.Hour)
 		synctest.Wait()
-		const limit = ledgerCount * proof.ReplicaCount * (burstRounds + roundsPerSecond*int(1+duration/time.Second))
+		const limit = ledgerCount * proof.ReplicaCount * (burstRounds + roundsPerSecond*int(1+duration/time.Second)) / 2
 		if n.queryCount > limit {
 			t.Errorf("%d readers caused %d queries, expected at most %d", ownerCount, n.queryCount, limit)
 		}

@@ -14,7 +14,7 @@ const (
 	// maxSmallRequestBytes holds an order of about 40 receipts.
 	maxSmallRequestBytes = 4 << 10
 	// Within contentionTime of a small request, a block takes large ones up to contendedLargeWeight,
-	// about one order of the maximum size, or up to the weight of its small ones if that is more.
+	// about one order of the maximum size, or up to half the weight of its small ones if that is more.
 	contentionTime       = time.Second
 	contendedLargeWeight = 64 << 10
 	// Otherwise only the orders for other ledgers are limited, to about what fills a channel.
@@ -74,7 +74,7 @@ func (p *Pool) exceedsLargeWeight(selected *selection, request *pooledRequest, s
 	case classifyRequest(request.Encoded) == smallClass:
 		return false
 	case p.loop.Now().Sub(p.large.selectedAt[smallClass]) < contentionTime:
-		return selected.largeWeight >= max(contendedLargeWeight, smallBytes)
+		return selected.largeWeight >= max(contendedLargeWeight, smallBytes/2)
 	default:
 		return selected.largeWeight >= outgoingLargeWeight && !p.listAwaitedPeers(request).IsEmpty()
 	}
