@@ -47,6 +47,11 @@ Mechanical: moved planted substitutions, the short message forms in scripts, bre
 the `owner_address` column, the field path of `silent_state_divergence`, the fault reports of the fake in
 `TestFaultyControllerCannotHideItsTaint`, and the new segment sizes.
 
+## The reviewer's own change
+
+Nobody else has checked this one. After its timed part, the load generator read up to 256 histories at once. On a saturated machine
+they waited for the new query budget until one timed out, which failed an upgrade run. It now reads the same histories, 8 at a time.
+
 ## A gap in the fixtures
 
 The pinned result digests of the ledger tests use rules version 0, and the data directory fixtures have no evidence or admission. So a

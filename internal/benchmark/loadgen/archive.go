@@ -15,6 +15,8 @@ import (
 const (
 	archiveSamplesPerRead = 4
 	maxArchiveSamples     = 256
+	// maxConcurrentSamples keeps their queries from timing out in the queue for the certificate's budget.
+	maxConcurrentSamples = 8
 )
 
 // sampleEndorsements records what ledger's archive says about some of the views that have removed ledgers.
@@ -32,6 +34,8 @@ func (r *runner) sampleEndorsements(ledger label.LedgerID, views []message.Recei
 }
 
 func (r *runner) recordEndorsements(ledger label.LedgerID, id receipt.ID) error {
+	r.archiveSampleSlots <- struct{}{}
+	defer func() { <-r.archiveSampleSlots }()
 	start := readClock()
 	archived, err := r.client.GetHistory(r.ctx, ledger, id)
 	for r.shouldRepeatCall(err) {

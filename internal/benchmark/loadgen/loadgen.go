@@ -83,6 +83,7 @@ type runner struct {
 	probes             sync.WaitGroup
 	probeCount         atomic.Int64
 	archiveSampleCount atomic.Int64
+	archiveSampleSlots chan struct{}
 }
 
 // Run replays the trace in input. Wrong answers are counted in the report. If
@@ -92,6 +93,7 @@ func Run(ctx context.Context, sdk *client.Client, input io.Reader, options Optio
 	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
 	options.Progress, options.PartialResult = cmp.Or(options.Progress, io.Discard), cmp.Or(options.PartialResult, io.Discard)
 	r := &runner{Options: options, client: sdk, model: newModel(), warrantPrefix: "bench-" + rand.Text()[:8] + "-"}
+	r.archiveSampleSlots = make(chan struct{}, maxConcurrentSamples)
 	r.initScheduler()
 	r.ctx, r.abortRun = context.WithCancelCause(ctx)
 	for _, ledger := range sdk.Manifest().Ledgers {
