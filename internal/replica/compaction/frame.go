@@ -20,6 +20,14 @@ import (
 // length-prefixed zstd streams and the literals follow.
 const frameCodec = 2
 
+// The parts of a frame's CPU time. The input includes the caller's reading of the entries.
+const (
+	inputPercent        = 20
+	fieldsPercent       = 45
+	streamsPercent      = 20
+	verificationPercent = 15
+)
+
 // ErrRoundTrip reports a frame that does not decode to its entries, which is a bug or a memory error.
 var ErrRoundTrip = errors.New("a compressed frame does not decode to its input")
 
@@ -38,8 +46,9 @@ var (
 
 // FrameEncoder compresses entries without loss. The zero value is ready for use, and its memory is reused.
 type FrameEncoder struct {
-	// OnProgress, if set, is called with the size of each entry that FinishFrame has encoded.
-	OnProgress func(entryBytes int)
+	// OnProgress, if set, is called after each short step. The workBytes of a frame's steps
+	// follow their CPU time, and add up to about the size of its entries.
+	OnProgress func(workBytes int)
 
 	// entries has the encodings of the added entries, which start at entryOffsets.
 	entries      []byte
@@ -62,6 +71,13 @@ func (e *FrameEncoder) Reset(inputBytes int) {
 func (e *FrameEncoder) AddEntry(entry *storagetypes.Entry) {
 	e.entryOffsets = append(e.entryOffsets, len(e.entries))
 	e.entries = entry.AppendTo(e.entries)
+	e.reportProgress(entry.SizeBytes(), inputPercent)
+}
+
+func (e *FrameEncoder) reportProgress(inputBytes, percent int) {
+	if e.OnProgress != nil {
+		e.OnProgress(inputBytes * percent / 100)
+	}
 }
 
 // CountInputBytes returns the size of the added entries.
@@ -75,10 +91,9 @@ func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 		var entry storagetypes.Entry
 		entry.Decode(new(codec.NewReaderAt(e.entries, offset)))
 		e.encodeEntry(&entry)
-		if e.OnProgress != nil {
-			e.OnProgress(entry.SizeBytes())
-		}
+		e.reportProgress(entry.SizeBytes(), fieldsPercent)
 	}
+	defer e.reportProgress(len(e.entries), verificationPercent)
 	e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0]
 	e.compressStreams()
 	return e.frame, e.verifyFrame()
@@ -109,10 +124,15 @@ func (e *FrameEncoder) compressStreams() {
 	e.fields.addOperation(operationEnd, len(text), 0)
 	e.frame = binary.BigEndian.AppendUint32(append(e.frame[:0], frameCodec), uint32(len(text)))
 	e.frame = binary.BigEndian.AppendUint64(e.frame, xxhash.Sum64(text))
+	totalBytes := 0
+	for _, stream := range e.fields.streams {
+		totalBytes += len(stream)
+	}
 	for _, stream := range e.fields.streams {
 		sizeOffset := len(e.frame)
 		e.frame = getCompressor().EncodeAll(stream, binary.BigEndian.AppendUint32(e.frame, 0))
 		binary.BigEndian.PutUint32(e.frame[sizeOffset:], uint32(len(e.frame)-sizeOffset-4))
+		e.reportProgress(len(text)*len(stream)/totalBytes, streamsPercent)
 	}
 	e.frame = append(e.frame, e.fields.literals...)
 }

@@ -16,6 +16,7 @@ const fastFrameCodec = 1
 // FinishFastFrame is FinishFrame in about a quarter of the time, with about 1.55 times the bytes.
 func (e *FrameEncoder) FinishFastFrame() ([]byte, error) {
 	input := e.entries
+	defer e.reportProgress(len(input), 100-inputPercent)
 	e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0]
 	e.frame = codec.Resize(e.frame, 1+s2.MaxEncodedLen(len(input)))
 	e.frame[0] = fastFrameCodec

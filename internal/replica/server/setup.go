@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"time"
 
@@ -66,6 +67,7 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner) storage.Options {
 	options := c.StorageOptions(genesis)
 	options.Logger, options.GetArchiveFreeBytes = logger, c.measureArchiveFreeBytes
+	options.CompactionLeadPercent = rand.IntN(100)
 	options.Sleep = func(duration time.Duration) {
 		tuner.RecordTaskPause(duration)
 		select {

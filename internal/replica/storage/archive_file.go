@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -73,7 +74,7 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	output.buffer = buffers.output[:0]
 	defer func() { buffers.output, err = output.buffer, errors.Join(err, output.file.Close()) }()
 	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
-	frameBytes := s.computeFrameBytes()
+	frameBytes := int(min(cmp.Or(s.options.SegmentBytes, maxFrameBytes), maxFrameBytes))
 	writer := &archiveWriter{output: output, encoder: &buffers.encoder, pacer: pacer}
 	writer.encoder.OnProgress = pacer.addBytes
 	writer.encoder.Reset(frameBytes)
@@ -93,17 +94,6 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	created.sizeBytes = output.size()
 	created.archiveName = formatArchiveName(created)
 	return created, output.publishFile(s.volumes, temporaryName, created.archiveName)
-}
-
-// computeFrameBytes gives a quiet ledger smaller frames. The encoder needs three times
-// their size, and the page faults for that would cost more than its few blocks.
-func (s *Store) computeFrameBytes() int {
-	if s.options.SegmentBytes > 0 {
-		return int(min(s.options.SegmentBytes, maxFrameBytes))
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return int(min(s.computeSegmentBytes()/4, maxFrameBytes))
 }
 
 func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {

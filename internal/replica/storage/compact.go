@@ -53,7 +53,11 @@ func (s *Store) selectCompaction() (selected []*segment) {
 	if len(selected) == 0 {
 		return nil
 	}
-	isLarge := sizeBytes >= limitBytes/2 || commitCount >= cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks*min(scale, maxBlocksScale))
+	minBlocks, percent := cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks*min(scale, maxBlocksScale)), 100
+	if s.compactionBuffers == nil {
+		percent -= s.options.CompactionLeadPercent
+	}
+	isLarge := sizeBytes >= limitBytes/2*int64(percent)/100 || commitCount >= minBlocks*percent/100
 	if isLarge || !s.isLogContiguous(selected[0].firstHeight) {
 		return selected
 	}

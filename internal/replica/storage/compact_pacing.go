@@ -3,14 +3,14 @@ package storage
 import "time"
 
 const (
-	// A compaction pauses for this fraction of the time in which its blocks were committed. Without pauses, the
+	// A compaction pauses for this part of the time in which its blocks were committed. Without pauses, the
 	// replicas of a ledger all take a core and read the disk at full speed at once (journal/archive.md).
-	pauseDivisor   = 3
+	pausePercent   = 66
 	backlogSpeedup = 8
 	// maxCompactionPause bounds the delay of other tasks.
-	maxCompactionPause = 5 * time.Second
+	maxCompactionPause = 8 * time.Second
 	// pauseIntervalBytes is the least work between two pauses.
-	pauseIntervalBytes = 256 << 10
+	pauseIntervalBytes = 128 << 10
 	// removalWeightDivisor spaces the removals of segments too, because each delays the syncs of the log.
 	removalWeightDivisor = 4
 )
@@ -28,7 +28,7 @@ func (s *Store) newCompactionPacer(sources []*segment) *compactionPacer {
 	defer s.mutex.Unlock()
 	first, last := sources[0], sources[len(sources)-1]
 	span := time.Duration(last.lastTime-first.firstTime) * time.Microsecond
-	pause := min(span/pauseDivisor, maxCompactionPause)
+	pause := min(span/100*pausePercent, maxCompactionPause)
 	if s.hasCompactionBacklog(last.endHeight()) {
 		pause /= backlogSpeedup
 	}

@@ -34,6 +34,9 @@ type Options struct {
 	// CompactionBlocks is the number of old blocks at which a compaction starts,
 	// however small they are. Zero selects 256.
 	CompactionBlocks int
+	// CompactionLeadPercent, below 100, makes the first compaction after Open that much smaller. Replicas
+	// that start together then compact at different times, although they commit at the same rate.
+	CompactionLeadPercent int
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
 	Sleep func(time.Duration)
@@ -108,7 +111,7 @@ type Store struct {
 	staleDownload sync.Once
 	readCache     atomic.Pointer[readWindow]
 	archiveCache  archiveCache
-	// Only the running task uses compactionBuffers, which is nil until the first compaction.
+	// compactionBuffers is nil until the first compaction. While a task runs, only that task uses it.
 	compactionBuffers *compactionBuffers
 }
 
