@@ -188,6 +188,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 		return errors.Join(err, output.file.Close())
 	}
 	previous := s.output
+	isPreviousFull := previous != nil && previous.size() >= s.rolloverSize
 	s.mutex.Lock()
 	if s.active != nil && s.active.commitCount > 0 {
 		s.insertSegments(s.active)
@@ -198,6 +199,10 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 	s.active, s.output, s.pendingBlocks, s.mayHaveTask = created, output, pendingBlocks, true
 	s.rolloverSize = created.sizeBytes + s.computeSegmentBytes()
 	s.mutex.Unlock()
+	if isPreviousFull {
+		// Otherwise appends fragment the file, and each sync also writes a block of its extent tree.
+		output.file.Preallocate(s.rolloverSize)
+	}
 	if previous == nil {
 		return nil
 	}

@@ -288,10 +288,16 @@ func TestRetentionPrunesArchiveFiles(t *testing.T) {
 }
 
 func TestCompactionPausesForAPartOfItsBlocksTime(t *testing.T) {
+	t.Run("field_codec", func(t *testing.T) { testCompactionPauses(t, false) })
+	t.Run("fast_codec", func(t *testing.T) { testCompactionPauses(t, true) })
+}
+
+func testCompactionPauses(t *testing.T, isShortOfCPU bool) {
 	const blockInterval, blockCount = 50 * time.Millisecond, 130
 	var pauses []time.Duration
 	store := createStore(t, memfs.New(1), storage.Options{
 		SegmentBytes: 1 << 20, CompactionBlocks: 1, Sleep: func(pause time.Duration) { pauses = append(pauses, pause) },
+		IsShortOfCPU: func() bool { return isShortOfCPU },
 	})
 	for height := uint64(1); height <= blockCount; height++ {
 		store.AppendBlock(height, make([]byte, 64<<10), nil)
@@ -303,7 +309,19 @@ func TestCompactionPausesForAPartOfItsBlocksTime(t *testing.T) {
 	for _, pause := range pauses {
 		total += pause
 	}
-	if len(pauses) < 20 || total < blockCount*blockInterval/4 || total > blockCount*blockInterval/2 {
-		t.Errorf("the pauses are %v, expected at least 20 that take a quarter to half of %v", pauses, blockCount*blockInterval)
+	if len(pauses) < 20 || total < blockCount*blockInterval/2 || total > blockCount*blockInterval*9/10 {
+		t.Errorf("the pauses are %v, expected at least 20 that take 50%% to 90%% of %v", pauses, blockCount*blockInterval)
+	}
+}
+
+func TestLeadPercentStartsTheFirstCompactionEarly(t *testing.T) {
+	for leadPercent, expectedCount := range map[int]int{0: 0, 50: 0, 80: 1} {
+		volumes, options := createCompactableHistory(t), eagerCompaction
+		options.CompactionBlocks, options.CompactionLeadPercent = 0, leadPercent
+		runTasks(openStore(t, volumes.join(), options))
+		names := listFiles(t, volumes.archive, "")
+		if len(names) != expectedCount {
+			t.Errorf("CompactionLeadPercent %d: the archive files are %v, expected %d", leadPercent, names, expectedCount)
+		}
 	}
 }

@@ -24,3 +24,7 @@ func syncFileData(file *os.File) error {
 func (f directoryFile) Prefetch(offset int64, size int) {
 	_ = unix.Fadvise(int(f.Fd()), offset, int64(size), unix.FADV_WILLNEED)
 }
+
+func (f directoryFile) Preallocate(size int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+}

@@ -9,3 +9,5 @@ func bypassPageCache(*os.File) {}
 func syncFileData(file *os.File) error { return file.Sync() }
 
 func (directoryFile) Prefetch(int64, int) {}
+
+func (directoryFile) Preallocate(int64) {}

@@ -47,6 +47,8 @@ type File interface {
 	Sync() error
 	// Prefetch starts to load a range into the page cache. It is only a hint.
 	Prefetch(offset int64, size int)
+	// Preallocate reserves disk space for size bytes without changing the file's size. It is only a hint.
+	Preallocate(size int64)
 }
 
 // bufferedFS opens every file through the page cache.

@@ -172,3 +172,5 @@ func (f *file) Close() error {
 }
 
 func (*file) Prefetch(int64, int) {}
+
+func (*file) Preallocate(int64) {}
