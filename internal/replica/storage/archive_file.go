@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strconv"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
@@ -36,22 +37,40 @@ func formatTemporaryArchiveName(lastHeight uint64) string {
 }
 
 func formatArchiveName(s *segment) string {
-	return fmt.Sprintf(archiveNameFormat, s.firstHeight, s.commitCount, s.firstTime, s.lastTime, s.sizeBytes, s.salt)
+	return fmt.Sprintf(archiveNameFormat, s.firstHeight, s.commitCount, uint64(s.firstTime), uint64(s.lastTime), s.sizeBytes, s.salt)
 }
 
 // parseArchiveNames describes the archive files among names.
 func parseArchiveNames(names []string) (archived []*segment) {
 	for _, name := range names {
-		if !strings.HasSuffix(name, archiveSuffix) {
-			continue
-		}
-		s := &segment{archiveName: name}
-		_, err := fmt.Sscanf(name, archiveNameFormat, &s.firstHeight, &s.commitCount, &s.firstTime, &s.lastTime, &s.sizeBytes, &s.salt)
-		if err == nil && s.firstHeight > 0 && s.commitCount > 0 && s.sizeBytes > archiveTrailerBytes && name == formatArchiveName(s) {
-			archived = append(archived, s)
+		described := parseArchiveName(name)
+		if described != nil {
+			archived = append(archived, described)
 		}
 	}
 	return archived
+}
+
+// parseArchiveName returns nil for the name of any other file. It avoids fmt.Sscanf, which would be half of the time of Open.
+func parseArchiveName(name string) *segment {
+	fields, hasSuffix := strings.CutSuffix(name, archiveSuffix)
+	if !hasSuffix {
+		return nil
+	}
+	parseField := func(base int) uint64 {
+		var field string
+		field, fields, _ = strings.Cut(fields, "_")
+		value, _ := strconv.ParseUint(field, base, 64) // An invalid field does not format to name again.
+		return value
+	}
+	s := &segment{
+		firstHeight: parseField(10), commitCount: int(parseField(10)), firstTime: int64(parseField(10)), lastTime: int64(parseField(10)),
+		sizeBytes: int64(parseField(10)), salt: parseField(16), archiveName: name,
+	}
+	if s.firstHeight == 0 || s.commitCount <= 0 || s.sizeBytes <= archiveTrailerBytes || name != formatArchiveName(s) {
+		return nil
+	}
+	return s
 }
 
 // archiveWriter appends entries in descending order, the order in which compaction produces them.

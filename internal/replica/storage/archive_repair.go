@@ -10,9 +10,15 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// verifyArchiveFile reports whether every byte of an archive file is intact.
-func (s *Store) verifyArchiveFile(archived *segment) (bool, error) {
-	data, err := readFile(s.volumes, archived.archiveName, ModeDirect)
+// verifyArchiveFile reports whether every byte of an archive file is intact. It reads one
+// frame at a time, because a read of the whole file would delay the syncs of the log.
+func (s *Store) verifyArchiveFile(archived *segment) (isIntact bool, err error) {
+	file, err := s.volumes.Open(archived.archiveName, ModeDirect)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	data, err := readRange(file, 0, pageBytes)
 	if err != nil {
 		return false, err
 	}
@@ -20,13 +26,20 @@ func (s *Store) verifyArchiveFile(archived *segment) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	for offset := int64(envelopeBytes + len(header)); ; {
-		r, location, valid := parseRecord(data[offset:], archived.salt, uint32(offset))
-		if !valid || r.kind == recordFrameTable {
-			return valid && bytes.Equal(data[location.end():], location.appendTo(nil)), nil
+	offset := int64(envelopeBytes + len(header))
+	for data = data[offset:]; len(data) >= recordHeaderBytes; {
+		// Each read includes the header of the next record, or the trailer.
+		data, err = readRange(file, offset, int(min(int64(parseRecordSize(data)), archived.sizeBytes))+recordHeaderBytes)
+		r, location, valid := parseRecord(data, archived.salt, uint32(offset))
+		if !valid {
+			return false, err
 		}
-		offset = location.end()
+		data, offset = data[location.size:], location.end()
+		if r.kind == recordFrameTable {
+			return bytes.Equal(data, location.appendTo(nil)), nil
+		}
 	}
+	return false, nil
 }
 
 // repairArchiveFile replaces a damaged file by one for each run of intact frames. The heights

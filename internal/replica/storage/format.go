@@ -58,7 +58,11 @@ func formatFileName(height uint64, suffix string) string {
 func parseFileHeights(names []string, suffix string) []uint64 {
 	var heights []uint64
 	for _, name := range names {
-		height, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
+		digits, hasSuffix := strings.CutSuffix(name, suffix)
+		if !hasSuffix {
+			continue
+		}
+		height, err := strconv.ParseUint(digits, 10, 64)
 		if err == nil && height > 0 && name == formatFileName(height, suffix) {
 			heights = append(heights, height)
 		}

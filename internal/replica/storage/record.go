@@ -70,13 +70,16 @@ func appendRecord(output *appender, salt uint64, r record) extent {
 	return extent{offset, uint32(len(encoded))}
 }
 
+// parseRecordSize returns the unverified size in the header of a record.
+func parseRecordSize(header []byte) uint32 { return binary.BigEndian.Uint32(header[checksumBytes:]) }
+
 // parseRecord decodes the record at the start of data, which was read at offset.
 // The fields alias data.
 func parseRecord(data []byte, salt uint64, offset uint32) (r record, location extent, valid bool) {
 	if len(data) < recordHeaderBytes {
 		return r, location, false
 	}
-	size := binary.BigEndian.Uint32(data[checksumBytes:])
+	size := parseRecordSize(data)
 	if size < recordHeaderBytes || int(size) > len(data) ||
 		binary.BigEndian.Uint32(data) != computeRecordChecksum(data[:size], salt, offset) {
 		return r, location, false
