@@ -92,7 +92,7 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 		defer progressMutex.Unlock()
 		env.printProgress(format, arguments...)
 	}
-	err = cmp.Or(options.validate(config.Keyring, ledger), loadClaims(&config, options.claimPaths))
+	err = cmp.Or(options.validate(config.Keyring, ledger), loadProofFiles(&config, options.claimPaths))
 	if err != nil {
 		return err
 	}
@@ -145,16 +145,16 @@ func (env *environment) connectAsAuthority(isDryRun bool) (network retirement.Cl
 	return network, err
 }
 
-// loadClaims verifies every file in or under paths, except hidden ones.
-func loadClaims(config *retirement.Config, paths []string) error {
+// loadProofFiles verifies every file in or under paths, except hidden ones.
+func loadProofFiles(config *retirement.Config, paths []string) error {
 	for _, path := range paths {
 		entries, err := os.ReadDir(path)
 		if err != nil {
-			err = loadClaim(config, path)
+			err = loadProofFile(config, path)
 		}
 		for _, entry := range entries {
 			if err == nil && !strings.HasPrefix(entry.Name(), ".") {
-				err = loadClaims(config, []string{filepath.Join(path, entry.Name())})
+				err = loadProofFiles(config, []string{filepath.Join(path, entry.Name())})
 			}
 		}
 		if err != nil {
@@ -164,7 +164,7 @@ func loadClaims(config *retirement.Config, paths []string) error {
 	return nil
 }
 
-func loadClaim(config *retirement.Config, path string) error {
+func loadProofFile(config *retirement.Config, path string) error {
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -173,7 +173,7 @@ func loadClaim(config *retirement.Config, path string) error {
 		var trade client.ProvenTrade
 		trade, err = client.VerifyTradeProof(config.Keyring.Manifest(), contents)
 		if err == nil {
-			config.Claims = append(config.Claims, retirement.Claim{Request: &trade.Request.Request, InputStates: trade.Request.InputStates})
+			config.ProvenTrades = append(config.ProvenTrades, retirement.ProvenTrade{Request: &trade.Request.Request, InputStates: trade.Request.InputStates})
 		}
 	} else {
 		var held client.ProvenReceipt

@@ -19,13 +19,13 @@ type planner struct {
 	*run
 	// archived holds the retired ledgers' statements, and the Settles that follow from them.
 	archived []*statement
-	claims   []claimStatements
+	trades   []tradeStatements
 	relays   map[label.LedgerID][]reclaim.Statement
 	// appliedCount counts the statements in relays.
 	appliedCount int
 }
 
-type claimStatements struct{ export, settle *statement }
+type tradeStatements struct{ export, settle *statement }
 
 func newPlanner(r *run) *planner {
 	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}}
@@ -35,10 +35,10 @@ func newPlanner(r *run) *planner {
 	}
 	slices.Reverse(known) // Older statements enable newer ones.
 	p.archived = slices.DeleteFunc(slices.Clone(known), func(found *statement) bool { return !r.retired.Contains(found.Author) })
-	for _, claim := range r.Claims {
-		export, settle := claim.buildStatements(r.Keyring.Network())
+	for _, trade := range r.ProvenTrades {
+		export, settle := trade.buildStatements(r.Keyring.Network())
 		if r.retired.Contains(settle.Author) {
-			p.claims, known = append(p.claims, claimStatements{export, settle}), append(known, settle)
+			p.trades, known = append(p.trades, tradeStatements{export, settle}), append(known, settle)
 		}
 	}
 	p.archived = append(p.archived, completeSettles(p.archived, known)...)
@@ -108,7 +108,7 @@ func buildSettle(source *statement, states map[receipt.Digest]receipt.State) *st
 	return buildStatement(message.KindSettle, order.Header.Destination, source.OrderID, order, inputStates, nil)
 }
 
-// planRelays applies claims only while no archived statement applies, so a claim never overrides an archive.
+// planRelays applies proven trades only while no archived statement applies, so a holder's proof never overrides an archive.
 func (p *planner) planRelays(ctx context.Context) (map[label.LedgerID][]reclaim.Statement, error) {
 	for previousCount := -1; previousCount < p.appliedCount; {
 		previousCount = p.appliedCount
@@ -119,22 +119,22 @@ func (p *planner) planRelays(ctx context.Context) (map[label.LedgerID][]reclaim.
 			}
 		}
 		if previousCount == p.appliedCount {
-			p.applyClaims()
+			p.applyProvenTrades()
 		}
 	}
 	p.report.RelayedCount += p.appliedCount
 	return p.relays, nil
 }
 
-func (p *planner) applyClaims() {
-	for _, claim := range p.claims {
-		p.applyStatement(claim.export)
+func (p *planner) applyProvenTrades() {
+	for _, trade := range p.trades {
+		p.applyStatement(trade.export)
 		// Settling only some items would give a party both sides of a swap whose own input it has spent.
-		isPartial := slices.ContainsFunc(claim.settle.Steps, func(step transition.Step) bool {
-			return p.selectIssuers(claim.settle, &step) != collectIssuers(step.States).Intersect(p.remaining)
+		isPartial := slices.ContainsFunc(trade.settle.Steps, func(step transition.Step) bool {
+			return p.selectIssuers(trade.settle, &step) != collectIssuers(step.States).Intersect(p.remaining)
 		})
 		if !isPartial {
-			p.applyStatement(claim.settle)
+			p.applyStatement(trade.settle)
 		}
 	}
 }

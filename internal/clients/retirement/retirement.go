@@ -40,8 +40,8 @@ type Network interface {
 	WaitForPoll(ctx context.Context) error
 }
 
-// Claim is an order whose signatures and settlement the caller has verified.
-type Claim struct {
+// ProvenTrade is an order whose signatures and settlement the caller has verified.
+type ProvenTrade struct {
 	Request     *message.Request
 	InputStates []receipt.State
 }
@@ -50,8 +50,8 @@ type Claim struct {
 type Config struct {
 	Network Network
 	// Keyring has the earlier retirements, which the run submits to the ledgers that lack them.
-	Keyring *proof.Keyring
-	Claims  []Claim
+	Keyring      *proof.Keyring
+	ProvenTrades []ProvenTrade
 	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
 	HeldStates []receipt.State
 	// MaxConcurrency is the number of ledgers that are called at once. With 1 the calls are deterministic.

@@ -117,8 +117,8 @@ func (s *archiveScan) mayBeUndelivered(found *statement) bool {
 }
 
 func (s *archiveScan) listSuppliedCandidates() (candidates []candidate) {
-	for _, claim := range s.Claims {
-		_, settle := claim.buildStatements(s.Keyring.Network())
+	for _, trade := range s.ProvenTrades {
+		_, settle := trade.buildStatements(s.Keyring.Network())
 		candidates = s.appendCandidates(candidates, settle)
 	}
 	return s.appendStateCandidates(candidates, s.HeldStates...)
@@ -193,8 +193,8 @@ func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []can
 // collectOpenOrders returns the orders to retired ledgers whose settlement would change a registry.
 func (r *run) collectOpenOrders() map[receipt.OrderID]bool {
 	orders := map[receipt.OrderID]bool{}
-	for _, claim := range r.Claims {
-		orders[claim.Request.ComputeID(r.Keyring.Network())] = true
+	for _, trade := range r.ProvenTrades {
+		orders[trade.Request.ComputeID(r.Keyring.Network())] = true
 	}
 	for ledger := range r.remaining.All() {
 		for _, found := range r.scans[ledger].statements {

@@ -19,7 +19,7 @@ type witness struct {
 // statement is a message that concerns a retired ledger.
 type statement struct {
 	*transition.Statement
-	// One of witnesses must verify before the statement is relayed. A claim's statement has none.
+	// One of witnesses must verify before the statement is relayed. A ProvenTrade's statement has none.
 	witnesses []witness
 	// isOpen means that the fate of the statement's order may be undecided at an issuer.
 	isOpen  bool
@@ -36,7 +36,7 @@ func buildStatement(kind message.Kind, author label.LedgerID, orderID receipt.Or
 }
 
 // buildStatements returns the destination's Export of its own inputs, which may have no state, and its Settle.
-func (c Claim) buildStatements(network receipt.NetworkID) (export, settle *statement) {
+func (c ProvenTrade) buildStatements(network receipt.NetworkID) (export, settle *statement) {
 	order, orderID := receipt.PartialOrder{Order: c.Request.Order}, c.Request.ComputeID(network)
 	destination := order.Header.Destination
 	ownStates := slices.DeleteFunc(slices.Clone(c.InputStates), func(state receipt.State) bool { return state.Controller != destination })

@@ -50,8 +50,8 @@ func (n *network) newAuthority() *authorityNetwork {
 }
 
 // retireLedgers counts retired as dishonest from now on, as the soundness statement does.
-func (a *authorityNetwork) retireLedgers(retired label.Set, claims ...retirement.Claim) (retirement.Report, error) {
-	config := a.newConfig(claims)
+func (a *authorityNetwork) retireLedgers(retired label.Set, trades ...retirement.ProvenTrade) (retirement.Report, error) {
+	config := a.newConfig(trades)
 	var signed *proof.Retirement
 	for id := range retired.All() {
 		delete(a.honest, id)
@@ -61,9 +61,9 @@ func (a *authorityNetwork) retireLedgers(retired label.Set, claims ...retirement
 	return retirement.RetireLedger(a.t.Context(), config, signed)
 }
 
-func (a *authorityNetwork) newConfig(claims []retirement.Claim) retirement.Config {
+func (a *authorityNetwork) newConfig(trades []retirement.ProvenTrade) retirement.Config {
 	keyring := proof.NewKeyring(a.nodes[len(a.nodes)-1].Manifest(), symbolic.Verifier{})
-	return retirement.Config{Network: a, Keyring: keyring, Claims: claims, MaxConcurrency: 1, ReportProgress: func(string, ...any) {}}
+	return retirement.Config{Network: a, Keyring: keyring, ProvenTrades: trades, MaxConcurrency: 1, ReportProgress: func(string, ...any) {}}
 }
 
 func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, kind string, body []byte) ([]byte, error) {

@@ -29,8 +29,8 @@ func TestRetirementInRandomSchedules(t *testing.T) {
 					s.blocked[route{0, s.drawLedger()}] = true
 				}
 			}
-			recorded, claims := s.drawSettlementRecords()
-			s.retireWithInterruptions(label.NewSet(append(s.liars, 0)...), claims)
+			recorded, trades := s.drawSettlementRecords()
+			s.retireWithInterruptions(label.NewSet(append(s.liars, 0)...), trades)
 			s.deliverMessages()
 			s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
 			s.requireNoError(s.checker.CheckDetection(s.honest))
@@ -44,8 +44,8 @@ func TestRetirementInRandomSchedules(t *testing.T) {
 	}
 }
 
-// drawSettlementRecords returns the orders whose settlement a ledger has received or a claim proves, and those claims.
-func (s *schedule) drawSettlementRecords() (recorded map[receipt.OrderID]bool, claims []retirement.Claim) {
+// drawSettlementRecords returns the orders whose settlement a ledger has received or a holder proves, and the latter as trades.
+func (s *schedule) drawSettlementRecords() (recorded map[receipt.OrderID]bool, trades []retirement.ProvenTrade) {
 	recorded = map[receipt.OrderID]bool{}
 	for _, received := range s.statements {
 		if received.Kind == message.KindSettle || received.Kind == message.KindSettleNotice {
@@ -54,13 +54,13 @@ func (s *schedule) drawSettlementRecords() (recorded map[receipt.OrderID]bool, c
 	}
 	for _, order := range s.orders {
 		if s.outcomes[order.id] == message.EventSettled && s.drawOneIn(3) {
-			recorded[order.id], claims = true, append(claims, retirement.Claim{Request: order.request, InputStates: order.states})
+			recorded[order.id], trades = true, append(trades, retirement.ProvenTrade{Request: order.request, InputStates: order.states})
 		}
 	}
-	return recorded, claims
+	return recorded, trades
 }
 
-func (s *schedule) retireWithInterruptions(retired label.Set, claims []retirement.Claim) {
+func (s *schedule) retireWithInterruptions(retired label.Set, trades []retirement.ProvenTrade) {
 	const maxInterruptionCount = 3
 	command, interruptionCount := s.newAuthority(), 0
 	command.beforeCall = func(kind message.RequestKind) error {
@@ -75,7 +75,7 @@ func (s *schedule) retireWithInterruptions(retired label.Set, claims []retiremen
 	}
 	err := errInterrupted
 	for errors.Is(err, errInterrupted) {
-		_, err = command.retireLedgers(retired, claims...)
+		_, err = command.retireLedgers(retired, trades...)
 	}
 	s.requireNoError(err)
 	clear(s.blocked)
@@ -118,7 +118,7 @@ func TestPlantedRetirementBugs(t *testing.T) {
 	for _, bug := range []struct{ name, test, file, old, new string }{
 		{"messages_after_seal", "TestRetirementIgnoresSettleThatArrives", "ledger.go", "l.retired.Contains(batch.Sender)", "false"},
 		{"settle_is_not_completed", random, command + "planner.go", "settles = append(settles, settle)", ""},
-		{"partial_claim", "TestRetirementDoesNotHalfApply", command + "planner.go", "if !isPartial {", "if true || !isPartial {"},
+		{"partial_trade", "TestRetirementDoesNotHalfApply", command + "planner.go", "if !isPartial {", "if true || !isPartial {"},
 		{"predictable_id", "TestRetirementIDCannot", common + "preimage.go", ", signature[:]))", "))"},
 		{"removed_has_only_retired", "TestRetirementLabel", "reclaim.go", "l.knownLedgers.Subtract(label.NewSet(l.id))", "l.retired"},
 		{"decision_waits_for_clock", random, "timers.go", ".Subtract(l.retired)", ""},

@@ -43,8 +43,8 @@ func newRetirementCase(t *testing.T) *retirementCase {
 	return c
 }
 
-// submitOrder delivers what it can, and returns the order's claim and outputs.
-func (c *retirementCase) submitOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) (retirement.Claim, []receipt.State) {
+// submitOrder delivers what it can, and returns the order as a trade, and its outputs.
+func (c *retirementCase) submitOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) (retirement.ProvenTrade, []receipt.State) {
 	c.now = c.now.Add(time.Millisecond)
 	orderID, request := c.buildOrder(destination, states, items...)
 	for source := range request.Order.Sources().All() {
@@ -53,13 +53,13 @@ func (c *retirementCase) submitOrder(destination label.LedgerID, states []receip
 	c.deliverMessages()
 	outputs, err := receipt.ApplyOrder(orderID, &request.Order, states)
 	c.requireNoError(err)
-	return retirement.Claim{Request: request, InputStates: states}, outputs
+	return retirement.ProvenTrade{Request: request, InputStates: states}, outputs
 }
 
-func (c *retirementCase) transferReceipt(state *receipt.State, destination label.LedgerID, owner receipt.PublicKey) retirement.Claim {
-	claim, outputs := c.submitOrder(destination, []receipt.State{*state}, receipt.NewTransfer(state, owner))
+func (c *retirementCase) transferReceipt(state *receipt.State, destination label.LedgerID, owner receipt.PublicKey) retirement.ProvenTrade {
+	trade, outputs := c.submitOrder(destination, []receipt.State{*state}, receipt.NewTransfer(state, owner))
 	*state = outputs[0]
-	return claim
+	return trade
 }
 
 func (c *retirementCase) moveBothToF() {
@@ -67,9 +67,9 @@ func (c *retirementCase) moveBothToF() {
 	c.transferReceipt(&c.ofBob, ledgerF, bob)
 }
 
-func (c *retirementCase) swapAtF() retirement.Claim {
-	claim, _ := c.submitOrder(ledgerF, []receipt.State{c.ofAlice, c.ofBob}, receipt.NewTransfer(&c.ofAlice, bob), receipt.NewTransfer(&c.ofBob, alice))
-	return claim
+func (c *retirementCase) swapAtF() retirement.ProvenTrade {
+	trade, _ := c.submitOrder(ledgerF, []receipt.State{c.ofAlice, c.ofBob}, receipt.NewTransfer(&c.ofAlice, bob), receipt.NewTransfer(&c.ofBob, alice))
+	return trade
 }
 
 func (c *retirementCase) blockRoutesFromF(receivers ...label.LedgerID) {
@@ -85,13 +85,13 @@ func (a *authorityNetwork) submitRetirementOfF(receiver label.LedgerID) {
 }
 
 // retireF retires F twice, since a repetition must change nothing.
-func (c *retirementCase) retireF(claims ...retirement.Claim) {
+func (c *retirementCase) retireF(trades ...retirement.ProvenTrade) {
 	c.t.Helper()
-	_, err := c.retireLedgers(label.NewSet(ledgerF), claims...)
+	_, err := c.retireLedgers(label.NewSet(ledgerF), trades...)
 	c.requireNoError(err)
 	clear(c.blocked)
 	c.deliverMessages()
-	repeated, err := c.retireLedgers(label.NewSet(ledgerF), claims...)
+	repeated, err := c.retireLedgers(label.NewSet(ledgerF), trades...)
 	if err != nil || repeated.ReclaimedCount+repeated.RelayedCount > 0 {
 		c.t.Errorf("the second run has report %+v and error %v, expected no effect", repeated, err)
 	}
@@ -160,19 +160,19 @@ func TestRetirementIgnoresSettleWithoutProof(t *testing.T) {
 	c.requireOwner(ledgerA, alice)
 }
 
-func TestRetirementAppliesClaimsInAnyOrder(t *testing.T) {
+func TestRetirementAppliesProvenTradesInAnyOrder(t *testing.T) {
 	c := newRetirementCase(t)
 	c.moveBothToF()
 	c.blockRoutesFromF(ledgerA, ledgerB)
 	first := c.transferReceipt(&c.ofAlice, ledgerF, alice)
-	claims := []retirement.Claim{c.swapAtF(), first}
+	trades := []retirement.ProvenTrade{c.swapAtF(), first}
 	height := c.nodes[ledgerA].height
-	estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig(claims), ledgerF)
+	estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig(trades), ledgerF)
 	if err != nil || estimate.ReclaimedCount != 2 || estimate.Holdings[0].Issuer != ledgerB || c.nodes[ledgerA].height != height {
 		t.Errorf("the dry run has report %+v and error %v, expected B's metal for alice and no new block", estimate, err)
 	}
 
-	// The first run ends between the two issuers, and the second one lacks the claims.
+	// The first run ends between the two issuers, and the second one lacks the proven trades.
 	relayCount := 0
 	c.beforeCall = func(kind message.RequestKind) error {
 		if kind == message.RequestAuthorityRelay {
@@ -183,7 +183,7 @@ func TestRetirementAppliesClaimsInAnyOrder(t *testing.T) {
 		}
 		return nil
 	}
-	_, err = c.retireLedgers(label.NewSet(ledgerF), claims...)
+	_, err = c.retireLedgers(label.NewSet(ledgerF), trades...)
 	if !errors.Is(err, errInterrupted) {
 		t.Fatalf("error is %v, expected %v", err, errInterrupted)
 	}
@@ -210,7 +210,7 @@ func TestRetirementRescansAfterARelayOfAnInterruptedRun(t *testing.T) {
 	}
 }
 
-func TestRetirementDoesNotHalfApplyAClaim(t *testing.T) {
+func TestRetirementDoesNotHalfApplyAProvenTrade(t *testing.T) {
 	c := newRetirementCase(t)
 	c.moveBothToF()
 	c.blockRoutesFromF(ledgerA, ledgerB)
@@ -258,11 +258,11 @@ func TestRetirementWaitsForTheHoldersSeal(t *testing.T) {
 	c := newRetirementCase(t)
 	c.moveBothToF()
 	c.blocked[route{ledgerC, ledgerA}] = true
-	claim := c.transferReceipt(&c.ofAlice, ledgerC, bob)
-	summary, err := (&receipt.PartialOrder{Order: claim.Request.Order}).ComputeSummary()
+	trade := c.transferReceipt(&c.ofAlice, ledgerC, bob)
+	summary, err := (&receipt.PartialOrder{Order: trade.Request.Order}).ComputeSummary()
 	c.requireNoError(err)
 	c.submitRetirementOfF(ledgerA)
-	transit := &reclaim.Preimage{Form: reclaim.FormTransit, State: claim.InputStates[0], Order: &summary}
+	transit := &reclaim.Preimage{Form: reclaim.FormTransit, State: trade.InputStates[0], Order: &summary}
 	event, err := c.SubmitRequest(t.Context(), ledgerA, message.RequestReclaim, reclaim.EncodePreimages([]*reclaim.Preimage{transit}))
 	if err != nil || len(event.Receipts) > 0 {
 		t.Errorf("the Reclaim has %d receipts and error %v, expected neither", len(event.Receipts), err)
@@ -344,15 +344,15 @@ func TestRetirementSplitsAMergedReceipt(t *testing.T) {
 	c.requireOwner(ledgerB, alice)
 }
 
-func TestRetirementTakesPrunedStateFromAClaim(t *testing.T) {
+func TestRetirementTakesPrunedStateFromAProvenTrade(t *testing.T) {
 	c := newRetirementCase(t)
-	claim := c.transferReceipt(&c.ofAlice, ledgerF, bob)
+	trade := c.transferReceipt(&c.ofAlice, ledgerF, bob)
 	c.prunedHeights = map[label.LedgerID]uint64{ledgerA: c.nodes[ledgerA].height}
 	report, err := c.retireLedgers(label.NewSet(ledgerF))
 	if err != nil || report.ReclaimedCount != 0 || report.Pruned != label.NewSet(ledgerA) {
 		t.Errorf("report is %+v and error is %v, expected no receipt and a pruned ledger A", report, err)
 	}
-	c.retireF(claim)
+	c.retireF(trade)
 	c.requireOwner(ledgerA, bob)
 }
 
