@@ -20,7 +20,7 @@ const modulePrefix = "github.com/tevora-clearing/tessera/"
 // A package imports only from later layers, or within its own directory tree.
 var (
 	testToolLayers = []string{
-		"cmd/tessera-chaos tools examples experiments bench internal/testkit/e2e",
+		"cmd/tessera-chaos tools examples experiments bench internal/testkit/e2e internal/testkit/archivetest",
 		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/looptest internal/testkit/messagetest",
 		"internal/testkit/sim",
 		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/lintrules",
