@@ -19,8 +19,7 @@ const (
 // deliveryQuota is what one faulty ledger has used.
 type deliveryQuota struct {
 	admittedBytes int
-	// allowedAt is the time at which the rate allows admittedBytes.
-	allowedAt clock.Instant
+	bucket        clock.TokenBucket
 }
 
 // AdmitDelivery reports whether to take a delivery of size bytes. Its sender retransmits a dropped one.
@@ -29,11 +28,11 @@ func (d *Detector) AdmitDelivery(from proof.ReplicaID, size int) bool {
 		return true
 	}
 	quota := d.quotas[from.Ledger]
-	if quota.allowedAt > d.loop.Now() || quota.admittedBytes >= faultyTotalBytes || d.config.Keyring.RetiredLedgers().Contains(from.Ledger) {
+	if !quota.bucket.IsAvailable(d.loop.Now()) || quota.admittedBytes >= faultyTotalBytes || d.config.Keyring.RetiredLedgers().Contains(from.Ledger) {
 		return false
 	}
 	const byteDuration = time.Second / faultyBytesPerSecond
-	quota.allowedAt = max(quota.allowedAt, d.loop.Now().Add(-faultyBurstBytes*byteDuration)).Add(time.Duration(size) * byteDuration)
+	quota.bucket = quota.bucket.ChargeWork(d.loop.Now(), time.Duration(size)*byteDuration, faultyBurstBytes*byteDuration)
 	quota.admittedBytes += size
 	if quota.admittedBytes >= faultyTotalBytes {
 		d.loop.Logger().Warn("dropping all deliveries of a faulty ledger until a restart", "faulty_ledger", from.Ledger, "limit_bytes", faultyTotalBytes)

@@ -110,13 +110,13 @@ func (r *Resolver) serveRequest(from proof.ReplicaID, request *proofRequest) {
 			replicaCount++
 		}
 	}
-	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests || !r.servedBudgets[key].isAvailable(r.now) {
+	if replicaCount == maxServedPerReplica || len(r.served) == maxServedRequests || !r.servedBudgets[key].IsAvailable(r.now) {
 		return
 	}
 	r.served, request.isUrgent = append(r.served, from), false
 	var producers []proof.StatementProof
 	r.runSearch(func(archive Archive) { producers = archive.findProducer(request, from.Ledger) }, func(readBytes int) {
-		r.servedBudgets[key] = r.servedBudgets[key].addBytes(r.now, readBytes, servedBytesPerSecond)
+		r.servedBudgets[key] = r.chargeRead(r.servedBudgets[key], readBytes, servedBytesPerSecond)
 		index := slices.Index(r.served, from)
 		r.served = slices.Delete(r.served, index, index+1)
 		if len(producers) > 0 {

@@ -165,7 +165,7 @@ func (r *Resolver) examineSecondSpends(steps []ledger.ParkedStep) {
 			continue
 		}
 		r.scheduleScan(scanInterval)
-		if r.now >= previous.nextTime && r.urgentBudget.isAvailable(r.now) && r.searchCount < 2*burstStepCount {
+		if r.now >= previous.nextTime && r.urgentBudget.IsAvailable(r.now) && r.searchCount < 2*burstStepCount {
 			r.examineStep(step, true)
 		}
 	}
@@ -185,7 +185,7 @@ func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected [
 			r.scheduleScan(scanInterval)
 		} else if previous := r.attempts[step.Key]; now < previous.nextTime {
 			r.scheduleScan(max(previous.nextTime.Sub(now), scanInterval))
-		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.isAvailable(now)) {
+		} else if r.isExplainedByLag(&step, registry) || (previous.count > 0 && !r.retryBudget.IsAvailable(now)) {
 			r.scheduleScan(scanInterval)
 		} else {
 			remaining -= computeLookupCost(step.Kind)

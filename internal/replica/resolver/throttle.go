@@ -24,18 +24,13 @@ const (
 	firstAttemptBytesPerSecond = 4 << 20
 	retryBytesPerSecond        = 1 << 20
 	servedBytesPerSecond       = 256 << 10
-	// burstDuration is how much unused time a readBudget accumulates.
+	// burstDuration is how much unused time each of these budgets accumulates.
 	burstDuration = 16 * time.Second
 )
 
-// readBudget is the time at which the rate limit allows the bytes read so far. A search is
-// charged afterwards and never truncated, so an old conflict is still found.
-type readBudget clock.Instant
-
-func (b readBudget) isAvailable(now clock.Instant) bool { return clock.Instant(b) <= now }
-
-func (b readBudget) addBytes(now clock.Instant, count, bytesPerSecond int) readBudget {
-	return readBudget(max(clock.Instant(b), now.Add(-burstDuration)).Add(computeReadDuration(count, bytesPerSecond)))
+// chargeRead follows a search. A search is never truncated, so an old conflict is still found.
+func (t *throttle) chargeRead(budget clock.TokenBucket, readBytes, bytesPerSecond int) clock.TokenBucket {
+	return budget.ChargeWork(t.now, computeReadDuration(readBytes, bytesPerSecond), burstDuration)
 }
 
 func computeReadDuration(count, bytesPerSecond int) time.Duration {
@@ -52,15 +47,15 @@ type throttle struct {
 	blockTime                 receipt.Timestamp
 	now                       clock.Instant
 	isBacklogged              bool
-	retryBudget, urgentBudget readBudget
-	servedBudgets             map[servedBudgetKey]readBudget
+	retryBudget, urgentBudget clock.TokenBucket
+	servedBudgets             map[servedBudgetKey]clock.TokenBucket
 	// lagExplainsUntil is, by author, until when a lagging channel explains its parked Exports.
 	lagExplainsUntil map[label.LedgerID]clock.Instant
 }
 
 func newThrottle() throttle {
 	return throttle{
-		servedBudgets:    map[servedBudgetKey]readBudget{},
+		servedBudgets:    map[servedBudgetKey]clock.TokenBucket{},
 		lagExplainsUntil: map[label.LedgerID]clock.Instant{},
 	}
 }
@@ -98,9 +93,9 @@ func (r *Resolver) runSearch(search func(Archive), done func(readBytes int)) {
 
 func (r *Resolver) chargeAttempt(current examination, readBytes int) {
 	if current.isUrgent {
-		r.urgentBudget = r.urgentBudget.addBytes(r.now, readBytes, firstAttemptBytesPerSecond)
+		r.urgentBudget = r.chargeRead(r.urgentBudget, readBytes, firstAttemptBytesPerSecond)
 	} else if current.attempt > 0 {
-		r.retryBudget = r.retryBudget.addBytes(r.now, readBytes, retryBytesPerSecond)
+		r.retryBudget = r.chargeRead(r.retryBudget, readBytes, retryBytesPerSecond)
 	} else if excess := computeReadDuration(readBytes, firstAttemptBytesPerSecond) - r.options.StepInterval; excess > 0 {
 		r.budgetTime = r.budgetTime.Add(excess)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -56,7 +57,7 @@ func TestSecondSpendIsNotThrottled(t *testing.T) {
 	network := newTestNetwork(t)
 	replica := network.replicas[issuer]
 	replica.hasBacklog, replica.budgetTime = true, network.now.Add(time.Hour)
-	network.replicas[secondVictim].servedBudgets[servedBudgetKey{requester: issuer}] = readBudget(replica.budgetTime)
+	network.replicas[secondVictim].servedBudgets[servedBudgetKey{requester: issuer}] = clock.TokenBucket(replica.budgetTime)
 	network.sendStatement(liar, issuer, first.Export)
 	network.sendStatement(liar, secondVictim, second.Export)
 	network.parkStatement(secondVictim, second.Settle)
