@@ -156,11 +156,11 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 		}
 		if input.Status.IsLive() {
 			states[index] = input.State
-		} else {
-			states[index], err = w.Client.GetLastState(ctx, &input)
-			if err != nil {
-				return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
-			}
+			continue
+		}
+		states[index], err = w.Client.GetLastState(ctx, &input)
+		if err != nil {
+			return nil, NewInputError("receipt %v is %v, expected ACTIVE: %w", input.State.ID, input.Status, err)
 		}
 	}
 	return states, nil

@@ -175,6 +175,21 @@ func (r *Resolver) scheduleScan(delay time.Duration) {
 	r.nextScan = min(r.nextScan, r.lastScan.Add(delay))
 }
 
+// selectStep adds step to selected, which keeps only the most urgent step of each author.
+func (r *Resolver) selectStep(selected []ledger.ParkedStep, step ledger.ParkedStep) []ledger.ParkedStep {
+	if r.attempts[step.Key].count == 0 {
+		r.scheduleScan(scanInterval)
+	}
+	index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
+	if index < 0 {
+		return append(selected, step)
+	}
+	if r.isMoreUrgent(&step, &selected[index]) {
+		selected[index] = step
+	}
+	return selected
+}
+
 // selectSteps continues the scan, and returns each author's least examined due step.
 func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected []ledger.ParkedStep) {
 	remaining := scanStepCount
@@ -190,15 +205,7 @@ func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected [
 		} else {
 			remaining -= computeLookupCost(step.Kind)
 			if r.needsExamination(step, registry) {
-				if previous.count == 0 {
-					r.scheduleScan(scanInterval)
-				}
-				index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
-				if index < 0 {
-					selected = append(selected, step)
-				} else if r.isMoreUrgent(&step, &selected[index]) {
-					selected[index] = step
-				}
+				selected = r.selectStep(selected, step)
 			}
 		}
 		return remaining > 0

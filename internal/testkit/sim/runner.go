@@ -34,9 +34,9 @@ func RunSeeds(run func(uint64, io.Writer) (Coverage, error), firstSeed, seedCoun
 					summary.PassedCount++
 				} else {
 					summary.Failures = append(summary.Failures, err)
-					if len(summary.Failures) >= maxFailureCount {
-						startedCount.Store(seedCount)
-					}
+				}
+				if err != nil && len(summary.Failures) >= maxFailureCount {
+					startedCount.Store(seedCount)
 				}
 				mutex.Unlock()
 			}
