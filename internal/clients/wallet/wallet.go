@@ -62,9 +62,13 @@ func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
 
 // IssueWarrants submits one request for warrants, signed as the operator of ledger.
 func (w *Wallet) IssueWarrants(ctx context.Context, ledger label.LedgerID, warrants []message.Warrant) (client.Outcome, error) {
-	request, err := w.signAsOperator(w.Client.BuildIssue(ledger, warrants, client.Options{}))
+	return w.submitAsOperator(ctx, w.Client.BuildIssue(ledger, warrants, client.Options{}))
+}
+
+func (w *Wallet) submitAsOperator(ctx context.Context, request *client.Request) (client.Outcome, error) {
+	signed, err := w.signAsOperator(request)
 	if err != nil {
 		return client.Outcome{}, err
 	}
-	return w.Client.Submit(ctx, request)
+	return w.Client.Submit(ctx, signed)
 }

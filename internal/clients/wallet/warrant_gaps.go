@@ -9,9 +9,5 @@ import (
 
 // AcceptWarrantGaps submits the request of client.BuildAcceptWarrantGaps, signed as the operator of ledger.
 func (w *Wallet) AcceptWarrantGaps(ctx context.Context, ledger label.LedgerID, gapCount uint64) (client.Outcome, error) {
-	request, err := w.signAsOperator(w.Client.BuildAcceptWarrantGaps(ledger, gapCount, client.Options{}))
-	if err != nil {
-		return client.Outcome{}, err
-	}
-	return w.Client.Submit(ctx, request)
+	return w.submitAsOperator(ctx, w.Client.BuildAcceptWarrantGaps(ledger, gapCount, client.Options{}))
 }

@@ -57,7 +57,7 @@ func (s *forgeryScript) plantForgery(id receipt.ID, version uint64, destination 
 
 func (s *forgeryScript) forgeConfirm(order *client.Request) {
 	expectNoError(s.t, s.err)
-	s.sendForgeries(byzantine.ForgeNotice(message.KindConfirm, order.ID, &order.InputStates[0], label.NewSet(order.Order.Header.Destination)))
+	s.lieScript.forgeConfirm(order)
 }
 
 func (s *forgeryScript) passLiveForgeries() {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -19,24 +18,7 @@ import (
 
 var dishonestSeedCount = flag.Uint64("dishonest-seeds", 30, "number of seeds of TestDishonestSeeds")
 
-func TestDishonestSeeds(t *testing.T) {
-	if *printsTrace {
-		if _, err := RunDishonestSeed(*firstSeed, os.Stdout); err != nil {
-			t.Fatal(err)
-		}
-		return
-	}
-	summary := RunSeeds(RunDishonestSeed, *firstSeed, *dishonestSeedCount, *maxFailureCount)
-	for _, err := range summary.Failures {
-		t.Errorf("%v\nreplay with: go test ./internal/testkit/sim -run TestDishonestSeeds -print-trace -seed SEED", err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
-		if testing.Verbose() {
-			t.Logf("%s %d", name, summary.Coverage[name])
-		}
-	}
-	t.Logf("%d seeds passed, %d failed", summary.PassedCount, len(summary.Failures))
-}
+func TestDishonestSeeds(t *testing.T) { runAndReportSeeds(t, RunDishonestSeed, *dishonestSeedCount) }
 
 func TestDishonestPlantedBugs(t *testing.T) {
 	const evidenceFile, unsound, framed = "../../../proof/evidence_verify.go", "soundness violation", "evidence against honest ledger"

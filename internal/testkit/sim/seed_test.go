@@ -36,12 +36,12 @@ func TestLargeBlockSeeds(t *testing.T) {
 	testSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return RunSeed(FirstLargeBlockSeed+seed, trace) }, *largeBlockSeedCount)
 }
 
-func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
+func runAndReportSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) Summary {
 	if *printsTrace {
 		if _, err := runSeed(*firstSeed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
-		return
+		return Summary{}
 	}
 	summary := RunSeeds(runSeed, *firstSeed, count, *maxFailureCount)
 	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
@@ -57,7 +57,13 @@ func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), 
 	}
 	unreached := summary.Coverage.ListUnreached()
 	t.Logf("%d seeds passed, %d failed; %d counters, unreached: %v", summary.PassedCount, len(summary.Failures), len(summary.Coverage), unreached)
-	if summary.PassedCount >= fullCoverageSeedCount && len(unreached) > 0 {
+	return summary
+}
+
+// testSeeds also requires that a run of fullCoverageSeedCount seeds reaches every counted branch.
+func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
+	summary := runAndReportSeeds(t, runSeed, count)
+	if summary.PassedCount >= fullCoverageSeedCount && len(summary.Coverage.ListUnreached()) > 0 {
 		t.Fail()
 	}
 }
