@@ -95,9 +95,10 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 }
 
 func (r *Receipt) setRetired(retired label.Set) {
-	if r.Status == message.StatusUnknown {
+	switch r.Status {
+	case message.StatusUnknown:
 		r.Retired = retired
-	} else if r.Status == message.StatusMoved || r.Status == message.StatusConsumed {
+	case message.StatusMoved, message.StatusConsumed:
 		r.Retired = retired.Intersect(label.NewSet(r.MovedTo))
 	}
 }
