@@ -3,6 +3,7 @@ package auditor
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	laggingFeedDelay = time.Minute
 	// gapInvestigationInterval separates the starts of two investigations, each of which searches every archive.
 	gapInvestigationInterval = 500 * time.Millisecond
+	// A lagging feed breaks the path of every receipt that passes through its ledger, and searches would make it lag more.
+	// So investigations of such paths are separated by laggingDelayPerMove for each move searched, up to laggingFeedDelay.
+	laggingDelayPerMove = 500 * time.Millisecond
 	// gapRetryDelay follows the start of an investigation that a ledger did not answer.
 	gapRetryDelay = 30 * time.Second
 	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
@@ -34,18 +38,14 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 	var investigations sync.WaitGroup
 	defer investigations.Wait()
 	paths := a.tracker.paths
-	var nextExporter label.LedgerID
+	var schedule gapSchedule
 	for ; ctx.Err() == nil; sleepFor(ctx, gapInvestigationInterval) {
 		now := time.Now()
 		a.maybeFinishStage(now)
-		broken, found := paths.takeBrokenPath(nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
-			isFeedCurrent := a.caughtUpAt[broken.exporter].Load() > broken.since.UnixNano()
-			return now.Sub(broken.since) > brokenPathDelay && (isFeedCurrent || now.Sub(broken.since) > laggingFeedDelay)
-		})
+		broken, found := a.takeDuePath(&schedule, a.client.Keyring().RemainingLedgers(), now)
 		if !found {
 			continue
 		}
-		nextExporter = broken.exporter + 1
 		a.brokenPathCount.Inc()
 		investigations.Go(func() {
 			isFinished := a.investigateMoves(ctx, broken.id, firstMovesTimeout) || a.investigateMoves(ctx, broken.id, investigationTimeout)
@@ -54,6 +54,34 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 			}
 		})
 	}
+}
+
+type gapSchedule struct {
+	nextExporter label.LedgerID
+	// nextLaggingTime is the earliest start for a path that a lagging feed may explain.
+	nextLaggingTime time.Time
+}
+
+func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time.Time) (brokenPath, bool) {
+	allCaughtUpAt := int64(math.MaxInt64)
+	for ledger := range ledgers.All() {
+		allCaughtUpAt = min(allCaughtUpAt, a.caughtUpAt[ledger].Load())
+	}
+	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
+		age, since := now.Sub(broken.since), broken.since.UnixNano()
+		if allCaughtUpAt <= since && now.Before(schedule.nextLaggingTime) {
+			return false
+		}
+		return age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
+	})
+	if !found {
+		return taken, false
+	}
+	schedule.nextExporter = taken.exporter + 1
+	if allCaughtUpAt <= taken.since.UnixNano() {
+		schedule.nextLaggingTime = now.Add(min(time.Duration(taken.ceiling/2)*laggingDelayPerMove, laggingFeedDelay))
+	}
+	return taken, true
 }
 
 // investigateMoves challenges each exporter of receipt id that cannot answer one of its gaps.

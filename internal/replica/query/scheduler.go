@@ -53,6 +53,8 @@ type account struct {
 	// Each class has its own queue, because each waits for something else.
 	queues          [costLimit][]job
 	backgroundCount int
+	// isSearching limits costSearch to one slot, so that an auditor's searches cannot starve its feeds.
+	isSearching bool
 }
 
 // scheduler decides when each job runs: once the tables hold the committed state if
@@ -105,6 +107,9 @@ func (s *scheduler) isStateReady(j *job) bool {
 }
 
 func (s *scheduler) hasSlot(payer *account, class cost) bool {
+	if class&costSearch != 0 && payer.isSearching {
+		return false
+	}
 	return class&costArchive == 0 || (s.backgroundCount < maxArchiveQueries && payer.backgroundCount < maxClientArchiveQueries)
 }
 
@@ -122,13 +127,16 @@ func (s *scheduler) serveJob(payer *account, j *job) {
 }
 
 // runInBackground continues a job of costArchive. done returns the work of both functions.
-func (s *scheduler) runInBackground(to session.Reply, work func(), done func() time.Duration) {
+func (s *scheduler) runInBackground(to session.Reply, class cost, work func(), done func() time.Duration) {
 	payer := s.getAccount(to)
 	payer.backgroundCount++
 	s.backgroundCount++
+	isSearch := class&costSearch != 0
+	payer.isSearching = payer.isSearching || isSearch
 	s.loop.RunInBackground(work, func() {
 		payer.backgroundCount--
 		s.backgroundCount--
+		payer.isSearching = payer.isSearching && !isSearch
 		payer.chargeWork(costArchive, done())
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -121,5 +122,28 @@ func TestResponseBytesAreCharged(t *testing.T) {
 	byteCount := len(client.TakeResponse().Queries[0].Body)
 	if debt := service.accounts[receipt.PublicKey{}].smallDebt; debt < queryCost+time.Duration(byteCount)*bodyByteCost {
 		t.Errorf("a response of %d bytes cost only %s", byteCount, debt)
+	}
+}
+
+func TestSearchesLeaveSlotsForOtherArchiveQueries(t *testing.T) {
+	service, host := newTestService(&fakeReplica{committedHeight: 1})
+	client := looptest.NewClient(session.Client{}, 64<<20)
+	searchClass, startedCounts := definitions[auditquery.QueryMoves].cost, map[int]int{}
+	for index, class := range []cost{searchClass, costArchive} {
+		for range maxClientArchiveQueries {
+			service.submitJob(job{Reply: client.Reply, class: class, serve: func() time.Duration {
+				startedCounts[index]++
+				service.runInBackground(client.Reply, class, func() {}, func() time.Duration { return 0 })
+				return 0
+			}})
+		}
+	}
+	if startedCounts[0] != 1 || startedCounts[1] != maxClientArchiveQueries-1 {
+		t.Errorf("%d searches and %d other queries have started, expected 1 and %d", startedCounts[0], startedCounts[1], maxClientArchiveQueries-1)
+	}
+	host.FinishTasks()
+	service.ServeDeferred()
+	if startedCounts[0] != 2 {
+		t.Errorf("%d searches have started after the first one ended, expected 2", startedCounts[0])
 	}
 }

@@ -137,6 +137,6 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 		return respond()
 	}
 	work := q.meter.takeWork()
-	s.runInBackground(to, build, respond)
+	s.runInBackground(to, definition.cost, build, respond)
 	return work
 }

@@ -29,6 +29,8 @@ const (
 	costArchive
 	// costScan reads many records on the event loop.
 	costScan
+	// costSearch, with costArchive, proves statements from any number of blocks, which can take seconds.
+	costSearch
 	costLimit
 
 	costNone cost = 0
@@ -70,7 +72,7 @@ var definitions = map[string]definition{
 	auditquery.QueryReceipts:     {roleOperator, costState | costScan, decodeJSON((*Service).handleReceiptScan)},
 	auditquery.QueryDecisions:    {roleOperator, costArchive, decodeJSON((*Service).handleDecisions)},
 	auditquery.QuerySettlements:  {roleOperator, costArchive, decodeJSON((*Service).handleSettlements)},
-	auditquery.QueryMoves:        {roleOperator, costArchive, decodeJSON((*Service).handleMoves)},
+	auditquery.QueryMoves:        {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleMoves)},
 	auditquery.QueryAnswer:       {roleOperator, costArchive, decodeJSON((*Service).handleAnswer)},
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
