@@ -59,6 +59,11 @@ func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	}
 	network, err := devnet.Open(user.directory)
 	requireNoError(t, err)
+	// The extracted files are copies, which a replica refuses once it has a high-water mark.
+	marks, _ := filepath.Glob(user.joinPath("replicas", "*", "*.mark"))
+	if len(marks) > 0 {
+		user.runCommand("devnet", "adopt", "--yes")
+	}
 	ids := network.ListReplicas()
 	basePort, err := devnet.FindFreePorts(2 * len(ids))
 	requireNoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/message"
@@ -57,6 +58,9 @@ func (s scenario) verifyFixture(disk *memfs.FS) {
 	ApplyToNodes(s.Nodes, (*Node).Kill)
 	for _, node := range s.Replicas(issuer) {
 		node.Disk = disk.Clone()
+		if disk.ReadFile(storage.AnchorFileName) != nil {
+			node.resetMark() // The fixture lacks the high-water mark, which is outside the directory.
+		}
 		node.Start()
 		s.expect(node.Status().Height == expected.Height && !node.Status().Recovering && node.store.SnapshotHeight() == expected.SnapshotHeight,
 			"replica %s does not match %+v", node, expected)
@@ -87,24 +91,29 @@ func (s scenario) loadFixture(path string) *memfs.FS {
 	return disk
 }
 
-// writeFixture stores a snapshot with a parked step and an unanswered probe. The
-// later blocks dispute that step, clear the dispute and run a workload.
+// writeFixture stores an archive file, and a snapshot with cold tombstones, a parked step and an
+// unanswered probe. The later blocks dispute that step, clear the dispute and run a workload.
 func writeFixture(t *testing.T, path string) {
-	const snapshotPeriod = 100 * time.Second
-	options := DefaultOptions(1).WithFrequentSnapshots()
-	options.Replica.Snapshot.Period, options.Storage.SegmentBytes = snapshotPeriod, 32<<10
+	const snapshotWindow, windowsPerPeriod = 100 * time.Second, 3
+	options := DefaultOptions(1).WithFrequentCompactions().withPolicies(fastPolicies) // A dispute needs an unconfirmed receipt.
+	options.Replica.Snapshot.Period, options.Storage.SegmentBytes = windowsPerPeriod*snapshotWindow, 32<<10
+	options.Replica.TombstoneMemoryBytes = 256
 	runScenario(t, options, func(s scenario) {
 		state := s.issueReceipt(issuer)
 		expected := fixtureExpectations{IssueHeight: s.Height(issuer), Receipt: state.ID}
 		state = s.moveReceipt(s.moveReceipt(state, source), issuer)
+		for s.Height(issuer) < compaction.GetWindowEnd(1) {
+			s.issueReceipt(issuer)
+		}
+		s.RunFor(options.Replica.Snapshot.Period) // Only older blocks are compacted.
 		s.StartWorkload(40, 5*time.Second)
 		s.RunFor(10 * time.Second)
 		parked := s.issueToSource()
-		s.RunFor(snapshotPeriod - 5*time.Second - s.elapsed)
+		s.RunFor(options.Replica.Snapshot.Period + snapshotWindow - 5*time.Second - s.elapsed)
 		heal := s.dropChannelToIssuer()
 		s.moveReceipt(s.moveReceipt(parked, source), destination)
 		s.RunFor(5 * time.Second)
-		s.issueReceipt(issuer) // The first block of a period takes the snapshot.
+		s.issueReceipt(issuer) // The first block of a window takes the snapshot.
 		s.RunFor(70 * time.Second)
 		s.expect(!s.ReadReceipt(destination, parked.ID).Label.DisputedBy.IsEmpty(), "receipt %s is not disputed", parked.ID)
 		heal()
@@ -113,6 +122,7 @@ func writeFixture(t *testing.T, path string) {
 		node := s.Replicas(issuer)[0]
 		expected.Height, expected.SnapshotHeight, expected.Digest = node.Status().Height, node.store.SnapshotHeight(), state.Digest()
 		s.expect(expected.SnapshotHeight > 0 && expected.Height > expected.SnapshotHeight+10, "%+v has too few blocks to replay", expected)
+		s.expect(node.store.IsCompact(1), "replica %s has not compacted height 1", node)
 		encoded, encodeErr := json.MarshalIndent(expected, "", "  ")
 		names, listErr := node.Disk.List()
 		err := errors.Join(encodeErr, listErr, node.store.SyncIdle(), os.MkdirAll(fixtureRoot, 0o700), os.Mkdir(path, 0o700))
