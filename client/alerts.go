@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -148,12 +149,7 @@ func (r *AlertReader) maybeDeferLedger(ctx context.Context, ledger label.LedgerI
 
 // WaitForSuspects returns once ReadAlerts has holdings to examine, or ctx ends. It checks every second, first after one.
 func (r *AlertReader) WaitForSuspects(ctx context.Context, ledgers label.Set, position AlertPosition) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(suspectsLifetime):
-		}
+	for timing.Sleep(ctx, suspectsLifetime) {
 		for ledger, current := range r.listSuspects(ledgers) {
 			if position[ledger].listUnreported(current) != (api.Suspects{}) {
 				return

@@ -18,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/following"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -130,13 +131,8 @@ func New(config Config) (*Client, error) {
 // runPeriodically starts a goroutine that runs task after each interval, until Close.
 func (c *Client) runPeriodically(interval time.Duration, task func()) {
 	c.goroutines.Go(func() {
-		for {
-			select {
-			case <-c.ctx.Done():
-				return
-			case <-time.After(interval):
-				task()
-			}
+		for timing.Sleep(c.ctx, interval) {
+			task()
 		}
 	})
 }

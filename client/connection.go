@@ -13,6 +13,7 @@ import (
 	"cmp"
 
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
 // endpoint is what a stream is opened with. The stream restarts when it changes.
@@ -44,10 +45,7 @@ func (s *session) maintainStream(replica *stream) {
 		if time.Since(startedAt) > tracking.MaxBackoff {
 			errorCount = 0
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(computeBackoff(errorCount) / 2):
-		}
+		timing.Sleep(ctx, computeBackoff(errorCount)/2)
 		cancel()
 	}
 }

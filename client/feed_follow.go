@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/following"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -36,10 +37,7 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 		page, err = c.advanceFeed(owner, position, limit, func(page *FeedPage) error { return c.readLedgerFeeds(ctx, owner, changed, page) })
 		page.Unavailable = page.Unavailable.Union(unavailable)
 		if err == nil && len(page.Events) == 0 && !page.HasMore {
-			select {
-			case <-time.After(emptyReadPause):
-			case <-waitContext.Done():
-			}
+			timing.Sleep(waitContext, emptyReadPause)
 		}
 	}
 	return page, err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -135,10 +136,7 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 		} else if !errors.Is(cause, errReceiptMoved) {
 			return Receipt{}, cause
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(computeBackoff(errorCount)):
-		}
+		timing.Sleep(ctx, computeBackoff(errorCount))
 		var repeated [][]Receipt
 		repeated, answered, err = c.readAllLedgers(ctx, []receipt.ID{id}, awaited)
 		if ctx.Err() != nil {

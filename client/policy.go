@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -70,10 +70,9 @@ func (c *Client) pollPolicy(ctx context.Context, replica proof.ReplicaID, answer
 			return
 		case answers <- policyAnswer{replica.Index, policy, err}:
 		}
-		select {
-		case <-ctx.Done():
+		isActive := timing.Sleep(ctx, computeBackoff(attempt))
+		if !isActive {
 			return
-		case <-time.After(computeBackoff(attempt)):
 		}
 	}
 }

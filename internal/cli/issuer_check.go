@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -21,9 +22,8 @@ func (s *session) startIssuerCheck(ctx context.Context, request *client.Request)
 	ctx, cancel := context.WithCancel(ctx)
 	var check sync.WaitGroup
 	check.Go(func() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(issuerCheckDelay):
+		isActive := timing.Sleep(ctx, issuerCheckDelay)
+		if isActive {
 			s.warnOfUnreadyIssuers(ctx, request)
 		}
 	})

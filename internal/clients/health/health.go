@@ -14,6 +14,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -171,10 +172,7 @@ func (l *Ledger) queryBacklog(ctx context.Context, connection *client.Client, so
 		wasOpen[order] = true
 	}
 	if len(wasOpen) > 0 && minAge > 0 {
-		select {
-		case <-time.After(minAge):
-		case <-ctx.Done():
-		}
+		timing.Sleep(ctx, minAge)
 		backlog, err = queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
 		if err != nil {
 			return err
