@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
@@ -198,7 +197,7 @@ func (r *AlertReader) maybeStartPoll() <-chan struct{} {
 func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
 	defer cancel()
-	suspects, err := r.client.querySuspects(ctx, ledger)
+	suspects, err := queryMatchingJSON[api.Suspects](ctx, r.client, ledger, api.QuerySuspects, nil)
 	proven, isUnknownQuery := r.client.faults.getProvenFaults(), errors.Is(err, ErrInvalidRequest)
 	if isUnknownQuery || proven.Contains(ledger) {
 		suspects.Faulty = suspects.Faulty.Union(proven)
@@ -213,18 +212,10 @@ func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	}
 }
 
-func (c *Client) querySuspects(ctx context.Context, ledger label.LedgerID) (suspects api.Suspects, err error) {
-	answer, err := c.QueryMatching(ctx, ledger, api.QuerySuspects, nil)
-	if err == nil {
-		err = json.Unmarshal(answer, &suspects)
-	}
-	return suspects, err
-}
-
 // ListDisputedLedgers returns the ledgers that, according to ledger, have left an auditor's challenge
 // unanswered. It disputes each of its receipts whose label names one. No evidence proves the claim.
 func (c *Client) ListDisputedLedgers(ctx context.Context, ledger label.LedgerID) (label.Set, error) {
-	suspects, err := c.querySuspects(ctx, ledger)
+	suspects, err := queryMatchingJSON[api.Suspects](ctx, c, ledger, api.QuerySuspects, nil)
 	if errors.Is(err, ErrInvalidRequest) { // A release without this query has no challenges.
 		return label.Set{}, nil
 	}

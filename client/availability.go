@@ -133,7 +133,7 @@ func (s *session) seemsDown() bool {
 	s.lock()
 	defer s.unlock()
 	silentSince := max(s.createdAt, time.Duration(s.reportedAt.Load()))
-	return s.now-silentSince > monitorInterval+recordGracePeriod || s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
+	return s.now-silentSince > monitorInterval+recordGracePeriod || s.isUnreachable()
 }
 
 // monitorLedgers keeps the manifest and the readiness of the ledgers in use current.
@@ -146,7 +146,7 @@ func (c *Client) monitorLedgers() {
 			checks.Go(func() { _ = s.waitUntilReady(c.ctx) }) // The next order reports a failure.
 		}
 		s.lock()
-		hasUnreachableLedger = hasUnreachableLedger || s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
+		hasUnreachableLedger = hasUnreachableLedger || s.isUnreachable()
 		s.unlock()
 	}
 	if hasUnreachableLedger {

@@ -112,9 +112,14 @@ func (s *session) setStreamError(replica *stream, err error) {
 	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.HasHonestReplica() {
 		s.fatalError = s.streams[bits.TrailingZeros8(uint8(refusing))].err
 	}
-	if s.listFailedReplicas(ErrUnavailable).HasHonestReplica() {
+	if s.isUnreachable() {
 		s.isReady.Store(false)
 	}
+}
+
+// isUnreachable reports whether so many connections have failed that the others are no quorum.
+func (s *session) isUnreachable() bool {
+	return s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
 }
 
 // listFailedReplicas returns the replicas whose last connection failed with an error of class.

@@ -63,7 +63,7 @@ func (c *Client) newLedgerContext(ctx context.Context, ledger label.LedgerID) (c
 // within readinessTimeout. It takes the lock.
 func (s *session) isDown(ctx context.Context) bool {
 	s.lock()
-	isUnreachable := s.listFailedReplicas(ErrUnavailable).HasHonestReplica()
+	isUnreachable := s.isUnreachable()
 	s.unlock()
 	return isUnreachable || errors.Is(s.waitUntilReady(ctx), ErrUnavailable) && ctx.Err() == nil
 }

@@ -209,7 +209,7 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 				records[index] = append(records[index], response.value[index]...)
 			}
 		}
-		if awaited.IsSubsetOf(answered) && !slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
+		if awaited.IsSubsetOf(answered) && !lacksActiveRecord(records) {
 			gracePeriod = time.After(c.selectGracePeriod(answered))
 		} else if !slices.ContainsFunc(records, func(found []Receipt) bool { return found == nil }) {
 			gracePeriod = time.After(recordGracePeriod)
@@ -284,4 +284,9 @@ func (c *Client) followReceipt(ctx context.Context, found Receipt, forged []Rece
 		found = records[0][index]
 	}
 	return found, nil
+}
+
+// lacksActiveRecord reports whether some ID has no ACTIVE record. records has one list per ID.
+func lacksActiveRecord(records [][]Receipt) bool {
+	return slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) })
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +75,7 @@ func (l *Locator) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Rece
 	}
 	records, answered := l.joinRound(ctx, ids)
 	// A round waits only briefly for a ledger that seems down, which is right only for ACTIVE receipts.
-	if records == nil || slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) }) {
+	if records == nil || lacksActiveRecord(records) {
 		return l.client.LocateReceipts(ctx, ids...)
 	}
 	for index, id := range ids {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
@@ -113,7 +112,7 @@ func (c *Client) adoptManifest(next *proof.Manifest) error {
 func (c *Client) readCurrentLedgers(ctx context.Context, ids []receipt.ID) (records [][]Receipt, answered label.Set, err error) {
 	searched := c.keyring.RemainingLedgers()
 	records, answered, err = c.readAllLedgers(ctx, ids, label.Set{})
-	isIncomplete := slices.ContainsFunc(records, func(found []Receipt) bool { return !slices.ContainsFunc(found, isActive) })
+	isIncomplete := lacksActiveRecord(records)
 	if isIncomplete && !c.ListLedgers(ctx).IsSubsetOf(searched) {
 		return c.readAllLedgers(ctx, ids, label.Set{})
 	}

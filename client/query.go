@@ -216,3 +216,12 @@ func (s *session) completeQuery(replica *stream, tag uint64, body []byte, err er
 	}
 	s.queueCallback(callbackFunc(func() { call.done(body, err) }))
 }
+
+// queryMatchingJSON is QueryMatching for a query whose answer is the JSON form of a T.
+func queryMatchingJSON[T any](ctx context.Context, c *Client, ledger label.LedgerID, kind string, body []byte) (result T, err error) {
+	answer, err := c.QueryMatching(ctx, ledger, kind, body)
+	if err == nil {
+		err = json.Unmarshal(answer, &result)
+	}
+	return result, err
+}

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -54,12 +53,7 @@ func (c *Client) fetchReferences(ctx context.Context, ledger label.LedgerID, eve
 	for index, event := range events {
 		orders[index] = api.OrderLocation{ID: event.Details.ID, Height: event.Height}
 	}
-	answer, err := c.QueryMatching(ctx, ledger, api.QueryReferences, encodeQuery(orders))
-	if err != nil {
-		return err
-	}
-	var references []*string
-	err = json.Unmarshal(answer, &references)
+	references, err := queryMatchingJSON[[]*string](ctx, c, ledger, api.QueryReferences, encodeQuery(orders))
 	for index := range min(len(events), len(references)) {
 		events[index].Reference = references[index]
 	}

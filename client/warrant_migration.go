@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
@@ -12,11 +11,7 @@ import (
 // GetWarrantMigration returns the progress on which two replicas of issuer agree. It
 // needs the certificate of that operator or of an auditor.
 func (c *Client) GetWarrantMigration(ctx context.Context, issuer label.LedgerID) (migration api.WarrantMigration, err error) {
-	answer, err := c.QueryMatching(ctx, issuer, api.QueryWarrantMigration, nil)
-	if err == nil {
-		err = json.Unmarshal(answer, &migration)
-	}
-	return migration, err
+	return queryMatchingJSON[api.WarrantMigration](ctx, c, issuer, api.QueryWarrantMigration, nil)
 }
 
 // BuildMigrateWarrants returns the request that supplies up to message.MaxMigratedNumbers
