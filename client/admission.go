@@ -22,8 +22,8 @@ func (e shedError) Error() string {
 
 func (shedError) Unwrap() error { return ErrOverloaded }
 
-// getQueues describes an order by its first input. Without its state, the source stands in for the issuer.
-func (r *Request) getQueues() (route tracking.Route, isOrder bool) {
+// getLimiterRoute describes an order by its first input. Without its state, the source stands in for the issuer.
+func (r *Request) getLimiterRoute() (route tracking.Route, isOrder bool) {
 	if r.Kind != message.RequestOrder || len(r.Order.Items) == 0 || len(r.Order.Items[0].Inputs) == 0 {
 		return route, false
 	}
@@ -40,7 +40,7 @@ func (r *Request) getQueues() (route tracking.Route, isOrder bool) {
 // CheckLoad returns ErrOverloaded if Submit would shed request now. The request needs
 // no ID or signature yet, so a caller can skip that work. CheckRoute includes this check.
 func (c *Client) CheckLoad(request *Request) error {
-	route, isOrder := request.getQueues()
+	route, isOrder := request.getLimiterRoute()
 	if !isOrder {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (c *Client) admitOperation(op *operation, request *Request) error {
 		return err
 	}
 	err = c.acquireSlot()
-	route, isOrder := request.getQueues()
+	route, isOrder := request.getLimiterRoute()
 	if err != nil || !isOrder {
 		return err
 	}

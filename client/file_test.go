@@ -14,7 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// loadFixture reads a file that the first release wrote. Later releases must
+// loadFixture reads a file of format version 1. Every release must
 // open it, so it is never regenerated.
 func loadFixture(t testing.TB, name string) (*proof.Manifest, []byte) {
 	manifest, err := identity.ReadManifestFile("testdata/manifest.json")

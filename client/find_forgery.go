@@ -114,7 +114,7 @@ func (c *Client) separateForgeries(ctx context.Context, records []Receipt, answe
 	ranks := make([]provenanceRank, len(records))
 	for index := range records {
 		ranks[index] = archives.rankRecord(&records[index])
-		if archives.isRetiredByIssuer(&records[index], records) {
+		if archives.isFinalAtIssuer(&records[index], records) {
 			ranks[index] = rankInvented
 		}
 	}
@@ -249,8 +249,8 @@ func (p *provenance) rankRecord(record *Receipt) provenanceRank {
 	return rank
 }
 
-// isRetiredByIssuer reports whether record is live although one of its issuers has consumed or redeemed the receipt.
-func (p *provenance) isRetiredByIssuer(record *Receipt, records []Receipt) bool {
+// isFinalAtIssuer reports whether record is live although one of its issuers has consumed or redeemed the receipt.
+func (p *provenance) isFinalAtIssuer(record *Receipt, records []Receipt) bool {
 	return slices.ContainsFunc(records, func(final Receipt) bool {
 		return isFinal(final) && record.State.Backing.Contains(final.Ledger) && !p.faulty.Contains(final.Ledger) &&
 			slices.ContainsFunc(p.listStates(&final), func(state receipt.State) bool { return state.HasSameAsset(&record.State) })

@@ -17,6 +17,12 @@ type clientIdentity struct {
 	subject     identity.Client
 }
 
+// Identity returns the client's DER certificate and the Signer of its key. An auditor signs its challenges with them.
+func (c *Client) Identity() (certificate []byte, signer Signer) {
+	credentials := c.identity.Load().credentials
+	return credentials.Certificate, NewSigner(credentials.Key)
+}
+
 // CertificateExpiry returns when the certificate in use expires.
 func (c *Client) CertificateExpiry() time.Time { return c.identity.Load().subject.Expiry }
 

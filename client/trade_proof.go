@@ -31,9 +31,9 @@ type ProvenTrade struct {
 	Time    receipt.Timestamp
 }
 
-// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof. It is also
-// a claim if the destination is retired. request must have its InputStates and all
-// signatures. It sends nothing, and does not verify the signatures again.
+// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof. The authority also
+// accepts it when it retires the destination. request must have its InputStates and
+// all signatures. It sends nothing, and does not verify the signatures again.
 func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, error) {
 	if request.Kind != message.RequestOrder || outcome.Status != Saved || outcome.OrderID != request.ID {
 		return nil, fmt.Errorf("%w: request %v has kind %v and outcome %v is %v, expected one order that is SAVED",

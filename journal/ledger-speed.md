@@ -56,8 +56,8 @@ these two changes, and 18.5% at 49,000 (121 µs) after. That also includes faste
 ## From 20 to 12 µs per transfer
 
 On 32 cores, execution was the largest cost of a transfer and also the busiest ledger's serial limit. Replay must reproduce certified
-headers, so no event, message, write digest or snapshot page could change. `TestWorkloadResultsMatchFirstRelease` and
-`TestScheduleResultsMatchFirstRelease` pin them. That fixes the 20 table writes of a transfer; only their cost was open.
+headers, so no event, message, write digest or snapshot page could change. `TestWorkloadResultsMatchReleasedRules` and
+`TestScheduleResultsMatchReleasedRules` pin them. That fixes the 20 table writes of a transfer; only their cost was open.
 
 `go test ./internal/ledger -run '^$' -bench Workload` runs one replica of each of 40 ledgers on the shape of the standard workload, with
 baskets added, and evicts the private caches before each block. It gave 21 µs per transfer, or 84 µs for four replicas, where the

@@ -22,7 +22,7 @@ type suspect struct {
 	class observationClass
 }
 
-// tracker finds the claims that may conflict with an earlier one. It is safe for concurrent use.
+// tracker finds the observations that may conflict with an earlier one. It is safe for concurrent use.
 type tracker struct {
 	mutex sync.Mutex
 	// seed is secret, so that no ledger can choose IDs whose keys collide.

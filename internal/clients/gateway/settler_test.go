@@ -93,9 +93,9 @@ func TestOnlyUnreportedExpiryIsRenewed(t *testing.T) {
 	}
 }
 
-// The first release's gateway wrote the fixture for this request. A new field in
+// The fixture is this request in format version 1. A new field in
 // an operation must not change the fingerprint of a request that lacks it.
-func TestRetryUsesIdempotencyFileOfFirstRelease(t *testing.T) {
+func TestRetryUsesIdempotencyFileOfFormatVersion1(t *testing.T) {
 	const expectedID = "00066489195f437dd28feff86bd2f063374a696bbe1c96a5820c01861cfc3901"
 	s := newTestSettler(t)
 	s.version1 = "testdata/requests-v1"

@@ -21,7 +21,7 @@ type statement struct {
 	*transition.Statement
 	// One of witnesses must verify before the statement is relayed. A ProvenTrade's statement has none.
 	witnesses []witness
-	// isOpen means that the fate of the statement's order may be undecided at an issuer.
+	// isOpen means that the outcome of the statement's order may be undecided at an issuer.
 	isOpen  bool
 	summary *receipt.OrderSummary
 }
@@ -36,12 +36,12 @@ func buildStatement(kind message.Kind, author label.LedgerID, orderID receipt.Or
 }
 
 // buildStatements returns the destination's Export of its own inputs, which may have no state, and its Settle.
-func (c ProvenTrade) buildStatements(network receipt.NetworkID) (export, settle *statement) {
-	order, orderID := receipt.PartialOrder{Order: c.Request.Order}, c.Request.ComputeID(network)
+func (t ProvenTrade) buildStatements(network receipt.NetworkID) (export, settle *statement) {
+	order, orderID := receipt.PartialOrder{Order: t.Request.Order}, t.Request.ComputeID(network)
 	destination := order.Header.Destination
-	ownStates := slices.DeleteFunc(slices.Clone(c.InputStates), func(state receipt.State) bool { return state.Controller != destination })
-	return buildStatement(message.KindExport, destination, orderID, order, ownStates, c.Request.Signatures),
-		buildStatement(message.KindSettle, destination, orderID, order, c.InputStates, nil)
+	ownStates := slices.DeleteFunc(slices.Clone(t.InputStates), func(state receipt.State) bool { return state.Controller != destination })
+	return buildStatement(message.KindExport, destination, orderID, order, ownStates, t.Request.Signatures),
+		buildStatement(message.KindSettle, destination, orderID, order, t.InputStates, nil)
 }
 
 // newPreimage copies state, so that the result does not keep s in memory.

@@ -65,6 +65,11 @@ func (w *Wallet) IssueWarrants(ctx context.Context, ledger label.LedgerID, warra
 	return w.submitAsOperator(ctx, w.Client.BuildIssue(ledger, warrants, client.Options{}))
 }
 
+// AcceptWarrantGaps submits the request of client.BuildAcceptWarrantGaps, signed as the operator of ledger.
+func (w *Wallet) AcceptWarrantGaps(ctx context.Context, ledger label.LedgerID, gapCount uint64) (client.Outcome, error) {
+	return w.submitAsOperator(ctx, w.Client.BuildAcceptWarrantGaps(ledger, gapCount, client.Options{}))
+}
+
 func (w *Wallet) submitAsOperator(ctx context.Context, request *client.Request) (client.Outcome, error) {
 	signed, err := w.signAsOperator(request)
 	if err != nil {

@@ -93,6 +93,7 @@ func MeasureList(values [][]byte) int {
 	return size
 }
 
+// AppendList appends the count of values, and then each one with a length prefix.
 func AppendList(buffer []byte, values [][]byte) []byte {
 	buffer = codec.AppendCount(buffer, len(values))
 	for _, value := range values {
@@ -101,6 +102,7 @@ func AppendList(buffer []byte, values [][]byte) []byte {
 	return buffer
 }
 
+// ReadList reads up to limit values that AppendList wrote. They alias the input, and name describes one in errors.
 func ReadList(reader *codec.Reader, name string, limit int) [][]byte {
 	values := make([][]byte, reader.ReadCount(name, limit))
 	for index := range values {

@@ -10,7 +10,7 @@ import (
 // Clients and other ledgers send only to the leader, so a follower's view timer starts late,
 // and never if the leader is merely slow. A follower of a busy ledger therefore compares the
 // leader with itself and with the other followers. Whatever slows all four alike, such as a
-// crowded host or long links, raises the allowances too.
+// loaded host or long links, raises the allowances too.
 //
 // A timeout is permanent, so rare false ones would add up to a view change. The monitor
 // sends a Suspicion instead, which expires, and times out only if another follower shares it.
@@ -23,7 +23,7 @@ const (
 	minSilence     = 100 * time.Millisecond
 	minPingTimeout = 200 * time.Millisecond
 
-	// minRoundDelay is the wait for the leader that no round is blamed for.
+	// minRoundDelay is the wait for the leader up to which no round counts as slow.
 	minRoundDelay = 25 * time.Millisecond
 	// roundTripMultiple allows twice the two round trips of a round.
 	roundTripMultiple = 4
@@ -88,7 +88,7 @@ func (c *Core) recordPingResponse(from uint8, response uint64) {
 	}
 }
 
-// monitorRound judges the round that is being committed, interval after its parent.
+// monitorRound evaluates the round that is being committed, interval after its parent.
 func (c *Core) monitorRound(interval time.Duration) {
 	m := &c.monitor
 	m.busyCount++

@@ -13,7 +13,7 @@ import (
 )
 
 // A restart replays logged blocks and must reproduce their certified headers. The expected
-// digests in this file were computed by the first release and must never be regenerated.
+// digests in this file are those of the released rules, and must never be regenerated.
 
 // resultHash covers the effects of blocks and the final snapshots.
 type resultHash struct{ hash.Hash }
@@ -40,11 +40,11 @@ func (h resultHash) addSnapshots(n *network) {
 func (h resultHash) requireDigest(t *testing.T, expected string) {
 	t.Helper()
 	if actual := fmt.Sprintf("%x", h.Sum(nil)); actual != expected {
-		t.Fatalf("digest of the execution results is %s, expected the first release's %s", actual, expected)
+		t.Fatalf("digest of the execution results is %s, expected the released rules' %s", actual, expected)
 	}
 }
 
-func TestWorkloadResultsMatchFirstRelease(t *testing.T) {
+func TestWorkloadResultsMatchReleasedRules(t *testing.T) {
 	policies := make([]proof.Policies, 12)
 	policies[2].ManualEndorsement, policies[3].RequireConfirmed = true, true
 	w, results := newWorkload(t, policies), resultHash{sha256.New()}
@@ -65,7 +65,7 @@ func TestWorkloadResultsMatchFirstRelease(t *testing.T) {
 	results.requireDigest(t, "54613a4ff6fa586981430f71e1f39190def289479c856976edde4cf42d4d790d")
 }
 
-func TestScheduleResultsMatchFirstRelease(t *testing.T) {
+func TestScheduleResultsMatchReleasedRules(t *testing.T) {
 	results := resultHash{sha256.New()}
 	for seed := range uint64(150) {
 		s := newSchedule(t, seed, 0)

@@ -19,12 +19,12 @@ import (
 
 const pinnedMutationSeedCount = 30
 
-var mutationSeedCount = flag.Uint64("mutation-seeds", pinnedMutationSeedCount, "number of seeds of TestMutatedMessagesMatchFirstRelease")
+var mutationSeedCount = flag.Uint64("mutation-seeds", pinnedMutationSeedCount, "number of seeds of TestMutatedMessagesMatchReleasedRules")
 
-// TestMutatedMessagesMatchFirstRelease executes altered copies of each message of a
+// TestMutatedMessagesMatchReleasedRules executes altered copies of each message of a
 // random schedule, with and without their summaries, and rolls them back. Both ways
-// share their parsing and hashing, so the first release's results are the reference for those.
-func TestMutatedMessagesMatchFirstRelease(t *testing.T) {
+// share their parsing and hashing, so the released rules' results are the reference for those.
+func TestMutatedMessagesMatchReleasedRules(t *testing.T) {
 	results, blockCount := resultHash{sha256.New()}, 0
 	for seed := range *mutationSeedCount {
 		s, random := newSchedule(t, seed, 0), rand.New(rand.NewPCG(seed, 1))

@@ -70,7 +70,7 @@ func (n *network) submitPayload(kind message.RequestKind, payload []byte) error 
 	return n.submitRequest(0, request, true)
 }
 
-// A ledger of the first release forwards padded evidence, which must still take effect.
+// A ledger on the released binary forwards padded evidence, which must still take effect.
 func TestFaultMessageKeepsOnlyVerifiedBytes(t *testing.T) {
 	requireStored := func(name string, payload, expected []byte) {
 		n := newProofNetwork(t)

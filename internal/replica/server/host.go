@@ -22,7 +22,7 @@ func (s *server) Respond(client session.ClientID, batch *api.ResponseBatch) {
 }
 
 // RunParallel implements replica.Host. The caller starts with index 0, and waits only
-// for indexes that a worker has claimed, never for a worker that has no CPU yet.
+// for indexes that a worker has started, never for a worker that has no CPU yet.
 func (s *server) RunParallel(count int, work func(index int)) {
 	if count == 0 {
 		return

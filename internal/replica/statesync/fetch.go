@@ -36,7 +36,7 @@ func (f *fetcher) countAttestations(offer Offer) (count int) {
 	return count
 }
 
-// selectTarget returns the highest offer that an honest replica vouches for.
+// selectTarget returns the highest offer that an honest replica attests.
 func (f *fetcher) selectTarget() (target Offer) {
 	for _, offers := range f.offers {
 		for _, offer := range offers {

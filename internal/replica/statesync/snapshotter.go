@@ -20,7 +20,7 @@ const (
 	maxQueuedWrites = 16
 )
 
-// SnapshotOptions configures snapshots. The replicas of a ledger can vouch for
+// SnapshotOptions configures snapshots. The replicas of a ledger can attest
 // each other's snapshots only if their options are equal.
 type SnapshotOptions struct {
 	// Period is divided into checkpointsPerPeriod windows of block time, whose first block may
