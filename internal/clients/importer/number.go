@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 )
 
 // numberPatterns maps a decimal mark to the syntax of numbers that use it. The
@@ -85,7 +87,7 @@ func (c *numberConvention) parseNumber(text string) (string, error) {
 		return number, nil
 	case detectDecimalMark(text) != 0:
 		return "", fmt.Errorf("%q conflicts with the decimal mark %q of %s", text, c.decimalMark, c.origin)
-	case scientificPattern.MatchString(text):
+	case spreadsheet.IsScientific(text):
 		return "", fmt.Errorf("%q is in scientific notation and may be rounded; format the column as a number", text)
 	default:
 		return "", fmt.Errorf("%q is not a positive number such as 24.95", text)

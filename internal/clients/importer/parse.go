@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -21,6 +22,26 @@ const maxReportedErrors = 20
 
 // ErrInvalidFile matches every error caused by a file's contents.
 var ErrInvalidFile = errors.New("invalid warrant file")
+
+var errEncoding = errors.New(`the text is not valid in the file's encoding; save it as "CSV UTF-8", or pass --encoding`)
+
+// The required columns.
+const (
+	columnWarrant = iota
+	columnCommodity
+	columnGrade
+	columnQuantity
+	columnUnit
+	columnOwner
+	columnCount
+)
+
+var columnNames = [columnCount]string{"warrant", "commodity", "grade", "quantity", "unit", "owner"}
+
+var warrantSchema = spreadsheet.Schema{
+	Required: columnNames[:], ErrEncoding: errEncoding,
+	IsTruncatable: func(column string) bool { return slices.Contains(columnNames[:columnOwner], column) },
+}
 
 // Options says how to read a file.
 type Options struct {
@@ -45,7 +66,7 @@ type File struct {
 
 type parser struct {
 	options       Options
-	layout        *layout
+	table         *spreadsheet.Table
 	file          File
 	convention    numberConvention
 	owners        map[string]receipt.PublicKey
@@ -54,26 +75,26 @@ type parser struct {
 
 // Parse validates a whole file. Its error lists the first invalid rows.
 func Parse(input io.Reader, options Options) (*File, error) {
-	text, err := DecodeText(input, options.Encoding, ErrInvalidFile)
+	text, err := spreadsheet.DecodeText(input, options.Encoding, ErrInvalidFile)
 	if err != nil {
 		return nil, err
 	}
 	p := parser{options: options, owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
-	p.layout, err = findLayout(norm.NFC.String(text), &warrantSchema)
+	p.table, err = spreadsheet.FindTable(norm.NFC.String(text), &warrantSchema)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
 	p.inferNumberConvention()
 	var reported []error
 	errorCount := 0
-	for current, err := range p.layout.iterateRows {
+	for current, err := range p.table.IterateRows {
 		if err == nil {
 			err = p.addRow(current)
 		}
 		if err != nil {
 			errorCount++
 			if errorCount <= maxReportedErrors {
-				reported = append(reported, fmt.Errorf("  row %d, %w", current.number, err))
+				reported = append(reported, fmt.Errorf("  row %d, %w", current.Number, err))
 			}
 		}
 	}
@@ -84,7 +105,7 @@ func Parse(input io.Reader, options Options) (*File, error) {
 		return nil, fmt.Errorf("%w:\n%w", ErrInvalidFile, errors.Join(reported...))
 	}
 	if len(p.file.Warrants) == 0 {
-		return nil, fmt.Errorf("%w: there is no row below the header in row %d", ErrInvalidFile, p.layout.headerRow)
+		return nil, fmt.Errorf("%w: there is no row below the header in row %d", ErrInvalidFile, p.table.HeaderRow)
 	}
 	return &p.file, nil
 }
@@ -94,9 +115,9 @@ func (p *parser) inferNumberConvention() {
 		p.convention = numberConvention{decimalMark: p.options.DecimalMark, origin: "--decimal", hasGrouping: true}
 		return
 	}
-	for current, err := range p.layout.iterateRows {
+	for current, err := range p.table.IterateRows {
 		if err == nil {
-			p.convention.observeNumber(current.cells[p.layout.indexes[columnQuantity]], current.number)
+			p.convention.observeNumber(current.Cells[p.table.RequiredIndexes[columnQuantity]], current.Number)
 		}
 		if p.convention.hasGrouping {
 			return
@@ -104,34 +125,34 @@ func (p *parser) inferNumberConvention() {
 	}
 }
 
-func (p *parser) addRow(current row) (err error) {
+func (p *parser) addRow(current spreadsheet.Row) (err error) {
 	var warrant message.Warrant
-	for index, cell := range current.cells {
+	for index, cell := range current.Cells {
 		if err := checkCell(cell); err != nil {
-			return p.layout.wrapCellError(index, err)
+			return p.table.WrapCellError(index, err)
 		}
 		switch {
-		case cell == "" || slices.Contains(p.layout.indexes, index):
-		case index >= len(p.layout.names) || p.layout.names[index] == "":
-			return p.layout.newMissingHeaderError(index, cell)
+		case cell == "" || slices.Contains(p.table.RequiredIndexes, index):
+		case index >= len(p.table.Names) || p.table.Names[index] == "":
+			return p.table.NewMissingHeaderError(index, cell)
 		default:
-			warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: p.layout.names[index], Value: cell})
+			warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: p.table.Names[index], Value: cell})
 		}
 	}
 	slices.SortFunc(warrant.Attributes, func(a, b message.Attribute) int { return strings.Compare(a.Name, b.Name) })
 	var values [columnCount]string
-	for column, index := range p.layout.indexes {
-		values[column] = current.cells[index]
+	for column, index := range p.table.RequiredIndexes {
+		values[column] = current.Cells[index]
 		if identifier.Clean(values[column]) == "" {
-			return p.layout.wrapCellError(index, errors.New("the cell is empty"))
+			return p.table.WrapCellError(index, errors.New("the cell is empty"))
 		}
-		if column != columnOwner && missingValuePattern.MatchString(values[column]) {
-			return p.layout.wrapCellError(index, fmt.Errorf("%q is a formula or marks a missing value", values[column]))
+		if column != columnOwner && spreadsheet.IsMissingValue(values[column]) {
+			return p.table.WrapCellError(index, fmt.Errorf("%q is a formula or marks a missing value", values[column]))
 		}
 	}
-	wrapError := func(column int, err error) error { return p.layout.wrapCellError(p.layout.indexes[column], err) }
+	wrapError := func(column int, err error) error { return p.table.WrapCellError(p.table.RequiredIndexes[column], err) }
 	warrant.Number = values[columnWarrant]
-	if err := p.registerNumber(warrant.Number, current.number); err != nil {
+	if err := p.registerNumber(warrant.Number, current.Number); err != nil {
 		return wrapError(columnWarrant, err)
 	}
 	warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade])

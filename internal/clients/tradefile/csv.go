@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tevora-clearing/tessera/internal/clients/importer"
+	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 )
 
 // notePrefix marks the columns that are ignored. Any other unknown name may be a misspelled field.
@@ -17,7 +17,7 @@ const notePrefix = "note"
 var (
 	// A value of these columns that was cut off could settle another trade than the intended one.
 	truncatableColumns = strings.Fields("id receipts to_owner to_ledger quantities trust ledger owner kind quantity warrant")
-	schema             = importer.Schema{
+	schema             = spreadsheet.Schema{
 		Required: []string{"id", "op"}, Identifier: "id", ErrEncoding: errEncoding,
 		IsTruncatable: func(column string) bool {
 			return slices.Contains(truncatableColumns, fieldNamer.Replace(column))
@@ -31,12 +31,12 @@ var (
 )
 
 func listRows(text string) (sources []source, _ error) {
-	table, err := importer.FindTable(text, &schema)
+	table, err := spreadsheet.FindTable(text, &schema)
 	if err != nil {
 		return nil, fmt.Errorf("it does not start with a JSON object, and %w", err)
 	}
 	var names []string
-	for _, column := range table.ListColumns() {
+	for _, column := range table.Names {
 		name := fieldNamer.Replace(column)
 		if strings.HasPrefix(name, notePrefix) {
 			name = ""
@@ -46,8 +46,13 @@ func listRows(text string) (sources []source, _ error) {
 		}
 		names = append(names, name)
 	}
-	for row := range table.IterateRows {
-		sources = append(sources, source{row.Number, func() ([]byte, error) { return convertRow(names, row) }})
+	for row, rowError := range table.IterateCheckedRows {
+		sources = append(sources, source{row.Number, func() ([]byte, error) {
+			if rowError != nil {
+				return nil, rowError
+			}
+			return convertRow(names, row)
+		}})
 		if len(sources) > MaxTrades {
 			break
 		}
@@ -56,10 +61,7 @@ func listRows(text string) (sources []source, _ error) {
 }
 
 // convertRow returns the JSON form of row, which lacks the fields of empty cells.
-func convertRow(names []string, row importer.Row) ([]byte, error) {
-	if row.Err != nil {
-		return nil, row.Err
-	}
+func convertRow(names []string, row spreadsheet.Row) ([]byte, error) {
 	op := strings.ToLower(row.Cells[slices.Index(names, "op")])
 	fields := map[string]any{"op": op}
 	for index, name := range names {

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/importer"
+	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 )
 
 const (
@@ -31,7 +31,7 @@ type source struct {
 
 // Parse decodes a whole file. Its error matches client.ErrInvalidFile, and lists the first invalid lines.
 func Parse(input io.Reader, encoding string) ([]*Trade, error) {
-	text, err := importer.DecodeText(input, encoding, client.ErrInvalidFile)
+	text, err := spreadsheet.DecodeText(input, encoding, client.ErrInvalidFile)
 	if errors.Is(err, client.ErrInvalidFile) {
 		return nil, err
 	}

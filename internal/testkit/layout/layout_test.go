@@ -31,7 +31,7 @@ var (
 		"internal/devnet internal/benchmark/aging internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker",
 		"internal/clients/tradefile",
 		"internal/clients/importer internal/benchmark/driver",
-		"internal/clients/display internal/clients/wallet",
+		"internal/clients/display internal/clients/wallet internal/clients/spreadsheet",
 		"client/endorsement",
 		"internal/clients/health internal/clients/incident internal/clients/retirement internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",

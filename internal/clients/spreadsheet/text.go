@@ -1,4 +1,4 @@
-package importer
+package spreadsheet
 
 import (
 	"bufio"
@@ -11,8 +11,6 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"github.com/tevora-clearing/tessera/message"
 )
 
 // MaxFileBytes limits a file's text, all of which is held in memory.
@@ -46,19 +44,4 @@ func DecodeText(input io.Reader, encodingName string, errInvalid error) (string,
 		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", errInvalid, MaxFileBytes)
 	}
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
-}
-
-// ParseNumberList reads one warrant number per line. It keeps spaces and invisible
-// characters, because a migration needs the exact spelling.
-func ParseNumberList(input io.Reader) (numbers []string, _ error) {
-	text, err := DecodeText(input, "", ErrInvalidFile)
-	for index, line := range strings.Split(text, "\n") {
-		if len(line) > message.MaxWarrantNumberBytes {
-			return nil, fmt.Errorf("%w: line %d has %d bytes, limit is %d", ErrInvalidFile, index+1, len(line), message.MaxWarrantNumberBytes)
-		}
-		if line != "" {
-			numbers = append(numbers, line)
-		}
-	}
-	return numbers, err
 }
