@@ -15,12 +15,17 @@ const (
 	// intervalPerOverhead stretches the block interval when commits are slow,
 	// so that a machine short of CPU spends it on requests and not on blocks.
 	intervalPerOverhead = 16
+	// shortageIntervalPerOverhead applies if the shortage is measured, and not only inferred from
+	// slow commits. That interval and a commit take at most shortageDelayPercent of MaxBlockInterval,
+	// so that a transfer's three blocks take well under a second (journal/saturation.md).
+	shortageIntervalPerOverhead = 64
+	shortageDelayPercent        = 80
 	// overheadPayloadBytes is the payload that takes as long as a block's fixed work.
 	overheadPayloadBytes = 64 << 10
 	// Commits are also slow on a slow disk, link or hypervisor, where waiting only adds
 	// latency. So the interval's limit rises from BlockInterval to MaxBlockInterval
 	// only as the idle ratio of CPU time falls from highIdleRatio to lowIdleRatio.
-	highIdleRatio = 0.30
+	highIdleRatio = 0.40
 	lowIdleRatio  = 0.15
 )
 
@@ -28,7 +33,8 @@ const (
 type Config struct {
 	// BlockInterval and MaxBlockInterval bound the average time between blocks under sustained load.
 	BlockInterval, MaxBlockInterval time.Duration
-	// GetIdleCPURatio returns the fraction of the machine's CPU time that was recently idle. Nil means 0.
+	// GetIdleCPURatio returns the fraction of the machine's CPU time that was recently idle,
+	// or 0 if that is unknown. Nil means 0.
 	GetIdleCPURatio func() float64
 }
 
@@ -39,8 +45,8 @@ type Pacer struct {
 	nextProposalAt clock.Instant
 	// proposedAt is the time of this replica's uncommitted proposal, or 0.
 	proposedAt clock.Instant
-	// overhead is a moving average of the time from proposal to commit, less the payload's part.
-	overhead time.Duration
+	// commitDuration is a moving average of the time from proposal to commit. overhead excludes the payload's part.
+	commitDuration, overhead time.Duration
 }
 
 // NewPacer returns a Pacer with a full bucket.
@@ -51,11 +57,17 @@ func (p *Pacer) NextProposalTime() clock.Instant { return p.nextProposalAt }
 
 func (p *Pacer) computeInterval() time.Duration {
 	interval := min(max(p.config.BlockInterval, intervalPerOverhead*p.overhead), p.config.MaxBlockInterval)
-	if interval <= p.config.BlockInterval || p.config.GetIdleCPURatio == nil {
+	maxDelay := p.config.MaxBlockInterval * shortageDelayPercent / 100
+	shortageInterval := max(interval, min(shortageIntervalPerOverhead*p.overhead, maxDelay-p.commitDuration))
+	if shortageInterval <= p.config.BlockInterval || p.config.GetIdleCPURatio == nil {
 		return interval
 	}
+	idleRatio := p.config.GetIdleCPURatio()
+	if idleRatio > 0 {
+		interval = shortageInterval
+	}
 	// The limit is exponential in the shortage, because CPU usage follows the interval's reciprocal.
-	shortage := max(highIdleRatio-p.config.GetIdleCPURatio(), 0) / (highIdleRatio - lowIdleRatio)
+	shortage := max(highIdleRatio-idleRatio, 0) / (highIdleRatio - lowIdleRatio)
 	factor := math.Pow(float64(p.config.MaxBlockInterval)/float64(p.config.BlockInterval), shortage)
 	return min(interval, time.Duration(factor*float64(p.config.BlockInterval)))
 }
@@ -75,6 +87,7 @@ func (p *Pacer) RecordCommit(now clock.Instant, payloadBytes int) {
 		duration := min(now.Sub(p.proposedAt), time.Second)
 		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
 		p.overhead += (overhead - p.overhead) / 8
+		p.commitDuration += (duration - p.commitDuration) / 8
 		p.proposedAt = 0
 	}
 }

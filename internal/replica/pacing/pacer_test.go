@@ -54,3 +54,17 @@ func TestSlowCommitsStretchTheIntervalOnlyWithoutIdleCPU(t *testing.T) {
 		}
 	}
 }
+
+func TestFastCommitsStretchTheIntervalOnlyInAMeasuredShortage(t *testing.T) {
+	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
+	for idleRatio, expected := range map[float64]time.Duration{
+		highIdleRatio: config.BlockInterval, lowIdleRatio: 175 * time.Millisecond, 0: 64 * time.Millisecond,
+	} {
+		config.GetIdleCPURatio = func() float64 { return idleRatio }
+		p := Pacer{config: config, overhead: 4 * time.Millisecond, commitDuration: 25 * time.Millisecond}
+		interval := p.computeInterval().Round(time.Millisecond)
+		if interval != expected {
+			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
+		}
+	}
+}
