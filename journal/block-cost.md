@@ -80,7 +80,7 @@ gave each replica a session whose nice value follows its CPU usage. Saved/s, p99
 | 85,000 | 80,311; 393; 100; 0.2 | 82,730; 471; 215; 0.0 |
 | 115,000 | 84,733; 3,998; 1,458; 0.1 | 90,966; 1,524; 1,130; 1.1 |
 
-It helps past saturation and lengthens the tail below it, so it was not adopted. Priority cannot reach 150,000/s anyway: at 289 µs,
+It helps past saturation and lengthens the tail below it, so it was not adopted [at first](saturation.md). Priority cannot reach 150,000/s anyway: at 289 µs,
 the 26 cores that were busy carry 91,000/s, and all 32 would carry 111,000/s.
 
 ## One replica per machine

@@ -92,8 +92,7 @@ func (p process) start() (isStarted bool, err error) {
 	// Later entries win, so the user's environment overrides the defaults.
 	command.Env = append([]string{childVariable + "=1", runtimeSettings, "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
-	// A session of its own would give the busiest replica the CPU share of an idle one.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.SysProcAttr = chooseProcessAttributes(runtime.GOMAXPROCS(0))
 	if err := startCommand(command); err != nil {
 		return false, fmt.Errorf("start %s: %w", p.name, err)
 	}
@@ -102,6 +101,17 @@ func (p process) start() (isStarted bool, err error) {
 		return false, errors.Join(err, command.Process.Kill())
 	}
 	return true, nil
+}
+
+// chooseProcessAttributes gives a process a session of its own, in which a replica can set its
+// CPU share without privileges (journal/saturation.md). Most replicas lower that share. With
+// fewer than minSessionCoreCount cores, one other busy session would then starve them.
+func chooseProcessAttributes(coreCount int) *syscall.SysProcAttr {
+	const minSessionCoreCount = 16
+	if coreCount < minSessionCoreCount {
+		return &syscall.SysProcAttr{Setpgid: true}
+	}
+	return &syscall.SysProcAttr{Setsid: true}
 }
 
 // chooseThreadCount lets the busiest ledger's replicas fill the machine between

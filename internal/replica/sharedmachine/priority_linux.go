@@ -23,3 +23,13 @@ func setNiceValue(value int) {
 		_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, value)
 	}
 }
+
+// trySetSessionNiceValue sets the nice value of the process's autogroup, if it leads its session.
+func trySetSessionNiceValue(value int) bool {
+	sessionID, err := unix.Getsid(0)
+	if err != nil || sessionID != os.Getpid() {
+		return false
+	}
+	err = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(value)), 0)
+	return err == nil
+}

@@ -23,6 +23,8 @@ const (
 	priorityCores        = 0.125
 	niceStepsPerDoubling = 5
 	maxNiceSteps         = 15
+	// minSessionNiceChange keeps changes rare, because Linux accepts ten per second from all processes.
+	minSessionNiceChange = 3
 )
 
 // threadGovernor sets GOMAXPROCS and the scheduling priority by the process's
@@ -36,6 +38,7 @@ type threadGovernor struct {
 	peakCores      float64
 	// The process's nice value is baseNiceValue less niceSteps.
 	baseNiceValue, niceSteps int
+	sessionNiceValue         int
 
 	taskCount int
 	// busySince is when taskCount last left zero.
@@ -60,8 +63,22 @@ func (g *threadGovernor) adjustThreads() {
 			g.niceSteps = steps
 			setNiceValue(g.baseNiceValue - steps)
 		}
+		g.adjustSessionPriority(trySetSessionNiceValue)
 	}
 	runtime.GOMAXPROCS(g.chooseThreadCount(now))
+}
+
+// adjustSessionPriority needs no privileges, because a session's nice value may move freely
+// between 0 and 19. The next call repeats a refused change.
+func (g *threadGovernor) adjustSessionPriority(trySetNiceValue func(int) bool) {
+	value := maxNiceSteps - g.niceSteps
+	if max(value-g.sessionNiceValue, g.sessionNiceValue-value) < minSessionNiceChange {
+		return
+	}
+	isSet := trySetNiceValue(value)
+	if isSet {
+		g.sessionNiceValue = value
+	}
 }
 
 // addTasks records the start (1) or the end (-1) of a background task.

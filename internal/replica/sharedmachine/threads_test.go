@@ -39,3 +39,30 @@ func TestPriorityGrowsWithUsageUpToALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionPriorityFollowsTheLoad(t *testing.T) {
+	var governor threadGovernor
+	sessionValue := 0
+	for _, step := range []struct {
+		name          string
+		niceSteps     int
+		isRefused     bool
+		expectedValue int
+	}{
+		{"a refused change", 0, true, 0},
+		{"its repetition", 0, false, maxNiceSteps},
+		{"a small change", minSessionNiceChange - 1, false, maxNiceSteps},
+		{"full load", maxNiceSteps, false, 0},
+	} {
+		governor.niceSteps = step.niceSteps
+		governor.adjustSessionPriority(func(value int) bool {
+			if !step.isRefused {
+				sessionValue = value
+			}
+			return !step.isRefused
+		})
+		if sessionValue != step.expectedValue {
+			t.Errorf("after %s, the session's nice value is %d, expected %d", step.name, sessionValue, step.expectedValue)
+		}
+	}
+}

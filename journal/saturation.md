@@ -1,0 +1,42 @@
+# What limits the highest rate on one machine
+
+## Problem
+
+Without root, 32 cores saved about 85,000/s however much was offered, with 6 or 7 of them idle. The aim was 110,000/s at 220 µs and p99 1 s.
+The [profile](block-cost.md#profile) is flat, so we looked at block counts and scheduling first.
+
+All runs are by an unprivileged user on 32 virtual cores **without IFMA**, with 40 ledgers and 2 million receipts.
+
+## A wrong measurement
+
+The first series offered 110,000/s, and showed no gain from priorities or from pinning. It had measured the load generator: 2 million
+receipts have a hot set of 40,000, and at a latency of 0.5 s those carry at most 80,000 transfers per second. The later runs used a generator
+patched to make 20% of the receipts hot, which is the hot set of 20 million. Their tables are still a tenth of the full size.
+
+## Options
+
+One run of 15 s each. Saved/s is the mean of seconds 5 to 14. Steal and busy time are in cores.
+
+| Offered/s | Design | Saved/s | µs | Busy | Steal |
+|---|---|---|---|---|---|
+| 95,000 | Before | 77,000 | 345 | 25.2 | 0.0 |
+| 95,000 | The interval's limit rises from 42% idle time, not 30% (first run on a new machine) | 69,000 | 401 | 24.9 | 0.6 |
+| 95,000 | Also 64 times the overhead, not 16 | 84,000 | 328 | 25.6 | 0.0 |
+| 110,000 | The same | 65,000 | 352 | 22.4 | 3.2 |
+| 110,000 | Also a session for each busy replica only | 72,000 | 331 | 23.4 | 2.6 |
+| 110,000 | Instead a session for every replica, with a nice value that follows its load | 97,000 | 321 | 27.4 | 0.1 |
+
+The old rule defeats itself: a longer interval makes the payload larger, and so the estimate of the overhead smaller. With sessions for
+only the busy replicas, the load generator shares one session's weight with 125 others, and reads took 5.7 s.
+
+## Decision
+
+We kept the factor of 64, from 40% idle time, and a session for every replica. The longer interval and a commit together take at most
+200 ms, so the busiest ledgers, whose commits are longest, wait least. Both apply only to a devnet. Sessions need 16 cores, because an idle
+replica's session weighs 36 against the 1,024 of a compiler's, and Linux divides that weight among the cores. `experiments/saturation` has the other designs.
+
+Two costs that the profile put at 1.4 and 0.9 µs were removed, and not timed alone: every follower read `/proc/stat` twice a second for the
+query budget, and every block read each channel's oldest batch.
+
+Not built, on the profile's figures: three signature checks instead of four at an issuer (under 3 µs, and a verdict in the block), a larger
+cache of key tables (1 µs for 12 MiB per replica), and flat tables in the auditor (at most 3 µs). An issuer that is the source already verifies once.
