@@ -21,6 +21,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/signing"
 )
@@ -181,9 +182,4 @@ func (r *runner) monitorProgress() {
 }
 
 // sleepFor returns after duration, or when the run is aborted.
-func (r *runner) sleepFor(duration time.Duration) {
-	select {
-	case <-r.ctx.Done():
-	case <-time.After(duration):
-	}
-}
+func (r *runner) sleepFor(duration time.Duration) { timing.Sleep(r.ctx, duration) }

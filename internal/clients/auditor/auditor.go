@@ -18,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -127,7 +128,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	var group sync.WaitGroup
 	var stopAudits [label.MaxLedgers]context.CancelFunc
 	group.Go(func() { a.investigateBrokenPaths(running) })
-	for ledgerCount := 0; running.Err() == nil; sleepFor(running, manifestInterval) {
+	for ledgerCount := 0; running.Err() == nil; timing.Sleep(running, manifestInterval) {
 		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
 			f := newFollower(a, label.LedgerID(ledgerCount), factory)
 			auditing, stopAudit := context.WithCancel(running)
@@ -165,13 +166,6 @@ func (a *auditor) reportEvictions() {
 		a.evictedCount.Add(float64(newCount))
 		a.logger.Warn("evicted receipts, whose second export can go undetected; raise --max-receipts",
 			"evicted_count", newCount, "max_receipts", a.options.MaxReceipts)
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }
 

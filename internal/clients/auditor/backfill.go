@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -78,7 +79,7 @@ func (b *backfill) readNextRange(ctx context.Context) {
 	if b.countRemainingBlocks() < previousCount {
 		b.markAdvancing(delay)
 	}
-	sleepFor(ctx, delay)
+	timing.Sleep(ctx, delay)
 }
 
 // handlePages audits the answers for getNextRange if they are complete and

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -50,7 +51,7 @@ func (b *backfill) runStages(ctx context.Context, findStageHeight func(context.C
 		b.finishedStageCounts[b.ledger].Store(stage + 1)
 		for ctx.Err() == nil && b.countRemainingBlocks() > 0 && b.backfillStage.Load() == stage {
 			b.markAdvancing(pollInterval)
-			sleepFor(ctx, pollInterval)
+			timing.Sleep(ctx, pollInterval)
 		}
 	}
 	b.backfillDeadlines[b.ledger].Store(0)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -30,7 +31,7 @@ func TestRecentGapIsFoundBeforeALongArchiveIsRead(t *testing.T) {
 				}
 				b.remaining.Through--
 				b.markAdvancing(0)
-				sleepFor(ctx, time.Duration(1+9*ledger)*10*time.Millisecond)
+				timing.Sleep(ctx, time.Duration(1+9*ledger)*10*time.Millisecond)
 			})
 		}
 		for step := 0; a.backfillStage.Load() < 2; step++ {

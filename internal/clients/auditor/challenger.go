@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -47,7 +48,7 @@ func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGa
 		skipped := label.NewSet(gap.Exporter)
 		for delay := resubmissionInterval; ctx.Err() == nil; delay = min(2*delay, maxChallengeInterval) {
 			skipped = skipped.Union(c.submitToLedgers(ctx, gap, skipped))
-			sleepFor(ctx, delay)
+			timing.Sleep(ctx, delay)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -71,7 +72,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 				return errs[0]
 			}
 			// A dishonest ledger must not be able to stop the auditor.
-			sleepFor(ctx, manifestInterval)
+			timing.Sleep(ctx, manifestInterval)
 			f.refusingCount.Add(-1)
 		}
 		if err := errors.Join(errs[:]...); err != nil {
@@ -84,7 +85,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 				f.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", f.ledger, "after_height", f.height)
 				f.height = math.MaxUint64
 			}
-			sleepFor(ctx, min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval))
+			timing.Sleep(ctx, min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval))
 			continue
 		}
 		failureCount = 0
@@ -96,7 +97,7 @@ func (f *follower) followLedger(ctx context.Context) error {
 			b := newBackfill(f.auditor, f.ledger, f.height)
 			backfills.Go(func() { b.readArchive(ctx) })
 		}
-		sleepFor(ctx, delay)
+		timing.Sleep(ctx, delay)
 	}
 	return nil
 }

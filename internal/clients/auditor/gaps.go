@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -39,7 +40,7 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 	defer investigations.Wait()
 	paths := a.tracker.paths
 	var schedule gapSchedule
-	for ; ctx.Err() == nil; sleepFor(ctx, gapInvestigationInterval) {
+	for ; ctx.Err() == nil; timing.Sleep(ctx, gapInvestigationInterval) {
 		now := time.Now()
 		a.maybeFinishStage(now)
 		broken, found := a.takeDuePath(&schedule, a.client.Keyring().RemainingLedgers(), now)

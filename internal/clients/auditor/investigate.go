@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -53,7 +54,7 @@ func (a *auditor) investigateObservation(ctx context.Context, observation auditq
 				return evidence
 			}
 		}
-		sleepFor(ctx, investigationInterval)
+		timing.Sleep(ctx, investigationInterval)
 		if isComplete || evidence != nil {
 			break
 		}

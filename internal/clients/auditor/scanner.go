@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -42,16 +43,16 @@ func newScanner(a *auditor, ledger label.LedgerID) *scanner {
 }
 
 func (s *scanner) scanLedger(ctx context.Context) {
-	for sleepFor(ctx, scanPassInterval); ctx.Err() == nil; sleepFor(ctx, scanRangeInterval) {
+	for timing.Sleep(ctx, scanPassInterval); ctx.Err() == nil; timing.Sleep(ctx, scanRangeInterval) {
 		// A lying replica can omit a receipt only in the passes in which it is drawn.
 		candidates, isPassComplete := s.scanNextRange(ctx, uint8(rand.IntN(proof.ReplicaCount)))
 		if len(candidates) > 0 {
 			s.checkLiveCopies(ctx, candidates...)
-			sleepFor(ctx, investigationInterval)
+			timing.Sleep(ctx, investigationInterval)
 		}
 		if isPassComplete {
 			s.scanPassCount.WithLabelValues(fmt.Sprint(int(s.ledger))).Inc()
-			sleepFor(ctx, scanPassInterval)
+			timing.Sleep(ctx, scanPassInterval)
 		}
 	}
 }
@@ -79,7 +80,7 @@ func (s *scanner) scanNextRange(ctx context.Context, firstReplica uint8) (candid
 			return candidates, true
 		}
 	}
-	sleepFor(ctx, idlePollInterval)
+	timing.Sleep(ctx, idlePollInterval)
 	return candidates, false
 }
 
@@ -120,5 +121,5 @@ func (s *scanner) readRange(ctx context.Context, replica proof.ReplicaID) (items
 func (a *auditor) waitForScanBudget(ctx context.Context, receiptCount int) {
 	a.scanBudgetMutex.Lock()
 	defer a.scanBudgetMutex.Unlock()
-	sleepFor(ctx, time.Duration(receiptCount)*scanDelayPerReceipt)
+	timing.Sleep(ctx, time.Duration(receiptCount)*scanDelayPerReceipt)
 }

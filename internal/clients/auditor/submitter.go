@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -38,9 +39,9 @@ func (s *submitter) submitEvidence(ctx context.Context, evidence proof.Accusatio
 			switch {
 			case err != nil:
 				s.logger.Warn("cannot submit evidence; retrying", "accused", evidence.Accused(), "error", err)
-				sleepFor(ctx, investigationInterval)
+				timing.Sleep(ctx, investigationInterval)
 			case len(result.Failures) > 0:
-				sleepFor(ctx, resubmissionInterval)
+				timing.Sleep(ctx, resubmissionInterval)
 			default:
 				return
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -70,10 +71,7 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 	options.CompactionLeadPercent = rand.IntN(100)
 	options.Sleep = func(duration time.Duration) {
 		tuner.RecordTaskPause(duration)
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		timing.Sleep(ctx, duration)
 	}
 	if c.SharedMachine {
 		options.IsShortOfCPU = sharedmachine.NewShortageDetector()
