@@ -189,7 +189,7 @@ func (l *ledgerWatch) evaluateRound(r *round, f *Follower, cursor Cursor) verdic
 	}
 	var heights [proof.ReplicaCount]uint64
 	for index := range heights {
-		if quiet&(1<<index) != 0 {
+		if quiet.Contains(uint8(index)) {
 			heights[index] = l.subscriptions[index].height
 		}
 	}

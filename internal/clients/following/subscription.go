@@ -30,9 +30,9 @@ func (l *ledgerWatch) followOwner(f *Follower, cursor uint64, hasNewSignature bo
 	claims := &f.positions[l.id]
 	claims.cursor = cursor
 	for index := range l.subscriptions {
-		isRefused := claims.following&(1<<index) != 0 && claims.quietAfter[index] == api.ActivityUnknown
+		isRefused := claims.following.Contains(uint8(index)) && claims.quietAfter[index] == api.ActivityUnknown
 		if isNew || (isRefused && hasNewSignature) {
-			claims.following &^= 1 << index
+			claims.following.Remove(uint8(index))
 			l.subscriptions[index].added = append(l.subscriptions[index].added, f)
 		}
 	}
@@ -40,7 +40,7 @@ func (l *ledgerWatch) followOwner(f *Follower, cursor uint64, hasNewSignature bo
 
 func (l *ledgerWatch) unfollowOwner(f *Follower) {
 	for index := range l.subscriptions {
-		if f.positions[l.id].following&(1<<index) != 0 {
+		if f.positions[l.id].following.Contains(uint8(index)) {
 			l.subscriptions[index].removed = append(l.subscriptions[index].removed, f.access.Owner)
 		}
 	}
@@ -114,7 +114,7 @@ func (l *ledgerWatch) restartSubscription(index uint8) {
 	s.sequence, s.added, s.removed = 0, nil, nil
 	for _, f := range l.followers {
 		if f.ledgers.Contains(l.id) {
-			f.positions[l.id].following &^= 1 << index
+			f.positions[l.id].following.Remove(index)
 			s.added = append(s.added, f)
 		}
 	}
@@ -125,7 +125,7 @@ func (l *ledgerWatch) applyResult(index uint8, query *api.ActivityQuery, added [
 	s.sequence, s.height = query.Sequence+1, result.Height
 	for addedIndex, f := range added {
 		claims := &f.positions[l.id]
-		claims.following |= 1 << index
+		claims.following.Add(index)
 		claims.quietAfter[index] = min(query.Added[addedIndex].AfterHeight, result.Height)
 	}
 	for _, activity := range result.Owners {

@@ -79,7 +79,7 @@ type position struct {
 func (p *position) listQuietReplicas(cursor uint64) (quiet tracking.ReplicaSet) {
 	for index, height := range p.quietAfter {
 		if height <= cursor {
-			quiet |= 1 << index
+			quiet.Add(uint8(index))
 		}
 	}
 	return quiet & p.following

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -17,9 +17,7 @@ const (
 	// maxRecentStatements is how many of an archive's latest statements are kept although every issuer
 	// should have received them. They matter only if a retired ledger withheld some.
 	maxRecentStatements = 2048
-	// decisionHorizon is how long before its deadline an order can appear in an archive.
-	decisionHorizon = 2 * message.MaxLifetime
-	pagesPerReport  = 64
+	pagesPerReport      = 64
 )
 
 // archiveScan is what a run knows of one remaining ledger. Its size follows the
@@ -210,7 +208,7 @@ func (r *run) collectOpenOrders() map[receipt.OrderID]bool {
 func (s *archiveScan) fetchOrders(ctx context.Context, orders map[receipt.OrderID]bool) error {
 	earliestTime := receipt.Never
 	for orderID := range orders {
-		earliestTime = min(earliestTime, orderID.Deadline().Add(-decisionHorizon))
+		earliestTime = min(earliestTime, orderID.Deadline().Add(-transition.DecisionHorizon))
 	}
 	s.orderStatements = nil
 	reader := s.newArchiveReader(s.ledger, reclaim.Heights{After: s.heights.After, Through: s.droppedHeight}, func(id receipt.OrderID) bool { return orders[id] })

@@ -4,17 +4,15 @@ import (
 	"bytes"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// decisionHorizon is how long before its deadline a ledger can settle or export an order.
-const decisionHorizon = 2 * message.MaxLifetime
-
 func getEarliestDecisionTime(id receipt.OrderID) receipt.Timestamp {
-	return max(id.Deadline(), 0).Add(-decisionHorizon)
+	return max(id.Deadline(), 0).Add(-transition.DecisionHorizon)
 }
 
 func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {

@@ -61,10 +61,8 @@ func (g *Guard) setShortage(shortage error) {
 		g.loop.Logger().Info("the storage shortage has ended")
 	}
 	g.shortage = shortage
-	for index := range uint8(proof.ReplicaCount) {
-		if shortage != nil && index != g.loop.ID().Index {
-			g.loop.SendToPeer(index, []byte{g.frameKind})
-		}
+	if shortage != nil {
+		g.loop.BroadcastFrame([]byte{g.frameKind})
 	}
 }
 

@@ -80,6 +80,15 @@ func (l *Loop) SendToPeer(index uint8, frame []byte) {
 	l.Send(proof.ReplicaID{Ledger: l.id.Ledger, Index: index}, frame)
 }
 
+// BroadcastFrame sends frame to the other replicas of this ledger.
+func (l *Loop) BroadcastFrame(frame []byte) {
+	for index := range uint8(proof.ReplicaCount) {
+		if index != l.id.Index {
+			l.SendToPeer(index, frame)
+		}
+	}
+}
+
 // RunInBackground calls work on any thread, and then done as a new event, even after a halt.
 func (l *Loop) RunInBackground(work, done func()) {
 	l.host.RunInBackground(work, func(now clock.Reading) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -38,7 +39,7 @@ func (l *Ledger) checkExport(export *exportSummary) message.Reason {
 	switch deadline := export.orderID.Deadline(); {
 	case l.block.Time > deadline:
 		return message.ReasonExpired
-	case l.block.Time.Add(2*message.MaxLifetime) < deadline:
+	case l.block.Time.Add(transition.DecisionHorizon) < deadline:
 		// This bounds the part of the archive that must lack a settlement for the order to have expired.
 		return message.ReasonClockSkew
 	case l.faulty.Contains(export.author) || export.sources.Intersects(l.retired):

@@ -11,7 +11,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 // blockRequestLifetime is the lifetime of the request that causes the block of an upgrade.
@@ -94,12 +93,7 @@ func (u *Upgrader) Advance() {
 		u.maybeMigrateWarrants()
 		return
 	}
-	frame := append(slices.Clone(u.config.FramePrefix), ledger.LatestRulesVersion)
-	for index := range uint8(proof.ReplicaCount) {
-		if index != u.loop.ID().Index {
-			u.loop.SendToPeer(index, frame)
-		}
-	}
+	u.loop.BroadcastFrame(append(slices.Clone(u.config.FramePrefix), ledger.LatestRulesVersion))
 	if u.config.IsLeader() && u.support.isDue(now) {
 		// An idle ledger would otherwise commit no block that raises the version.
 		u.config.Pool.RequestBlock(blockRequestLifetime)
