@@ -95,7 +95,8 @@ func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answere
 	})
 	for range cap(responses) {
 		var isRegistered bool
-		if response := <-responses; json.Unmarshal(response.value, &isRegistered) == nil && isRegistered {
+		response := <-responses
+		if json.Unmarshal(response.value, &isRegistered) == nil && isRegistered {
 			return true
 		}
 	}

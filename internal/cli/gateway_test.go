@@ -82,7 +82,8 @@ func TestGatewayWithCertificateServesOnlyTLS(t *testing.T) {
 		}
 	}
 	stopGateway()
-	if code := <-exitCode; code != exitSuccess {
+	code := <-exitCode
+	if code != exitSuccess {
 		t.Fatalf("exit code is %d, expected %d", code, exitSuccess)
 	}
 }

@@ -11,7 +11,8 @@ type taskTable struct {
 // linkTask makes next a successor of the last unfinished task on each of its receipts.
 func (table *taskTable) linkTask(next *task) {
 	for _, stored := range next.records {
-		if id := stored.lastTaskID.Swap(next.id); id != 0 {
+		id := stored.lastTaskID.Swap(next.id)
+		if id != 0 {
 			table.tasks[id-1].addSuccessor(next)
 		}
 	}

@@ -23,7 +23,8 @@ func TestDoubleExportPrecedesSuspectFlood(t *testing.T) {
 			a.auditBlock(1, 2, encodeExportObservation(sequence, 2, 0), false)
 		}
 		a.auditBlock(2, 1, encodeExportObservation(0, 1, spentVersion), false)
-		if actual, expected := a.takeSuspect(t.Context(), 0).Subject.Receipt, (receipt.ID{1}); actual != expected {
+		actual, expected := a.takeSuspect(t.Context(), 0).Subject.Receipt, (receipt.ID{1})
+		if actual != expected {
 			t.Errorf("version %d: the first suspect is %v, expected %v", spentVersion, actual, expected)
 		}
 		if strings.Count(log.String(), "queue is full") != 1 {

@@ -86,7 +86,8 @@ func (c *keyCache) unpinKeys(items []signing.Item, keys []itemKey, valid []bool)
 			continue
 		}
 		if key.cached == nil {
-			if admitted := c.narrow.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: 1, isBuilt: true}); admitted.cached != nil {
+			admitted := c.narrow.maybeAdmitKey(cachedKey{publicKey: *publicKey, useCount: 1, isBuilt: true})
+			if admitted.cached != nil {
 				copy(admitted.entries, key.entries)
 			}
 		} else {

@@ -15,13 +15,13 @@ func (e *Endpoint) encodeBatches(id label.LedgerID, count uint64) (frame []byte,
 	// An executed block may have applied an acknowledgement that is not yet committed.
 	state.refreshCache()
 	baseHeight := state.peers[id].acknowledgedHeight
-	if acknowledged := state.peers[id].acknowledgedCount; acknowledged >= peer.sentCount {
+	acknowledged := state.peers[id].acknowledgedCount
+	if acknowledged >= peer.sentCount {
 		return e.encodeAcknowledgement(id), peer.sentCount, peer.sentBytes
-	} else {
-		count = max(count, acknowledged)
-		if count > acknowledged {
-			baseHeight = state.readBatch(id, count).height
-		}
+	}
+	count = max(count, acknowledged)
+	if count > acknowledged {
+		baseHeight = state.readBatch(id, count).height
 	}
 	e.batchBytes = e.batchBytes[:0]
 	for endCount = count; endCount < min(peer.sentCount, count+proof.MaxDeliveryBatches); endCount++ {

@@ -145,7 +145,8 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	if isReady(peer, delivery, e.queues[id].hasNewBatches(peer)) {
 		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
 	}
-	if dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes); dropCount > 0 {
+	dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes)
+	if dropCount > 0 {
 		e.Counters.DeliveriesRejected += uint64(dropCount)
 		e.pruneQueues(now)
 	}

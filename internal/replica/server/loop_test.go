@@ -32,7 +32,8 @@ func TestLoopRunsInputsSeriallyAndInSourceOrder(t *testing.T) {
 				loop.submitFrom(&quota, 1<<16, func(clock.Reading) {
 					defer unfinished.Done()
 					defer activeCount.Add(-1)
-					if count := activeCount.Add(1); count != 1 || index != expectedIndex {
+					count := activeCount.Add(1)
+					if count != 1 || index != expectedIndex {
 						t.Errorf("input %d ran among %d, expected input %d alone", index, count, expectedIndex)
 					}
 					expectedIndex++

@@ -53,7 +53,8 @@ func openStore(t testing.TB, directory storage.FS, options storage.Options) *sto
 }
 
 func runTasks(store *storage.Store) {
-	if task := store.NextTask(); task != nil {
+	task := store.NextTask()
+	if task != nil {
 		task()
 	}
 }

@@ -132,7 +132,8 @@ func TestSenderReconnectsAfterRestart(t *testing.T) {
 	ledger.sendFrame(0, 1, nil)
 	ledger.requireFrame(0, 1, nil)
 	_ = ledger.transports[1].Close()
-	if peer := <-ledger.disconnected; peer.Index != 1 {
+	peer := <-ledger.disconnected
+	if peer.Index != 1 {
 		t.Errorf("the disconnected peer is %s, expected index 1", peer)
 	}
 	ledger.startTransport(1, ledger.openListener(ledger.keyring.Manifest().Ledgers[0].Replicas[1].Address))

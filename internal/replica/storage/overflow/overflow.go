@@ -164,7 +164,8 @@ func (d *Database) NewView() (scan func(start, end []byte, visit func(key, value
 // Close closes the database. Its views must have been released. After a background
 // error it returns that error, and only the end of the process stops Pebble.
 func (d *Database) Close() error {
-	if database := d.database.Swap(nil); database != nil {
+	database := d.database.Swap(nil)
+	if database != nil {
 		return d.runUntilFailure(database.Close)
 	}
 	return nil
