@@ -26,7 +26,7 @@ type watcherSample struct {
 }
 
 func (m *Machine) maybeSampleWatch(t *tracker) {
-	m.judgeWatcher()
+	m.maybeSuspectWatcher()
 	m.sample.watchCount++
 	if m.sample.watchCount < minWatchesPerSample || m.now-m.sample.sentAt < minSampleInterval {
 		return
@@ -41,7 +41,7 @@ func (m *Machine) maybeSampleWatch(t *tracker) {
 }
 
 func (m *Machine) recordSampleOutcome(replica uint8) {
-	m.judgeWatcher()
+	m.maybeSuspectWatcher()
 	if replica == m.sample.watcher {
 		m.sample.tag = 0
 	} else if m.sample.answeredAt == 0 {
@@ -49,7 +49,7 @@ func (m *Machine) recordSampleOutcome(replica uint8) {
 	}
 }
 
-func (m *Machine) judgeWatcher() {
+func (m *Machine) maybeSuspectWatcher() {
 	if sample := &m.sample; sample.tag != 0 && sample.answeredAt != 0 && m.now-sample.answeredAt > maxWatcherLag {
 		m.Suspect, sample.tag = sample.watcher, 0
 	}

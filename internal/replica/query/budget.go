@@ -24,39 +24,39 @@ const (
 )
 
 const (
-	// A certificate earns this fraction of one core: the first on a saturated machine, the second on an idle one.
+	// A certificate may use this fraction of one core: the first on a saturated machine, the second on an idle one.
 	minWorkRate = 0.1
 	maxWorkRate = 0.5
 	// burstWork is the small work that a certificate can have done at once, and so bounds the delay that it causes.
 	burstWork = 10 * time.Millisecond
-	// maxBulkDebt is the unpaid bulk work at which a certificate starts no more of it.
-	maxBulkDebt = 50 * time.Millisecond
+	// maxBulkDeficit is the excess over its rate at which a certificate starts no more bulk work.
+	maxBulkDeficit = 50 * time.Millisecond
 )
 
-// budget is a token bucket for all streams of one certificate. Bulk work is paid from what small
+// budget is a token bucket for all streams of one certificate. Bulk work gets the tokens that small
 // work leaves, so that a gateway's scans do not delay its reads. The zero value is a full bucket.
 type budget struct {
-	smallDebt, bulkDebt time.Duration
-	refilledAt          clock.Instant
+	smallDeficit, bulkDeficit time.Duration
+	refilledAt                clock.Instant
 }
 
-func (b *budget) refill(now clock.Instant, rate float64) {
-	income := time.Duration(rate * float64(now.Sub(b.refilledAt)))
-	payment := min(income, b.smallDebt)
-	b.smallDebt -= payment
-	b.bulkDebt -= min(income-payment, b.bulkDebt)
+func (b *budget) refillTokens(now clock.Instant, rate float64) {
+	tokens := time.Duration(rate * float64(now.Sub(b.refilledAt)))
+	smallTokens := min(tokens, b.smallDeficit)
+	b.smallDeficit -= smallTokens
+	b.bulkDeficit -= min(tokens-smallTokens, b.bulkDeficit)
 	b.refilledAt = now
 }
 
 func (b *budget) permitsWork(class cost) bool {
-	return b.smallDebt < burstWork && (!class.isBulk() || b.bulkDebt < maxBulkDebt)
+	return b.smallDeficit < burstWork && (!class.isBulk() || b.bulkDeficit < maxBulkDeficit)
 }
 
 func (b *budget) chargeWork(class cost, work time.Duration) {
 	if class.isBulk() {
-		b.bulkDebt += work
+		b.bulkDeficit += work
 	} else {
-		b.smallDebt += work
+		b.smallDeficit += work
 	}
 }
 

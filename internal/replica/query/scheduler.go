@@ -63,7 +63,7 @@ type scheduler struct {
 	loop   *eventloop.Loop
 	config *Config
 
-	// accounts has the certificates with a job or a debt. rotation has the same in the order of service.
+	// accounts has the certificates with a job or a deficit. rotation has the same in the order of service.
 	accounts               map[receipt.PublicKey]*account
 	rotation               []*account
 	waitingCount           int
@@ -88,15 +88,15 @@ func (s *scheduler) submitJob(j job) {
 		return
 	}
 	j.height, j.arrivedAt = s.config.Consensus.LastVotedHeight(), s.loop.Now()
-	payer := s.getAccount(j.Reply)
-	if len(payer.queues[j.class]) == 0 && s.isStateReady(&j) && s.hasSlot(payer, j.class) && s.hasBudget(payer, j.class) {
-		s.serveJob(payer, &j)
+	requester := s.getAccount(j.Reply)
+	if len(requester.queues[j.class]) == 0 && s.isStateReady(&j) && s.hasSlot(requester, j.class) && s.hasBudget(requester, j.class) {
+		s.serveJob(requester, &j)
 		return
 	}
 	j.size += session.EntryOverheadBytes
 	isReserved := j.ReserveMemory(j.size)
 	if isReserved {
-		payer.queues[j.class] = append(payer.queues[j.class], j)
+		requester.queues[j.class] = append(requester.queues[j.class], j)
 		s.waitingCount++
 	}
 }
@@ -106,20 +106,20 @@ func (s *scheduler) isStateReady(j *job) bool {
 	return j.class&costState == 0 || (!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height && s.config.Consensus.CanServeReads())
 }
 
-func (s *scheduler) hasSlot(payer *account, class cost) bool {
-	if class&costSearch != 0 && payer.isSearching {
+func (s *scheduler) hasSlot(requester *account, class cost) bool {
+	if class&costSearch != 0 && requester.isSearching {
 		return false
 	}
-	return class&costArchive == 0 || (s.backgroundCount < maxArchiveQueries && payer.backgroundCount < maxClientArchiveQueries)
+	return class&costArchive == 0 || (s.backgroundCount < maxArchiveQueries && requester.backgroundCount < maxClientArchiveQueries)
 }
 
-func (s *scheduler) hasBudget(payer *account, class cost) bool {
-	return payer.permitsWork(class) && s.stepWork < maxStepWork && (!class.isBulk() || s.stepBulkWork < maxStepBulkWork)
+func (s *scheduler) hasBudget(requester *account, class cost) bool {
+	return requester.permitsWork(class) && s.stepWork < maxStepWork && (!class.isBulk() || s.stepBulkWork < maxStepBulkWork)
 }
 
-func (s *scheduler) serveJob(payer *account, j *job) {
+func (s *scheduler) serveJob(requester *account, j *job) {
 	work := j.serve()
-	payer.chargeWork(j.class, work)
+	requester.chargeWork(j.class, work)
 	s.stepWork += work
 	if j.class.isBulk() {
 		s.stepBulkWork += work
@@ -128,16 +128,16 @@ func (s *scheduler) serveJob(payer *account, j *job) {
 
 // runInBackground continues a job of costArchive. done returns the work of both functions.
 func (s *scheduler) runInBackground(to session.Reply, class cost, work func(), done func() time.Duration) {
-	payer := s.getAccount(to)
-	payer.backgroundCount++
+	requester := s.getAccount(to)
+	requester.backgroundCount++
 	s.backgroundCount++
 	isSearch := class&costSearch != 0
-	payer.isSearching = payer.isSearching || isSearch
+	requester.isSearching = requester.isSearching || isSearch
 	s.loop.RunInBackground(work, func() {
-		payer.backgroundCount--
+		requester.backgroundCount--
 		s.backgroundCount--
-		payer.isSearching = payer.isSearching && !isSearch
-		payer.chargeWork(costArchive, done())
+		requester.isSearching = requester.isSearching && !isSearch
+		requester.chargeWork(costArchive, done())
 	})
 }
 
@@ -156,12 +156,12 @@ func (s *scheduler) ServeDeferred() {
 		return
 	}
 	firstThrottled := -1
-	for index, payer := range s.rotation {
-		payer.refill(s.loop.Now(), s.computeWorkRate(payer))
+	for index, requester := range s.rotation {
+		requester.refillTokens(s.loop.Now(), s.computeWorkRate(requester))
 		if firstThrottled < 0 && (s.stepWork >= maxStepWork || s.stepBulkWork >= maxStepBulkWork) {
 			firstThrottled = index
 		}
-		s.serveAccount(payer)
+		s.serveAccount(requester)
 	}
 	if firstThrottled > 0 {
 		s.rotation = slices.Concat(s.rotation[firstThrottled:], s.rotation[:firstThrottled])
@@ -169,43 +169,43 @@ func (s *scheduler) ServeDeferred() {
 	s.rotation = slices.DeleteFunc(s.rotation, s.maybeDeleteAccount)
 }
 
-// computeWorkRate samples the idle CPU time only for a payer near its limit, because a sample costs hundreds of reads.
-func (s *scheduler) computeWorkRate(payer *account) float64 {
-	if s.config.GetIdleCPURatio == nil || payer.smallDebt+payer.bulkDebt < burstWork/2 {
+// computeWorkRate samples the idle CPU time only for a requester near its limit, because a sample costs hundreds of reads.
+func (s *scheduler) computeWorkRate(requester *account) float64 {
+	if s.config.GetIdleCPURatio == nil || requester.smallDeficit+requester.bulkDeficit < burstWork/2 {
 		return minWorkRate
 	}
 	return minWorkRate + (maxWorkRate-minWorkRate)*s.config.GetIdleCPURatio()
 }
 
 // waitsOnlyForBudget reports whether queue has a job that neither a commit nor a background task has to release.
-func (s *scheduler) waitsOnlyForBudget(payer *account, queue []job) bool {
-	return len(queue) > 0 && s.isStateReady(&queue[0]) && s.hasSlot(payer, queue[0].class)
+func (s *scheduler) waitsOnlyForBudget(requester *account, queue []job) bool {
+	return len(queue) > 0 && s.isStateReady(&queue[0]) && s.hasSlot(requester, queue[0].class)
 }
 
-func (s *scheduler) serveAccount(payer *account) {
+func (s *scheduler) serveAccount(requester *account) {
 	for class := range costLimit {
-		for s.waitsOnlyForBudget(payer, payer.queues[class]) && s.hasBudget(payer, class) {
-			j := s.takeFirstJob(&payer.queues[class])
+		for s.waitsOnlyForBudget(requester, requester.queues[class]) && s.hasBudget(requester, class) {
+			j := s.takeFirstJob(&requester.queues[class])
 			if j.Session.IsOpen() {
-				s.serveJob(payer, &j)
+				s.serveJob(requester, &j)
 			}
 		}
 	}
 }
 
-func (s *scheduler) maybeDeleteAccount(payer *account) (isDeleted bool) {
-	hasJob := slices.ContainsFunc(payer.queues[:], func(queue []job) bool { return len(queue) > 0 })
-	if hasJob || payer.backgroundCount > 0 || payer.smallDebt+payer.bulkDebt > 0 {
+func (s *scheduler) maybeDeleteAccount(requester *account) (isDeleted bool) {
+	hasJob := slices.ContainsFunc(requester.queues[:], func(queue []job) bool { return len(queue) > 0 })
+	if hasJob || requester.backgroundCount > 0 || requester.smallDeficit+requester.bulkDeficit > 0 {
 		return false
 	}
-	delete(s.accounts, payer.key)
+	delete(s.accounts, requester.key)
 	return true
 }
 
 // NextServeTime returns when to call ServeDeferred if no commit and no other event precedes it.
 func (s *scheduler) NextServeTime() clock.Instant {
-	for _, payer := range s.rotation {
-		if slices.ContainsFunc(payer.queues[:], func(queue []job) bool { return s.waitsOnlyForBudget(payer, queue) }) {
+	for _, requester := range s.rotation {
+		if slices.ContainsFunc(requester.queues[:], func(queue []job) bool { return s.waitsOnlyForBudget(requester, queue) }) {
 			return s.loop.Now().Add(throttleInterval)
 		}
 	}
@@ -214,9 +214,9 @@ func (s *scheduler) NextServeTime() clock.Instant {
 
 // Sweep fails the reads and queries that have waited for readTimeout.
 func (s *scheduler) Sweep() {
-	for _, payer := range s.rotation {
+	for _, requester := range s.rotation {
 		for class := range costLimit {
-			queue := &payer.queues[class]
+			queue := &requester.queues[class]
 			for len(*queue) > 0 && s.loop.Now().Sub((*queue)[0].arrivedAt) >= readTimeout {
 				s.failJob(s.takeFirstJob(queue))
 			}

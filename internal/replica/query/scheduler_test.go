@@ -62,7 +62,7 @@ func TestIdleMachineRaisesTheBudget(t *testing.T) {
 	service.config.GetIdleCPURatio = func() float64 { return 1 }
 	served, _ := submitJobs(service, 1, costState|costScan, 1000)
 	runSteps(service, host, time.Second)
-	if expected := maxBulkDebt + time.Second/2; (*served - expected).Abs() > 2*time.Millisecond {
+	if expected := maxBulkDeficit + time.Second/2; (*served - expected).Abs() > 2*time.Millisecond {
 		t.Errorf("the scans got %s within 1s, expected %s", *served, expected)
 	}
 }
@@ -105,8 +105,8 @@ func TestArchiveQueryLimitIsPerCertificate(t *testing.T) {
 	waiting := queryFirstEvents(t, service, 1)
 	queryFirstEvents(t, service, 2)
 	taskCount := host.FinishTasks()
-	if debt := service.accounts[receipt.PublicKey{2}].bulkDebt; taskCount != maxClientArchiveQueries+1 || debt < blockReadCost {
-		t.Errorf("%d queries ran and the last one cost %s, expected %d and at least %s", taskCount, debt, maxClientArchiveQueries+1, blockReadCost)
+	if deficit := service.accounts[receipt.PublicKey{2}].bulkDeficit; taskCount != maxClientArchiveQueries+1 || deficit < blockReadCost {
+		t.Errorf("%d queries ran and the last one cost %s, expected %d and at least %s", taskCount, deficit, maxClientArchiveQueries+1, blockReadCost)
 	}
 	service.ServeDeferred()
 	taskCount = host.FinishTasks()
@@ -120,8 +120,8 @@ func TestResponseBytesAreCharged(t *testing.T) {
 	client := looptest.NewClient(session.Client{}, 64<<20)
 	service.HandleQuery(client.Reply, api.QueryKeys, []byte("{}"))
 	byteCount := len(client.TakeResponse().Queries[0].Body)
-	if debt := service.accounts[receipt.PublicKey{}].smallDebt; debt < queryCost+time.Duration(byteCount)*bodyByteCost {
-		t.Errorf("a response of %d bytes cost only %s", byteCount, debt)
+	if deficit := service.accounts[receipt.PublicKey{}].smallDeficit; deficit < queryCost+time.Duration(byteCount)*bodyByteCost {
+		t.Errorf("a response of %d bytes cost only %s", byteCount, deficit)
 	}
 }
 
