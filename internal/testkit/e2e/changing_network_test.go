@@ -83,10 +83,8 @@ func TestClientsOfChangingNetwork(t *testing.T) {
 	t.Parallel()
 	addresses := findFreeAddresses(t, 4*proof.ReplicaCount)
 	n := &changingNetwork{authority: newProfile(t), alpha: newOperator(t, "Alpha", addresses[0:4]), beta: newOperator(t, "Beta", addresses[4:8])}
-	n.authority.runCommand("manifest", "create", n.alpha.joinPath("ledger.json"), n.beta.joinPath("ledger.json"))
+	startOperatorNetwork(n.authority, n.alpha, n.beta)
 	enrollClient(n.authority, n.authority, "--name", "authority", "--role", "auditor")
-	n.alpha.joinNetwork(n.authority)
-	n.beta.joinNetwork(n.authority)
 	n.authority.waitForLedger(0)
 	n.authority.waitForLedger(1)
 	t.Run("mistyped order ID", n.testMistypedOrderID)

@@ -49,6 +49,18 @@ func (o *operator) joinNetwork(authority profile) {
 	}
 }
 
+// startOperatorNetwork creates the manifest of operators in the profile of authority, and starts their replicas.
+func startOperatorNetwork(authority profile, operators ...*operator) {
+	arguments := []string{"manifest", "create"}
+	for _, o := range operators {
+		arguments = append(arguments, o.joinPath("ledger.json"))
+	}
+	authority.runCommand(arguments...)
+	for _, o := range operators {
+		o.joinNetwork(authority)
+	}
+}
+
 // generateOperatorTrace issues only at ledger, and moves receipts among three ledgers.
 func generateOperatorTrace(ledger int) []byte {
 	const receiptCount, transferCount, intervalMicroseconds = 20, 120, 25_000
@@ -68,11 +80,8 @@ func TestIndependentOperators(t *testing.T) {
 	addresses, authority := findFreeAddresses(t, 4*proof.ReplicaCount+1), newProfile(t)
 	operators := []*operator{newOperator(t, "Alpha", addresses[0:4]), newOperator(t, "Beta", addresses[4:8]), newOperator(t, "Gamma", addresses[8:12])}
 	alpha, beta, gamma := operators[0], operators[1], operators[2]
-	authority.runCommand("manifest", "create", alpha.joinPath("ledger.json"), beta.joinPath("ledger.json"), gamma.joinPath("ledger.json"))
+	startOperatorNetwork(authority, operators...)
 	enrollClient(authority, authority, "--name", "authority", "--role", "auditor")
-	for _, o := range operators {
-		o.joinNetwork(authority)
-	}
 	var finishLoads []func()
 	for ledger, o := range operators {
 		finishLoads = append(finishLoads, o.startLoad(generateOperatorTrace(ledger)))

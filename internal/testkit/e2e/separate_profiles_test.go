@@ -28,8 +28,7 @@ func TestSeparateProfiles(t *testing.T) {
 	t.Parallel()
 	alpha := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount))
 	shared := parties{authority: newProfile(t), operator: alpha.profile, broker: newProfile(t), buyer: newProfile(t), keys: map[string]display.Key{}}
-	shared.authority.runCommand("manifest", "create", alpha.joinPath("ledger.json"))
-	alpha.joinNetwork(shared.authority)
+	startOperatorNetwork(shared.authority, alpha)
 	enrollClient(shared.authority, shared.broker, "--name", "broker")
 	enrollClient(shared.authority, shared.buyer, "--name", "buyer")
 	for name, holder := range map[string]profile{"alice": shared.broker, "bob": shared.broker, "carol": shared.broker, "dave": shared.buyer} {
