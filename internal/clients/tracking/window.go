@@ -17,10 +17,10 @@ const (
 	peakDecay   = 0.97
 	// A window is enforced only while outcomes show this fraction of the permitted queueing delay.
 	// A burst, a stall or a ledger that is down therefore sheds nothing by itself.
-	enforcementFraction = 0.4
+	enforcementFraction = 0.3
 	// The permitted delay falls by up to maxYieldFraction with the fraction of orders that are
 	// shed. A client far above the capacity thus yields to one that merely shares its queues.
-	maxYieldFraction = 0.6
+	maxYieldFraction = 0.45
 	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
