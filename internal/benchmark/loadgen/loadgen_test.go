@@ -130,6 +130,7 @@ func TestBenchRun(t *testing.T) {
 			t.Errorf("exit code is %d when the history would overwrite the trace, expected 2", exitCode)
 		}
 	})
+	t.Run("drop_shed", func(t *testing.T) { checkDropShed(t, filepath.Join(directory, "network")) })
 	t.Run("invalid_trace", func(t *testing.T) {
 		for line, cause := range map[string]string{
 			`{"op":"read","receipt":4}`: "receipt 4 was never created",
