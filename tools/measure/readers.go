@@ -50,9 +50,13 @@ func (r *readers) repeatCall(ctx context.Context, name string, firstDelay, inter
 		for delay := firstDelay; timing.Sleep(ctx, delay); {
 			start := time.Now()
 			err := call()
-			if err == nil {
+			switch {
+			case err == nil:
 				r.addCount(name, 1)
-			} else if ctx.Err() == nil {
+			case ctx.Err() != nil:
+			case errors.Is(err, client.ErrOverloaded):
+				r.addCount(name+"_overloaded", 1)
+			default:
 				r.addCount(fmt.Sprint(name, "_", client.ClassifyFailure(err)), 1)
 			}
 			delay = interval - time.Since(start)
