@@ -44,8 +44,35 @@ for each that the SDK shed, and the SDK was offered much less than 3x. Beside th
 After that fix, single runs on one core of a machine with a load average above 50, with 4 ledgers. With 6,000/s scheduled, 4,542/s were
 saved, with a p99 of 1.4 s from the SDK call. With 13,500/s for 60 s, 2,136/s were saved with a p99 of 1.7 s, the generator fell 39 s behind
 its schedule, and the other client was normal 1.8 s after the end. b3ceb6e had not finished when it was stopped after 165 s.
-**A goodput of 90% is missed there**, and the cause is not established: the core was shared, and the generator competes with 16 replicas.
-Reads are also slow while the CPU is saturated.
+
+## Those runs measured the generator
+
+The missing goodput looked like a fault of admission control, but the scenario had four of its own.
+
+- On the devnet's core, the generator got 0.15 of it, and its own queue grew to 100,000 operations. `-devnet-cpus` now pins only the devnet.
+- A receipt has one transfer at a time, so 4,000 hot receipts at a latency of 1 s limit the rate. The burst now has a hot set of 6 s of the capacity.
+  The skipping of late operations, which hid this, is removed, latency again includes the generator's lag, and `offered_ratio` reports what reached the SDK.
+- Merges were retried instead of dropped, so three times as many ran without counting as goodput.
+- The lag of 39 s included the time for which the scenario holds back the end of the trace. That figure is removed.
+
+The runs below had 4 ledgers on one core of a 32-core machine, with unprivileged clients on other cores. Ten such devnets ran side by side, first with the old
+thresholds and then with new ones, so the series is not alternating. The capacity was about 4,500/s (p99 1.25 and 0.94 s); 5,250/s had 2.6 and 1.7 s, and a backlog drained at up to 5,300/s.
+
+| | Enforced from 0.4 of `MaxQueueDelay`, yielding 0.6 | **From 0.3, yielding 0.45** |
+|---|---|---|
+| 18,000/s offered for 30 s: goodput per second | 5,513; 5,485; 5,488 | 5,495; 5,460; 5,136 |
+| Admitted p99, s | 1.43; 1.43; 1.46 | 1.65; 1.72; 1.64 |
+| Other client's read p99, ms (240 to 280 at the capacity) | 463; 422; 438 | 483; 565; 532 |
+| Seconds until its latency is normal | 2.7; 2.1; 1.9 | 1.9; 2.6; 1.8 |
+| `SubmitAsync` at 21,000/s: goodput after 6 s; worst p99 of 3 s | 6,100; 3.5 s | 6,800; 2.07 s |
+| The same with goroutines that retry every 0.5 s | 6,500; 3.8 s | 7,600; 1.87 s |
+
+The last two rows are single runs of `experiments/sdkoverload`, which has no reads or merges and saturates near 6,500/s. The new thresholds were chosen for the
+start of a burst. They gain nothing with the standard workload and cost it 0.2 s, and part of the difference at the start may be a cold machine.
+Reads stay about twice as slow as at the capacity: they wait for a commit, and blocks grow with the queue. The corrected scenario has not run on 32 cores.
+
+Plain `bench run` at 13,500/s for 10 s drained at 4,075/s with a deadline of 3 s (193 expiries) and at 4,383/s with one of 10 minutes, on a crowded machine.
+An import of 60,000 warrants and a retirement of 20,000 receipts each finished beside an overload, and so did a gateway batch of 60,000 trades on one core.
 
 ## Disk space
 

@@ -53,9 +53,25 @@ A client with a forged one can also try to time the 30 µs of that verification.
 | `b3ceb6e` | 21.1, 20.3, 22.3 | 12,089, 11,796, 12,170 | 0; 14 to 258 | 0 |
 | Budget and shared feeds | 6.0, 7.2, 7.7 | 29,882, 29,109, 28,834 | 15,199 to 18,249; 519 to 2,015 | 10 to 12 |
 
-**That misses the target of 1.5.** There is no profile of these runs. The likely cause is the start: 1.6 million subscriptions, each with an index search, in the same few
+That missed the target of 1.5. There is no profile of these runs. The likely cause is the start: 1.6 million subscriptions, each with an index search, in the same few
 seconds, which the unavailable pages show were still under way. A budget per replica does not protect a machine that runs 160 replicas for 11 certificates.
-Two changes followed and are **not measured**: a table of the last active height of 16,384 buckets of owners replaces the search for a recent cursor, and a response byte is charged
-8 ns instead of 4, as measured for key queries. The steady state after the subscriptions has not been measured on 32 cores either.
+Two changes followed: a table of the last active height of 16,384 buckets of owners replaces the search for a recent cursor, and a response byte is charged
+8 ns instead of 4, as measured for key queries.
+
+A local profile then showed that parsing JSON took three quarters of a replica's time for subscriptions. They are now binary, and cost 1.6 µs each. A bucket also remembers
+its last owner, so one active owner causes no search for the others, and the last response to a key query is cached. These five changes were measured only together.
+Single runs with 1.5 million receipts and readers for 6 s had no unavailable page:
+
+| Readers | p99 over the normal one | After 3 s |
+|---|---|---|
+| Feeds | 1.57 | 1.21 |
+| Baskets | 1.35 | 1.47 |
+| Scans and key queries | 1.32 | 1.01 |
+| All | 1.88 | 1.76 |
+
+In the next profile, transport cost more than subscribing: eight clients poll 5,120 times a second. A client with 256 owners or more now polls half as often, with batches
+twice as large, which delays its events by up to 0.25 s more. A busy block now gives large orders half the weight of its small ones instead of as much.
+With both, and with other work on compaction and pacing in between, all readers for 10 s gave **1.36 and 1.28** (1.03 and 1.01 after 3 s). All 20,000 feed pages and 20 scans
+were served. About one basket in nine and one key query in twenty failed; a local run shows that such baskets are shed. The start still costs 1 s of CPU time for signatures and 2.5 s for subscriptions.
 
 The index files of these runs took 132 bytes per transfer over all replicas, without the buffers in memory.
