@@ -137,6 +137,9 @@ func (c *call) addEvents(events ...client.Event) {
 		for _, view := range source.Details.Receipts {
 			added.Created = append(added.Created, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version})
 		}
+		if added.Kind == message.EventDisputed {
+			added.Created = nil // It shows a state that existed before.
+		}
 		if slices.Contains([]message.EventKind{message.EventIssued, message.EventSettled, message.EventEndorsed, message.EventDisputed}, added.Kind) {
 			c.Events = append(c.Events, added)
 		}
