@@ -314,3 +314,26 @@ func runPipelined(b *testing.B, start func(done func(isCorrect bool))) {
 		window <- struct{}{}
 	}
 }
+
+func TestOrderThatIsShedUntilItsDeadlineReportsItsExpiry(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	request, _ := network.newTransfer(t)
+	var sourceCallCount atomic.Int32
+	network.setScript(fakeScript{decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+		switch {
+		case replica.Ledger == sourceLedger:
+			sourceCallCount.Add(1)
+			addError(response, tag, api.ErrorCode_OVERLOADED)
+		case sourceCallCount.Load() <= proof.ReplicaCount: // A repeated call shows that the client has seen the overload.
+			addError(response, tag, api.ErrorCode_UNAVAILABLE)
+		default:
+			response.NotFound = append(response.NotFound, &api.NotFound{Tag: tag, Covered: true})
+		}
+	}})
+	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Pending, ErrOverloaded)
+	if outcome.Reason != message.ReasonExpired {
+		t.Errorf("reason is %v, expected %v", outcome.Reason, message.ReasonExpired)
+	}
+}

@@ -108,7 +108,10 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		return err
 	}
 	r.core = core
-	r.watches = watch.NewSet(r.loop, r.engine, state, r.store)
+	r.watches = watch.NewSet(r.loop, r.engine, state, r.store, func() bool {
+		_, isCopying := r.loader.GetMissingHistory()
+		return isCopying
+	})
 	r.pool = mempool.New(r.loop, mempool.Config{
 		Consensus: core, Engine: r.engine, Ledger: state, Sessions: r.sessions,
 		FindCongestedPeers: r.endpoint.FindCongestedPeers, FindFullPeers: r.endpoint.FindFullPeers,

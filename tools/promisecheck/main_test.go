@@ -85,7 +85,7 @@ func TestPlantedBugs(t *testing.T) {
 		{
 			Name: "rebuilt_replica_copies_no_history", File: "../../internal/replica/storage/gaps.go",
 			Old: ", firstHeight < above.firstHeight\n", New: ", false\n",
-			TestArguments: append(selectPhase("-old-disks"), "-rate=2000", "-receipts=200000"), ExpectedOutput: "violation of retention",
+			TestArguments: append(selectPhase("-old-disks"), "-ledgers=4", "-consumed-ids=300000"), ExpectedOutput: "violation of retention",
 		},
 		{
 			Name: "archive_returns_adjacent_block", File: "../../internal/replica/storage/archive_read.go",

@@ -107,7 +107,8 @@ func (s *Set) finishHeightLookup(lookup heightLookup) {
 		return
 	}
 	for _, w := range lookup.watches {
-		if errors.Is(lookup.err, storagetypes.ErrPruned) {
+		// A client never asks again after a NotFound.
+		if errors.Is(lookup.err, storagetypes.ErrPruned) && !s.isCopyingHistory() {
 			s.respondWithNotFound(w, archive.SearchResult{})
 		} else {
 			s.failWatch(w, fmt.Errorf("read the decision at height %d: %w", lookup.height, lookup.err))

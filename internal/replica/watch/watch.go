@@ -37,6 +37,8 @@ type Set struct {
 	engine Engine
 	ledger Ledger
 	store  archive.Store
+	// isCopyingHistory reports whether the blocks that store lacks are still being fetched.
+	isCopyingHistory func() bool
 
 	byID map[receipt.OrderID]*watch
 	// queue orders the sweep deterministically. It keeps ended watches until then.
@@ -45,8 +47,8 @@ type Set struct {
 }
 
 // NewSet returns an empty Set.
-func NewSet(loop *eventloop.Loop, engine Engine, decisions Ledger, store archive.Store) *Set {
-	return &Set{loop: loop, engine: engine, ledger: decisions, store: store, byID: map[receipt.OrderID]*watch{}}
+func NewSet(loop *eventloop.Loop, engine Engine, decisions Ledger, store archive.Store, isCopyingHistory func() bool) *Set {
+	return &Set{loop: loop, engine: engine, ledger: decisions, store: store, isCopyingHistory: isCopyingHistory, byID: map[receipt.OrderID]*watch{}}
 }
 
 // Len returns the number of watches that Sweep has yet to remove.

@@ -18,6 +18,7 @@ type fakeState struct {
 	blockTime      receipt.Timestamp
 	decisionHeight uint64
 	readErr        error
+	isCopying      bool
 }
 
 func (*fakeState) CommittedHeight() uint64                    { return 5 }
@@ -36,7 +37,7 @@ func (s *fakeState) FindDecision(receipt.OrderID) (uint64, ledger.DecisionState)
 // startWatch watches the zero ID, whose deadline is 0.
 func startWatch(state *fakeState) (*Set, *looptest.Host, *looptest.Client) {
 	host, client := looptest.NewHost(), looptest.NewClient(session.Client{}, 1<<20)
-	set := NewSet(host.Loop, state, state, state)
+	set := NewSet(host.Loop, state, state, state, func() bool { return state.isCopying })
 	set.HandleWatches(client.Reply.Session, []*api.Watch{{OrderId: make([]byte, len(receipt.OrderID{}))}})
 	return set, host, client
 }
@@ -69,4 +70,11 @@ func TestUnreadableDecisionIsNotReportedAsExpired(t *testing.T) {
 	if len(response.NotFound) != 1 || response.NotFound[0].Covered {
 		t.Errorf("response is {%v}, expected a NotFound that is not covered", response)
 	}
+}
+
+func TestDecisionThatIsBeingCopiedIsNotReportedAsPruned(t *testing.T) {
+	set, host, client := startWatch(&fakeState{decisionHeight: 3, readErr: storagetypes.ErrPruned, isCopying: true})
+	set.StartLookups()
+	host.FinishTasks()
+	client.ExpectError(t, api.ErrorCode_UNAVAILABLE)
 }
