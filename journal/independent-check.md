@@ -206,6 +206,55 @@ In both runs under `require_confirmed`, the honest ledgers saved 0 of 39 copies 
 At 35c6470, with empty module and build caches, all of these worked: `go run ./cmd/tessera demo` (51 s) and `go test ./...` (178 s) in a clone;
 every command of the tutorial; `demo` from a linux/amd64 release archive and from `go install` with a local git URL; and `examples/transfer` as a separate module.
 
+## The fifth pass
+
+A fifth checker covered the release with compaction, checkpoints, policies, shedding and retirement. Earlier passes ran at up to 2,000
+transfers/s, and excused every "pruned" answer that had an outcome. The tool now counts its checks, and has a rule for each of these promises:
+
+| Promise | Rule | Planted bug |
+|---|---|---|
+| A policy change applies from its block on, and any client can read it. | `policy`, `order_terms` | A change keeps `require_confirmed`. |
+| One old disk recovers by itself; with two to four the ledger waits, and the documented recovery loses nothing. | `old_disk` | Every directory counts as proven. |
+| A shed order has no effect. | `overload` | The SDK sends it anyway. |
+| All history is kept, also on rebuilt replicas. | `retention` | A rebuilt replica copies no history. |
+| Compact files serve outcomes, histories, endorsements and feeds. | `compaction`, `complete_label` | The archive returns the adjacent block. |
+
+The full-size runs had 40 ledgers on 32 cores, unprivileged, with `peak.jsonl`, policy changes on every ledger, 30,000/s offered, a burst of another
+80,000/s, the old disks and a retirement. The disk of 23 GiB and a limit of 7 minutes allowed only 1.8 million receipts and 2 million consumed IDs.
+No ledger lied in them, and the outages, the final reads and the retirement follow the peak load.
+
+| Run | Calls | Result |
+|---|---|---|
+| 3 ledgers, random faults, `-seed 5101 -rate 2500` | 22,149 | Finding 23. The final read of the background load also timed out, while the recorded scans shared its certificate's budget. |
+| 4 ledgers, `every_fault.jsonl -seed 5103 -policy-changes` | 18,084 | Finding 22. |
+| 3 ledgers, aged, policy changes, old disks; once with an overload | 9,802; 8,055 | passed |
+| Full size, `-seed 5201` | 186,365 | Findings 24 and 25, with 990 violations of `no_dispute`. The peak load averaged 7,760/s. Cut off in its final phase. |
+| The same after fix 24 | 118,730 | No violation and no challenge, but it **failed** on finding 26. The peak load averaged 25,378/s through all faults, 3.7 million transfers. |
+
+The last run checked `history` 467,303 times, `single_control` 431,059, `listing` 388,532, `fresh_read` 273,965, `complete_label` 232,774,
+`progress` 197,690, `interface` 117,731, `no_dispute` 107,724, `taint` 106,549, `bounded_label` 106,392, `feed` 73,568, `atomicity` 68,392,
+`final_outcome` 60,895, `compaction` 24,523, `retention` 17,998, `order_terms` 12,942, `idempotency` 6,857, `policy` 5,625, `reconcile` 1,679,
+`search` 787, `unique_warrant` 541, `overload` 108, `unverified` 35, `retirement` 24, `isolation` 15 and `old_disk` 7.
+
+| | Defect | Found by | Fix |
+|---|---|---|---|
+| 21 | A replica on a new disk was ready before it had the archive, and nothing showed the gap. Replacing the disks in turn, as documented, lost the history for good. | reading, then the simulator | `/ready` waits for the copy; a status line, metrics and an alert. |
+| 22 | A replica exited with `EINVAL` just after a restart. `os.File.ReadAt` continues a short direct read at an unaligned offset, which fails if the log has grown meanwhile. | a run | That read ends at the unaligned size. |
+| 23 | `tessera check` took each shed order for one without an outcome: 45,347 violations. | a run | The outcome `SHED`, which must explain no state. |
+| 24 | After outages of 15 to 25 s, the network stayed saturated for over four minutes, until I stopped the auditors. Their lagging feeds broke the paths of honest receipts. The searches for those took 56% of the machine, mostly to restore compacted proofs, and shared four archive slots with the feeds. Three honest ledgers missed challenges and were disputed. | full size, with a profile | One search at a time per certificate. While any feed lags, investigations are spaced by the receipt's number of moves. |
+| 25 | A few receipts were `OUTGOING` or at a later version than the load generator expected. By reading: an order that is shed until its deadline ends with `ErrOverloaded` on the destination's proof alone, so its source may have exported it. | full size | **A weaker promise**: the outcome has the reason `expired`, and the caller reads the inputs again. Waiting for the source's proof would add searches to an overload, and block while the source is down. |
+| 26 | Two orders ended with `ErrPruned` without a retention size. By the logs, three rebuilt replicas in turn had not yet copied the block of their export, and the SDK never asks again. | full size | Such a replica answers `UNAVAILABLE`. |
+
+My first fix of 21 failed its own test: it took a lack of compact blocks for a lack of all, but peers have that form only once a window
+of 64 heights is complete. The planted bug for `retention` survived at first, presumably because the rebuilt ledger was small enough to be replayed from block 1.
+
+Not fixed:
+
+- A search of a receipt's moves is charged 2 ms, whatever it reads. Twelve seconds without CPU time for an answer still dispute an honest ledger.
+- An auditor challenges, and alerts about, an honest exporter that is merely unreachable.
+- After an order's deadline, a replica that is copying history still answers "not covered". With another replica down, that can give `ErrPruned`.
+- By reading: a lying replica can renew a snapshot lease without end, which stops its peers' compaction.
+
 ## Left as limits
 
 A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
