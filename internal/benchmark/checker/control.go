@@ -24,8 +24,8 @@ type chain struct {
 	isConsistent bool
 	// versions is indexed by version number.
 	versions []version
-	// retirement is the saved merge, split or redeem of the last version, if any.
-	retirement *step
+	// finalStep is the saved merge, split or redeem of the last version, if any.
+	finalStep *step
 }
 
 // version is the ground truth about one state of a receipt.
@@ -119,7 +119,7 @@ func (c *Checker) applyAttempts(chain *chain, number uint64, attempts []step) bo
 			saved = &attempts[index]
 		}
 	}
-	if chain.retirement != nil || number != uint64(len(chain.versions)-1) {
+	if chain.finalStep != nil || number != uint64(len(chain.versions)-1) {
 		if saved != nil {
 			c.reportViolation(SingleControl, saved.order.call,
 				"the order consumed version %d of receipt %v, which no order produced", number, chain.id)
@@ -147,7 +147,7 @@ func (c *Checker) applySavedStep(chain *chain, current *version, saved *step) bo
 		return false
 	}
 	if item.Type != calllog.Transfer {
-		chain.retirement = saved
+		chain.finalStep = saved
 		return true
 	}
 	next := version{state: &item.Outputs[0], order: saved.order}

@@ -12,7 +12,7 @@ import (
 )
 
 // The sequential model of a receipt is its stage: stageAbsent before it is
-// created, then its version number, and the version count once it is retired.
+// created, then its version number, and the version count once it is consumed or redeemed.
 const stageAbsent = -1
 
 // stageRange is the model input of a read: the stages in which its answer is right.
@@ -62,8 +62,8 @@ func (c *Checker) checkReads(chain *chain) {
 	for stage, version := range chain.versions {
 		addWrite(stage, version.order)
 	}
-	if chain.retirement != nil {
-		addWrite(len(chain.versions), chain.retirement.order)
+	if chain.finalStep != nil {
+		addWrite(len(chain.versions), chain.finalStep.order)
 	}
 	for _, read := range chain.reads {
 		if allowed, isPossible := c.checkAnswer(chain, read); isPossible {
@@ -111,23 +111,23 @@ func (c *Checker) checkAnswer(chain *chain, read read) (stageRange, bool) {
 	if view.Status == calllog.Active || view.Status == calllog.Outgoing {
 		c.checkLiveAnswer(&chain.versions[number], read)
 		allowed.first = number
-		if view.Status == calllog.Active || chain.isRetiredAt(number, read.ledger) {
+		if view.Status == calllog.Active || chain.isFinalAt(number, read.ledger) {
 			allowed.last = number
 		}
 	}
 	return allowed, true
 }
 
-// isRetiredAt reports whether ledger decided the order that retired version number.
-func (c *chain) isRetiredAt(number int, ledger label.LedgerID) bool {
-	return c.retirement != nil && number == len(c.versions)-1 && c.retirement.order.destination == ledger
+// isFinalAt reports whether ledger decided the order that consumed or redeemed version number.
+func (c *chain) isFinalAt(number int, ledger label.LedgerID) bool {
+	return c.finalStep != nil && number == len(c.versions)-1 && c.finalStep.order.destination == ledger
 }
 
 func (c *chain) explainsStatus(read read) bool {
 	number := int(read.view.Version)
 	version := &c.versions[number]
 	if version.state.Controller != read.ledger {
-		return read.view.Status == calllog.Consumed && c.isRetiredAt(number, read.ledger)
+		return read.view.Status == calllog.Consumed && c.isFinalAt(number, read.ledger)
 	}
 	return read.view.Status == calllog.Active || slices.ContainsFunc(version.attempts, func(attempt step) bool {
 		if read.view.Status == calllog.Outgoing {
@@ -185,7 +185,7 @@ func (c *Checker) checkFinalState(chain *chain) {
 	for _, read := range chain.reads {
 		if read.isFinal && read.view.Status == calllog.Outgoing {
 			c.reportViolation(Atomicity, read.call, "receipt %v is still OUTGOING at ledger %d after all orders finished", chain.id, read.ledger)
-		} else if read.isFinal && chain.retirement == nil && read.ledger == controller && read.view.Status != calllog.Active {
+		} else if read.isFinal && chain.finalStep == nil && read.ledger == controller && read.view.Status != calllog.Active {
 			c.reportViolation(SingleControl, read.call, "receipt %v is %s at its last controller, ledger %d", chain.id, read.view.Status, controller)
 		}
 	}

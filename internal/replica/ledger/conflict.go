@@ -51,12 +51,12 @@ func (l *Ledger) loadSlotContents(key receipt.ID) slotContents {
 		}
 		return contents
 	}
-	retired := l.getTombstone(key)
-	contents := slotContents{status: retired.status, variant: retired.variant}
-	if retired.status != message.StatusUnknown {
-		contents.minVersion = retired.version + 1
+	stored := l.getTombstone(key)
+	contents := slotContents{status: stored.status, variant: stored.variant}
+	if stored.status != message.StatusUnknown {
+		contents.minVersion = stored.version + 1
 	}
-	if retired.variant == 0 {
+	if stored.variant == 0 {
 		contents.minOtherVersion = contents.minVersion
 	}
 	return contents
@@ -71,8 +71,8 @@ func (l *Ledger) mayConflict(inputs []message.SettledInput) bool {
 	}
 	for index := range inputs {
 		input := &inputs[index]
-		retired := l.getTombstone(input.ID)
-		if retired.status != message.StatusUnknown && retired.version >= input.Version || hasKey(l.receipts, input.ID[:]) {
+		stored := l.getTombstone(input.ID)
+		if stored.status != message.StatusUnknown && stored.version >= input.Version || hasKey(l.receipts, input.ID[:]) {
 			return true
 		}
 	}

@@ -77,7 +77,7 @@ func (l *Ledger) handleRedeem(id receipt.OrderID, input *receipt.Input) {
 	}
 	state := &l.record.state
 	l.registry.Delete(input.Digest[:])
-	l.retireReceipt(l.record.computeKey(), tombstone{status: message.StatusRedeemed, variant: l.computeTombstoneVariant(&l.record), version: state.Version})
+	l.replaceWithTombstone(l.record.computeKey(), tombstone{status: message.StatusRedeemed, variant: l.computeTombstoneVariant(&l.record), version: state.Version})
 	total := l.getIssuerTotal(state.Kind)
 	total.Redeemed.Add(total.Redeemed, new(big.Int).SetUint64(state.Backing.Total()))
 	l.putIssuerTotal(total)

@@ -20,12 +20,12 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
 	for index := range inputs {
 		input := &inputs[index]
-		retired := tombstone{status: message.StatusConsumed, movedTo: destination, variant: l.computeTombstoneVariant(input), version: input.state.Version}
+		replacement := tombstone{status: message.StatusConsumed, movedTo: destination, variant: l.computeTombstoneVariant(input), version: input.state.Version}
 		if items[input.outgoing.position.Item].Type == receipt.Transfer {
-			retired.status = message.StatusMoved
+			replacement.status = message.StatusMoved
 		}
 		key := input.computeKey()
-		value = l.appendTombstone(append(value, key[:]...), key, retired)
+		value = l.appendTombstone(append(value, key[:]...), key, replacement)
 		if !input.isConfirmed() {
 			pinnedHeight = min(pinnedHeight, input.pinnedHeight)
 			l.unpinHeight(input.pinnedHeight)

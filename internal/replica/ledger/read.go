@@ -32,10 +32,10 @@ func (l *Ledger) loadView(id receipt.ID, buffer *record, view *message.ReceiptVi
 		l.fillView(view, buffer)
 		return
 	}
-	retired := l.getTombstone(key)
-	view.Status, view.State.ID, view.State.Version, view.MovedTo = retired.status, id, retired.version, retired.movedTo
+	stored := l.getTombstone(key)
+	view.Status, view.State.ID, view.State.Version, view.MovedTo = stored.status, id, stored.version, stored.movedTo
 	if slot != receipt.NoSlot {
-		view.State.ID, view.Variant = l.findReceiptID(key), retired.variant
+		view.State.ID, view.Variant = l.findReceiptID(key), stored.variant
 	}
 }
 

@@ -124,7 +124,7 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 		key := slot.computeKey(input.ID)
 		l.recordSlotUse(input.ID, slot)
 		if hasNewID(output) {
-			l.retireReceipt(key, tombstone{status: message.StatusConsumed, movedTo: l.id, variant: slot.variant, version: input.Version})
+			l.replaceWithTombstone(key, tombstone{status: message.StatusConsumed, movedTo: l.id, variant: slot.variant, version: input.Version})
 		} else {
 			l.tombstones.Delete(key[:])
 		}

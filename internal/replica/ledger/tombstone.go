@@ -57,9 +57,9 @@ func (l *Ledger) getTombstone(key receipt.ID) tombstone {
 	return t
 }
 
-// retireReceipt replaces any record of key by a tombstone.
-func (l *Ledger) retireReceipt(key receipt.ID, retired tombstone) {
-	l.storeTombstone(key[:], l.appendTombstone(make([]byte, 0, tombstoneSize), key, retired))
+// replaceWithTombstone replaces any record of key by a tombstone.
+func (l *Ledger) replaceWithTombstone(key receipt.ID, replacement tombstone) {
+	l.storeTombstone(key[:], l.appendTombstone(make([]byte, 0, tombstoneSize), key, replacement))
 }
 
 func (l *Ledger) storeTombstone(key, encoded []byte) {
