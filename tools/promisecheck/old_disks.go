@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
 	"net/http"
 	"os"
 	"strings"
@@ -134,7 +135,7 @@ func (o *ledgerOperator) recordOldDisks(oldCount int) error {
 	if err != nil {
 		return err
 	}
-	lastHeight := o.cluster.GetReplicaStatus(o.ctx, proof.ReplicaID{Ledger: o.ledger}).Height
+	lastHeight := o.readCommonHeight()
 	err = o.runDuringFault(chaos.Kill, oldCount, func() error { return o.swapDataDirectories(oldCount, oldSuffix, originalSuffix) })
 	if err != nil {
 		return err
@@ -156,6 +157,15 @@ func (o *ledgerOperator) recordOldDisks(oldCount int) error {
 	}
 	o.submitUntilFinal(secondSale, callTimeout)
 	return o.removeCopies()
+}
+
+// readCommonHeight returns a height that every replica has reached, because each adopts its own backup.
+func (o *ledgerOperator) readCommonHeight() uint64 {
+	height := uint64(math.MaxUint64)
+	for index := range uint8(proof.ReplicaCount) {
+		height = min(height, o.cluster.GetReplicaStatus(o.ctx, proof.ReplicaID{Ledger: o.ledger, Index: index}).Height)
+	}
+	return height
 }
 
 func (o *ledgerOperator) copyDataDirectories(count int) error {
