@@ -53,6 +53,7 @@ The missing goodput looked like a fault of admission control, but the scenario h
 - A receipt has one transfer at a time, so 4,000 hot receipts at a latency of 1 s limit the rate. The burst now has a hot set of 6 s of the capacity.
   The skipping of late operations, which hid this, is removed, latency again includes the generator's lag, and `offered_ratio` reports what reached the SDK.
 - Merges were retried instead of dropped, so three times as many ran without counting as goodput.
+- One generator offered at most 110,000 transfers/s on the crowded machine, so a larger burst now uses several.
 - The lag of 39 s included the time for which the scenario holds back the end of the trace. That figure is removed.
 
 The runs below had 4 ledgers on one core of a 32-core machine, with unprivileged clients on other cores. Ten such devnets ran side by side, first with the old

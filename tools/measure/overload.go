@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,23 +26,25 @@ const (
 	pipeBufferBytes = 1 << 16
 	// A burst's hot set has at least this many seconds of the capacity, so that most of it is idle while orders queue.
 	hotSetSeconds = 6
+	// maxGeneratorRate is in transfers per second. One thread of a generator reads and schedules its whole trace.
+	maxGeneratorRate = 70_000
 )
 
 // overloadFigures describe a burst. The summary's other latencies are those of the client at the normal rate.
 type overloadFigures struct {
 	Capacity int `json:"capacity"`
-	// Goodput counts the transfers per second of both clients.
+	// Goodput counts the transfers per second of all clients.
 	Goodput      float64 `json:"goodput"`
 	GoodputRatio float64 `json:"goodput_ratio"`
 	// OfferedRatio is GoodputRatio with the transfers that the SDK has shed. Below the factor, the generator was too slow.
 	OfferedRatio float64 `json:"offered_ratio"`
-	// BurstP99 covers the transfers of the bursting client that were saved during the burst, with any lag of the generator.
+	// BurstP99 is the highest of a bursting client. It covers the transfers saved during the burst, with any lag of the generator.
 	BurstP99 float64 `json:"burst_p99_ms"`
 	// BurstRetries includes the dropped operations.
 	BurstRetries map[string]int `json:"burst_retries,omitempty"`
 }
 
-// burst is a second load generator, whose trace passes through a pipe. The pipe holds back
+// burst is a further load generator, whose trace passes through a pipe. The pipe holds back
 // the timed part until the burst starts, and omits what is still unread when it ends.
 type burst struct {
 	source    *io.PipeReader
@@ -117,14 +120,55 @@ func (b *burst) finishBurst() error {
 	return errors.Join(b.source.Close(), b.trace.Close(), b.generator.Wait())
 }
 
-// runOverload keeps one client at the normal rate, while another adds a burst up to p.factor times the capacity.
+// callBursts calls action for each of bursts concurrently.
+func callBursts(bursts []*burst, action func(*burst) error) error {
+	var group errgroup.Group
+	for _, b := range bursts {
+		group.Go(func() error { return action(b) })
+	}
+	return group.Wait()
+}
+
+// prepareBursts divides rate among enough generators. The caller must finish each.
+func (n *network) prepareBursts(ctx context.Context, rate, seconds, capacity int) (bursts []*burst, err error) {
+	generatorCount := (rate + maxGeneratorRate - 1) / maxGeneratorRate
+	for range generatorCount {
+		next, err := prepareBurst(ctx, n.getNextWorkload(rate/generatorCount, seconds).ExpandHotSet(hotSetSeconds*capacity/generatorCount))
+		if err != nil {
+			return nil, errors.Join(err, callBursts(bursts, (*burst).finishBurst))
+		}
+		bursts = append(bursts, next)
+	}
+	return bursts, nil
+}
+
+// buildOverloadFigures needs the output of each of bursts.
+func buildOverloadFigures(normal *generatorOutput, bursts []*burst, start, end time.Time, capacity int) *overloadFigures {
+	figures := &overloadFigures{Capacity: capacity, BurstRetries: map[string]int{}}
+	// A burst's clock starts a moment after its first timed line.
+	goodput := normal.measurements.ComputeWindow(bursts[0].output.report.StartTime, end).TransfersPerSecond
+	for _, b := range bursts {
+		saved := b.output.measurements.ComputeWindow(b.output.report.StartTime, end)
+		goodput += saved.TransfersPerSecond
+		figures.BurstP99 = max(figures.BurstP99, saved.TransferLatency.P99)
+		for reason, count := range b.output.report.Retries {
+			figures.BurstRetries[reason] += count
+		}
+	}
+	droppedPerSecond := float64(figures.BurstRetries[loadgen.DroppedTransfersKey]) / end.Sub(start).Seconds()
+	figures.Goodput, figures.GoodputRatio = roundToHundredths(goodput), computeRatio(goodput, float64(capacity))
+	figures.OfferedRatio = computeRatio(goodput+droppedPerSecond, float64(capacity))
+	return figures
+}
+
+// runOverload keeps one client at the normal rate, while others add a burst up to p.factor times the capacity.
 func runOverload(ctx context.Context, n *network, p parameters, result *summary) error {
 	capacity := cmp.Or(p.capacity, n.capacity)
 	if p.factor*capacity <= p.rate {
 		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
 	}
 	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds)
-	added, err := prepareBurst(ctx, n.getNextWorkload(p.factor*capacity-p.rate, p.seconds).ExpandHotSet(hotSetSeconds*capacity))
+	bursts, err := n.prepareBursts(ctx, p.factor*capacity-p.rate, p.seconds, capacity)
 	if err != nil {
 		return err
 	}
@@ -133,24 +177,16 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 		timing.Sleep(ctx, convertSeconds(p.normalSeconds))
 		start = time.Now()
 		end = start.Add(convertSeconds(p.seconds))
-		return added.copyLinesWhile(func() bool { return time.Now().Before(end) })
+		isRunning := func() bool { return time.Now().Before(end) }
+		return callBursts(bursts, func(b *burst) error { return b.copyLinesWhile(isRunning) })
 	})
-	err = errors.Join(err, added.finishBurst())
-	if output == nil || added.output == nil || start.IsZero() {
+	err = errors.Join(err, callBursts(bursts, (*burst).finishBurst))
+	if output == nil || start.IsZero() || slices.ContainsFunc(bursts, func(b *burst) bool { return b.output == nil }) {
 		return err
 	}
 	// The costs include the burst, so they do not belong to the first client's transfers.
 	result.costFigures = costFigures{CoresUsed: result.CoresUsed}
 	result.Fault = buildFaultFigures(output, start, end)
-	// The burst's clock starts a moment after its first timed line.
-	burstStart := added.output.report.StartTime
-	saved := added.output.measurements.ComputeWindow(burstStart, end)
-	goodput := roundToHundredths(saved.TransfersPerSecond + output.measurements.ComputeWindow(burstStart, end).TransfersPerSecond)
-	droppedPerSecond := float64(added.output.report.Retries[loadgen.DroppedTransfersKey]) / float64(p.seconds)
-	result.Overload = &overloadFigures{
-		OfferedRatio: computeRatio(goodput+droppedPerSecond, float64(capacity)),
-		Capacity:     capacity, Goodput: goodput, GoodputRatio: computeRatio(goodput, float64(capacity)),
-		BurstP99: saved.TransferLatency.P99, BurstRetries: added.output.report.Retries,
-	}
+	result.Overload = buildOverloadFigures(output, bursts, start, end, capacity)
 	return err
 }
