@@ -5,7 +5,9 @@ import "time"
 const (
 	// A compaction pauses for this part of the time in which its blocks were committed. Without pauses, the
 	// replicas of a ledger all take a core and read the disk at full speed at once (journal/archive.md).
-	pausePercent   = 66
+	pausePercent = 66
+	// The pauses are shorter by backlogSpeedup if another backlogBytes of log are due.
+	backlogBytes   = 128 << 20
 	backlogSpeedup = 8
 	// maxCompactionPause bounds the delay of other tasks.
 	maxCompactionPause = 8 * time.Second
@@ -35,16 +37,16 @@ func (s *Store) newCompactionPacer(sources []*segment) *compactionPacer {
 	return &compactionPacer{sleep: s.options.Sleep, isShortOfCPU: s.options.IsShortOfCPU, nanosecondsPerByte: float64(pause) / float64(sumBytes(sources))}
 }
 
-// hasCompactionBacklog reports whether a large compaction from height on is due too. It requires the mutex.
+// hasCompactionBacklog reports whether backlogBytes from height on are due too. It requires the mutex.
 func (s *Store) hasCompactionBacklog(height uint64) bool {
 	var sizeBytes int64
 	for _, closed := range s.logSegments[searchSegments(s.logSegments, height):] {
-		if !s.isDueForCompaction(closed) || sizeBytes >= maxCompactionBytes/2 {
+		if !s.isDueForCompaction(closed) || sizeBytes >= backlogBytes {
 			break
 		}
 		sizeBytes += closed.sizeBytes
 	}
-	return sizeBytes >= maxCompactionBytes/2
+	return sizeBytes >= backlogBytes
 }
 
 func (p *compactionPacer) addBytes(count int) {
