@@ -20,11 +20,11 @@ One run of 15 s each. Saved/s is the mean of seconds 5 to 14. Steal and busy tim
 | Offered/s | Design | Saved/s | µs | Busy | Steal |
 |---|---|---|---|---|---|
 | 95,000 | Before | 77,000 | 345 | 25.2 | 0.0 |
-| 95,000 | The interval's limit rises from 42% idle time, not 30% (first run on a new machine) | 69,000 | 401 | 24.9 | 0.6 |
+| 95,000 | The interval's limit rises from 42% idle time, not 30% (first run on a new machine) | 68,000 | 401 | 24.9 | 0.6 |
 | 95,000 | Also 64 times the overhead, not 16 | 84,000 | 328 | 25.6 | 0.0 |
-| 110,000 | The same | 65,000 | 352 | 22.4 | 3.2 |
-| 110,000 | Also a session for each busy replica only | 72,000 | 331 | 23.4 | 2.6 |
-| 110,000 | Instead a session for every replica, with a nice value that follows its load | 97,000 | 321 | 27.4 | 0.1 |
+| 110,000 | The same | 64,000 | 352 | 22.4 | 3.2 |
+| 110,000 | Also a session for each busy replica only | 70,000 | 331 | 23.4 | 2.6 |
+| 110,000 | Instead a session for every replica, with a nice value that follows its load | 96,000 | 321 | 27.4 | 0.1 |
 
 The old rule defeats itself: a longer interval makes the payload larger, and so the estimate of the overhead smaller. With sessions for
 only the busy replicas, the load generator shares one session's weight with 125 others, and reads took 5.7 s.
