@@ -25,7 +25,7 @@ const (
 	// Commits are also slow on a slow disk, link or hypervisor, where waiting only adds
 	// latency. So the interval's limit rises from BlockInterval to MaxBlockInterval
 	// only as the idle ratio of CPU time falls from highIdleRatio to lowIdleRatio.
-	highIdleRatio = 0.40
+	highIdleRatio = 0.32
 	lowIdleRatio  = 0.15
 )
 
