@@ -11,11 +11,11 @@ const (
 	// A compaction starts once its segments have defaultCompactionBlocks blocks or half of maxCompactionBytes.
 	defaultCompactionBlocks = 256
 	// maxCompactionBytes bounds the log that becomes one archive file, and so the duration of a task.
-	maxCompactionBytes = 64 << 20
+	maxCompactionBytes = 256 << 20
 	// A start lists every file, so both limits are multiplied by 1 more for each filesPerScaleStep
 	// files. A long archive thus has larger files, and pays with a log that is longer by one of them.
 	filesPerScaleStep = 4096
-	maxBytesScale     = 16
+	maxBytesScale     = 4
 	maxBlocksScale    = 64
 )
 

@@ -5,9 +5,7 @@ import "time"
 const (
 	// A compaction pauses for this part of the time in which its blocks were committed. Without pauses, the
 	// replicas of a ledger all take a core and read the disk at full speed at once (journal/archive.md).
-	pausePercent = 66
-	// The pauses are shorter by backlogSpeedup if another backlogBytes of log are due.
-	backlogBytes   = 128 << 20
+	pausePercent   = 66
 	backlogSpeedup = 8
 	// maxCompactionPause bounds the delay of other tasks.
 	maxCompactionPause = 8 * time.Second
@@ -37,16 +35,16 @@ func (s *Store) newCompactionPacer(sources []*segment) *compactionPacer {
 	return &compactionPacer{sleep: s.options.Sleep, isShortOfCPU: s.options.IsShortOfCPU, nanosecondsPerByte: float64(pause) / float64(sumBytes(sources))}
 }
 
-// hasCompactionBacklog reports whether backlogBytes from height on are due too. It requires the mutex.
+// hasCompactionBacklog reports whether a large compaction from height on is due too. It requires the mutex.
 func (s *Store) hasCompactionBacklog(height uint64) bool {
 	var sizeBytes int64
 	for _, closed := range s.logSegments[searchSegments(s.logSegments, height):] {
-		if !s.isDueForCompaction(closed) || sizeBytes >= backlogBytes {
+		if !s.isDueForCompaction(closed) || sizeBytes >= maxCompactionBytes/2 {
 			break
 		}
 		sizeBytes += closed.sizeBytes
 	}
-	return sizeBytes >= backlogBytes
+	return sizeBytes >= maxCompactionBytes/2
 }
 
 func (p *compactionPacer) addBytes(count int) {
