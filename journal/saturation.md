@@ -2,7 +2,7 @@
 
 ## Problem
 
-Without root, 32 cores saved about 85,000/s however much was offered, with 6 or 7 of them idle. The aim was 110,000/s at 220 µs and p99 1 s.
+Without root, 32 cores saved about 85,000/s however much was offered, with 6 or 7 of them idle. The aim was 110,000/s at 220 µs and p99 1 s. **It was missed.**
 The [profile](block-cost.md#profile) is flat, so we looked at block counts and scheduling first.
 
 All runs are by an unprivileged user on 32 virtual cores **without IFMA**, with 40 ledgers and 2 million receipts.
@@ -31,7 +31,7 @@ only the busy replicas, the load generator shares one session's weight with 125 
 
 ## Decision
 
-We kept the factor of 64, from 40% idle time, and a session for every replica. The longer interval and a commit together take at most
+We kept the factor of 64, from 32% idle time, and a session for every replica. The longer interval and a commit together take at most
 200 ms, so the busiest ledgers, whose commits are longest, wait least. Both apply only to a devnet. Sessions need 16 cores, because an idle
 replica's session weighs 36 against the 1,024 of a compiler's, and Linux divides that weight among the cores. `experiments/saturation` has the other designs.
 
@@ -40,3 +40,26 @@ query budget, and every block read each channel's oldest batch.
 
 Not built, on the profile's figures: three signature checks instead of four at an issuer (under 3 µs, and a verdict in the block), a larger
 cache of key tables (1 µs for 12 MiB per replica), and flat tables in the auditor (at most 3 µs). An issuer that is the source already verifies once.
+
+## Runs of 30 s
+
+Alternating, without steal, with the threshold at 40%. The last column is the time until a second's p99 first exceeded 1 s, to within 2 s.
+
+| Offered/s | Version | Saved/s, with the drain | p99, ms | µs | Held for |
+|---|---|---|---|---|---|
+| 30,000, two runs of 10 s | Before | 29,844; 29,798 | 193; 186 | 589; 526 | |
+| | After | 29,911; 29,825 | 190; 190 | 545; 538 | |
+| 85,000 | Before | 61,759 | 17,564 | 393 | 6 s |
+| | After | 67,938 | 8,126 | 334 | 24 s |
+| 78,000 | Before | 50,328 | 23,069 | 422 | 12 s |
+| | After | 52,071 | 21,234 | 393 | 12 s |
+| 71,000 | Before | 68,875 | 1,753 | 350 | 14 s, and it recovered |
+| | After | 59,692 | 8,126 | 357 | 22 s |
+
+**None of the high rates held for 30 s, and one pair favors each version.** Five of the six runs fell to 40,000/s or less with cores idle,
+so a second limit appears that the short runs missed. We did not find it. It came no earlier at the highest rate than at the lowest, which
+suggests the disk, but disk latency was not recorded. Compaction starts in the same period. Tombstones in cold files are an unlikely cause: on 8 cores with
+3 ledgers at 20,000/s, their lookups were about 12% of execution.
+
+With compaction, a 60 s run at the peak had about 38% idle time and fewer context switches than before, so the threshold of 40% probably
+lengthened its intervals. We lowered it to 32%, and did not repeat these runs.
