@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -51,7 +50,7 @@ func parseArchiveNames(names []string) (archived []*segment) {
 	return archived
 }
 
-// parseArchiveName returns nil for the name of any other file. It avoids fmt.Sscanf, which would be half of the time of Open.
+// parseArchiveName returns nil for the name of any other file. It avoids fmt.Sscanf, which would be a third of the time of Open.
 func parseArchiveName(name string) *segment {
 	fields, hasSuffix := strings.CutSuffix(name, archiveSuffix)
 	if !hasSuffix {
@@ -93,7 +92,7 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	output.buffer = buffers.output[:0]
 	defer func() { buffers.output, err = output.buffer, errors.Join(err, output.file.Close()) }()
 	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
-	frameBytes := int(min(cmp.Or(s.options.SegmentBytes, maxFrameBytes), maxFrameBytes))
+	frameBytes := s.computeFrameBytes()
 	writer := &archiveWriter{output: output, encoder: &buffers.encoder, pacer: pacer}
 	writer.encoder.OnProgress = pacer.addBytes
 	writer.encoder.Reset(frameBytes)
@@ -113,6 +112,17 @@ func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetyp
 	created.sizeBytes = output.size()
 	created.archiveName = formatArchiveName(created)
 	return created, output.publishFile(s.volumes, temporaryName, created.archiveName)
+}
+
+// computeFrameBytes gives a quiet ledger smaller frames. The encoder keeps several times
+// their size in memory, and larger ones would save only 3% of the archive (journal/steady-state.md).
+func (s *Store) computeFrameBytes() int {
+	if s.options.SegmentBytes > 0 {
+		return int(min(s.options.SegmentBytes, maxFrameBytes))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(min(s.computeSegmentBytes()/4, maxFrameBytes))
 }
 
 func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
