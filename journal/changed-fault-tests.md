@@ -33,6 +33,8 @@ which every ledger created with the old default still runs.
 | Merge step cases; end-to-end faults, including `key_rotation_during_outage` (unlisted) | The new default policy only | Same assertions. A merge waits for its issuers under both policies. The end-to-end faults no longer run under `fast`; the chaos schedules and the simulator cover it. |
 | `TestArchiveQueryLimitIsPerCertificate` | A query waits instead of failing. | The behavior changed, and another test has the rejection. |
 | `dishonest_observer.go` (retirement seed 5006) | It records each batch, not a count. | It used to skip a batch that a later one overtook. It now checks a superset of the statements. |
+| The history checker's `SHED` outcome | An order that fails with `ErrOverloaded` needs no final outcome. | It must have no effect, which `PENDING` did not require, and it counts as unfinished for isolation. |
+| The SDK's search and holdings tests (unlisted) | They connect before the timed call. | The limits and lies are the same; only the handshake is no longer timed. |
 | `Node.stopWithError`, `DamageHeight`, `checkSafety` | Exemptions for a damaged data file, a compacted height and an uncommitted Reclaim | Each needs a state that `b3ceb6e` did not have. |
 
 New draws (challenges, policy changes, forged variants, the SDK's state machine) give old seeds other traces. A seed therefore no longer
