@@ -14,6 +14,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -128,7 +129,7 @@ func (e *Endorser) endorseChunk(ctx context.Context, controller label.LedgerID, 
 	operator, err := e.FindOperator(controller)
 	for attempt := 1; err == nil && len(ids) > 0; attempt++ {
 		if attempt > 1 {
-			time.Sleep(retryDelay)
+			timing.Sleep(ctx, retryDelay)
 		}
 		var found []client.Receipt
 		found, err = e.Client.LocateReceiptsAt(ctx, controller, ids...)
