@@ -59,6 +59,12 @@ At 85,000/s with 4 million receipts, the variant with compactions of 32 MiB had 
 of log and 4.8 GB of data files, and the replicas shed orders. None failed. The log's growth had slowed from 420 to 140 MB/s by then, so the run does not show
 whether compaction keeps up. An earlier run at 90,000/s on that disk reached our timeout without a result.
 
+That run did not show the [collapse with idle cores](saturation.md#runs-of-30-s) of the machine without IFMA. Until the disk was full, 25 to 27 cores stayed busy,
+while the disk wrote 550 to 750 MB/s and read up to 730. Our best explanation is the other machine's disk, whose bandwidth [has fallen before](disk-congestion.md#evidence)
+to about 430 MiB/s for up to 15 s. At 9 KB per transfer that carries 50,000/s, and fewer if compaction's reads of 7 KB share the limit. The collapse
+ended at 40,000/s or less. This is unconfirmed: it needs the summed write time of `/sys/block/*/stat` in such a run, which was 5 to 21 s per second in ours and 130 in a
+slow period. The remedies would be a compressed log, and a compaction that pauses while the disk is congested.
+
 ## Long archives
 
 A start lists every archive file. With 100,000 files on a loaded machine, `BenchmarkOpenWithManyArchiveFiles` takes 0.67 s; `fmt.Sscanf` had been a third
