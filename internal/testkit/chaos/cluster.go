@@ -172,7 +172,8 @@ func (c *Cluster) hasHaltedOnOwnFork(id proof.ReplicaID) bool {
 	content, _ := os.ReadFile(c.LogPath(id)) // Without a log, the exit is unexplained.
 	content = bytes.TrimSpace(content)
 	lastLine := content[bytes.LastIndexByte(content, '\n')+1:]
-	return c.dishonest.Contains(id.Ledger) && bytes.Contains(lastLine, []byte(consensus.ErrDiverged.Error()))
+	isLogged := func(cause error) bool { return bytes.Contains(lastLine, []byte(cause.Error())) }
+	return c.dishonest.Contains(id.Ledger) && (isLogged(consensus.ErrForked) || isLogged(consensus.ErrDiverged))
 }
 
 // reconcileProcesses works in parallel, so that the targets of one fault fail together.
