@@ -21,6 +21,9 @@ const (
 	// A finished search is kept until searchLifetime after its start, or until there are maxCachedSearches.
 	searchLifetime    = 5 * time.Second
 	maxCachedSearches = 64
+	// After maxSearchDelay, a search that is still running counts as one that could not read the
+	// archive. Otherwise a busy disk or CPU would get an honest ledger disputed.
+	maxSearchDelay = ledger.ChallengeTimeout / 3
 )
 
 // The first byte of a message between two Challenges.
@@ -127,24 +130,29 @@ func (c *Challenges) handleChallenge(now clock.Instant, from proof.ReplicaID, en
 	startedCount := 0
 	for _, search := range c.searches {
 		if search.gap.Equal(&received.Gap) {
-			c.joinSearch(search, from)
+			c.joinSearch(now, search, from)
 			return nil
 		}
 		if slices.Index(search.requesters, from) == 0 {
 			startedCount++
 		}
 	}
-	if startedCount == maxServedPerReplica {
-		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
-	}
 	if err := received.Verify(c.Archive.Keyring, c.VerifyAuditor); err != nil {
 		return err
+	}
+	if startedCount == maxServedPerReplica {
+		c.Host.SendToChallenges(from, c.signPrunedAnswer(received.Gap).AppendTo([]byte{messageAnswer}))
+		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
 	}
 	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}})
 	return nil
 }
 
-func (c *Challenges) joinSearch(search *arrivalSearch, requester proof.ReplicaID) {
+func (c *Challenges) joinSearch(now clock.Instant, search *arrivalSearch, requester proof.ReplicaID) {
+	isRunning := len(search.requesters) > 0
+	if isRunning && search.response == nil && now.Sub(search.startedAt) >= maxSearchDelay {
+		search.response = c.signPrunedAnswer(search.gap).AppendTo([]byte{messageAnswer})
+	}
 	if search.response != nil {
 		c.Host.SendToChallenges(requester, search.response)
 	} else if len(search.requesters) > 0 && !slices.Contains(search.requesters, requester) {
@@ -157,7 +165,7 @@ func (c *Challenges) startSearch(search *arrivalSearch) {
 	var answer *challenge.Answer
 	c.Host.RunInBackground(func() { answer = c.FindAnswer(search.gap) }, func() {
 		requesters := search.requesters
-		search.requesters = nil
+		search.requesters, search.response = nil, nil
 		if answer == nil {
 			return
 		}
@@ -178,7 +186,11 @@ func (c *Challenges) FindAnswer(gap challenge.Gap) *challenge.Answer {
 	answer := &challenge.Answer{Gap: gap, Arrival: arrival}
 	// The arrival's author chose its size and its proof, and must not be able to make the answer unacceptable.
 	if arrival == nil || len(answer.AppendTo(nil)) > message.MaxPayloadSize || answer.Verify(c.Archive.Keyring) != nil {
-		return challenge.NewPrunedAnswer(c.Archive.Keyring.Network(), gap, c.ID.Index, c.Signer)
+		return c.signPrunedAnswer(gap)
 	}
 	return answer
+}
+
+func (c *Challenges) signPrunedAnswer(gap challenge.Gap) *challenge.Answer {
+	return challenge.NewPrunedAnswer(c.Archive.Keyring.Network(), gap, c.ID.Index, c.Signer)
 }

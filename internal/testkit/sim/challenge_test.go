@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -132,6 +133,21 @@ func (e version1Executor) ExecuteBlock(block ledger.BlockContext, requests []led
 	e.Ledger.ExecuteBlock(block, requests, batches, output)
 }
 
+// stallingHost holds background work back while *isStalled is set, as a saturated disk does.
+type stallingHost struct {
+	replica.Host
+	node      *Node
+	isStalled *bool
+}
+
+func (h stallingHost) RunInBackground(work func(), done func(clock.Reading)) {
+	if *h.isStalled && h.node.ID.Ledger == source {
+		h.node.simulation.Schedule(time.Second, func() { h.RunInBackground(work, done) })
+		return
+	}
+	h.Host.RunInBackground(work, done)
+}
+
 func TestChallengeOfHonestLedger(t *testing.T) {
 	const duration = ledger.ChallengeTimeout + 3*time.Second
 	runFalseChallenge(t, "same_ledger_transfers", DefaultOptions(1), func(f falseChallenge) {
@@ -176,6 +192,16 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.DropPackets(func(p *Packet) bool { return isDetectionFrame(p, source) })
 		f.submitChallenge()
 		f.runWithoutDispute(ledger.SilenceTimeout+duration, 1)
+	})
+	slowSearch, isStalled := DefaultOptions(1), false
+	slowSearch.ConfigureReplica = func(node *Node, _ *replica.Config, host replica.Host) replica.Host {
+		return stallingHost{host, node, &isStalled}
+	}
+	runFalseChallenge(t, "slow_search", slowSearch, func(f falseChallenge) {
+		isStalled = true
+		f.submitChallenge()
+		f.runWithoutDispute(duration, 0)
+		isStalled = false
 	})
 	pruning := DefaultOptions(1).WithFrequentSnapshots()
 	pruning.Storage.RetentionBytes = 32 << 10
