@@ -94,7 +94,7 @@ A protocol or a client could avoid these, and none does yet.
   check a receipt before owning it, so closing this needs read permissions that the owner signs.
 - Only the gateway saves the proof of a trade by itself. A buyer who uses the command line or the SDK, and has not saved it, has no claim if the destination is
   destroyed before it tells the issuers. A retirement can then also half-apply an order with several issuers, unless it was in `confirmed` mode.
-- A liar evades a challenge by saying that it has pruned the blocks. The auditors raise an alert, but the copies are not marked until the authority acts.
+- A liar evades a challenge by saying that it has pruned the blocks or cannot read them in time. The auditors raise an alert, but the copies are not marked until the authority acts.
   [challenges.md](challenges.md#pruning) has a design.
 - An order's outputs have only the taint that the client knows, without a mark that it is unverified. An order that is built from an unverified search has no mark either.
 - Damage to the last synced block, together with a power loss within a second of that sync, looks like a torn tail. That replica then counts as the one liar.
