@@ -150,7 +150,7 @@ func newSplitCommand(env *environment) *cobra.Command {
 
 func newRedeemCommand(env *environment) *cobra.Command {
 	var redeem wallet.Redeem
-	command := &cobra.Command{Use: "redeem ID", Short: "Retire a receipt at its issuer, as its owner and that ledger's operator", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "redeem ID", Short: "Redeem a receipt at its issuer, as its owner and that ledger's operator", Args: cobra.ExactArgs(1)}
 	command.Long = command.Short + ".\nIf their keys are in different profiles, use 'tessera order create --redeem ID --output FILE'.\n" +
 		"Each then runs 'tessera order sign FILE', and either runs 'tessera order submit FILE'."
 	addPreconditionFlags(command, &redeem.Preconditions)

@@ -57,7 +57,7 @@ paths:
   /v1/redeem:
     post:
       operationId: redeem
-      summary: Retire a receipt at its only issuer. Needs the keys of the owner and of that operator; with createOrder they sign separately.
+      summary: Redeem a receipt at its only issuer. Needs the keys of the owner and of that operator; with createOrder they sign separately.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Redeem"}}}}
       responses:
