@@ -31,6 +31,8 @@ round monitor, the watcher sample and the round-trip allowance has a planted bug
   processes. A round now counts with its delay, up to half of the period.
 - **The ping timeout should follow the slowest recent commit**, as the view timeout does. A pause shortly after a bulk issuance then had a
   worst second of 1.5 s on a loaded machine, and we took that memory of 20 s for the cause. The timeout now follows the block interval.
+- **A backoff of 20 s after each timeout costs nothing.** In a series of five leader faults 17 s apart on 32 cores, the slow disk and the slow link came
+  third and fourth. Their p99 after 3 s was 213, 1,966, 1,851 and 190, 2,753, 3,932 ms. 64 fast rounds now end the backoff for slow rounds.
 - **A hand-over is always harmless.** With one replica already down, the successor proposed a block that could never commit, and its state
   queries waited behind it. A leader now hands over only if the other three are reachable.
 

@@ -34,6 +34,8 @@ const (
 
 	suspicionLifetime = time.Second
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
+	// fastRoundLimit successive fast rounds show that the last timeout has helped, and restore slowPeriod.
+	fastRoundLimit           = 64
 	maxSuspicionBackoffCount = 4
 	suspicionBackoffDuration = 20 * time.Second
 	// monitorPingBit tells the monitor's pings from those of transferState.
@@ -60,8 +62,10 @@ type leaderMonitor struct {
 	// suspicions holds the last one of each replica, this one included.
 	suspicions [proof.ReplicaCount]recordedSuspicion
 
-	backoffCount int
-	backoffEnd   time.Duration
+	// fastRoundCount counts the successive fast rounds since the last timeout, and stays at fastRoundLimit.
+	fastRoundCount int
+	backoffCount   int
+	backoffEnd     time.Duration
 }
 
 type recordedSuspicion struct {
@@ -110,13 +114,17 @@ func (c *Core) monitorRound(interval time.Duration) {
 	if delay <= minRoundDelay+roundTripMultiple*m.roundTrip {
 		// The decay renews an estimate that has become too high.
 		m.slowTime, m.roundTrip = max(m.slowTime-2*interval, 0), m.roundTrip-m.roundTrip/64
+		m.fastRoundCount = min(m.fastRoundCount+1, fastRoundLimit)
 		return
 	}
 	// workTime is measured only from the second slow round on, so a small first delay may be own work.
 	if (m.slowTime > 0 || delay > minPingTimeout) && c.timers.elapsed-m.pingedAt >= minPingTimeout {
 		c.pingPeers(false)
 	}
-	limit := slowPeriod << m.backoffCount
+	limit := slowPeriod
+	if m.fastRoundCount < fastRoundLimit {
+		m.fastRoundCount, limit = 0, slowPeriod<<m.backoffCount
+	}
 	m.slowTime = min(m.slowTime+min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2), limit)
 	if m.slowTime == limit {
 		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
@@ -172,7 +180,7 @@ func (c *Core) isSuspicionShared() bool {
 }
 
 func (m *leaderMonitor) recordTimeout(now time.Duration) {
-	m.expectsBlock = true
+	m.expectsBlock, m.fastRoundCount = true, 0
 	m.backoffCount, m.backoffEnd = min(m.backoffCount+1, maxSuspicionBackoffCount), now+suspicionBackoffDuration
 }
 

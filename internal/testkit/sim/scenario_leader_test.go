@@ -124,6 +124,22 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 	}
 }
 
+func TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		for range 2 {
+			leader := s.FindLeader(source)
+			leader.Pause()
+			s.measureWorstLatency(2 * time.Second)
+			leader.Resume()
+			s.measureWorstLatency(6 * time.Second)
+		}
+		s.delayLink(s.FindLeader(source), 200*time.Millisecond)
+		s.measureWorstLatency(2500 * time.Millisecond)
+		s.expectViewChanges(3)
+	})
+}
+
 func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
 	t.Parallel()
 	isInsideLedger := func(p *Packet) bool { return p.Frame != nil && p.From.ID.Ledger == p.To.ID.Ledger }
