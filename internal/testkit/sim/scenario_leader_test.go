@@ -127,16 +127,16 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 func TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader(t *testing.T) {
 	t.Parallel()
 	runWhileBusy(t, "source", func(s *busyScenario) {
-		for range 2 {
+		for range 3 {
 			leader := s.FindLeader(source)
 			leader.Pause()
 			s.measureWorstLatency(2 * time.Second)
 			leader.Resume()
 			s.measureWorstLatency(6 * time.Second)
 		}
-		s.delayLink(s.FindLeader(source), 200*time.Millisecond)
-		s.measureWorstLatency(2500 * time.Millisecond)
-		s.expectViewChanges(3)
+		s.delayLink(s.FindLeader(source), 50*time.Millisecond)
+		s.measureWorstLatency(2 * time.Second)
+		s.expectViewChanges(4)
 	})
 }
 
