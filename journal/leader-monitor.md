@@ -40,3 +40,6 @@ round monitor, the watcher sample and the round-trip allowance has a planted bug
 
 A leader whose *outgoing* bandwidth is low delays the proposal, before a follower starts timing the round. It is replaced only once that
 looks like silence, or delays the lock and the certificate too.
+
+With the shorter backoff, one of three runs with 400 ms syncs still had p99 1,753 ms after 3 s. A block then takes about as long as the silence
+monitor waits, so that monitor probably fires in some runs only, and the round monitor needs three or four rounds.

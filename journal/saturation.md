@@ -63,3 +63,17 @@ suggests the disk, but disk latency was not recorded. Compaction starts in the s
 
 With compaction, a 60 s run at the peak had about 38% idle time and fewer context switches than before, so the threshold of 40% probably
 lengthened its intervals. We lowered it to 32%, and did not repeat these runs.
+
+## At full size, the short runs' gains were gone
+
+The first alternating series with 20 million receipts and all history kept is in [docs/performance.md](../docs/performance.md#cost). It shows no gain
+over `b3ceb6e` in rate or CPU time, and a worse tail at the peak in two of three pairs. Every earlier gain was measured in runs of 10 to 15 s with a tenth of
+the receipts, before the first compaction. Compaction then costs 55 to 70 µs, which is about what the shorter messages had saved.
+
+Two things are unexplained. p99 grows within a run, from 217 to 1,999 ms at 43,000/s, while only 22 of 32 cores are in use. And five of six
+scenarios had 1 to 9 view changes without an injected fault, where the release had none. Candidates, none of them tested:
+
+- The disk. It was seen to fall to 430 MiB/s ([disk-congestion.md](disk-congestion.md)), 43,000/s writes 440 MB/s, and compaction reads the log again
+  and does not pause for a congested disk. Record `/sys/block/*/stat`, and repeat one run on tmpfs.
+- Lookups in cold files on the serial thread, and their merges, which both grow with the run.
+- The leader monitor, which may take such a stall for a silent leader. The counters of its two suspicions would show it.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/measure_curves.sh SEED SERIES...
-# Prints rows of docs/performance/runs.csv. It needs bin/measure, bin/tessera and jq.
+# Prints rows of journal/curves/runs.csv. It needs bin/measure, bin/tessera and jq.
 set -euo pipefail
 
 seed=$1
