@@ -259,3 +259,14 @@ Not fixed:
 
 A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
 ledger from starting. The other limits are in `docs/guarantees.md`.
+
+### Two more full-size runs, both failed
+
+The run at `eb68060` was cut off after 380 s, in its final phase. Before that it had 70 violations of `no_dispute`. Auditors had challenged ledger 3 while its four
+old disks were being recovered, and after its return it was disputed for 14 s. We guessed that its archive searches were too slow on the saturated
+machine. A replica now signs after 4 s that it cannot read the blocks; a simulator test shows that case, but not that it was the cause.
+
+The run at `fd64274`, with that change, was worse. The last disk was replaced after 3.5 minutes, and the peak load had still not finished when the run
+was stopped at 9. The auditors had logged 922 challenges, all of honest ledgers, and 254,527 orders had met an unresponsive destination. Whether
+any ledger was disputed is unknown, because no rule was evaluated and the logs were not kept. It resembles finding 24, in which the auditors' searches
+sustain the overload that causes them; a ledger that never recovered would fit too. In both runs the disk briefly fell to the 2 GiB at which replicas shed orders.
