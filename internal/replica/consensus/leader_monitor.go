@@ -34,10 +34,10 @@ const (
 
 	suspicionLifetime = time.Second
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
-	// fastRoundLimit successive fast rounds show that the last timeout has helped, and restore slowPeriod.
-	fastRoundLimit           = 64
 	maxSuspicionBackoffCount = 4
 	suspicionBackoffDuration = 20 * time.Second
+	// fastRoundLimit successive fast rounds show that the last timeout has helped, and restore slowPeriod.
+	fastRoundLimit = 64
 	// monitorPingBit tells the monitor's pings from those of transferState.
 	monitorPingBit = 1 << 62
 )
