@@ -41,3 +41,8 @@ clock does count that. Gossip still numbers rounds by the wall clock, because re
 The channel's test of retransmission after a clock correction had to move to the simulator, since a channel's timers no longer see
 the wall clock. Its first version also passed with a monotonic clock that stepped: a pending delivery caused a view change, which
 retransmits without a timer. The test now cuts the source's input, and fails with that planted bug.
+
+## Cost
+
+Three alternating runs of `measure -ledgers 10 -receipts 400000 -rate 10000 -seconds 12` on 8 cores, as root, before (`e090060`) and after (`fe7ec77`) the split and
+the monotonic clock: 370, 359, 381 against 347, 377, 370 µs per transfer, and p99 209, 156, 164 against 158, 154, 160 ms. No operation failed.
