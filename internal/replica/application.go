@@ -31,6 +31,10 @@ func (a application) CheckBlock(block *consensus.Block) error {
 	return err
 }
 
+func (a application) CheckParts(block *consensus.Block, parts consensus.PartSet) bool {
+	return a.engine.CheckParts(block, parts, a.endpoint.VerifyProposedDeliveries)
+}
+
 func (a application) DecodeAhead(blocks []*consensus.Block, commitNext func() bool) {
 	nextIndex := 0
 	eventloop.RunPipeline(a.loop, len(blocks),

@@ -38,7 +38,6 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 			TombstoneMemoryBytes: options.TombstoneMemoryBytes, ParkedStepMemoryBytes: options.ParkedStepMemoryBytes,
 		},
 		Verifier: config.Verifier, Tables: config.Tables, Channel: options.Channel, NewExecutor: config.NewExecutor,
-		ReplicaIndex: config.ID.Index,
 		AfterCommit: func() {
 			r.adoptState()
 			r.snapshotter.HandleCommit()

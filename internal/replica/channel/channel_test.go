@@ -162,7 +162,7 @@ func TestForgedDeliveriesDisplaceNothing(t *testing.T) {
 	network.expectDelivered()
 }
 
-func TestThreeReplicasRejectEachForgedDeliveryOfAProposal(t *testing.T) {
+func TestAllReplicasRejectEachForgedDeliveryOfAProposal(t *testing.T) {
 	const deliveryCount = 2*proof.ReplicaCount + 1
 	network := newTestNetwork(t, 2, DefaultOptions())
 	network.ledgers[0].commitBlock(true, 1)
@@ -177,8 +177,8 @@ func TestThreeReplicasRejectEachForgedDeliveryOfAProposal(t *testing.T) {
 				rejectionCount++
 			}
 		}
-		if rejectionCount != proof.ReplicaCount-1 {
-			t.Errorf("%d replicas reject the forged delivery at index %d, expected %d", rejectionCount, forgedIndex, proof.ReplicaCount-1)
+		if rejectionCount != proof.ReplicaCount {
+			t.Errorf("%d replicas reject the forged delivery at index %d, expected %d", rejectionCount, forgedIndex, proof.ReplicaCount)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -95,8 +94,7 @@ func (l *testLedger) commitBlock(urgent bool, receivers ...label.LedgerID) {
 
 func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool, receivers ...label.LedgerID) {
 	network, parent := l.network, l.certified.Header
-	// Each replica skips a quarter of the deliveries, so it takes two to check all.
-	err := errors.Join(l.endpoints[2].VerifyProposedDeliveries(deliveries), l.endpoints[3].VerifyProposedDeliveries(deliveries))
+	err := l.endpoints[2].VerifyProposedDeliveries(deliveries)
 	if err != nil {
 		network.t.Fatalf("a follower rejects the selection: %v", err)
 	}

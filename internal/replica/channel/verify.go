@@ -34,16 +34,9 @@ func (e *Endpoint) verifyEntries(entries []*entry) bool {
 }
 
 // VerifyProposedDeliveries checks the proofs and certificates of a proposed block's deliveries.
-// Each replica skips a different quarter of them. A quorum has two honest replicas, so one of
-// them has checked each delivery of a locked block. It reads no channel state.
+// It reads no channel state.
 func (e *Endpoint) VerifyProposedDeliveries(deliveries []*proof.Delivery) error {
-	assigned := make([]*proof.Delivery, 0, len(deliveries))
-	for index, delivery := range deliveries {
-		if index%proof.ReplicaCount != int(e.config.ID.Index) {
-			assigned = append(assigned, delivery)
-		}
-	}
-	return errors.Join(e.verifyEach(assigned)...)
+	return errors.Join(e.verifyEach(deliveries)...)
 }
 
 func (e *Endpoint) verifyEach(deliveries []*proof.Delivery) []error {

@@ -31,6 +31,8 @@ type Block struct {
 
 	encoded []byte
 	hash    proof.Hash
+	// assumedParts are those that Decoded treats as valid, although this replica has not checked them.
+	assumedParts PartSet
 }
 
 // AppendTo appends the canonical encoding of b.
@@ -83,11 +85,16 @@ func (b *Block) Hash() proof.Hash {
 	return b.hash
 }
 
+// partialLockMarker precedes the height of a partial lock. No block has this height.
+const partialLockMarker = 0
+
 // Lock is a quorum of prepares of one view for one block.
 type Lock struct {
 	Height    uint64
 	BlockHash proof.Hash
 	Prepares  proof.Certificate
+	// IsPartial marks a lock that has the partial prepares of all three followers.
+	IsPartial bool
 }
 
 // View returns the view of the prepares.
@@ -101,12 +108,19 @@ func (l *Lock) outranks(other *Lock) bool {
 
 // AppendTo appends the canonical encoding of l.
 func (l *Lock) AppendTo(buffer []byte) []byte {
+	if l.IsPartial {
+		buffer = append(buffer, partialLockMarker)
+	}
 	return l.Prepares.AppendTo(append(binary.AppendUvarint(buffer, l.Height), l.BlockHash[:]...))
 }
 
 // Decode reads l from reader.
 func (l *Lock) Decode(reader *codec.Reader) {
 	l.Height = reader.ReadUvarint()
+	l.IsPartial = l.Height == partialLockMarker
+	if l.IsPartial {
+		l.Height = reader.ReadUvarint()
+	}
 	reader.ReadInto(l.BlockHash[:])
 	reader.Advance(l.Prepares.DecodeAt(reader.Position()))
 }
@@ -121,6 +135,12 @@ type Domain struct {
 func (d Domain) PrepareDigest(view, height uint64, blockHash proof.Hash) proof.Hash {
 	var storage [96]byte
 	return sha256.Sum256(append(d.appendPosition(storage[:0], "tessera/prepare\x00", view, height), blockHash[:]...))
+}
+
+// PartialPrepareDigest returns what a follower signs that has checked only its part of a block.
+func (d Domain) PartialPrepareDigest(view, height uint64, blockHash proof.Hash) proof.Hash {
+	var storage [128]byte
+	return sha256.Sum256(append(d.appendPosition(storage[:0], "tessera/partial-prepare\x00", view, height), blockHash[:]...))
 }
 
 // ReportDigest returns what a replica signs to report its committed height and

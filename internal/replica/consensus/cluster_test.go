@@ -39,6 +39,7 @@ type node struct {
 type cluster struct {
 	t             testing.TB
 	now           clock.Reading
+	options       Options
 	nodes         []*node
 	keyring       *proof.Keyring
 	queue         []envelope
@@ -56,8 +57,13 @@ type signaturePosition struct {
 
 func newReplicaSigner(index uint8) symbolic.Signer { return symbolic.NewSigner(fmt.Sprint(index)) }
 
-func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: clock.Reading{Wall: testStartTime, Monotonic: clock.Start}, headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{}}
+func newCluster(t testing.TB) *cluster { return newClusterWithOptions(t, Options{}) }
+
+func newClusterWithOptions(t testing.TB, options Options) *cluster {
+	c := &cluster{
+		t: t, options: options, now: clock.Reading{Wall: testStartTime, Monotonic: clock.Start},
+		headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{},
+	}
 	manifest := &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
 	for index := range uint8(proof.ReplicaCount) {
 		manifest.Ledgers[0].Replicas[index].Key = newReplicaSigner(index).PublicKey()
@@ -75,8 +81,11 @@ func (c *cluster) VerifyBatch(items []signing.Item, valid []bool) {
 	symbolic.Verifier{}.VerifyBatch(items, valid)
 }
 
-func (c *cluster) checkAgreement(certified *proof.CertifiedHeader) {
+func (c *cluster) checkAgreement(block *Block, certified *proof.CertifiedHeader) {
 	height := certified.Header.Height
+	if findParts(block, forgedInput) != 0 || certified.Header.EventsRoot[0] != byte(findParts(block, unsignedInput)) {
+		c.t.Fatalf("block %q at height %d was certified as if its signatures were valid", block.Payload, height)
+	}
 	if known, found := c.headers[height]; found && known != certified.Header {
 		c.t.Fatalf("fork at height %d", height)
 	}
@@ -98,7 +107,7 @@ func (n *node) start() {
 	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
 	config := Config{
 		ID: proof.ReplicaID{Index: n.index}, Keyring: c.keyring, Signer: newReplicaSigner(n.index),
-		Log: n.log, Marks: &n.marks, Network: n, Application: n.application,
+		Log: n.log, Marks: &n.marks, Network: n, Application: n.application, Options: c.options,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.startCount)
 	var block *Block

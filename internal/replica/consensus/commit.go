@@ -132,6 +132,9 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 		return
 	}
 	c.executeBlock(block)
+	if certified.Header != c.executedHeader {
+		c.confirmExecution()
+	}
 	if c.executedHeader != certified.Header {
 		c.halt(fmt.Errorf("%w: ledger %d, height %d: execution gives header %x, the certificate is for %x",
 			ErrDiverged, c.domain.Ledger, block.Height, c.executedHeader.Hash(), certified.Header.Hash()))

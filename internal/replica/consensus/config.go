@@ -54,6 +54,11 @@ type Application interface {
 	BuildPayload(blockTime receipt.Timestamp) (payload []byte, decoded any)
 	// CheckBlock reports why a follower must not prepare block.
 	CheckBlock(block *Block) error
+	// CheckParts reports whether block is well-formed and every signature and proof in parts is
+	// valid, also those whose invalidity would only change the result of execution. All replicas
+	// divide a block into the same parts. ExecuteBlock then assumes that the other parts are
+	// valid too, until the Core clears Block.Decoded, as it does after a false result.
+	CheckParts(block *Block, parts PartSet) bool
 	// ExecuteBlock applies block tentatively, with or without an earlier
 	// CheckBlock. The header's InputsDigest must be block.Hash().
 	ExecuteBlock(block *Block) proof.Header
@@ -92,6 +97,9 @@ type Options struct {
 	// LargeBlockBytes is the payload size from which a sync takes longer than a round
 	// trip. Execution overlaps the longer of the two (journal/speed.md).
 	LargeBlockBytes int
+	// PartialCheckBytes is the payload size from which checking only a part of a block
+	// saves enough CPU time to wait for the third follower.
+	PartialCheckBytes int
 }
 
 // DefaultOptions returns the production timing.
@@ -105,6 +113,7 @@ func (o Options) withDefaults() Options {
 		StatusInterval:    cmp.Or(o.StatusInterval, 2*time.Second),
 		ClockTolerance:    cmp.Or(o.ClockTolerance, 5*time.Second),
 		LargeBlockBytes:   cmp.Or(o.LargeBlockBytes, 256<<10),
+		PartialCheckBytes: cmp.Or(o.PartialCheckBytes, 4<<10),
 	}
 }
 

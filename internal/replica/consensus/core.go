@@ -48,6 +48,8 @@ type Core struct {
 	unsyncedBytes int
 	// congestionWindow is in bytes.
 	congestionWindow int
+	// partialLockHeight is the height of the last partial lock that a leader has sent.
+	partialLockHeight uint64
 
 	round    round
 	peers    [proof.ReplicaCount]peer
@@ -146,7 +148,7 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	case *Proposal:
 		c.handleProposal(from, message)
 	case *Prepare:
-		c.handleRoundSignature(from, &message.RoundSignature, &c.round.prepares)
+		c.handleRoundSignature(from, &message.RoundSignature, c.round.getPrepares(message.IsPartial))
 	case *Lock:
 		c.handleLock(from, message)
 	case *Vote:

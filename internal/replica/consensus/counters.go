@@ -13,6 +13,10 @@ type Counters struct {
 	VotesWithoutPrepare uint64
 	Resends             uint64
 
+	VotesWithPartialLock uint64
+	// PartialPrepareTimeouts made a follower check the rest of a block, because no lock had arrived.
+	PartialPrepareTimeouts uint64
+
 	ProposalsUnjustified     uint64
 	ProposalsWithInvalidTime uint64
 	ProposalsWithInvalidData uint64

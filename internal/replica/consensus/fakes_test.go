@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -85,12 +86,13 @@ const backlogInputCount = 3
 
 // listApplication implements Application. A payload is a list of input names.
 type listApplication struct {
-	log       *memoryLog
-	pending   []pendingInput
-	payloads  []string
-	isOpen    bool
-	isCorrupt bool
-	onCommit  func(*proof.CertifiedHeader)
+	log         *memoryLog
+	pending     []pendingInput
+	payloads    []string
+	isOpen      bool
+	isCorrupt   bool
+	skipsChecks bool
+	onCommit    func(*Block, *proof.CertifiedHeader)
 	// delayTask, unless nil, gets each background task. Otherwise it runs at once.
 	delayTask func(task func())
 }
@@ -114,10 +116,31 @@ func (a *listApplication) BuildPayload(receipt.Timestamp) ([]byte, any) {
 }
 
 func (a *listApplication) CheckBlock(block *Block) error {
-	if string(block.Payload) == "invalid" {
+	if string(block.Payload) == "invalid" || findParts(block, forgedInput) != 0 {
 		return errors.New("payload is invalid")
 	}
 	return nil
+}
+
+// These input names are followed by the index of their part. A forged input makes its block
+// invalid. An unsigned one, like a message of another ledger, only changes the header.
+const (
+	forgedInput   = "forged"
+	unsignedInput = "unsigned"
+)
+
+func findParts(block *Block, prefix string) (parts PartSet) {
+	for index := range PartCount {
+		if slices.Contains(strings.Fields(string(block.Payload)), prefix+strconv.Itoa(index)) {
+			parts |= 1 << index
+		}
+	}
+	return parts
+}
+
+func (a *listApplication) CheckParts(block *Block, parts PartSet) bool {
+	block.Decoded = "all signatures are assumed to be valid"
+	return a.skipsChecks || (findParts(block, forgedInput)|findParts(block, unsignedInput))&parts == 0
 }
 
 func (a *listApplication) setOpen(isOpen bool) {
@@ -130,6 +153,9 @@ func (a *listApplication) setOpen(isOpen bool) {
 func (a *listApplication) ExecuteBlock(block *Block) proof.Header {
 	a.setOpen(true)
 	header := proof.Header{Height: block.Height, Parent: block.Parent, Time: block.Time, InputsDigest: block.Hash()}
+	if block.Decoded == nil {
+		header.EventsRoot[0] = byte(findParts(block, unsignedInput))
+	}
 	if a.isCorrupt {
 		header.WritesDigest[0] = 1
 	}
@@ -152,7 +178,7 @@ func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHe
 	a.payloads = append(a.payloads, string(block.Payload))
 	names, pendingCount := strings.Fields(string(block.Payload)), len(a.pending)
 	a.pending = slices.DeleteFunc(a.pending, func(input pendingInput) bool { return slices.Contains(names, input.name) })
-	a.onCommit(certified)
+	a.onCommit(block, certified)
 	return Progress{QuotaCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
 }
 

@@ -27,10 +27,10 @@ const (
 	kindFetchRequest
 	kindFetchResponse
 	kindSuspicion
+	kindPartialPrepare
 )
 
 func (*Proposal) kind() byte      { return kindProposal }
-func (*Prepare) kind() byte       { return kindPrepare }
 func (*Lock) kind() byte          { return kindLock }
 func (*Vote) kind() byte          { return kindVote }
 func (*Commit) kind() byte        { return kindCommit }
@@ -40,6 +40,13 @@ func (*NonceRequest) kind() byte  { return kindNonceRequest }
 func (*FetchRequest) kind() byte  { return kindFetchRequest }
 func (*FetchResponse) kind() byte { return kindFetchResponse }
 func (*Suspicion) kind() byte     { return kindSuspicion }
+
+func (p *Prepare) kind() byte {
+	if p.IsPartial {
+		return kindPartialPrepare
+	}
+	return kindPrepare
+}
 
 // EncodeFrame returns prefix followed by what ParseMessage reads.
 func EncodeFrame(prefix byte, message Message) []byte {
@@ -53,8 +60,8 @@ func ParseMessage(encoded []byte) (Message, error) {
 	switch kind := reader.ReadUint8(); kind {
 	case kindProposal:
 		message = new(Proposal)
-	case kindPrepare:
-		message = new(Prepare)
+	case kindPrepare, kindPartialPrepare:
+		message = &Prepare{IsPartial: kind == kindPartialPrepare}
 	case kindLock:
 		message = new(Lock)
 	case kindVote:
@@ -74,7 +81,7 @@ func ParseMessage(encoded []byte) (Message, error) {
 	case kindSuspicion:
 		message = new(Suspicion)
 	default:
-		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindSuspicion)
+		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindPartialPrepare)
 		return nil, reader.Err()
 	}
 	message.Decode(&reader)
@@ -128,8 +135,11 @@ func (s *RoundSignature) Decode(reader *codec.Reader) {
 	reader.ReadInto(s.Signature[:])
 }
 
-// Prepare is a follower's signature on Domain.PrepareDigest.
-type Prepare struct{ RoundSignature }
+// Prepare is a follower's signature on Domain.PrepareDigest or, if IsPartial, on Domain.PartialPrepareDigest.
+type Prepare struct {
+	RoundSignature
+	IsPartial bool
+}
 
 // Vote is a follower's signature on proof.VoteDigest.
 type Vote struct{ RoundSignature }

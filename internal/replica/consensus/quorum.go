@@ -9,7 +9,7 @@ import (
 // collector holds the signatures of one round: the replica's own and, at the
 // leader, those of the followers.
 type collector struct {
-	digest     proof.Hash // set with the replica's own signature
+	digest     proof.Hash // zero until the replica has accepted the block
 	signatures [proof.ReplicaCount][64]byte
 	// checked and valid are subsets of received.
 	received, checked, valid proof.SignerSet
@@ -42,10 +42,10 @@ func (c *Core) handleRoundSignature(from uint8, signed *RoundSignature, collecte
 	}
 }
 
-// collectQuorum returns a quorum that includes the replica's own signature. It
+// collectQuorum returns a quorum that includes the replica's own signature, if it has one. It
 // verifies nothing until one is possible, and then only as many as it needs.
 func (c *Core) collectQuorum(collected *collector) (quorum proof.Certificate, found bool) {
-	if !c.hasSigned(collected) {
+	if collected.digest == (proof.Hash{}) {
 		return quorum, false
 	}
 	for collected.valid.Len() < proof.QuorumSize {
@@ -112,7 +112,13 @@ func (c *Core) verifySignatures(items []signing.Item) bool {
 // verifyLock checks that lock is a valid lock of the next height.
 func (c *Core) verifyLock(lock *Lock) bool {
 	digest := c.domain.PrepareDigest(lock.View(), lock.Height, lock.BlockHash)
-	return lock.Height == c.getNextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, &c.round.prepares)
+	if lock.IsPartial {
+		if lock.Prepares.Signers.Contains(proof.LeaderIndex(lock.View())) {
+			return false // Nobody vouches for the part of the missing follower.
+		}
+		digest = c.domain.PartialPrepareDigest(lock.View(), lock.Height, lock.BlockHash)
+	}
+	return lock.Height == c.getNextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, c.round.getPrepares(lock.IsPartial))
 }
 
 func (c *Core) verifyCertificate(certified *proof.CertifiedHeader) bool {

@@ -15,7 +15,7 @@ var scheduleCount = flag.Int("schedules", 300, "number of seeds for TestRandomSc
 // a second process with a replica's key or the repeated loss of a disk.
 func TestRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), nil) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), nil, Options{}) })
 	}
 }
 
@@ -23,7 +23,17 @@ func TestRandomSchedules(t *testing.T) {
 // replica. The odd seeds have no liar, so the replica must never sign twice.
 func TestRandomSchedulesWithRecreatedDisk(t *testing.T) {
 	for seed := 1; seed < *scheduleCount/2; seed += 2 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), []logRecord{{state: GenesisState()}}) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runRandomSchedule(t, uint64(seed), []logRecord{{state: GenesisState()}}, Options{})
+		})
+	}
+}
+
+// TestRandomSchedulesWithPartialChecks adds invalid signatures to the inputs.
+func TestRandomSchedulesWithPartialChecks(t *testing.T) {
+	for seed := range *scheduleCount {
+		options := Options{PartialCheckBytes: 1, LargeBlockBytes: seed / 2 % 2}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomSchedule(t, uint64(seed), nil, options) })
 	}
 }
 
@@ -37,8 +47,8 @@ type schedule struct {
 	blockedKinds map[[2]*node]uint32
 }
 
-func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord) {
-	s := &schedule{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
+func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options Options) {
+	s := &schedule{cluster: newClusterWithOptions(t, options), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
 	s.faulty, s.newDisk = s.pickNode(), newDisk
 	if seed%2 == 0 {
 		s.faulty.isLiar = true
@@ -53,7 +63,7 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord) {
 				if n.core == nil {
 					n.start()
 				} else if s.random.IntN(3) > 0 {
-					n.application.addInput(fmt.Sprint(step), n.readClock())
+					n.application.addInput(s.nameInput(n, step), n.readClock())
 					n.tick()
 				}
 			}
@@ -64,6 +74,17 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord) {
 		}
 	}
 	s.checkLiveness()
+}
+
+func (s *schedule) nameInput(receiver *node, step int) string {
+	switch {
+	case s.options.PartialCheckBytes == 0:
+	case step%8 == 0:
+		return fmt.Sprint(unsignedInput, step%PartCount)
+	case step%8 == 1 && receiver.isLiar:
+		return fmt.Sprint(forgedInput, step%PartCount)
+	}
+	return fmt.Sprint(step)
 }
 
 func (s *schedule) pickNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }

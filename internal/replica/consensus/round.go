@@ -11,7 +11,10 @@ import (
 
 // round is the volatile state of one view at one height.
 type round struct {
-	prepares, votes collector
+	prepares, partialPrepares, votes collector
+	// partlyChecked is the block of a follower's partial prepare, until partialDeadline.
+	partlyChecked   *Block
+	partialDeadline time.Duration
 	// startedAt is when a follower began to check the proposal, if isTimed.
 	startedAt time.Duration
 	isTimed   bool
@@ -32,6 +35,7 @@ func (c *Core) runRound() bool {
 	if !c.IsLeader() {
 		c.maybePrepare()
 		c.maybeAcceptLock()
+		c.maybeCompletePrepare()
 		c.maybeVote()
 		return false
 	}
@@ -65,7 +69,8 @@ func (c *Core) maybePropose(hasInput bool) {
 		return
 	}
 	var block *Block
-	if lock := findHighestLock(reports); lock != nil {
+	lock := findHighestLock(reports)
+	if lock != nil {
 		block = c.findBlock(lock.BlockHash)
 		c.counters.BlocksReproposed++
 	} else {
@@ -90,6 +95,9 @@ func (c *Core) maybePropose(hasInput bool) {
 		block.encoded = sent.(*Proposal).Block.encoded
 	}
 	c.postponeResend()
+	if lock == nil {
+		c.maybeAcceptPartialPrepares(block)
+	}
 	c.prepareBlock(block)
 }
 
@@ -103,7 +111,7 @@ func (c *Core) handleProposal(from uint8, proposal *Proposal) {
 	case height < c.getNextHeight():
 		c.sendMessage(from, c.buildStatus())
 	case height == c.getNextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
-		c.sendMessage(from, &Prepare{c.getOwnSignature(&c.round.prepares)})
+		c.sendMessage(from, &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
 	default:
 		c.buffer.addBlock(height-c.getNextHeight(), from, proposal.Block)
 		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
@@ -124,40 +132,55 @@ func (c *Core) maybePrepare() {
 	if c.isOfCurrentRound(leader.lock) {
 		return // The others have prepared it, so the check of its signatures is not needed.
 	}
-	c.rejection = c.checkProposal(proposal, leader.proposalTime)
-	if c.rejection == nil {
-		c.syncParent()
+	var isRequired bool
+	isRequired, c.rejection = c.checkProposal(proposal, leader.proposalTime)
+	if c.rejection != nil {
+		return
+	}
+	c.syncParent()
+	if isRequired {
 		c.prepareBlock(proposal.Block)
+		return
+	}
+	c.RevertExecution()
+	isPrepared := c.tryPreparePartially(proposal.Block)
+	if !isPrepared {
+		c.prepareIfValid(proposal.Block)
 	}
 }
 
-func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) error {
+// checkProposal checks everything but the payload. isRequired is set if the reports allow no other block.
+func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) (isRequired bool, err error) {
 	block := proposal.Block
-	isRequired, err := c.checkJustification(proposal)
+	isRequired, err = c.checkJustification(proposal)
 	if err != nil {
 		c.counters.ProposalsUnjustified++
-		return err
+		return false, err
 	}
 	if isRequired {
 		// The lock has prepares of honest replicas, which checked the block. Its time may be outside
 		// ClockTolerance by now, and no other block can be proposed.
-		return nil
+		return true, nil
 	}
 	if c.needsLockedBlock() {
-		return fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
+		return false, fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
 	}
 	earliest := max(c.getParentTime(), arrivalTime.Add(-c.options.ClockTolerance))
 	latest := max(c.getParentTime(), c.timers.now.Wall.Add(c.options.ClockTolerance))
 	if block.Time < earliest || block.Time > latest {
 		c.counters.ProposalsWithInvalidTime++
-		return fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)
+		return false, fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)
 	}
-	c.RevertExecution()
-	if err := c.application.CheckBlock(block); err != nil {
+	return false, nil
+}
+
+func (c *Core) prepareIfValid(block *Block) {
+	c.rejection = c.application.CheckBlock(block)
+	if c.rejection != nil {
 		c.counters.ProposalsWithInvalidData++
-		return err
+		return
 	}
-	return nil
+	c.prepareBlock(block)
 }
 
 func (c *Core) getParentTime() receipt.Timestamp {
@@ -169,7 +192,7 @@ func (c *Core) getParentTime() receipt.Timestamp {
 
 func (c *Core) canPrepare() bool {
 	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() &&
-		!c.hasSigned(&c.round.prepares) && !c.isOfCurrentRound(c.lock)
+		!c.hasPrepared() && !c.isOfCurrentRound(c.lock)
 }
 
 // syncParent puts the parent block on disk, so that the prepare limit of the
@@ -181,10 +204,14 @@ func (c *Core) syncParent() {
 }
 
 // prepareBlock sends the prepare first, so that execution overlaps the round trip.
-// A large block is executed in acceptLock instead.
 func (c *Core) prepareBlock(block *Block) {
 	c.addOwnSignature(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
-	c.sendMessage(c.Leader(), &Prepare{c.getOwnSignature(&c.round.prepares)})
+	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
+	c.executeIfSmall(block)
+}
+
+// executeIfSmall leaves a large block to acceptLock.
+func (c *Core) executeIfSmall(block *Block) {
 	if !c.isLarge(block) {
 		c.executeBlock(block)
 	}
@@ -196,10 +223,14 @@ func (c *Core) maybeBroadcastLock() {
 	if c.round.lockFrame != nil {
 		return
 	}
-	if prepares, found := c.collectQuorum(&c.round.prepares); found {
-		lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares}
-		c.round.lockFrame = c.broadcastMessage(lock)
-		c.acceptLock(lock, c.round.block)
+	for _, isPartial := range [...]bool{true, false} {
+		prepares, found := c.collectQuorum(c.round.getPrepares(isPartial))
+		if found {
+			lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares, IsPartial: isPartial}
+			c.round.lockFrame = c.broadcastMessage(lock)
+			c.acceptLock(lock, c.round.block)
+			return
+		}
 	}
 }
 
@@ -215,6 +246,9 @@ func (c *Core) handleLock(from uint8, lock *Lock) {
 		c.sendMessage(from, &Vote{c.getOwnSignature(&c.round.votes)})
 	case sender.lock == nil || lock.Height > sender.lock.Height || lock.View() > sender.lock.View():
 		sender.lock = lock
+		if lock.IsPartial && from == c.Leader() {
+			c.partialLockHeight = lock.Height
+		}
 	}
 }
 
@@ -254,10 +288,15 @@ func (c *Core) maybeVote() {
 	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
 		return
 	}
-	if !c.hasSigned(&c.round.prepares) {
+	if !c.hasPrepared() {
 		c.counters.VotesWithoutPrepare++
 	}
 	c.executeBlock(c.lockedBlock)
+	if c.lock.IsPartial {
+		c.counters.VotesWithPartialLock++
+	} else {
+		c.confirmExecution()
+	}
 	c.addOwnSignature(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
 	c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(&c.round.votes)})
 }
@@ -278,14 +317,14 @@ func (c *Core) resendRound() {
 		if c.round.votes.received.Contains(to) {
 			continue
 		}
-		if c.round.proposalFrame != nil && !c.round.prepares.received.Contains(to) {
+		if c.round.proposalFrame != nil && !(c.round.prepares.received | c.round.partialPrepares.received).Contains(to) {
 			c.resendProposal(to)
 		}
 		if c.round.lockFrame != nil {
 			c.sendFrame(to, c.round.lockFrame)
 		}
 	}
-	if c.round.report != nil && !c.hasSigned(&c.round.prepares) {
+	if c.round.report != nil && !c.hasPrepared() {
 		c.sendMessage(c.Leader(), c.round.report)
 	}
 }

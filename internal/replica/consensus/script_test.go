@@ -19,7 +19,11 @@ import (
 // followed by the state of each replica.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
-		s := &script{cluster: newCluster(t), backups: map[*node]*memoryLog{}}
+		var options Options
+		if strings.Contains(path, "partial_") {
+			options.PartialCheckBytes = 1
+		}
+		s := &script{cluster: newClusterWithOptions(t, options), backups: map[*node]*memoryLog{}}
 		s.runFor(0, s.isBlocked)
 		s.onSend = func(sent envelope) { s.sent = append(s.sent, sent) }
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
@@ -81,7 +85,12 @@ func (a arguments) matches(sent envelope) bool {
 	return allows("from", sent.from.index) && allows("to", sent.to.index) && allows("kind", getKindName(sent.message))
 }
 
-func getKindName(message Message) string { return reflect.TypeOf(message).Elem().Name() }
+func getKindName(message Message) string {
+	if message.kind() == kindPartialPrepare {
+		return "PartialPrepare"
+	}
+	return reflect.TypeOf(message).Elem().Name()
+}
 
 func (s *script) isBlocked(sent envelope) bool {
 	return slices.ContainsFunc(s.filters, func(filter arguments) bool { return filter.matches(sent) })
@@ -191,6 +200,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		n.core.InstallSnapshot(n.readClock(), *source.core.committed)
 	case "corrupt-state":
 		n.application.isCorrupt = true
+	case "skip-checks":
+		n.isLiar, n.application.skipsChecks = true, true
 	case "set-clock":
 		n.clockOffset = a.getDuration("offset")
 	case "print-ready":
@@ -204,6 +215,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		}
 	case "forge-proposal":
 		s.forgeProposal(n, a)
+	case "forge-partial-lock":
+		s.forgePartialLock(n)
 	default:
 		s.t.Fatalf("unknown command %q", name)
 	}
@@ -231,6 +244,22 @@ func (s *script) forgeProposal(liar *node, a arguments) {
 		}
 		liar.Send(receiver.index, EncodeFrame(0, proposal))
 	}
+}
+
+// forgePartialLock makes liar complete this directive's partial prepares with its own, and send them as a lock.
+func (s *script) forgePartialLock(liar *node) {
+	lock := &Lock{IsPartial: true}
+	for _, sent := range s.sent[s.directiveStart:] {
+		switch message := sent.message.(type) {
+		case *Proposal:
+			lock.Height, lock.BlockHash, lock.Prepares.View = message.Block.Height, message.Block.Hash(), message.View
+		case *Prepare:
+			lock.Prepares.AddSignature(sent.from.index, message.Signature)
+		}
+	}
+	digest := liar.core.domain.PartialPrepareDigest(lock.View(), lock.Height, lock.BlockHash)
+	lock.Prepares.AddSignature(liar.index, newReplicaSigner(liar.index).Sign(digest))
+	liar.core.broadcastMessage(lock)
 }
 
 func (s *script) rebuildReplicas() {

@@ -108,7 +108,7 @@ func (c *Core) updateWaiting() {
 			isWaiting, t.oldestStart = true, min(t.oldestStart, pending.since)
 		}
 	}
-	isWaiting = isWaiting || c.LastVotedHeight() > c.CommittedHeight() || c.hasSigned(&c.round.prepares)
+	isWaiting = isWaiting || c.LastVotedHeight() > c.CommittedHeight() || c.hasPrepared()
 	if isWaiting && !t.isStalled {
 		t.stallStart = t.elapsed
 	}
@@ -155,7 +155,7 @@ func (c *Core) maybeResend() {
 
 func (c *Core) scheduleTimer() {
 	t := &c.timers
-	t.next = min(t.statusAt, c.getSilenceDeadline())
+	t.next = min(t.statusAt, c.getSilenceDeadline(), c.getPartialDeadline())
 	if c.needsResend() {
 		t.next = min(t.next, t.resendAt)
 	}

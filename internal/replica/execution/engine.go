@@ -33,8 +33,6 @@ type Config struct {
 	Verifier signing.Verifier
 	Tables   table.Options
 	Channel  channel.Options
-	// ReplicaIndex is this replica's index in its ledger.
-	ReplicaIndex uint8
 	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// AfterCommit is called after each commit, including those of a replay.

@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 const (
@@ -28,6 +29,8 @@ type Inputs struct {
 	parseErr error
 	// preparations are the unfinished stateless work on Batches, in chunks.
 	preparations []func()
+	// unchecked is nil until CheckParts.
+	unchecked *uncheckedParts
 }
 
 // EncodePayload returns the payload that decodes to i.
@@ -46,6 +49,10 @@ func (i *Inputs) EncodePayload() []byte {
 func (i *Inputs) Release() {
 	for index := range i.Batches {
 		i.Batches[index].Release()
+	}
+	if i.unchecked != nil {
+		i.unchecked.release()
+		i.unchecked = nil
 	}
 }
 
@@ -73,15 +80,17 @@ func (e *Engine) DecodePayload(encoded []byte) *Inputs {
 	return inputs
 }
 
+// DeliveryVerifier checks the proofs and certificates of deliveries.
+type DeliveryVerifier func(deliveries []*proof.Delivery) error
+
 // VerifyPayload decodes a proposed payload, or reports why no honest leader would have proposed it.
-// It leaves some signatures to the other replicas, so only a quorum's acceptance makes the requests valid.
-func (e *Engine) VerifyPayload(encoded []byte, verifyDeliveries func([]*proof.Delivery) error) (*Inputs, error) {
+func (e *Engine) VerifyPayload(encoded []byte, verifyDeliveries DeliveryVerifier) (*Inputs, error) {
 	inputs, requests, err := parsePayload(encoded)
 	if err != nil {
 		return nil, err
 	}
 	e.runBlockTasks(encoded,
-		func() { inputs.Requests = e.prepareProposedRequests(requests) },
+		func() { inputs.Requests = e.prepareProposedRequests(requests, e.config.Verifier) },
 		func() { err = verifyDeliveries(inputs.Deliveries) })
 	return inputs, cmp.Or(checkRequests(inputs.Requests), err)
 }
@@ -117,9 +126,9 @@ func (e *Engine) PrepareRequests(encoded [][]byte, verify bool) []ledger.Prepare
 	return e.prepareInChunks(encoded, func(chunk [][]byte) []ledger.PreparedRequest { return e.ledger.PrepareRequests(chunk, verify) })
 }
 
-func (e *Engine) prepareProposedRequests(encoded [][]byte) []ledger.PreparedRequest {
+func (e *Engine) prepareProposedRequests(encoded [][]byte, verifier signing.Verifier) []ledger.PreparedRequest {
 	return e.prepareInChunks(encoded, func(chunk [][]byte) []ledger.PreparedRequest {
-		return e.ledger.PrepareProposedRequests(chunk, e.config.ReplicaIndex)
+		return e.ledger.PrepareProposedRequests(chunk, verifier)
 	})
 }
 
@@ -139,7 +148,7 @@ func (e *Engine) prepareInChunks(encoded [][]byte, prepare func([][]byte) []ledg
 // prepareBatches finishes the stateless work on the channel messages of inputs.
 // It calls use meanwhile, which waits only for the messages that it reads.
 func (e *Engine) prepareBatches(inputs *Inputs, use func()) {
-	e.deferBatches(inputs)
+	e.deferBatches(inputs, e.config.Verifier)
 	tasks := inputs.preparations
 	inputs.preparations = nil
 	// The thread of use needs the first chunk at once, so it prepares that itself.
@@ -154,7 +163,7 @@ func (e *Engine) prepareBatches(inputs *Inputs, use func()) {
 }
 
 // deferBatches sets inputs.Batches and inputs.preparations, once.
-func (e *Engine) deferBatches(inputs *Inputs) {
+func (e *Engine) deferBatches(inputs *Inputs, verifier signing.Verifier) {
 	if inputs.Batches != nil {
 		return
 	}
@@ -172,7 +181,7 @@ func (e *Engine) deferBatches(inputs *Inputs) {
 			})
 			messageCount += len(batch.Messages)
 			if messageCount >= 2*ParallelChunkSize || len(inputs.Batches) == batchCount {
-				inputs.preparations = append(inputs.preparations, e.ledger.DeferBatches(inputs.Batches[chunkStart:]))
+				inputs.preparations = append(inputs.preparations, e.ledger.DeferBatches(inputs.Batches[chunkStart:], verifier))
 				chunkStart, messageCount = len(inputs.Batches), 0
 			}
 		}

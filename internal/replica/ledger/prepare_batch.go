@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // PreparedBatch is one channel batch, hashed, verified and ready for ExecuteBlock.
@@ -104,22 +105,22 @@ func (b *PreparedBatch) Release() {
 // PrepareBatches hashes the Encoded messages of each batch, whose exported
 // fields the caller has set, and verifies all their signatures in one call.
 // Replay must call it too: an invalid signature changes what a block does.
-func (p *preparer) PrepareBatches(batches []PreparedBatch) { p.DeferBatches(batches)() }
+func (p *preparer) PrepareBatches(batches []PreparedBatch) { p.DeferBatches(batches, p.verifier)() }
 
-// DeferBatches is PrepareBatches at the first use of one of batches, or at an
+// DeferBatches is PrepareBatches with verifier, at the first use of one of batches, or at an
 // earlier call of prepare. Any thread may call prepare, until Release.
-func (p *preparer) DeferBatches(batches []PreparedBatch) (prepare func()) {
+func (p *preparer) DeferBatches(batches []PreparedBatch, verifier signing.Verifier) (prepare func()) {
 	arena, messageCount := arenaPool.Get().(*batchArena), 0
 	for index := range batches {
 		batch := &batches[index]
 		batch.arena, batch.firstIndex, batch.ownsArena = arena, messageCount, index == 0
 		messageCount += len(batch.Encoded)
 	}
-	arena.fill = func() { p.fillArena(arena, batches) }
+	arena.fill = func() { p.fillArena(arena, batches, verifier) }
 	return func() { arena.fillOnce.Do(arena.fill) }
 }
 
-func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
+func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch, verifier signing.Verifier) {
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
 	for index := range batches {
@@ -135,7 +136,7 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch) {
 		}
 	}
 	work.hashTransfers(arena.storeDigests)
-	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
+	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
 		arena.summaries[use.inputIndex].isSingleTransfer = false
 	}

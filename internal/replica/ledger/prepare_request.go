@@ -71,17 +71,15 @@ func (r *PreparedRequest) Request() *message.Request { return &r.body.Request }
 // their signatures, in one call of the verifier, and their proofs. Without it,
 // the result depends only on encoded, as the replay of certified blocks needs.
 func (p *preparer) PrepareRequests(encoded [][]byte, verify bool) []PreparedRequest {
-	return p.prepareRequests(encoded, verify, noReplica)
+	return p.prepareRequests(encoded, verify, p.verifier)
 }
 
-// PrepareProposedRequests is PrepareRequests with verify, for a replica that is about to vote.
-// Each replica skips a different quarter of the signatures. A quorum has two honest replicas,
-// so one of them has checked each signature of a committed block.
-func (p *preparer) PrepareProposedRequests(encoded [][]byte, replicaIndex uint8) []PreparedRequest {
-	return p.prepareRequests(encoded, true, replicaIndex)
+// PrepareProposedRequests is PrepareRequests with verify. verifier gets the signatures of the requests, but not those of their proofs.
+func (p *preparer) PrepareProposedRequests(encoded [][]byte, verifier signing.Verifier) []PreparedRequest {
+	return p.prepareRequests(encoded, true, verifier)
 }
 
-func (p *preparer) prepareRequests(encoded [][]byte, verify bool, replicaIndex uint8) []PreparedRequest {
+func (p *preparer) prepareRequests(encoded [][]byte, verify bool, verifier signing.Verifier) []PreparedRequest {
 	requests := make([]PreparedRequest, len(encoded))
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
@@ -113,9 +111,8 @@ func (p *preparer) prepareRequests(encoded [][]byte, verify bool, replicaIndex u
 		}
 	}
 	work.hashTransfers(storeDigests)
-	work.signatures.removeSkippedItems(replicaIndex)
 	items := work.signatures.items
-	for _, use := range work.signatures.takeInvalidUses(p.verifier) {
+	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		request := &requests[use.inputIndex]
 		request.Err = fmt.Errorf("%w: key %v did not sign %v request %v",
 			ErrInvalidSignature, receipt.PublicKey(items[use.itemIndex].PublicKey), request.body.Kind, request.ID)

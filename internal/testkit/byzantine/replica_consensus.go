@@ -15,8 +15,8 @@ const oldPayloadCount = 16
 type variant struct {
 	block *consensus.Block
 	// receivers get block instead of the replica's own.
-	receivers proof.SignerSet
-	lock      consensus.Lock
+	receivers         proof.SignerSet
+	lock, partialLock consensus.Lock
 	// oldPayloads is a sample of earlier proposals.
 	oldPayloads [oldPayloadCount][]byte
 }
@@ -53,6 +53,9 @@ func (r *Replica) observeConsensus(from proof.ReplicaID, message consensus.Messa
 		}
 	case *consensus.Prepare:
 		lock := &r.variant.lock
+		if message.IsPartial {
+			lock = &r.variant.partialLock
+		}
 		if !r.variant.receivers.Contains(from.Index) || message.View != lock.View() || message.Height != lock.Height {
 			return
 		}
@@ -97,6 +100,8 @@ func (r *Replica) substituteVariant(to proof.ReplicaID, proposal *consensus.Prop
 			v.block.Time = own.Time.Add(time.Duration(r.random.Int64N(int64(time.Second))))
 		}
 		v.lock = consensus.Lock{Height: own.Height, BlockHash: v.block.Hash(), Prepares: proof.Certificate{View: proposal.View}}
+		v.partialLock = v.lock
+		v.partialLock.IsPartial = true
 		v.lock.Prepares.AddSignature(r.config.ID.Index, r.signPrepare(proposal.View, v.block).Signature)
 		v.receivers = proof.SignerSet(r.random.Uint32())
 	}

@@ -103,6 +103,8 @@ func drawOptions(seed uint64) Options {
 	options := DefaultOptions(seed)
 	if seed >= FirstLargeBlockSeed {
 		options.Replica.Consensus.LargeBlockBytes = 1
+	} else if seed >= FirstPartialCheckSeed {
+		options.Replica.Consensus.PartialCheckBytes = 1
 	}
 	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
 	if random.IntN(4) > 0 {
@@ -155,6 +157,9 @@ func (t target) injectFault(onHealed func()) {
 		onHealed()
 	})
 }
+
+// FirstPartialCheckSeed starts the seeds in which followers check even the smallest blocks in parts.
+const FirstPartialCheckSeed = 500_000_000
 
 // FirstLargeBlockSeed starts the seeds in which replicas treat every block as a large one.
 const FirstLargeBlockSeed = 1_000_000_000

@@ -12,12 +12,13 @@ import (
 )
 
 var (
-	firstSeed           = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount           = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
-	slowLinkSeedCount   = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
-	largeBlockSeedCount = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds")
-	maxFailureCount     = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
-	printsTrace         = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+	firstSeed             = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount             = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
+	slowLinkSeedCount     = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
+	largeBlockSeedCount   = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds")
+	partialCheckSeedCount = flag.Uint64("partial-check-seeds", 12, "number of honest and of dishonest seeds of TestPartialCheckSeeds")
+	maxFailureCount       = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	printsTrace           = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 )
 
 // fullCoverageSeedCount is the size from which a run must reach every counted branch.
@@ -34,6 +35,14 @@ func TestSlowLinkSeeds(t *testing.T) { testSeeds(t, RunSlowLinkSeed, *slowLinkSe
 
 func TestLargeBlockSeeds(t *testing.T) {
 	testSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return RunSeed(FirstLargeBlockSeed+seed, trace) }, *largeBlockSeedCount)
+}
+
+func TestPartialCheckSeeds(t *testing.T) {
+	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunSeed, RunDishonestSeed} {
+		runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
+			return runSeed(FirstPartialCheckSeed+seed, trace)
+		}, *partialCheckSeedCount)
+	}
 }
 
 func runAndReportSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) Summary {
