@@ -124,6 +124,9 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 	exitCount, recoveryErr := n.recoverReplicas(ctx)
 	result.ReplicaExits += exitCount
 	result.ViewChanges = n.sumViews(ctx) - initialViews
+	if *timelinePath != "" {
+		err = errors.Join(err, appendTimeline(*timelinePath, buildTimeline(output, samples, *timelineInterval)))
+	}
 	if *reportPath != "" {
 		err = errors.Join(err, os.WriteFile(*reportPath, output.encodedReport, 0o644))
 	}

@@ -33,6 +33,9 @@ var (
 	devnetCPUs      = flag.String("devnet-cpus", "", "start the devnet on this CPU list of taskset; load generators and restarted replicas use the CPUs of measure")
 	runFlags        = flag.String("run-flags", "", "further flags of 'bench run'")
 	reportPath      = flag.String("report", "", "also write the whole report of the last 'bench run' to this file")
+
+	timelinePath     = flag.String("timeline", "", "append a CSV time series of each replay to this file")
+	timelineInterval = flag.Duration("timeline-interval", sampleInterval, "approximate time per row of -timeline")
 )
 
 func main() {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -34,6 +35,10 @@ type sample struct {
 	maxReplicaMemoryBytes int64
 	// diskBytes is by file name extension.
 	diskBytes map[string]int64
+
+	// These are read only for a timeline.
+	machine       counters
+	busiestLedger [proof.ReplicaCount]counters
 }
 
 // processUsage holds the cumulative counters of one process.
@@ -53,6 +58,9 @@ func (n *network) startSampling(ctx context.Context) func() []sample {
 		usageByPID := map[int]processUsage{}
 		for timing.Sleep(ctx, sampleInterval) {
 			current := sampleProcesses(usageByPID)
+			if *timelinePath != "" {
+				current.machine, current.busiestLedger = readMachineCounters(n.Directory), n.scrapeBusiestLedger(ctx)
+			}
 			current.diskBytes = measureDisk(n.Directory)
 			samples = append(samples, current)
 		}

@@ -105,6 +105,10 @@ func selectSamples(samples []sample, start, end time.Time) []sample {
 	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.time.Before(start) || s.time.After(end) })
 }
 
+func (o *generatorOutput) selectTimedSamples(samples []sample) []sample {
+	return selectSamples(samples, o.report.StartTime, o.report.StartTime.Add(time.Duration(o.report.ElapsedSeconds*float64(time.Second))))
+}
+
 func buildLoadFigures(load workload.Parameters, output *generatorOutput, samples []sample) *loadFigures {
 	report := &output.report
 	result := &loadFigures{
@@ -122,7 +126,7 @@ func buildLoadFigures(load workload.Parameters, output *generatorOutput, samples
 		result.PeakMemory = max(result.PeakMemory, computeRatio(float64(sumValues(current.memoryBytes)), 1<<30))
 		result.PeakDisk = max(result.PeakDisk, computeRatio(float64(sumValues(current.diskBytes)), 1<<30))
 	}
-	timed := selectSamples(samples, report.StartTime, report.StartTime.Add(time.Duration(report.ElapsedSeconds*float64(time.Second))))
+	timed := output.selectTimedSamples(samples)
 	for _, current := range timed {
 		result.ClientMemory = max(result.ClientMemory, current.memoryBytes[generatorRole]>>20)
 		result.ReplicaMemory = max(result.ReplicaMemory, current.maxReplicaMemoryBytes>>20)

@@ -77,6 +77,9 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 	loop, traffic := s.loop.getStatistics(), &s.transport.Counters
 	output.write("loop_rounds_total", "Rounds of the event loop.", prometheus.CounterValue, float64(loop.roundCount), nil)
 	output.write("loop_busy_seconds_total", "Time in the event loop, disk syncs included.", prometheus.CounterValue, loop.busyTime.Seconds(), nil)
+	syncCount, syncTime := s.disk.getTotals()
+	output.write("disk_syncs_total", "File syncs in the data directory.", prometheus.CounterValue, float64(syncCount), nil)
+	output.write("disk_sync_seconds_total", "Time in file syncs in the data directory.", prometheus.CounterValue, syncTime.Seconds(), nil)
 	output.writeGauge("client_streams", "Open client streams.", float64(s.streams.countStreams()))
 	output.writeGauge("manifest_version", "The version of the latest known manifest.", float64(s.identity.Keyring.Manifest().Version))
 	for kind, counter := range map[string]*atomic.Uint64{

@@ -93,6 +93,7 @@ type server struct {
 	loop      *eventLoop
 	transport *transport.Transport
 	streams   streamTable
+	disk      *syncMonitor
 
 	backgroundTasks sync.WaitGroup
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
@@ -153,7 +154,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, store: store, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
+	s := &server{identity: self, store: store, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
 	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {

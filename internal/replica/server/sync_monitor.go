@@ -27,6 +27,8 @@ type syncMonitor struct {
 	// baseline follows the fastest syncs, so that a disk that is always slow is not congested.
 	baseline       time.Duration
 	congestedUntil time.Time
+	syncCount      uint64
+	syncTime       time.Duration
 }
 
 func (m *syncMonitor) Open(name string, mode storage.OpenMode) (storage.File, error) {
@@ -40,6 +42,7 @@ func (m *syncMonitor) Open(name string, mode storage.OpenMode) (storage.File, er
 func (m *syncMonitor) recordSync(end time.Time, duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.syncCount, m.syncTime = m.syncCount+1, m.syncTime+duration
 	m.baseline = min(duration, m.baseline+(duration-m.baseline)/baselineSyncCount)
 	delay := duration - m.baseline - toleratedSyncDelay
 	if until := end.Add(min(congestionPerDelay*delay, maxCongestionDuration)); until.After(m.congestedUntil) {
@@ -51,6 +54,12 @@ func (m *syncMonitor) isCongested(now time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return now.Before(m.congestedUntil)
+}
+
+func (m *syncMonitor) getTotals() (syncCount uint64, syncTime time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.syncCount, m.syncTime
 }
 
 type monitoredFile struct {
