@@ -29,6 +29,9 @@ type Options struct {
 	Trusted label.Set
 	// AllowTainted accepts tainted and disputed inputs.
 	AllowTainted bool
+	// IsSearchUnverified marks the order and its outcome: Receipt.Unavailable of an input was not
+	// empty, so that input may be a false record.
+	IsSearchUnverified bool
 	// FromOwners and ExpectedVersions, unless empty, hold one value for all inputs or
 	// one for each. An input that differs fails the build with ErrPreconditionFailed.
 	FromOwners       []receipt.Address
@@ -59,6 +62,7 @@ func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destin
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	request := c.MarkNew(NewOrder(c.Network(), order, states))
+	request.IsSearchUnverified = options.IsSearchUnverified
 	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

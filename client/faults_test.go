@@ -100,3 +100,17 @@ func TestFaultyControllerCannotExportCleanProof(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyTaintCompletesOutputs(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	var isAccused atomic.Bool
+	isAccused.Store(true)
+	network.setAccusationScript(network.authority, &isAccused)
+	outcome := Outcome{Status: Saved, Receipts: []message.ReceiptView{*network.newView(receipt.ID{1}, 0, sourceLedger)}}
+	requireNoError(t, network.client.VerifyTaint(newContext(t, hangTimeout), &outcome))
+	expected := label.NewSet(sourceLedger)
+	if !outcome.IsTaintVerified || outcome.Receipts[0].TaintedBy != expected {
+		t.Errorf("IsTaintVerified is %t and TaintedBy is %v, expected true and %v", outcome.IsTaintVerified, outcome.Receipts[0].TaintedBy, expected)
+	}
+}

@@ -20,7 +20,8 @@ const inlineStorageBytes = 328
 // the request, which has left the CPU's cache when the outcome arrives.
 type operation struct {
 	tracking.Operation
-	isOrder   bool
+	isOrder, isSearchUnverified bool
+
 	reference string
 	permit    tracking.Permit
 	done      func(Outcome, error)
@@ -47,7 +48,7 @@ func newOperation(ctx context.Context, request *Request, done func(Outcome, erro
 	op := newWatchOperation(ctx, request.ID, done)
 	op.isOrder, op.reference = request.Kind == message.RequestOrder, request.GetReference()
 	op.PriorDeciderHeight, op.PriorSourceHeight = request.priorDeciderHeight, request.priorSourceHeight
-	op.expectedOutputs = op.storage[:0]
+	op.expectedOutputs, op.isSearchUnverified = op.storage[:0], request.IsSearchUnverified
 	if op.isOrder && request.InputStates != nil {
 		op.outputsError = op.encodeOutputs(&request.Order, request.InputStates)
 	}

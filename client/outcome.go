@@ -33,7 +33,12 @@ type Outcome struct {
 	IsUnknownID bool
 	// MayBeAtRetiredLedger qualifies IsUnknownID: a retired ledger, which cannot be asked, may have saved the order.
 	MayBeAtRetiredLedger bool
-	OrderID              receipt.OrderID
+	// IsTaintVerified is set by Client.VerifyTaint. Without it, Receipts have only the taint that
+	// the deciding ledger admits and that the client happened to know.
+	IsTaintVerified bool
+	// IsSearchUnverified is that of the request, if the request is known.
+	IsSearchUnverified bool
+	OrderID            receipt.OrderID
 	// Reference is that of the request, if the request is known.
 	Reference string
 	// Reason is set if Status is Refused, and with ErrOverloaded for an order that was shed until it expired.

@@ -25,6 +25,7 @@ func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
 func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome, error) {
 	reader := codec.NewReader(encoded)
 	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: Status(reader.ReadUint8()), Reason: message.Reason(reader.ReadUint8())}
+	outcome.IsSearchUnverified = request.IsSearchUnverified
 	if outcome.Status != Saved && outcome.Status != Refused {
 		return Outcome{}, fmt.Errorf("outcome of %v has status %d, expected %d or %d", request.ID, outcome.Status, Saved, Refused)
 	}

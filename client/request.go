@@ -29,6 +29,8 @@ type Request struct {
 	// AllowUnavailable sends an order even if CheckRoute would fail. Its inputs
 	// then stay locked until the destination is back, also past the deadline.
 	AllowUnavailable bool
+	// IsSearchUnverified is that of the Options of an order. It is not signed or sent.
+	IsSearchUnverified bool
 
 	// Blocks up to these heights, of the deciding ledger and of the only source,
 	// were certified before the request existed. Zero means unknown.

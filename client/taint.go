@@ -30,6 +30,22 @@ func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	return c.addTaint(ctx, records, c.keyring.RemainingLedgers())
 }
 
+// VerifyTaint completes the taint of the Receipts of outcome as Read does, and sets IsTaintVerified.
+// It returns ErrTaintUnverified if no ledger but the deciding one answers; the outcome holds nevertheless.
+// While the client has traffic with another ledger, it sends nothing and does not block.
+func (c *Client) VerifyTaint(ctx context.Context, outcome *Outcome) error {
+	if len(outcome.Receipts) == 0 {
+		return nil
+	}
+	c.startFaultMonitor()
+	err := c.waitForTaint(ctx, label.NewSet(outcome.Receipts[0].State.Controller))
+	for index := range outcome.Receipts {
+		c.faults.addTaint(&outcome.Receipts[index])
+	}
+	outcome.IsTaintVerified = err == nil
+	return err
+}
+
 // addTaint asks all ledgers, but waits for one outside reachable only if it has no other answer.
 func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable label.Set) error {
 	var suspects, unverified label.Set

@@ -58,14 +58,23 @@ func (r *Request) checkSignersComplete() error {
 	return nil
 }
 
-// ExportTradeProof is EncodeTradeProof for a caller that has only the order ID. It reads
-// the order, its signatures and its input states from the archives of the order's sources.
+// ExportTradeProof is EncodeTradeProof for a caller that has only the order ID. Unless SaveTradeProof has
+// kept the proof, it reads the order, its signatures and its input states from the archives of the order's sources.
 func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]byte, error) {
+	_, saved := c.findSavedTradeProof(id)
+	if saved != nil {
+		return saved, nil
+	}
 	outcome, err := c.GetOutcome(ctx, id)
-	event := outcome.Event()
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return c.fetchTradeProof(ctx, &outcome)
+}
+
+func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded []byte, err error) {
+	id, event := outcome.OrderID, outcome.Event()
+	switch {
 	case outcome.IsUnknownID:
 		return nil, fmt.Errorf("%w: no ledger has order %v", ErrNotFound, id)
 	case event.Kind != message.EventSettled || len(event.Inputs) == 0:
@@ -93,7 +102,7 @@ func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]by
 		}
 		request.InputStates = append(request.InputStates, state)
 	}
-	return c.EncodeTradeProof(request, &outcome)
+	return c.EncodeTradeProof(request, outcome)
 }
 
 // fetchSignedOrder sets the order of request from its ID, and adds the signatures for the inputs at source.

@@ -29,7 +29,7 @@ type outcomeResult struct {
 
 func (r *outcomeResult) finishCall(c *Client) {
 	c.limiter.ReleasePermit(time.Since(clockOrigin), r.operation.permit, r.outcome.IsRecorded())
-	r.outcome.Reference = r.operation.reference
+	r.outcome.Reference, r.outcome.IsSearchUnverified = r.operation.reference, r.operation.isSearchUnverified
 	r.operation.done(r.outcome, r.err)
 }
 

@@ -102,6 +102,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Ledger {{ $labels.ledger }} executes older rules than its newest binary supports; 'tessera status' lists the versions."
+      - alert: TesseraSavesUnconfirmedReceipts
+        expr: max by (ledger) (tessera_require_confirmed) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} can save a second copy of a receipt; run 'tessera policy set --ledger {{ $labels.ledger }} --require-confirmed'."
       - alert: TesseraGatewayLosesProofs
         expr: increase(tessera_gateway_unstored_proofs_total[10m]) > 0
         labels: { severity: warning }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -88,6 +89,10 @@ func saveRequest(ctx context.Context, sdk *client.Client, request *client.Reques
 		return nil, fmt.Errorf("order %v was refused: %s", request.ID, outcome.Reason.Describe())
 	case outcome.Status == client.Pending:
 		return nil, fmt.Errorf("order %v is pending; submitting the same request again is safe", request.ID)
+	case outcome.IsTrade():
+		// The proof is the buyer's claim if the destination is retired.
+		_, err = sdk.SaveTradeProof(ctx, request, &outcome)
+		return outcome.Receipts, errors.Join(err, sdk.VerifyTaint(ctx, &outcome))
 	default:
 		return outcome.Receipts, nil
 	}

@@ -109,6 +109,7 @@ func (d *demo) submitStep(ctx context.Context, description string, request *clie
 	if err != nil {
 		return err
 	}
+	_ = d.client.VerifyTaint(ctx, &outcome) // After an error, the outputs have taint_unverified.
 	d.steps = append(d.steps, demoStep{description, display.NewOutcome(d.client.Manifest(), &outcome)})
 	details := outcome.Reason.String()
 	if outcome.Status == client.Saved {

@@ -47,7 +47,8 @@ func newGatewayCommand(env *environment) *cobra.Command {
 			return err
 		}
 		defer s.Close()
-		go s.client.RefreshManifest(command.Context()) // Even an idle gateway then follows all ledgers.
+		// The first requests then know every retirement, and even an idle gateway follows all ledgers.
+		s.client.RefreshManifest(command.Context())
 		listener, url, err := listenForGateway(*address, *certificateFile, *keyFile)
 		if err != nil {
 			return err

@@ -71,7 +71,7 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 	if err != nil {
 		return err
 	}
-	if err := s.printOutcome(outcome); err != nil {
+	if err := s.printOutcome(ctx, outcome); err != nil {
 		return err
 	}
 	change := outcome.Proof()

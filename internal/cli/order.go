@@ -31,6 +31,7 @@ func newOrderStatusCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printOutcome(outcome)
+		s.maybeSaveTradeProof(ctx, nil, &outcome)
+		return s.printOutcome(ctx, outcome)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,24 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// tradeProofTimeout bounds the reading of a proof from the sources' archives, which delays the outcome.
+const tradeProofTimeout = 3 * time.Second
+
+// maybeSaveTradeProof keeps the proof of a saved order in the profile. request may be nil.
+// A failure is only a warning, because an error would suggest that the order has failed.
+func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Request, outcome *client.Outcome) {
+	if !outcome.IsTrade() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tradeProofTimeout)
+	defer cancel()
+	ctx, _ = client.WithFailFast(ctx)
+	_, err := s.client.SaveTradeProof(ctx, request, outcome)
+	if err != nil {
+		s.env.printProgress("Warning: the profile lacks the proof of this trade: %v\nGet it with: tessera order proof %v --output FILE", err, outcome.OrderID)
+	}
+}
 
 func newOrderProofCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{

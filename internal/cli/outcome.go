@@ -10,9 +10,13 @@ import (
 )
 
 // printOutcome prints outcome and returns the error that selects its exit code.
-func (s *session) printOutcome(outcome client.Outcome) error {
+func (s *session) printOutcome(ctx context.Context, outcome client.Outcome) error {
+	err := s.client.VerifyTaint(ctx, &outcome)
+	if err != nil {
+		s.env.printProgress("Warning: %v", err)
+	}
 	result := display.NewOutcome(s.client.Manifest(), &outcome)
-	err := s.env.printResult(result, func(output io.Writer) {
+	err = s.env.printResult(result, func(output io.Writer) {
 		if s.env.quiet {
 			for _, created := range result.Receipts {
 				fmt.Fprintln(output, created.ID)
@@ -67,11 +71,19 @@ func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
 
 // submitRequest submits request and prints its outcome.
 func (s *session) submitRequest(ctx context.Context, request *client.Request) error {
+	s.warnOfUnverifiedSearch(request)
 	stopCheck := s.startIssuerCheck(ctx, request)
 	outcome, err := s.client.Submit(ctx, request)
 	stopCheck()
 	if err != nil {
 		return fmt.Errorf("order %v: %w", request.ID, err)
 	}
-	return s.printOutcome(outcome)
+	s.maybeSaveTradeProof(ctx, request, &outcome)
+	return s.printOutcome(ctx, outcome)
+}
+
+func (s *session) warnOfUnverifiedSearch(request *client.Request) {
+	if request.IsSearchUnverified {
+		s.env.printProgress("Warning: the inputs are UNVERIFIED, because a ledger did not answer the search. 'tessera show' names it.")
+	}
 }

@@ -111,6 +111,7 @@ type Statistics struct {
 	Channels          []api.ChannelBacklog
 	FaultyLedgerCount int
 	SnapshotHeight    uint64
+	RequireConfirmed  bool
 }
 
 // Statistics returns the current sizes, in time linear in the number of ledgers.
@@ -118,6 +119,7 @@ func (r *Replica) Statistics() Statistics {
 	return Statistics{
 		Records: r.engine.Ledger().CountRecords(), Channels: r.queries.ListChannelBacklogs(),
 		FaultyLedgerCount: r.engine.Ledger().FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
+		RequireConfirmed: r.engine.Ledger().Policy().RequireConfirmed,
 	}
 }
 

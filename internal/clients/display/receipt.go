@@ -142,6 +142,10 @@ func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
 		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)),
 	}
+	for index := range result.Receipts {
+		output := &result.Receipts[index]
+		output.TaintUnverified, output.ControllerUnverified = !outcome.IsTaintVerified, outcome.IsSearchUnverified
+	}
 	if outcome.Cause != nil {
 		result.Reason = outcome.Cause.Error()
 	}

@@ -113,7 +113,7 @@ func (b *batchCall) runJob(ctx context.Context, job batchJob) batchCompletion {
 	outcome, isReplayed, err := b.settleTrade(ctx, job)
 	if err == nil {
 		result.Status, result.IsReplayed = outcome.Status.String(), isReplayed
-		result.Outcome = new(display.NewOutcome(b.gateway.client.Manifest(), &outcome))
+		result.Outcome = new(b.gateway.describeOutcome(ctx, &outcome))
 	} else {
 		_, result.Error = describeError(err)
 	}

@@ -629,9 +629,10 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         tainted_by: {$ref: "#/components/schemas/Ledgers"}
         disputed_by: {$ref: "#/components/schemas/Ledgers"}
+        taint_unverified: {type: boolean, description: "Set in an outcome if only the controller answered, so tainted_by is its own claim."}
         controller_unverified:
           type: boolean
-          description: Set if a ledger did not answer the search. If the ledger of this record is dishonest, that one may hold the real receipt.
+          description: Set if a ledger did not answer the search for the receipt, or for an input of its order. If the ledger of this record is dishonest, that one may hold the real receipt.
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}

@@ -41,7 +41,7 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 			return nil, wallet.NewInputError("body: %w", err)
 		}
 		outcome, _, err := g.settler.settleOnce(ctx, &keyedOperation{header: keys[0], fingerprint: fingerprint, limits: &current.limits, build: build})
-		return display.NewOutcome(g.client.Manifest(), &outcome), err
+		return g.describeOutcome(ctx, &outcome), err
 	}
 }
 
@@ -56,7 +56,12 @@ func buildRoutableRequest(ctx context.Context, w *wallet.Wallet, operation walle
 
 func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any, error) {
 	outcome, err := g.settler.submitRequest(ctx, signed, false)
-	return display.NewOutcome(g.client.Manifest(), &outcome), err
+	return g.describeOutcome(ctx, &outcome), err
+}
+
+func (g *gateway) describeOutcome(ctx context.Context, outcome *client.Outcome) display.Outcome {
+	_ = g.client.VerifyTaint(ctx, outcome) // After an error, the outputs have taint_unverified.
+	return display.NewOutcome(g.client.Manifest(), outcome)
 }
 
 func (g *gateway) endorseReceipts(request *http.Request) (any, error) {
@@ -87,7 +92,7 @@ func (g *gateway) getOutcome(request *http.Request) (any, error) {
 	if stored == nil {
 		outcome, err = g.client.GetOutcome(ctx, id)
 	}
-	return display.NewOutcome(g.client.Manifest(), &outcome), err
+	return g.describeOutcome(ctx, &outcome), err
 }
 
 func (g *gateway) createOrder(request *http.Request) (any, error) {

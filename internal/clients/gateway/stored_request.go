@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -13,6 +14,9 @@ import (
 // storedTransferBytes fits the stored form of a transfer of one receipt.
 const storedTransferBytes = 448
 
+// unverifiedSearchMarker precedes a request with IsSearchUnverified. No request kind has its value.
+const unverifiedSearchMarker = 0
+
 func appendStates(buffer []byte, states []receipt.State) []byte {
 	buffer = codec.AppendCount(buffer, len(states))
 	for index := range states {
@@ -23,7 +27,11 @@ func appendStates(buffer []byte, states []receipt.State) []byte {
 
 // encodeStoredRequest returns the input states of request, followed by request itself.
 func encodeStoredRequest(request *client.Request) []byte {
-	return request.AppendTo(appendStates(make([]byte, 0, storedTransferBytes), request.InputStates))
+	buffer := appendStates(make([]byte, 0, storedTransferBytes), request.InputStates)
+	if request.IsSearchUnverified {
+		buffer = append(buffer, unverifiedSearchMarker)
+	}
+	return request.AppendTo(buffer)
 }
 
 func parseStoredRequest(network receipt.NetworkID, encoded []byte) (*client.Request, error) {
@@ -34,12 +42,13 @@ func parseStoredRequest(network receipt.NetworkID, encoded []byte) (*client.Requ
 		reader.Advance(state.DecodeAt(reader.Position()))
 		states = append(states, state)
 	}
-	content, err := message.ParseRequest(reader.ReadFixed(reader.Len()))
+	encodedContent, isSearchUnverified := bytes.CutPrefix(reader.ReadFixed(reader.Len()), []byte{unverifiedSearchMarker})
+	content, err := message.ParseRequest(encodedContent)
 	err = cmp.Or(reader.Err(), err)
 	if err != nil {
 		return nil, fmt.Errorf("stored request: %w", err)
 	}
 	request := client.NewRequest(network, content)
-	request.InputStates = states
+	request.InputStates, request.IsSearchUnverified = states, isSearchUnverified
 	return request, nil
 }

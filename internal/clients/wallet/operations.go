@@ -95,7 +95,7 @@ func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resol
 			return resolved, err
 		}
 	}
-	resolved.states, err = w.findInputs(ctx, t.FromLedger, t.Receipts...)
+	resolved.states, err = w.findInputs(ctx, t.FromLedger, &resolved.options, t.Receipts...)
 	for _, state := range resolved.states {
 		if t.ToOwner == "" {
 			owner = state.Owner
@@ -178,7 +178,7 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 			return nil, newValueError(err)
 		}
 	}
-	states, err := w.findInputs(ctx, s.FromLedger, s.Receipt)
+	states, err := w.findInputs(ctx, s.FromLedger, &options, s.Receipt)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (r *ReceiptTerms) findConfirmedInput(ctx context.Context, w *Wallet) (recei
 	if err != nil {
 		return receipt.State{}, options, err
 	}
-	states, err := w.findInputs(ctx, r.Ledger, r.Receipt)
+	states, err := w.findInputs(ctx, r.Ledger, &options, r.Receipt)
 	if err != nil {
 		return receipt.State{}, options, err
 	}

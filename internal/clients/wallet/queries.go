@@ -139,8 +139,8 @@ func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, searc
 }
 
 // findInputs returns the current states of receipts. For a spent receipt it
-// returns the last state, so that a double spend gets a certified refusal.
-func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...string) ([]receipt.State, error) {
+// returns the last state, so that a double spend gets a certified refusal. It sets options.IsSearchUnverified.
+func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, options *client.Options, idTexts ...string) ([]receipt.State, error) {
 	search := w.Client.LocateReceipts
 	if w.Locator != nil {
 		search = w.Locator.LocateReceipts
@@ -151,6 +151,7 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, idTexts ...s
 	}
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
+		options.IsSearchUnverified = options.IsSearchUnverified || !input.Unavailable.IsEmpty()
 		if input.Status == message.StatusReclaimed {
 			return nil, NewInputError("receipt %v is RECLAIMED; use the receipts that replace it: %v", input.State.ID, input.ReclaimedAs)
 		}

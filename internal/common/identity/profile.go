@@ -24,11 +24,12 @@ const (
 
 // Profile is a directory with one user's view of a network:
 //
-//	manifest.json          the signed manifest
-//	client.pem             the client certificate
-//	client.key             its private key
-//	keys/NAME.key          owner, operator and authority keys
-//	contacts/NAME.address  other owners' addresses
+//	manifest.json            the signed manifest
+//	client.pem               the client certificate
+//	client.key               its private key
+//	keys/NAME.key            owner, operator and authority keys
+//	contacts/NAME.address    other owners' addresses
+//	proofs/ledger-L/ID.json  the proof of each trade that ledger L saved
 type Profile struct {
 	Directory string
 }
@@ -45,6 +46,12 @@ const KeyProofSuffix = ".proof"
 // KeyProofPath returns the path of the operator's copy of the key proof of ledger.
 func (p Profile) KeyProofPath(ledger label.LedgerID) string {
 	return filepath.Join(p.Directory, fmt.Sprintf("ledger-%d.key%s", ledger, KeyProofSuffix))
+}
+
+// TradeProofPath returns the path of the proof of an order that destination has saved. Each
+// destination has a directory, so that a holder's claim discloses no trade at another ledger.
+func (p Profile) TradeProofPath(destination label.LedgerID, id receipt.OrderID) string {
+	return filepath.Join(p.Directory, "proofs", fmt.Sprintf("ledger-%d", destination), id.String()+".json")
 }
 
 // ManifestPath returns the path of the manifest.

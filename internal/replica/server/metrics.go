@@ -52,6 +52,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.write("build_info", "Always 1; the label is the binary's version.", prometheus.GaugeValue, 1, prometheus.Labels{"version": sample.BinaryVersion})
 	output.writeGauge("rules_version", "The version of the execution rules in effect.", float64(sample.RulesVersion))
 	output.writeGauge("supported_rules_version", "The highest rules version that the binary can execute.", float64(ledger.LatestRulesVersion))
+	output.writeFlag("require_confirmed", "Whether the ledger's policy has require_confirmed.", sample.RequireConfirmed)
 	output.writeGauge("view", "The consensus view.", float64(sample.View))
 	output.writeGauge("height", "The height of the last committed block.", float64(sample.Height))
 	output.writeGauge("snapshot_height", "The height of the latest snapshot.", float64(sample.SnapshotHeight))

@@ -40,6 +40,9 @@ func TestReleasedNetworks(t *testing.T) {
 				user.runJSONCommand(&actual, strings.Fields(recorded.Command)...)
 				compareRecordedJSON(t, recorded.Command+": ", actual, recorded.Output)
 			}
+			isFast := !strings.Contains(user.runCommand("policy", "show", "--ledger", "0"), "Require confirmed: true")
+			hasWarning := strings.Contains(user.runCommand("status"), "tessera policy set --ledger 0 --require-confirmed")
+			requireDeepEqual(t, "status warns of the policy", hasWarning, isFast)
 			holder := user.newOwner()
 			holder.transferReceipt(holder.issueReceipt(0), 1)
 		})

@@ -74,22 +74,25 @@ func TestRetirement(t *testing.T) {
 	} {
 		requireContains(t, strings.Join(strings.Fields(gateway.sendRequest(t, "/v1"+path, "")), ""), expected)
 	}
+	// The buyer's claimed receipt returns as one receipt, and the merged one as two.
+	feed := p.buyer.startGatewayProcess().sendRequest(t, "/v1/owners/dave/events", "")
+	requireDeepEqual(t, "count of reclaimed events in "+feed, strings.Count(feed, `"reclaimed"`), 3)
 }
 
-// sellToBuyer returns the proof of the trade.
-func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, destination label.LedgerID) []byte {
+// sellToBuyer returns the ID of the order, whose proof the buyer's "order status" has kept.
+func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, destination label.LedgerID) string {
 	sdk := p.holder.sdk
 	request, err := sdk.BuildTransfer([]receipt.State{state}, destination, p.buyerKey, client.Options{Lifetime: waitTimeout})
 	requireNoError(t, err)
 	request.Sign(p.holder.signer)
-	claim, err := sdk.EncodeTradeProof(request, new(p.holder.requireSaved(request)))
-	requireNoError(t, err)
+	p.holder.requireSaved(request)
+	p.buyer.runCommand("order", "status", request.ID.String())
 	exported, err := sdk.ExportTradeProof(newContext(t), request.ID)
 	requireNoError(t, err)
 	trade, err := client.VerifyTradeProof(sdk.Manifest(), exported)
 	requireNoError(t, err)
 	requireDeepEqual(t, "proven owner", trade.Outputs[0].State.Owner, p.buyerKey)
-	return claim
+	return request.ID.String()
 }
 
 func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
@@ -113,14 +116,13 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	// Issuer 0 learns of two sales only from a claim and from another ledger's archive.
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(name), Peers: "0"})
 	requireNoError(t, err)
-	claim := p.sellToBuyer(t, stranded[0].State, destroyedLedger)
+	claimedOrderID := p.sellToBuyer(t, stranded[0].State, destroyedLedger)
 	p.sellToBuyer(t, stranded[1].State, fastLedger)
-	requireNoError(t, os.WriteFile(p.authority.joinPath("claim.json"), claim, 0o600))
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: chaos.Selector(name)})
 	requireNoError(t, err)
 	openOrder := holder.exportReceipt(holder.issueReceipt(1), destroyedLedger)
 
-	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--claim", "claim.json", "--yes"}
+	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--claim", p.buyer.joinPath("proofs", "ledger-"+name), "--yes"}
 	requireContains(t, p.authority.requireExitCode(2, arguments[:len(arguments)-1]...).stderr, "--yes")
 	requireContains(t, p.auditor.requireExitCode(1, arguments...).stderr, "authority's key")
 	requireContains(t, p.authority.requireExitCode(1, append(arguments, "--claim", "manifest.json")...).stderr, "--claim manifest.json")
@@ -130,6 +132,7 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	// The holder has sold two of the basket, and also has the open order's input and a receipt that ledger 3 issued.
 	p.requireLiveReceipts(t, basketSize, 4)
 
+	p.buyer.runCommand("order", "proof", claimedOrderID, "--output", "claim.json")
 	merged := runForResult[display.Receipt](p.buyer, "show", mergedID)
 	requireDeepEqual(t, "merged receipt", []any{merged.Status, len(merged.ReclaimedAs), merged.ControllerUnverified}, []any{"RECLAIMED", 2, false})
 	newID := merged.ReclaimedAs[0].String()

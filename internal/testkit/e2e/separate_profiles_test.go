@@ -39,6 +39,7 @@ func TestSeparateProfiles(t *testing.T) {
 		"mistyped recipient": testMistypedRecipient, "contacts": testContacts, "invalid manifest keys": testInvalidManifestKeys,
 		"command preconditions": testCommandPreconditions, "second sale": testSecondSaleThroughGateway,
 		"redemption": testSeparateRedemption, "gateway redemption": testSeparateRedemptionThroughGateways, "zero key": testExposureOfZeroKey,
+		"saved trade proofs": testSavedTradeProofs,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := shared
@@ -245,4 +246,17 @@ func testExposureOfZeroKey(t *testing.T, p parties) {
 	requireDeepEqual(t, "count of totals for all owners", strings.Count(totals, "tin/A all"), 1)
 	requireContains(t, totals, "tin/A "+receipt.Address{}.String())
 	requireContains(t, p.operator.runCommand("exposure", "0", "--totals", "--json"), `"owner":"`+strings.Repeat("0", 64))
+}
+
+func testSavedTradeProofs(t *testing.T, p parties) {
+	sale := runForResult[display.Outcome](p.broker, "transfer", p.issueTo("alice"), "--to-ledger", "0", "--to-owner", p.keys["dave"].Address.String())
+	orderID := sale.OrderID.String()
+	p.buyer.runCommand("order", "status", orderID)
+	for _, party := range []profile{p.broker, p.buyer} {
+		path := party.joinPath("proofs", "ledger-0", orderID+".json")
+		requireContains(t, party.runCommand("proof", "verify", path), "Valid proof of a trade")
+		requireNoError(t, os.Truncate(path, 100))
+		party.runCommand("order", "status", orderID)
+		party.runCommand("proof", "verify", path)
+	}
 }

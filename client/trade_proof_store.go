@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// IsTrade reports whether o is that of a Saved order, which has a proof of a trade.
+func (o *Outcome) IsTrade() bool { return o.Status == Saved && o.Event().Kind == message.EventSettled }
+
+// SaveTradeProof durably writes the proof of a Saved order to the client's profile, unless it is
+// there, and returns its path. The proof is the buyer's claim if the destination is retired.
+// With request it sends nothing. If request is nil, it reads the order as ExportTradeProof does.
+func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *Outcome) (path string, err error) {
+	if c.profile.Directory == "" {
+		return "", fmt.Errorf("%w: Config.ProfileDirectory is empty; store the result of EncodeTradeProof instead", ErrInvalidRequest)
+	}
+	path, encoded := c.findSavedTradeProof(outcome.OrderID)
+	switch {
+	case encoded != nil:
+		return path, nil
+	case request != nil:
+		encoded, err = c.EncodeTradeProof(request, outcome)
+	default:
+		encoded, err = c.fetchTradeProof(ctx, outcome)
+	}
+	if err != nil {
+		return "", err
+	}
+	path = c.profile.TradeProofPath(outcome.certified.Header.Ledger, outcome.OrderID)
+	return path, durable.ReplaceFile(path, encoded, 0o600)
+}
+
+// findSavedTradeProof returns a nil proof unless the profile has a valid one of order id.
+func (c *Client) findSavedTradeProof(id receipt.OrderID) (path string, encoded []byte) {
+	if c.profile.Directory == "" {
+		return "", nil
+	}
+	for destination := range label.NewRangeSet(c.keyring.LedgerCount()).All() {
+		path := c.profile.TradeProofPath(destination, id)
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			continue
+		}
+		trade, err := VerifyTradeProof(c.Manifest(), encoded)
+		if err == nil && trade.Request.ID == id {
+			return path, encoded
+		}
+	}
+	return "", nil
+}
