@@ -6,7 +6,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/quote"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -43,12 +42,13 @@ func (d *Declaration) Sign(authority signing.Signer) {
 // Verify checks that the authority of keyring's network signed d.
 func (d *Declaration) Verify(keyring *Keyring) error {
 	manifest := keyring.Manifest()
+	wasFaulty := func(revoked RevokedAuthorityKey) bool { return revoked.Faulty.Contains(d.Ledger) }
 	switch {
 	case d.Network != manifest.Network:
 		return fmt.Errorf("%w: network is %s, expected %s", ErrInvalidEvidence, d.Network, manifest.Network)
 	case !manifest.HasLedger(d.Ledger):
 		return fmt.Errorf("%w: %w %d", ErrInvalidEvidence, ErrUnknownLedger, d.Ledger)
-	case !signature.Verify(keyring.verifier, signing.Item{PublicKey: manifest.AuthorityKey, Digest: d.computeDigest(), Signature: d.Signature}):
+	case !keyring.IsSignedByAuthority(d.computeDigest(), d.Signature, wasFaulty):
 		return fmt.Errorf("%w: the declaration's signature does not verify under authority key %s", ErrInvalidEvidence, manifest.AuthorityKey)
 	}
 	return nil

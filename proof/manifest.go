@@ -37,6 +37,9 @@ const (
 	MaxRevokedClients     = 8192
 )
 
+// keyChangesFormatVersion is the format of a manifest with KeyChanges. Others keep the one that every release reads.
+const keyChangesFormatVersion = 2
+
 // ErrInvalidManifest matches every manifest validation error.
 var ErrInvalidManifest = errors.New("invalid manifest")
 
@@ -109,7 +112,11 @@ type Manifest struct {
 	Ledgers      []LedgerInfo      `json:"ledgers"`
 	// RevokedClients lists the public keys of revoked client certificates.
 	RevokedClients []receipt.PublicKey `json:"revoked_clients,omitempty"`
-	Signature      receipt.Signature   `json:"signature"`
+	// KeyChanges leads from the first keys to AuthorityKey and each OperatorKey. An update can only append to it,
+	// and to RevokedAuthorityKeys.
+	KeyChanges           []KeyChange           `json:"key_changes,omitempty"`
+	RevokedAuthorityKeys []RevokedAuthorityKey `json:"revoked_authority_keys,omitempty"`
+	Signature            receipt.Signature     `json:"signature"`
 }
 
 // ParseManifest decodes a manifest file and validates its fields. It does not
@@ -132,6 +139,7 @@ func (m *Manifest) Encode() []byte { return encodeJSON(m) }
 func (m *Manifest) Clone() *Manifest {
 	clone := *m
 	clone.Ledgers, clone.RevokedClients = slices.Clone(m.Ledgers), slices.Clone(m.RevokedClients)
+	clone.KeyChanges, clone.RevokedAuthorityKeys = slices.Clone(m.KeyChanges), slices.Clone(m.RevokedAuthorityKeys)
 	return &clone
 }
 
@@ -153,16 +161,23 @@ func (m *Manifest) Digest() receipt.Digest {
 	for _, key := range m.RevokedClients {
 		buffer = append(buffer, key[:]...)
 	}
-	return sha256.Sum256(buffer)
+	return sha256.Sum256(m.appendKeyChanges(buffer))
+}
+
+func (m *Manifest) selectFormatVersion() int {
+	if len(m.KeyChanges) > 0 {
+		return keyChangesFormatVersion
+	}
+	return ManifestFormatVersion
 }
 
 // Sign sets FormatVersion, AuthorityKey and Signature.
 func (m *Manifest) Sign(authority signing.Signer) {
-	m.FormatVersion, m.AuthorityKey = ManifestFormatVersion, authority.PublicKey()
+	m.FormatVersion, m.AuthorityKey = m.selectFormatVersion(), authority.PublicKey()
 	m.Signature = authority.Sign(m.Digest())
 }
 
-// Verify validates m and checks that AuthorityKey signed it.
+// Verify validates m and checks that AuthorityKey signed it, and each replaced key its replacement.
 func (m *Manifest) Verify(verifier signing.Verifier) error {
 	if err := m.Validate(); err != nil {
 		return err
@@ -170,14 +185,14 @@ func (m *Manifest) Verify(verifier signing.Verifier) error {
 	if !signature.Verify(verifier, signing.Item{PublicKey: m.AuthorityKey, Digest: m.Digest(), Signature: m.Signature}) {
 		return fmt.Errorf("%w: signature does not verify under authority_key %s", ErrInvalidManifest, m.AuthorityKey)
 	}
-	return nil
+	return m.verifyKeyChanges(verifier)
 }
 
 // Validate checks every field but the signature.
 func (m *Manifest) Validate() error {
 	switch {
-	case m.FormatVersion != ManifestFormatVersion:
-		return fmt.Errorf("%w: format_version is %d, expected %d", ErrInvalidManifest, m.FormatVersion, ManifestFormatVersion)
+	case m.FormatVersion != m.selectFormatVersion():
+		return fmt.Errorf("%w: format_version is %d, expected %d", ErrInvalidManifest, m.FormatVersion, m.selectFormatVersion())
 	case len(m.Ledgers) == 0 || len(m.Ledgers) > label.MaxLedgers:
 		return fmt.Errorf("%w: ledger count is %d, expected 1 to %d", ErrInvalidManifest, len(m.Ledgers), label.MaxLedgers)
 	case len(m.RevokedClients) > MaxRevokedClients:
@@ -192,7 +207,7 @@ func (m *Manifest) Validate() error {
 			return fmt.Errorf("%w: ledgers %d and %d have the same operator name %q", ErrInvalidManifest, first, index, ledger.Operator)
 		}
 	}
-	return nil
+	return m.validateKeyChanges()
 }
 
 func (l *LedgerInfo) validate() error {
@@ -222,23 +237,25 @@ func checkDistinctKeys(keys ReplicaKeys) error {
 }
 
 // CheckUpdate reports whether next may replace m. An update can admit ledgers,
-// rename operators, move replicas and revoke clients. It cannot change a
+// rename operators, move replicas, revoke clients and add key changes. It cannot otherwise change a
 // ledger's keys or policies, so the authority can never act for a ledger.
 // CheckUpdate does not check the signature of next.
 func (m *Manifest) CheckUpdate(next *Manifest) error {
 	switch {
 	case next.Network != m.Network:
 		return fmt.Errorf("%w: network is %s, expected %s", ErrInvalidManifest, next.Network, m.Network)
-	case next.AuthorityKey != m.AuthorityKey:
+	case !m.HasSameHolder(next, AuthorityHolder):
 		return fmt.Errorf("%w: authority_key is %s, expected %s", ErrInvalidManifest, next.AuthorityKey, m.AuthorityKey)
 	case next.Version <= m.Version:
 		return fmt.Errorf("%w: version is %d, expected more than %d", ErrInvalidManifest, next.Version, m.Version)
 	case len(next.Ledgers) < len(m.Ledgers):
 		return fmt.Errorf("%w: ledger count is %d, expected at least %d", ErrInvalidManifest, len(next.Ledgers), len(m.Ledgers))
+	case !hasPrefix(next.KeyChanges, m.KeyChanges) || !hasPrefix(next.RevokedAuthorityKeys, m.RevokedAuthorityKeys):
+		return fmt.Errorf("%w: the update lacks a key change or a revoked authority key of version %d", ErrInvalidManifest, m.Version)
 	}
 	for index := range m.Ledgers {
 		before, after := &m.Ledgers[index], &next.Ledgers[index]
-		if before.OperatorKey != after.OperatorKey || before.Policies != after.Policies || before.GenesisKeys() != after.GenesisKeys() {
+		if !m.HasSameHolder(next, KeyHolder(index)) || before.Policies != after.Policies || before.GenesisKeys() != after.GenesisKeys() {
 			return fmt.Errorf("%w: the update changes the keys or policies of ledger %d", ErrInvalidManifest, index)
 		}
 	}

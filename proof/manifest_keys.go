@@ -3,7 +3,7 @@ package proof
 import "fmt"
 
 // CheckKeys validates the operator's key and the replica keys. Manifest.Validate
-// does not, because these keys are permanent and stored manifests must stay readable.
+// does not, because stored manifests must stay readable.
 func (l *LedgerInfo) CheckKeys() error {
 	if err := l.OperatorKey.Validate(); err != nil {
 		return fmt.Errorf("%w: operator_key of %q: %w", ErrInvalidManifest, l.Operator, err)
@@ -23,6 +23,12 @@ func (m *Manifest) CheckNewKeys(previous *Manifest) error {
 		firstIndex = len(previous.Ledgers)
 	} else if err := m.AuthorityKey.Validate(); err != nil {
 		return fmt.Errorf("%w: authority_key: %w", ErrInvalidManifest, err)
+	}
+	for _, change := range m.KeyChanges {
+		err := change.NewKey.Validate()
+		if err != nil {
+			return fmt.Errorf("%w: new_key of %v: %w", ErrInvalidManifest, change.Holder, err)
+		}
 	}
 	for index := firstIndex; index < len(m.Ledgers); index++ {
 		if err := m.Ledgers[index].CheckKeys(); err != nil {

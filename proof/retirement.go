@@ -6,7 +6,6 @@ import (
 	"maps"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
@@ -34,9 +33,9 @@ func (r *Retirement) computeDigest() Hash {
 
 // Verify checks that the authority of keyring's network signed r.
 func (r *Retirement) Verify(keyring *Keyring) error {
-	authorityKey := keyring.Manifest().AuthorityKey
-	if !signature.Verify(keyring.verifier, signing.Item{PublicKey: authorityKey, Digest: r.computeDigest(), Signature: r.Signature}) {
-		return fmt.Errorf("%w: the retirement's signature does not verify under authority key %s", ErrInvalidEvidence, authorityKey)
+	wasRetired := func(revoked RevokedAuthorityKey) bool { return revoked.Retired.Contains(r.Declaration.Ledger) }
+	if !keyring.IsSignedByAuthority(r.computeDigest(), r.Signature, wasRetired) {
+		return fmt.Errorf("%w: the retirement's signature does not verify under authority key %s", ErrInvalidEvidence, keyring.Manifest().AuthorityKey)
 	}
 	return r.Declaration.Verify(keyring)
 }

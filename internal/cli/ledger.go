@@ -21,7 +21,7 @@ func init() { registerCommand(newLedgerCommand) }
 
 func newLedgerCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "ledger", Short: "Describe a new ledger, administer a running one, or retire one"}
-	command.AddCommand(newDescribeLedgerCommand(env), newReplaceKeyCommand(env))
+	command.AddCommand(newDescribeLedgerCommand(env), newReplaceKeyCommand(env), newSignOperatorKeyCommand(env))
 	command.AddCommand(newMigrateWarrantsCommand(env), newRetireCommand(env))
 	return command
 }

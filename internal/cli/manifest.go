@@ -46,6 +46,7 @@ func newManifestCommand(env *environment) *cobra.Command {
 				return env.printManifest(manifest)
 			},
 		})
+	command.AddCommand(newManifestKeyCommands(env)...)
 	return command
 }
 
@@ -101,7 +102,7 @@ func (env *environment) loadAuthority() (*proof.Manifest, identity.NamedKey, err
 
 // updateManifest signs and saves the next version of the profile's manifest.
 func (env *environment) updateManifest(change func(*proof.Manifest) error) error {
-	current, authority, err := env.loadAuthority()
+	current, _, err := env.loadAuthority()
 	if err != nil {
 		return err
 	}
@@ -111,6 +112,10 @@ func (env *environment) updateManifest(change func(*proof.Manifest) error) error
 	}
 	if next.Digest() != current.Digest() {
 		next.Version++
+	}
+	authority, err := env.getProfile().FindKey(next.AuthorityKey) // change may have replaced it.
+	if err != nil {
+		return err
 	}
 	next.Sign(signature.NewSigner(authority.Key))
 	if err := env.saveManifest(next); err != nil {

@@ -96,7 +96,7 @@ func compareManifest(ctx context.Context, connection *client.Client, expected *p
 			return err
 		}
 		actual = keyring.Manifest()
-		if actual.Network != expected.Network || actual.AuthorityKey != expected.AuthorityKey || actual.Version < expected.Version {
+		if actual.Network != expected.Network || !actual.HasSameHolder(expected, proof.AuthorityHolder) || actual.Version < expected.Version {
 			return fmt.Errorf("%w: a replica lacks manifest version %d", client.ErrUnavailable, expected.Version)
 		}
 		return nil

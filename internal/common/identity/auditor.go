@@ -1,20 +1,14 @@
 package identity
 
 import (
-	"crypto/x509"
 	"fmt"
-	"time"
 
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // VerifyAuditor returns an error unless the DER certificate is valid now and gives key the auditor role.
 func (r *Replica) VerifyAuditor(encoded []byte, key receipt.PublicKey) error {
-	certificate, err := x509.ParseCertificate(encoded)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnauthenticated, err)
-	}
-	client, err := VerifyClient(r.Keyring.Manifest(), certificate, time.Now())
+	client, err := VerifyEncodedClient(r.Keyring.Manifest(), encoded)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type Client struct {
 	Ledger    label.LedgerID    `json:"ledger"`
 	PublicKey receipt.PublicKey `json:"public_key"`
 	Expiry    time.Time         `json:"expiry"`
+	// authorityKey signed the certificate. Only VerifyClient sets it.
+	authorityKey receipt.PublicKey
 }
 
 // Credentials are a client's DER certificate and its private key.

@@ -67,6 +67,7 @@ func TestVerifyClient(t *testing.T) {
 		requireNoError(t, err)
 		actual, err := VerifyClient(network.manifest, certificate, time.Now())
 		checkRejection(t, name, err, test.expectedText)
+		expected.authorityKey = network.manifest.AuthorityKey
 		if err == nil && actual != expected {
 			t.Errorf("%s: client is %+v, expected %+v", name, actual, expected)
 		}
@@ -138,7 +139,7 @@ func TestInstallManifestAcceptsOnlySuccessors(t *testing.T) {
 func FuzzVerifyClient(f *testing.F) {
 	authorityKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	manifest := &proof.Manifest{AuthorityKey: GetPublicKey(authorityKey)}
-	issued := Client{Name: "buyer", Role: RoleParticipant, Expiry: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)}
+	issued := Client{Name: "buyer", Role: RoleParticipant, Expiry: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC), authorityKey: manifest.AuthorityKey}
 	seed, err := IssueCertificate(authorityKey, issued)
 	requireNoError(f, err)
 	f.Add(seed)

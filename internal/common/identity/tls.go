@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // ALPN names of the two protocols that share a replica's port.
@@ -91,11 +92,25 @@ func VerifyClient(manifest *proof.Manifest, certificate *x509.Certificate, now t
 	if err != nil {
 		return Client{}, err
 	}
-	if client.Network != manifest.Network || !ed25519.Verify(manifest.AuthorityKey[:], certificate.RawTBSCertificate, certificate.Signature) {
+	keys := manifest.ListKeys(proof.AuthorityHolder)
+	keyIndex := slices.IndexFunc(keys, func(key receipt.PublicKey) bool {
+		return ed25519.Verify(key[:], certificate.RawTBSCertificate, certificate.Signature)
+	})
+	if client.Network != manifest.Network || keyIndex < 0 {
 		return Client{}, fmt.Errorf("%w: certificate %.80q was not issued by the authority of network %s",
 			ErrUnauthenticated, client.Name, manifest.Network)
 	}
+	client.authorityKey = keys[keyIndex]
 	return client, client.CheckValidity(manifest, now)
+}
+
+// VerifyEncodedClient is VerifyClient for a DER certificate, at the present time.
+func VerifyEncodedClient(manifest *proof.Manifest, encoded []byte) (Client, error) {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return Client{}, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	return VerifyClient(manifest, certificate, time.Now())
 }
 
 // CheckValidity reports whether a verified certificate has expired or been revoked.
@@ -105,6 +120,8 @@ func (c *Client) CheckValidity(manifest *proof.Manifest, now time.Time) error {
 		return fmt.Errorf("%w: certificate %q expired at %s", ErrUnauthenticated, c.Name, c.Expiry.Format(time.RFC3339))
 	case slices.Contains(manifest.RevokedClients, c.PublicKey):
 		return fmt.Errorf("%w: certificate %q is revoked in manifest version %d", ErrUnauthenticated, c.Name, manifest.Version)
+	case slices.ContainsFunc(manifest.RevokedAuthorityKeys, func(revoked proof.RevokedAuthorityKey) bool { return revoked.Key == c.authorityKey }):
+		return fmt.Errorf("%w: certificate %q was signed by the revoked authority key %s; renew it", ErrUnauthenticated, c.Name, c.authorityKey)
 	}
 	return nil
 }

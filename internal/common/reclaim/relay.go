@@ -9,12 +9,10 @@ import (
 	"errors"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
-	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Statement is an encoded statement that the authority relays in the name of a retired ledger.
@@ -113,8 +111,7 @@ func (r *Record) VerifyProof(keyring *proof.Keyring, answer []byte) error {
 func (p *Proof) listProvenStatements(keyring *proof.Keyring) ([]Statement, error) {
 	if hasKind(p.Request, message.RequestAuthorityRelay) {
 		request, err := message.ParseRequest(p.Request)
-		signed := signing.Item{PublicKey: keyring.Manifest().AuthorityKey, Digest: request.ComputeID(keyring.Network()), Signature: request.OperatorSignature}
-		if err != nil || !signature.Verify(keyring.Verifier(), signed) {
+		if err != nil || !keyring.IsSignedByAuthority(proof.Hash(request.ComputeID(keyring.Network())), request.OperatorSignature, nil) {
 			return nil, errors.New("the authority has not signed the relay")
 		}
 		return ParseStatements(request.Payload)

@@ -17,8 +17,8 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		if err != nil || !verify {
 			return err
 		}
-		if body.manifest.AuthorityKey != p.genesis.AuthorityKey {
-			return fmt.Errorf("authority_key is %v, expected %v", body.manifest.AuthorityKey, p.genesis.AuthorityKey)
+		if !p.genesis.HasSameHolder(body.manifest, proof.AuthorityHolder) {
+			return fmt.Errorf("authority_key is %v, expected %v or a replacement of it", body.manifest.AuthorityKey, p.genesis.AuthorityKey)
 		}
 		return body.manifest.Verify(p.verifier)
 	case message.RequestMigrateWarrants:

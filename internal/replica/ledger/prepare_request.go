@@ -13,8 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// preparer is the immutable part of a Ledger. A manifest update changes none of
-// the keys that it reads from the genesis manifest.
+// preparer is the immutable part of a Ledger.
 type preparer struct {
 	id            label.LedgerID
 	genesis       *proof.Manifest
@@ -163,11 +162,9 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 		batch.uses = append(batch.uses, signatureUse{itemIndex: len(batch.items), inputIndex: requestIndex})
 		batch.items = append(batch.items, signing.Item{PublicKey: *key, Digest: id, Signature: *value})
 	}
-	if body.Kind.NeedsOperatorSignature() {
-		addSignature(&p.genesis.Ledgers[p.id].OperatorKey, &body.OperatorSignature)
-	}
-	if body.Kind.NeedsAuthoritySignature() {
-		addSignature(&p.genesis.AuthorityKey, &body.OperatorSignature)
+	holder, isSigned := p.getKeyHolder(body.Kind)
+	if isSigned {
+		addSignature(p.selectSigningKey(holder, id, body), &body.OperatorSignature)
 	}
 	if body.Kind == message.RequestRedeem {
 		addSignature(&body.Input.Owner, &body.OwnerSignature)
