@@ -82,3 +82,13 @@ Two questions need machines that hold a single replica each:
 
 The smallest cluster has four ledgers on 16 machines, and three machines for the load. The first of four ledgers has about 1.6 times
 the share of the first of 40, so 190,000/s here load it like 300,000/s there. [block-cost.md](block-cost.md) has the answers.
+
+## Fifth round: the safe default, with all history
+
+Four questions need more than one machine:
+
+1. Does the peak hold for an hour with all history? That is about 250 GB, and a machine has 23 GiB free. Five groups of four machines are the fewest
+   that leave room for logs, checkpoints and the reserve.
+2. How does the highest rate grow over three cluster sizes, with the busiest ledgers on their own machines, and what stops it?
+3. Does p99 stay below 1 s across three sites, now that a transfer also waits for its issuer?
+4. Does a power loss at the peak lose nothing with the new storage format, and does the network restart without an operator?
