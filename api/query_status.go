@@ -32,6 +32,8 @@ type StatusResult struct {
 	RulesVersion  *uint8 `json:"rules_version,omitempty"`
 	// SheddingCause is why the replica admits no new orders, or empty.
 	SheddingCause string `json:"shedding_cause,omitempty"`
+	// OversizedIssuers have used up their memory quota, so the replica drops their deliveries.
+	OversizedIssuers label.Set `json:"oversized_issuers,omitzero"`
 	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
 	MissingHeight  uint64 `json:"missing_height,omitempty"`
 	CopyingHistory bool   `json:"copying_history,omitempty"`

@@ -51,7 +51,8 @@ type ReceiptView struct {
 	// MovedTo is the destination of the order that exported or consumed the
 	// receipt. It is set for StatusOutgoing, StatusMoved and StatusConsumed.
 	MovedTo label.LedgerID
-	// OrderID is the open order of a StatusOutgoing receipt.
+	// OrderID is the open order of a StatusOutgoing receipt. It is zero in a certified read, and
+	// for a client other than an auditor or the ledger's operator.
 	OrderID receipt.OrderID
 	// Slot is set in the answer to a read if the ledger has several records under the ID,
 	// of which at most one is real. Variant is then set for a tombstone, if it is known.

@@ -86,7 +86,7 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 	if view.Status != message.StatusUnknown {
 		rows = appendRows(rows, "Version", strconv.FormatUint(state.Version, 10))
 	}
-	if view.Status == message.StatusOutgoing {
+	if view.OrderID != (receipt.OrderID{}) {
 		rows = appendRows(rows, "Open order", view.OrderID.String())
 	}
 	if view.Status.IsLive() {

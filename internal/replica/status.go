@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -42,6 +43,8 @@ type Status struct {
 	BinaryVersion   string            `json:"binary_version"`
 	// SheddingCause is why the replica admits no new orders, or empty.
 	SheddingCause string `json:"shedding_cause,omitempty"`
+	// OversizedIssuers have used up their memory quota, so the replica drops their deliveries.
+	OversizedIssuers label.Set `json:"oversized_issuers,omitzero"`
 	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
 	MissingHeight  uint64 `json:"missing_height,omitempty"`
 	CopyingHistory bool   `json:"copying_history,omitempty"`
@@ -59,7 +62,7 @@ func (r *Replica) Status() Status {
 		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
 		PendingRequests: r.pool.Len(), PendingBytes: r.sessions.PendingBytes(),
 		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.Ledger().RulesVersion(),
-		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters,
+		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters, OversizedIssuers: r.detector.OversizedIssuers(),
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
@@ -84,7 +87,7 @@ func (r *Replica) getStatusResult() api.StatusResult {
 		Ready: status.Ready, Cause: status.Cause, Leader: status.Leader, View: status.View,
 		Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
 		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion, SheddingCause: status.SheddingCause,
-		MissingHeight: status.MissingHeight, CopyingHistory: status.CopyingHistory,
+		MissingHeight: status.MissingHeight, CopyingHistory: status.CopyingHistory, OversizedIssuers: status.OversizedIssuers,
 		ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
 	}
 }

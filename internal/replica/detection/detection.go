@@ -4,6 +4,7 @@ package detection
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,11 +43,13 @@ const (
 type Options struct {
 	Gossip   gossip.Options
 	Resolver resolver.Options
+	// ReceiptMemoryBytes is the memory that the replica has for receipts. It sets the quota of each issuer.
+	ReceiptMemoryBytes int64
 }
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{Gossip: gossip.DefaultOptions(), Resolver: resolver.DefaultOptions()}
+	return Options{Gossip: gossip.DefaultOptions(), Resolver: resolver.DefaultOptions(), ReceiptMemoryBytes: math.MaxInt64}
 }
 
 // Engine tells the Detector which blocks the state reflects.
@@ -64,6 +67,7 @@ type Ledger interface {
 	FaultyLedgers() label.Set
 	DisputedLedgers() label.Set
 	RetiredLedgers() label.Set
+	ListOversizedIssuers(memoryBytes int64, sampleOffset uint64) label.Set
 	GetRetirement(retired label.LedgerID) []byte
 	ListChallenges() []*ledger.OpenChallenge
 	ScanForwardedFaults(visit func(sender label.LedgerID, fault ledger.Fault) bool)
@@ -106,6 +110,8 @@ type Detector struct {
 	challenges *resolver.Challenges
 	archive    resolver.Archive
 	quotas     map[label.LedgerID]deliveryQuota
+	// oversized holds the issuers that have used up their memory quota.
+	oversized label.Set
 
 	// disputed is the last logged set of ledgers with an overdue challenge.
 	disputed label.Set
@@ -125,6 +131,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		archive: newResolverArchive(config.Keyring, config.Store),
 	}
 	d.learnRetirements()
+	d.updateQuotas()
 	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Reading())
 	d.gossip.CheckStartTime(loop.WallTime(), max(config.Engine.CommittedTime(), receipt.Timestamp(config.ConfirmedTime.Load())))
 	d.resolver = resolver.New(loop.ID(), d.archive, host{d}, config.Options.Resolver)
@@ -270,6 +277,7 @@ func (d *Detector) Advance() clock.Instant {
 		return next
 	}
 	d.submittedAt = d.loop.Now()
+	d.updateQuotas()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))
 	for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {

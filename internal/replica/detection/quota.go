@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -24,6 +25,9 @@ type deliveryQuota struct {
 
 // AdmitDelivery reports whether to take a delivery of size bytes. Its sender retransmits a dropped one.
 func (d *Detector) AdmitDelivery(from proof.ReplicaID, size int) bool {
+	if d.oversized.Contains(from.Ledger) {
+		return false
+	}
 	if from.Ledger == d.loop.ID().Ledger || !d.faulty.Contains(from.Ledger) {
 		return true
 	}
@@ -40,3 +44,19 @@ func (d *Detector) AdmitDelivery(from proof.ReplicaID, size int) bool {
 	d.quotas[from.Ledger] = quota
 	return true
 }
+
+// updateQuotas derives the quotas from the state, so that a restart does not reset them.
+//
+// Nothing tells an issuer's invented receipts from real ones, so each issuer may take as much memory as
+// stays free. A rate limit would not stop it there, because one short message confirms a whole basket.
+func (d *Detector) updateQuotas() {
+	oversized := d.config.Ledger.ListOversizedIssuers(d.config.Options.ReceiptMemoryBytes, d.config.Engine.CommittedHeight())
+	if oversized != d.oversized {
+		d.oversized = oversized
+		d.loop.Logger().Warn("the issuers whose receipts take more memory than stays free changed; their deliveries are dropped",
+			"oversized_issuers", oversized, "receipt_memory_bytes", d.config.Options.ReceiptMemoryBytes)
+	}
+}
+
+// OversizedIssuers returns the issuers that have used up their memory quota.
+func (d *Detector) OversizedIssuers() label.Set { return d.oversized }

@@ -45,3 +45,5 @@ func TestDeliveriesOfAFaultyLedgerAreBounded(t *testing.T) {
 		t.Fatalf("%d bytes were admitted in a week, expected %d", admittedBytes, faultyTotalBytes)
 	}
 }
+
+func (*fixture) ListOversizedIssuers(int64, uint64) label.Set { return label.Set{} }

@@ -174,7 +174,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 	case message.RequestEndorse:
 		l.handleEndorse(id, request.ReceiptIDs)
 	case message.RequestRead:
-		l.completeRequest(&message.Event{Kind: message.EventReadResult, ID: id, Receipts: l.readReceipts(request.ReceiptIDs)})
+		l.handleRead(id, request.ReceiptIDs)
 	case message.RequestEvidence, message.RequestDeclareFaulty:
 		l.handleAccusation(id, request)
 	case message.RequestRelay, message.RequestAuthorityRelay:

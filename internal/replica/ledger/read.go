@@ -17,11 +17,26 @@ func (l *Ledger) ReadReceipt(id receipt.ID) message.ReceiptView {
 	return view
 }
 
-// AppendReceiptView appends the encoding of ReadReceipt(id) without allocating.
-func (l *Ledger) AppendReceiptView(buffer []byte, id receipt.ID) []byte {
+// AppendReceiptView appends the encoding of ReadReceipt(id) without allocating. It omits the ID of an open
+// order unless showsOrderID is set, because that ID gives access to the order's reference and its other receipts.
+func (l *Ledger) AppendReceiptView(buffer []byte, id receipt.ID, showsOrderID bool) []byte {
 	var view message.ReceiptView
 	l.loadView(id, &l.record, &view)
+	if !showsOrderID {
+		view.OrderID = receipt.OrderID{}
+	}
 	return view.AppendTo(buffer)
+}
+
+// handleRead omits the IDs of open orders, because any client may submit the request.
+func (l *Ledger) handleRead(id receipt.OrderID, receiptIDs []receipt.ID) {
+	views := l.readReceipts(receiptIDs)
+	if l.rulesVersion >= rulesVersion2 {
+		for index := range views {
+			views[index].OrderID = receipt.OrderID{}
+		}
+	}
+	l.completeRequest(&message.Event{Kind: message.EventReadResult, ID: id, Receipts: views})
 }
 
 func (l *Ledger) loadView(id receipt.ID, buffer *record, view *message.ReceiptView) {

@@ -36,10 +36,11 @@ func (s *Service) serveRead(to session.Reply, ids []byte) {
 	const typicalViewBytes = 128
 	views := make([][]byte, 0, len(ids)/receiptIDBytes)
 	buffer := make([]byte, 0, cap(views)*typicalViewBytes)
+	showsOrderIDs := to.Session.Client().CanSeeLedger(s.loop.ID().Ledger)
 	s.config.Ledger.PrefetchViews(ids)
 	for id := range slices.Chunk(ids, receiptIDBytes) {
 		start := len(buffer)
-		buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id))
+		buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id), showsOrderIDs)
 		views = append(views, slices.Clip(buffer[start:]))
 	}
 	s.receiptsRead += uint64(len(views))

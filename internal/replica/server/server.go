@@ -176,6 +176,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	defer clockFile.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
+	replicaConfig.Options.Detection.ReceiptMemoryBytes = computeReceiptMemoryBytes()
 	replicaConfig.CheckStorage = func(stateBytes int64) error {
 		return checkDiskSpace(stateBytes, config.DataDirectory, config.ArchiveDirectory)
 	}

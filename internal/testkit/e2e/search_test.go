@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
@@ -29,6 +31,7 @@ func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
 	for index := range uint8(proof.ReplicaCount) {
 		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: 1, Index: index}))
 	}
+	requireOpenOrderIsHidden(t, user, 1)
 	shown := runForResult[display.Receipt](user, "show", id)
 	requireDeepEqual(t, "status and controller_unverified", []any{shown.Status, shown.ControllerUnverified}, []any{"ACTIVE", true})
 	requireContains(t, user.runCommand("show", id), "UNVERIFIED: no answer from")
@@ -40,4 +43,17 @@ func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
 	}
 	outcome := runForResult[display.Outcome](user, "order", "status", orderID)
 	requireDeepEqual(t, "taint_unverified while only the destination answers", outcome.Receipts[0].TaintUnverified, true)
+}
+
+// requireOpenOrderIsHidden exports a receipt to downLedger, and reads it as an auditor and as a participant.
+func requireOpenOrderIsHidden(t *testing.T, auditor profile, downLedger label.LedgerID) {
+	holder, participant := auditor.newOwner(), newProfile(t)
+	enrollClient(auditor, participant, "--name", "participant")
+	state := holder.issueReceipt(2)
+	orderID, id := holder.exportReceipt(state, downLedger).ID, state.ID.String()
+	requireDeepEqual(t, "auditor's open_order_id", runForResult[display.Receipt](auditor, "show", id, "--ledger", "2").OpenOrder, orderID)
+	for _, arguments := range [][]string{{"show", id}, {"proof", "export", id, "--output", "receipt.proof"}} {
+		shown := runForResult[display.Receipt](participant, append(arguments, "--ledger", "2")...)
+		requireDeepEqual(t, "participant's status and open_order_id", []any{shown.Status, shown.OpenOrder}, []any{"OUTGOING", receipt.OrderID{}})
+	}
 }
