@@ -59,13 +59,8 @@ type FrameEncoder struct {
 	checker      frameDecoder
 }
 
-// Reset removes the added entries, and allocates the memory for frames of about inputBytes at once.
-func (e *FrameEncoder) Reset(inputBytes int) {
-	e.entryOffsets = e.entryOffsets[:0]
-	inputBytes += inputBytes / 4
-	e.entries, e.fields.text = slices.Grow(e.entries[:0], inputBytes), slices.Grow(e.fields.text[:0], inputBytes)
-	e.frame, e.fields.literals = slices.Grow(e.frame[:0], inputBytes/3), slices.Grow(e.fields.literals[:0], inputBytes/3)
-}
+// Reset removes the added entries.
+func (e *FrameEncoder) Reset() { e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0] }
 
 // AddEntry copies entry into the frame. Descending heights compress best.
 func (e *FrameEncoder) AddEntry(entry *storagetypes.Entry) {
@@ -94,7 +89,7 @@ func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 		e.reportProgress(entry.SizeBytes(), fieldsPercent)
 	}
 	defer e.reportProgress(len(e.entries), verificationPercent)
-	e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0]
+	e.Reset()
 	e.compressStreams()
 	return e.frame, e.verifyFrame()
 }
@@ -179,9 +174,6 @@ func (d *frameDecoder) decodeFrame(frame []byte) (expectedChecksum uint64, err e
 
 // DecodeFrame returns the entries of frame in the order of AddEntry, as compact ones.
 func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
-	if len(frame) > 0 && frame[0] == fastFrameCodec {
-		return decodeFastFrame(frame)
-	}
 	var decoder frameDecoder
 	decoder.appendOrderIDs = new(orderHasher).appendOrderIDs
 	expectedChecksum, err := decoder.decodeFrame(frame)

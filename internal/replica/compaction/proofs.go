@@ -31,6 +31,9 @@ func GetWindowEnd(height uint64) uint64 {
 	return (height + windowBlocks - 1) / windowBlocks * windowBlocks
 }
 
+// GetWindowStart returns the lowest height that has the same GetWindowEnd as height, which is at least 1.
+func GetWindowStart(height uint64) uint64 { return GetWindowEnd(height) - windowBlocks + 1 }
+
 // HasProof reports whether a committed delivery has its ChannelProof and Links. Without
 // them, only Sender, FirstSequence, Previous and Batches are valid.
 func HasProof(delivery *proof.Delivery) bool { return delivery.Certified.Header.Height > 0 }

@@ -7,12 +7,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// AppendState replaces the consensus state, which must not be empty. Like every
-// append, it copies its arguments, and the next Sync makes it durable or
-// returns its error.
+// AppendState replaces the consensus state, which must not be empty. As after
+// every append, the next Sync makes it durable or returns its error.
 func (s *Store) AppendState(state []byte) {
 	r := record{kind: recordState, fields: [3][]byte{state}}
 	if s.prepareAppend(r) != nil {
@@ -25,7 +25,7 @@ func (s *Store) AppendState(state []byte) {
 }
 
 // AppendBlock stores a block and its lock, which may be empty, at the height after
-// CommittedHeight. It replaces an earlier block at that height.
+// CommittedHeight. It replaces an earlier block at that height. The caller must not modify them afterwards.
 func (s *Store) AppendBlock(height uint64, block, lock []byte) {
 	if height < s.active.endHeight() {
 		_ = s.recordError(fmt.Errorf("%w: block height is %d, expected at least %d", ErrSequence, height, s.active.endHeight()))
@@ -34,30 +34,33 @@ func (s *Store) AppendBlock(height uint64, block, lock []byte) {
 	if s.prepareAppend(r) != nil {
 		return
 	}
+	stored := compressRecord(r, &s.compressionBuffer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pendingBlocks[height] = s.appendToActive(r)
+	s.pendingBlocks[height], s.recent.lastBlock = s.appendToActive(stored), r
 }
 
 // AppendCommit commits the latest block at height, which must follow
 // CommittedHeight. FindHeights returns height for each of indexKeys and ownerKeys. Only
-// indexKeys become Entry.Fingerprints.
+// indexKeys become Entry.Fingerprints. The caller must not modify certifiedHeader and events afterwards.
 func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, indexKeys []uint64, ownerKeys ...uint64) {
 	if _, hasBlock := s.pendingBlocks[height]; !hasBlock || height != s.active.endHeight() {
 		_ = s.recordError(fmt.Errorf("%w: commit height is %d (block appended: %t), expected %d",
 			ErrSequence, height, hasBlock, s.active.endHeight()))
 	}
-	s.fingerprints = storagetypes.AppendFingerprints(s.fingerprints[:0], indexKeys)
-	r := record{kind: recordCommit, height: height, time: time, fields: [3][]byte{certifiedHeader, events, s.fingerprints}}
+	fingerprints := storagetypes.AppendFingerprints(nil, indexKeys)
+	r := record{kind: recordCommit, height: height, time: time, fields: [3][]byte{certifiedHeader, events, fingerprints}}
 	if s.prepareAppend(r) != nil {
 		return
 	}
+	stored := compressRecord(r, &s.compressionBuffer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(r)}, r)
+	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(stored)}, r)
+	s.recent.addCommit(r, s.options.RecentBytes)
 	s.indexCommit(height, time, indexKeys, ownerKeys)
 	delete(s.pendingBlocks, height)
-	s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight
+	s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight || height == compaction.GetWindowEnd(height)
 }
 
 // prepareAppend does the I/O that must precede r: a rollover or a flush.

@@ -1,16 +1,9 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"iter"
 	"strconv"
 	"strings"
-
-	"github.com/tevora-clearing/tessera/internal/replica/compaction"
-	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 const (
@@ -31,8 +24,9 @@ func isArchiveName(name string) bool {
 	return hasSuffix && len(parseFileHeights([]string{height}, "")) > 0
 }
 
-func formatTemporaryArchiveName(lastHeight uint64) string {
-	return formatFileName(lastHeight, archiveSuffix) + temporarySuffix
+// formatTemporaryArchiveName has the salt, because a repair may write heights that an obsolete file also has.
+func formatTemporaryArchiveName(s *segment) string {
+	return formatFileName(s.firstHeight, fmt.Sprintf("_%016x%s%s", s.salt, archiveSuffix, temporarySuffix))
 }
 
 func formatArchiveName(s *segment) string {
@@ -70,95 +64,4 @@ func parseArchiveName(name string) *segment {
 		return nil
 	}
 	return s
-}
-
-// archiveWriter appends entries in descending order, the order in which compaction produces them.
-type archiveWriter struct {
-	created segment
-	output  *appender
-	encoder *compaction.FrameEncoder
-	pacer   *compactionPacer
-	// frameTable has the lowest height and the extent of each frame.
-	frameTable []byte
-}
-
-// writeArchiveFile durably creates an archive file from the compact entries that descend from lastHeight.
-func (s *Store) writeArchiveFile(lastHeight uint64, entries iter.Seq2[storagetypes.Entry, error], pacer *compactionPacer, buffers *compactionBuffers) (created *segment, err error) {
-	temporaryName := formatTemporaryArchiveName(lastHeight)
-	output, err := createAppender(s.volumes, temporaryName)
-	if err != nil {
-		return nil, err
-	}
-	output.buffer = buffers.output[:0]
-	defer func() { buffers.output, err = output.buffer, errors.Join(err, output.file.Close()) }()
-	output.appendBytes(encodeEnvelope(archiveMagic, []byte(s.options.Identity)))
-	frameBytes := s.computeFrameBytes()
-	writer := &archiveWriter{output: output, encoder: &buffers.encoder, pacer: pacer}
-	writer.encoder.OnProgress = pacer.addBytes
-	writer.encoder.Reset(frameBytes)
-	for entry, err := range entries {
-		if err == nil && writer.encoder.CountInputBytes() >= frameBytes {
-			err = writer.writeFrame()
-		}
-		if err != nil {
-			return nil, err
-		}
-		writer.addEntry(&entry)
-	}
-	if err := writer.finishFile(); err != nil {
-		return nil, err
-	}
-	created = new(writer.created)
-	created.sizeBytes = output.size()
-	created.archiveName = formatArchiveName(created)
-	return created, output.publishFile(s.volumes, temporaryName, created.archiveName)
-}
-
-// computeFrameBytes gives a quiet ledger smaller frames. The encoder keeps several times
-// their size in memory, and larger ones would save only 3% of the archive (journal/steady-state.md).
-func (s *Store) computeFrameBytes() int {
-	if s.options.SegmentBytes > 0 {
-		return int(min(s.options.SegmentBytes, maxFrameBytes))
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return int(min(s.computeSegmentBytes()/4, maxFrameBytes))
-}
-
-func (w *archiveWriter) addEntry(entry *storagetypes.Entry) {
-	if w.created.commitCount == 0 {
-		// The last header depends on every request in the file, so no client can predict the salt.
-		digest := sha256.Sum256(entry.CertifiedHeader)
-		w.created.salt, w.created.lastTime = binary.BigEndian.Uint64(digest[:]), entry.Time
-	}
-	w.created.firstHeight, w.created.firstTime = entry.Height, entry.Time
-	w.created.commitCount++
-	w.encoder.AddEntry(entry)
-}
-
-// writeFrame flushes each frame, so that no large write delays a sync of the log.
-func (w *archiveWriter) writeFrame() error {
-	finishFrame := w.encoder.FinishFrame
-	if w.pacer.isShortOfCPU != nil && w.pacer.isShortOfCPU() {
-		finishFrame = w.encoder.FinishFastFrame
-	}
-	frame, err := finishFrame()
-	if err != nil {
-		return err
-	}
-	location := appendRecord(w.output, w.created.salt, record{kind: recordFrame, height: w.created.firstHeight, fields: [3][]byte{frame}})
-	w.frameTable = location.appendTo(binary.BigEndian.AppendUint64(w.frameTable, w.created.firstHeight))
-	return w.output.flushBuffer()
-}
-
-func (w *archiveWriter) finishFile() error {
-	if err := w.writeFrame(); err != nil {
-		return err
-	}
-	table := record{kind: recordFrameTable, fields: [3][]byte{w.frameTable}}
-	w.output.appendBytes(appendRecord(w.output, w.created.salt, table).appendTo(nil))
-	if err := w.output.flushBuffer(); err != nil {
-		return err
-	}
-	return w.output.file.Truncate(w.output.size())
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -76,6 +77,6 @@ func (s *Store) salvageArchiveFile(damaged *segment) (entries []storagetypes.Ent
 		entries = append(entries, decoded...)
 		offset = findNextRecord(data, int(location.end()), damaged)
 	}
-	slices.Reverse(entries)
+	slices.SortFunc(entries, func(first, second storagetypes.Entry) int { return cmp.Compare(first.Height, second.Height) })
 	return entries, nil
 }

@@ -1,133 +1,158 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 )
 
-const (
-	// A compaction starts once its segments have defaultCompactionBlocks blocks or half of maxCompactionBytes.
-	defaultCompactionBlocks = 256
-	// maxCompactionBytes bounds the log that becomes one archive file, and so the duration of a task.
-	maxCompactionBytes = 256 << 20
-	// A start lists every file, so both limits are multiplied by 1 more for each filesPerScaleStep
-	// files. A long archive thus has larger files, and pays with a log that is longer by one of them.
-	filesPerScaleStep = 4096
-	maxBytesScale     = 4
-	maxBlocksScale    = 64
-)
-
-// compactionBuffers outlive a compaction. The runtime would return their memory to the kernel
-// between two compactions, and faulting it in again costs more than the compaction itself.
-type compactionBuffers struct {
-	input, output []byte
-	encoder       compaction.FrameEncoder
+// compactor encodes blocks for the archive soon after their commit, while they are in memory. Its files keep
+// a temporary name until the log no longer needs their segments, so a crash only loses work.
+// While the segment task runs, only that task uses it.
+type compactor struct {
+	// writer is the unfinished file, or nil.
+	writer          *archiveWriter
+	finishedFiles   []finishedFile
+	hasFinishedFile bool
+	buffers         *archiveBuffers // nil until the first file
 }
 
-// selectCompaction returns the consecutive log segments to compact next, if any. It requires the mutex.
-func (s *Store) selectCompaction() (selected []*segment) {
-	scale := 1 + len(s.closedSegments)/filesPerScaleStep
-	limitBytes := int64(maxCompactionBytes * min(scale, maxBytesScale))
-	if s.options.RetentionBytes > 0 {
-		limitBytes = min(limitBytes, s.options.RetentionBytes/4) // Pruning removes whole files.
-	}
-	var sizeBytes int64
-	commitCount := 0
-	for _, closed := range s.logSegments {
-		if !s.isDueForCompaction(closed) {
-			break
-		}
-		isReady := !closed.skipsCompaction && s.hasHeights(closed.endHeight(), compaction.GetWindowEnd(closed.endHeight()-1))
-		if len(selected) > 0 && (!isReady || selected[len(selected)-1].endHeight() != closed.firstHeight) {
-			break
-		}
-		if len(selected) > 0 && (sizeBytes+closed.sizeBytes > limitBytes || commitCount+closed.commitCount > MaxSegmentCommits) {
-			return selected
-		}
-		if isReady {
-			selected, sizeBytes, commitCount = append(selected, closed), sizeBytes+closed.sizeBytes, commitCount+closed.commitCount
-		}
-	}
-	if len(selected) == 0 {
-		return nil
-	}
-	minBlocks, percent := cmp.Or(s.options.CompactionBlocks, defaultCompactionBlocks*min(scale, maxBlocksScale)), 100
-	if s.compactionBuffers == nil {
-		percent -= s.options.CompactionLeadPercent
-	}
-	isLarge := sizeBytes >= limitBytes/2*int64(percent)/100 || commitCount >= minBlocks*percent/100
-	if isLarge || !s.isLogContiguous(selected[0].firstHeight) {
-		return selected
-	}
-	return nil
+// finishedFile is a durable archive file that will replace sources.
+type finishedFile struct {
+	created *segment
+	sources []*segment
 }
 
-// isDueForCompaction requires the mutex. A restart replays the blocks after the
-// snapshot, and a peer that is behind fetches the recent ones.
-func (s *Store) isDueForCompaction(closed *segment) bool {
-	return closed.endHeight() <= min(s.snapshotHeight, s.leasedHeight) && closed.lastTime < s.pruneLimitTime
+// getEncodedEnd returns the next height to encode for the file that starts at firstHeight.
+func (c *compactor) getEncodedEnd(firstHeight uint64) uint64 {
+	if c.writer == nil || c.writer.created.firstHeight != firstHeight {
+		return firstHeight
+	}
+	return c.writer.created.endHeight()
 }
 
-// isLogContiguous reports whether log segments have all heights from firstHeight on.
-// Otherwise waiting may not make a compaction from there larger. It requires the mutex.
-func (s *Store) isLogContiguous(firstHeight uint64) bool {
-	return firstHeight+uint64(countCommits(s.logSegments[searchSegments(s.logSegments, firstHeight):])) == s.active.firstHeight
-}
-
-// hasHeights reports whether the heights are committed and not known to be damaged. It requires the mutex.
-func (s *Store) hasHeights(firstHeight, lastHeight uint64) bool {
-	for firstHeight <= lastHeight {
-		found := s.findSegment(firstHeight)
-		if found == nil || found.needsRescan || found.endHeight() <= firstHeight {
-			return false
+// selectCompactionStep requires the mutex; the step that it returns runs without it.
+func (s *Store) selectCompactionStep() (step func() error, endsTask bool) {
+	for index, file := range s.compactor.finishedFiles {
+		if s.isObsolete(file) {
+			return func() error { return s.discardFinishedFile(index) }, false
 		}
-		firstHeight = found.endHeight()
+		if s.isDueForRemoval(file.sources[len(file.sources)-1]) {
+			return func() error { return s.replaceSources(index) }, true
+		}
 	}
-	return true
+	plan, writer := s.planArchiveFile(), s.compactor.writer
+	if writer != nil && (writer.created.firstHeight != plan.firstHeight || writer.created.endHeight() > plan.endHeight) {
+		return s.discardUnfinishedFile, false
+	}
+	firstHeight := s.compactor.getEncodedEnd(plan.firstHeight)
+	endHeight, isReady := s.selectBatchEnd(plan, firstHeight)
+	switch {
+	case !isReady:
+		return nil, false
+	case firstHeight == endHeight:
+		return func() error { return s.finishArchiveFile(plan.sources) }, false
+	default:
+		return func() error { return s.encodeBatch(firstHeight, endHeight) }, false
+	}
 }
 
-// compactSegments replaces consecutive log segments by one archive file. It removes
-// them only after that file is durable.
-func (s *Store) compactSegments(sources []*segment) error {
-	firstHeight, lastHeight := sources[0].firstHeight, sources[len(sources)-1].endHeight()-1
-	if s.compactionBuffers == nil {
-		s.compactionBuffers = new(compactionBuffers)
+// isObsolete reports whether a repair or pruning has changed a source of file. It requires the mutex.
+func (s *Store) isObsolete(file finishedFile) bool {
+	isReplaced := func(source *segment) bool { return s.findSegment(source.firstHeight) != source }
+	return slices.ContainsFunc(file.sources, isReplaced) || countCommits(file.sources) != file.created.commitCount
+}
+
+// encodeBatch adds the heights to the unfinished file, or starts one with them.
+func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
+	c := &s.compactor
+	if c.buffers == nil {
+		c.buffers = new(archiveBuffers)
 	}
-	reader, pacer := &backwardReader{store: s, buffer: &s.compactionBuffers.input}, s.newCompactionPacer(sources)
-	created, err := s.writeArchiveFile(lastHeight, compaction.IterateEntries(firstHeight, lastHeight, reader.readEntry), pacer, s.compactionBuffers)
+	if c.writer == nil {
+		c.writer, err = s.createArchiveWriter(firstHeight, c.buffers)
+		if err != nil {
+			return err
+		}
+	}
+	c.buffers.encoder.OnProgress = s.newBatchPacer(firstHeight, endHeight).addBytes
+	err = c.writer.appendBatch(compaction.IterateEntries(firstHeight, endHeight-1, s.ReadEntry))
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)
-		s.skipCompaction(sources)
-		return removeFiles(s.volumes, formatTemporaryArchiveName(lastHeight))
+		s.skipCompaction(firstHeight, endHeight)
+		return s.discardUnfinishedFile()
 	}
 	if errors.Is(err, ErrCorrupt) {
-		// The read has scheduled a repair of the log, after which the compaction is selected again.
-		return removeFiles(s.volumes, formatTemporaryArchiveName(lastHeight))
+		// The read has scheduled a repair of the log, after which the heights are selected again.
+		return s.discardUnfinishedFile()
 	}
-	if err != nil {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recent.removeBelow(endHeight)
+	return err
+}
+
+// skipCompaction excludes the segments of the heights from further files.
+func (s *Store) skipCompaction(firstHeight, endHeight uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for firstHeight < endHeight {
+		source := s.findSegment(firstHeight)
+		source.skipsCompaction, firstHeight = true, source.endHeight()
+	}
+}
+
+func (s *Store) discardUnfinishedFile() error {
+	writer := s.compactor.writer
+	s.compactor.writer = nil
+	return errors.Join(writer.closeFile(), removeFiles(s.volumes, formatTemporaryArchiveName(writer.created)))
+}
+
+func (s *Store) finishArchiveFile(sources []*segment) error {
+	c, writer := &s.compactor, s.compactor.writer
+	c.writer = nil
+	if err := errors.Join(writer.finishFile(), writer.closeFile()); err != nil {
+		return err
+	}
+	c.finishedFiles, c.hasFinishedFile = append(c.finishedFiles, finishedFile{writer.created, sources}), true
+	s.skipCompaction(writer.created.firstHeight, writer.created.endHeight())
+	return nil
+}
+
+func (c *compactor) takeFinishedFile(index int) finishedFile {
+	file := c.finishedFiles[index]
+	c.finishedFiles = slices.Delete(c.finishedFiles, index, index+1)
+	return file
+}
+
+func (s *Store) discardFinishedFile(index int) error {
+	file := s.compactor.takeFinishedFile(index)
+	s.mutex.Lock()
+	for _, source := range file.sources {
+		source.skipsCompaction = false
+	}
+	s.mutex.Unlock()
+	return removeFiles(s.volumes, formatTemporaryArchiveName(file.created))
+}
+
+// replaceSources removes the segments of a finished file, after its final name is durable.
+func (s *Store) replaceSources(index int) error {
+	file := s.compactor.takeFinishedFile(index)
+	if err := s.publishArchiveFile(file.created); err != nil {
 		return err
 	}
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	s.replaceClosedSegments(sources, created)
-	s.logger.Debug("compacted the log", "first_height", firstHeight, "last_height", lastHeight,
-		"log_bytes", sumBytes(sources), "archive_bytes", created.sizeBytes)
-	for _, source := range sources {
+	s.replaceClosedSegments(file.sources, file.created)
+	s.logger.Debug("compacted the log", "first_height", file.created.firstHeight, "last_height", file.created.endHeight()-1,
+		"log_bytes", sumBytes(file.sources), "archive_bytes", file.created.sizeBytes)
+	for _, source := range file.sources {
 		if err := s.removeSegmentFiles(source); err != nil {
 			return err
 		}
-		pacer.addBytes(int(source.sizeBytes / removalWeightDivisor))
+		s.pauseTask(removalPause)
 	}
 	return nil
-}
-
-func (s *Store) skipCompaction(sources []*segment) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, source := range sources {
-		source.skipsCompaction = true
-	}
 }

@@ -1,56 +1,57 @@
 package storage
 
-import "time"
+import (
+	"time"
 
-const (
-	// A compaction pauses for this part of the time in which its blocks were committed. Without pauses, the
-	// replicas of a ledger all take a core and read the disk at full speed at once (journal/archive.md).
-	pausePercent   = 66
-	backlogSpeedup = 8
-	// maxCompactionPause bounds the delay of other tasks.
-	maxCompactionPause = 8 * time.Second
-	// pauseIntervalBytes is the least work between two pauses.
-	pauseIntervalBytes = 128 << 10
-	// removalWeightDivisor spaces the removals of segments too, because each delays the syncs of the log.
-	removalWeightDivisor = 4
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 )
 
-// compactionPacer distributes the pauses of one compaction over its bytes. The zero value never pauses.
-type compactionPacer struct {
+const (
+	// A batch pauses for this part of the time in which its blocks were committed. Without pauses,
+	// replicas that share a machine and commit at the same rate all take a core at once (journal/archive.md).
+	pausePercent = 60
+	// backlogSpeedup shortens the pauses of a batch if a later window is committed too.
+	backlogSpeedup = 8
+	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
+	maxBatchPause = 2 * time.Second
+	// pauseIntervalBytes is the least work between two pauses.
+	pauseIntervalBytes = 384 << 10
+	// removalPause spaces the removals of segments, because each delays the syncs of the log.
+	removalPause = 20 * time.Millisecond
+)
+
+// batchPacer distributes the pauses of one batch over its bytes.
+type batchPacer struct {
 	sleep              func(time.Duration)
-	isShortOfCPU       func() bool
 	nanosecondsPerByte float64
+	remainingPause     time.Duration
 	pendingBytes       int
 }
 
-func (s *Store) newCompactionPacer(sources []*segment) *compactionPacer {
+func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	first, last := sources[0], sources[len(sources)-1]
-	span := time.Duration(last.lastTime-first.firstTime) * time.Microsecond
-	pause := min(span/100*pausePercent, maxCompactionPause)
-	if s.hasCompactionBacklog(last.endHeight()) {
+	first, last := s.findSegment(firstHeight), s.findSegment(endHeight-1)
+	blockInterval := time.Duration(last.lastTime-first.firstTime) * time.Microsecond / time.Duration(last.endHeight()-first.firstHeight)
+	pause := min(blockInterval*time.Duration(endHeight-firstHeight)/100*pausePercent, maxBatchPause)
+	if compaction.GetWindowStart(s.active.endHeight()) > compaction.GetWindowEnd(endHeight-1)+1 {
 		pause /= backlogSpeedup
 	}
-	return &compactionPacer{sleep: s.options.Sleep, isShortOfCPU: s.options.IsShortOfCPU, nanosecondsPerByte: float64(pause) / float64(sumBytes(sources))}
+	sizeBytes := s.estimateLogBytes(firstHeight, endHeight) * 3 / 2 // The log compresses to about two thirds.
+	return &batchPacer{sleep: s.pauseTask, nanosecondsPerByte: float64(pause) / float64(sizeBytes), remainingPause: pause}
 }
 
-// hasCompactionBacklog reports whether a large compaction from height on is due too. It requires the mutex.
-func (s *Store) hasCompactionBacklog(height uint64) bool {
-	var sizeBytes int64
-	for _, closed := range s.logSegments[searchSegments(s.logSegments, height):] {
-		if !s.isDueForCompaction(closed) || sizeBytes >= maxCompactionBytes/2 {
-			break
-		}
-		sizeBytes += closed.sizeBytes
-	}
-	return sizeBytes >= maxCompactionBytes/2
-}
-
-func (p *compactionPacer) addBytes(count int) {
+func (p *batchPacer) addBytes(count int) {
 	p.pendingBytes += count
-	if p.sleep != nil && p.pendingBytes >= pauseIntervalBytes {
-		p.sleep(time.Duration(p.nanosecondsPerByte * float64(p.pendingBytes)))
-		p.pendingBytes = 0
+	if p.pendingBytes >= pauseIntervalBytes && p.remainingPause > 0 {
+		pause := min(time.Duration(p.nanosecondsPerByte*float64(p.pendingBytes)), p.remainingPause)
+		p.sleep(pause)
+		p.pendingBytes, p.remainingPause = 0, p.remainingPause-pause
+	}
+}
+
+func (s *Store) pauseTask(duration time.Duration) {
+	if s.options.Sleep != nil {
+		s.options.Sleep(duration)
 	}
 }

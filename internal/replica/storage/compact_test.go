@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -52,6 +54,10 @@ func requireCompacted(t *testing.T, volumes testVolumes, store *storage.Store) {
 	_, _, err := store.ReadBlock(1)
 	requireError(t, err, storage.ErrPruned)
 	logNames, archiveNames := listFiles(t, volumes.data, ".log"), listFiles(t, volumes.archive, "")
+	// The next file may have started with the first segment.
+	archiveNames = slices.DeleteFunc(archiveNames, func(name string) bool {
+		return strings.HasPrefix(name, strings.TrimSuffix(logNames[0], ".log")) && strings.HasSuffix(name, ".tmp")
+	})
 	if len(logNames) > 3 || len(archiveNames) != 1 {
 		t.Fatalf("the files are %v and %v, expected at most 3 segments and 1 archive file", logNames, archiveNames)
 	}
@@ -84,20 +90,6 @@ func TestCompactionSurvivesACrashAtEachOperation(t *testing.T) {
 		if operationCount/8 < 8 {
 			t.Errorf("the compaction has %d operations on a volume, expected at least 8", operationCount/8)
 		}
-	}
-}
-
-func TestOneArchiveFileMixesCodecs(t *testing.T) {
-	volumes, options, frameCount := createCompactableHistory(t), eagerCompaction, 0
-	options.IsShortOfCPU = func() bool {
-		frameCount++
-		return frameCount%2 == 0
-	}
-	store := openStore(t, volumes.join(), options)
-	runTasks(store)
-	requireCompacted(t, volumes, store)
-	if frameCount < 3 {
-		t.Errorf("the file has %d frames, expected at least 3", frameCount)
 	}
 }
 
@@ -143,7 +135,13 @@ func TestCompactionRepairsADamagedLogFirst(t *testing.T) {
 // requireNoWrongResult accepts a reported loss of any height.
 func requireNoWrongResult(t *testing.T, store *storage.Store) (lostCount int) {
 	t.Helper()
-	for height := uint64(1); height <= compactableHeight; height++ {
+	return countUnreadableHeights(t, store, compactableHeight)
+}
+
+// countUnreadableHeights fails the test if a read returns a wrong result.
+func countUnreadableHeights(t *testing.T, store *storage.Store, lastHeight uint64) (lostCount int) {
+	t.Helper()
+	for height := uint64(1); height <= lastHeight; height++ {
 		err := verifyHeight(store, height)
 		if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrPruned) {
 			lostCount++
@@ -288,29 +286,22 @@ func TestRetentionPrunesArchiveFiles(t *testing.T) {
 }
 
 func TestCompactionPausesForAPartOfItsBlocksTime(t *testing.T) {
-	t.Run("field_codec", func(t *testing.T) { testCompactionPauses(t, false) })
-	t.Run("fast_codec", func(t *testing.T) { testCompactionPauses(t, true) })
-}
-
-func testCompactionPauses(t *testing.T, isShortOfCPU bool) {
 	const blockInterval, blockCount = 50 * time.Millisecond, 130
 	var pauses []time.Duration
 	store := createStore(t, memfs.New(1), storage.Options{
-		SegmentBytes: 1 << 20, CompactionBlocks: 1, Sleep: func(pause time.Duration) { pauses = append(pauses, pause) },
-		IsShortOfCPU: func() bool { return isShortOfCPU },
+		SegmentBytes: 1 << 20, Sleep: func(pause time.Duration) { pauses = append(pauses, pause) },
 	})
 	for height := uint64(1); height <= blockCount; height++ {
-		store.AppendBlock(height, make([]byte, 64<<10), nil)
+		store.AppendBlock(height, makeCompressibleBytes(height, 42<<10), nil)
 		store.AppendCommit(height, int64(height)*blockInterval.Microseconds(), nil, nil, nil)
+		runTasks(store)
 	}
-	requireNoError(t, errors.Join(store.Sync(), writeSnapshot(store, blockCount)))
-	runTasks(store)
 	var total time.Duration
 	for _, pause := range pauses {
 		total += pause
 	}
-	if len(pauses) < 20 || total < blockCount*blockInterval/2 || total > blockCount*blockInterval*9/10 {
-		t.Errorf("the pauses are %v, expected at least 20 that take 50%% to 90%% of %v", pauses, blockCount*blockInterval)
+	if len(pauses) < 12 || total < blockCount*blockInterval/2 || total > blockCount*blockInterval*9/10 {
+		t.Errorf("the pauses are %v, expected at least 12 that take 50%% to 90%% of %v", pauses, blockCount*blockInterval)
 	}
 }
 
@@ -319,7 +310,7 @@ func TestLeadPercentStartsTheFirstCompactionEarly(t *testing.T) {
 		volumes, options := createCompactableHistory(t), eagerCompaction
 		options.CompactionBlocks, options.CompactionLeadPercent = 0, leadPercent
 		runTasks(openStore(t, volumes.join(), options))
-		names := listFiles(t, volumes.archive, "")
+		names := listFiles(t, volumes.archive, ".archive")
 		if len(names) != expectedCount {
 			t.Errorf("CompactionLeadPercent %d: the archive files are %v, expected %d", leadPercent, names, expectedCount)
 		}

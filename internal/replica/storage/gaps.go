@@ -20,7 +20,7 @@ func buildEntry(block []byte, commit record) storagetypes.Entry {
 func appendEntries(target *segment, output *appender, entries []storagetypes.Entry) {
 	for _, entry := range entries {
 		block := record{kind: recordBlock, height: entry.Height, fields: [3][]byte{entry.Block}}
-		commit := record{recordCommit, entry.Height, entry.Time, [3][]byte{entry.CertifiedHeader, entry.Events, entry.Fingerprints}}
+		commit := record{kind: recordCommit, height: entry.Height, time: entry.Time, fields: [3][]byte{entry.CertifiedHeader, entry.Events, entry.Fingerprints}}
 		target.addCommit(commitLocation{appendRecord(output, target.salt, block), appendRecord(output, target.salt, commit)}, commit)
 	}
 }
@@ -58,7 +58,7 @@ func (s *Store) writeGroups(groups [][]storagetypes.Entry) (created []*segment, 
 	created = make([]*segment, len(groups))
 	for index, entries := range slices.Backward(groups) {
 		if entries[0].IsCompact {
-			created[index], err = s.writeArchiveFile(entries[len(entries)-1].Height, iterateBackward(entries), &compactionPacer{}, new(compactionBuffers))
+			created[index], err = s.writeArchiveFile(entries)
 		} else {
 			created[index], err = s.writeClosedSegment(entries)
 		}

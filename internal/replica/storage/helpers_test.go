@@ -33,7 +33,17 @@ func requireError(t testing.TB, err, expected error) {
 
 // makeBlock returns blocks from a few bytes to several pages long.
 func makeBlock(height uint64) []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "block %d;", height), []int{1, 30, 900, 5, 200}[height%5])
+	return makeCompressibleBytes(height, len(fmt.Sprintf("block %d;", height))*[]int{1, 30, 900, 5, 200}[height%5])
+}
+
+// makeCompressibleBytes returns a field that takes about storedBytes in the log. If the log compresses it, a third of it repeats.
+func makeCompressibleBytes(seed uint64, storedBytes int) []byte {
+	data := make([]byte, storedBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data)
+	if storedBytes < 1024 {
+		return data
+	}
+	return append(make([]byte, storedBytes/2), data...)
 }
 
 func makeField(kind string, height uint64) []byte { return fmt.Appendf(nil, "%s %06d", kind, height) }

@@ -18,7 +18,7 @@ type unindexedRange struct {
 }
 
 func (u unindexedRange) estimateBytes() int64 {
-	return 1 + u.source.sizeBytes*int64(u.EndHeight-u.FirstHeight)/int64(u.source.commitCount)
+	return u.source.estimateBytes(u.EndHeight - u.FirstHeight)
 }
 
 // iterateUnindexed yields the archived heights without a run, from the latest down to the

@@ -178,7 +178,7 @@ func TestIndexFollowsBackfillAndPruning(t *testing.T) {
 }
 
 func TestSearchReportsALargeUnindexedArchive(t *testing.T) {
-	directory, block := storage.NewDirectoryFS(t.TempDir()), make([]byte, 1<<20)
+	directory, block := storage.NewDirectoryFS(t.TempDir()), makeCompressibleBytes(1, 1<<20)
 	options := storage.Options{SegmentBytes: 1 << 20}
 	store := createStore(t, directory, options)
 	for height := uint64(1); height <= 12; height++ {

@@ -97,26 +97,3 @@ func parseLocation(data []byte) commitLocation {
 	reader := codec.NewReader(data)
 	return commitLocation{readExtent(&reader), readExtent(&reader)}
 }
-
-// readLocations returns the locations of all commits of a log segment.
-func (v *segmentView) readLocations(directory FS) ([]commitLocation, error) {
-	if v.memoryIndex != nil {
-		return v.memoryIndex.locations, nil
-	}
-	data, err := readFileRange(directory, v.fileIndex.name, 0, v.fileIndex.locationsOffset, v.commitCount*locationBytes)
-	if err != nil {
-		return nil, err
-	}
-	locations := make([]commitLocation, 0, v.commitCount)
-	for encoded := range slices.Chunk(data, locationBytes) {
-		body, valid := stripChecksum(encoded)
-		if !valid || len(encoded) < locationBytes {
-			break
-		}
-		locations = append(locations, parseLocation(body))
-	}
-	if len(locations) < v.commitCount {
-		return nil, fmt.Errorf("%w: %s starts with %d valid locations, expected %d", ErrCorrupt, v.fileIndex.name, len(locations), v.commitCount)
-	}
-	return locations, nil
-}

@@ -61,7 +61,7 @@ func (s *Store) selectSegmentTask() func() {
 	return s.runSteps
 }
 
-// runSteps returns after one compaction, so that a long backlog does not delay a shutdown.
+// runSteps returns after one archive file, so that a long backlog does not delay a shutdown.
 func (s *Store) runSteps() {
 	for isLast := false; !isLast; {
 		var step func() error
@@ -79,7 +79,7 @@ func (s *Store) runSteps() {
 }
 
 // selectStep requires the mutex; the step that it returns runs without it.
-func (s *Store) selectStep() (step func() error, isCompaction bool) {
+func (s *Store) selectStep() (step func() error, endsTask bool) {
 	if s.err != nil || len(s.closedSegments)+len(s.deferredArchives) == 0 {
 		return nil, false
 	}
@@ -87,9 +87,9 @@ func (s *Store) selectStep() (step func() error, isCompaction bool) {
 	if step != nil {
 		return step, false
 	}
-	sources := s.selectCompaction()
-	if len(sources) > 0 {
-		return func() error { return s.compactSegments(sources) }, true
+	step, endsTask = s.selectCompactionStep()
+	if step != nil {
+		return step, endsTask
 	}
 	return s.selectScrubStep(), false
 }

@@ -157,6 +157,10 @@ func (s *Store) readRecord(height uint64, kind recordKind) (record, error) {
 }
 
 func (s *Store) readLogRecord(height uint64, kind recordKind) (record, segmentView, error) {
+	recent, isRecent := s.findRecentRecord(height, kind)
+	if isRecent {
+		return recent, segmentView{}, nil
+	}
 	view, location, data, err := s.locateRecord(height, kind)
 	if err != nil {
 		return record{}, view, err
@@ -181,6 +185,9 @@ func (s *Store) readLogRecord(height uint64, kind recordKind) (record, segmentVi
 // parseExpectedRecord decodes the record at the start of data, which was read at location.
 func (v *segmentView) parseExpectedRecord(data []byte, location extent, height uint64, kind recordKind) (record, error) {
 	r, _, valid := parseRecord(data, v.salt, location.offset)
+	if valid {
+		r, valid = decompressRecord(r)
+	}
 	if !valid || r.kind != kind || r.height != height {
 		return record{}, fmt.Errorf("%w: invalid record for height %d in %s at offset %d", ErrCorrupt, height, v.logName(), location.offset)
 	}

@@ -25,6 +25,7 @@ const (
 	// MaxRecordBytes limits the fields of one append.
 	MaxRecordBytes = 1 << 30
 	// A record starts with checksum (4 bytes), size (4), kind (1) and height (8).
+	recordKindOffset   = 8
 	recordHeightOffset = 9
 	recordHeaderBytes  = recordHeightOffset + 8
 )
@@ -34,6 +35,8 @@ type record struct {
 	height uint64
 	time   int64
 	fields [3][]byte
+	// isCompressed is set between compressRecord and decompressRecord.
+	isCompressed bool
 }
 
 // extent locates a record in its segment.
@@ -58,7 +61,11 @@ func computeRecordChecksum(encoded []byte, salt uint64, offset uint32) uint32 {
 func appendRecord(output *appender, salt uint64, r record) extent {
 	output.reserveBytes(recordHeaderBytes + 4*binary.MaxVarintLen64 + r.countFieldBytes())
 	offset, start := uint32(output.size()), len(output.buffer)
-	buffer := append(binary.BigEndian.AppendUint64(output.buffer, 0), byte(r.kind))
+	kind := byte(r.kind)
+	if r.isCompressed {
+		kind |= compressedFlag
+	}
+	buffer := append(binary.BigEndian.AppendUint64(output.buffer, 0), kind)
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, r.height), uint64(r.time))
 	for _, field := range r.fields {
 		buffer = codec.AppendBytes(buffer, field)
@@ -73,6 +80,11 @@ func appendRecord(output *appender, salt uint64, r record) extent {
 // parseRecordSize returns the unverified size in the header of a record.
 func parseRecordSize(header []byte) uint32 { return binary.BigEndian.Uint32(header[checksumBytes:]) }
 
+// parseRecordKind returns the unverified kind in the header of a record.
+func parseRecordKind(header []byte) recordKind {
+	return recordKind(header[recordKindOffset] &^ compressedFlag)
+}
+
 // parseRecord decodes the record at the start of data, which was read at offset.
 // The fields alias data.
 func parseRecord(data []byte, salt uint64, offset uint32) (r record, location extent, valid bool) {
@@ -84,8 +96,9 @@ func parseRecord(data []byte, salt uint64, offset uint32) (r record, location ex
 		binary.BigEndian.Uint32(data) != computeRecordChecksum(data[:size], salt, offset) {
 		return r, location, false
 	}
-	reader := codec.NewReader(data[recordHeightOffset-1 : size])
-	r.kind, r.height, r.time = recordKind(reader.ReadUint8()), reader.ReadUint64(), int64(reader.ReadUvarint())
+	reader := codec.NewReader(data[recordHeightOffset:size])
+	r.kind, r.isCompressed = parseRecordKind(data), data[recordKindOffset]&compressedFlag != 0
+	r.height, r.time = reader.ReadUint64(), int64(reader.ReadUvarint())
 	for index := range r.fields {
 		if field := reader.ReadBytes(); len(field) > 0 {
 			r.fields[index] = field

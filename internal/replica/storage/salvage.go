@@ -47,8 +47,8 @@ func salvageSegment(directory FS, damaged *segment) ([]recordRun, error) {
 // findNextRecord returns the offset of the first valid block, commit or frame from offset on, or -1.
 func findNextRecord(data []byte, offset int, searched *segment) int {
 	for falseCount := 0; offset+recordHeaderBytes <= len(data) && falseCount < maxFalseRecordCount; offset++ {
-		kind, height := recordKind(data[offset+recordHeightOffset-1]), binary.BigEndian.Uint64(data[offset+recordHeightOffset:])
-		if (kind != recordBlock && kind != recordCommit && kind != recordFrame) || height < searched.firstHeight || height > searched.firstHeight+MaxSegmentCommits {
+		kind, height := parseRecordKind(data[offset:]), binary.BigEndian.Uint64(data[offset+recordHeightOffset:])
+		if (kind != recordBlock && kind != recordCommit && kind != recordFrame) || height < searched.firstHeight || height > searched.endHeight()+MaxSegmentCommits {
 			continue
 		}
 		if _, _, valid := parseRecord(data[offset:], searched.salt, uint32(offset)); valid {
@@ -63,6 +63,9 @@ func readRecordRun(data []byte, offset int, salt uint64) recordRun {
 	run := recordRun{pendingBlocks: map[uint64]record{}, endOffset: offset}
 	for {
 		r, location, valid := parseRecord(data[run.endOffset:], salt, uint32(run.endOffset))
+		if valid {
+			r, valid = decompressRecord(r)
+		}
 		if !valid {
 			return run
 		}

@@ -26,7 +26,7 @@ type segment struct {
 	fileIndex   *fileIndex
 	// needsRescan is set when a read finds damage in the segment or its index.
 	needsRescan bool
-	// skipsCompaction is set if a compaction of the segment has failed its verification.
+	// skipsCompaction is set if a finished archive file has the segment's blocks, or if their encoding has failed its verification.
 	skipsCompaction bool
 }
 
@@ -54,16 +54,26 @@ func (s *segment) addCommit(location commitLocation, commit record) {
 	s.memoryIndex.locations = append(s.memoryIndex.locations, location)
 }
 
+// estimateBytes returns the size of commitCount average commits, at least 1.
+func (s *segment) estimateBytes(commitCount uint64) int64 {
+	return 1 + s.sizeBytes*int64(commitCount)/int64(s.commitCount)
+}
+
+// generateSalt returns a value that no client can predict, and on which no behavior depends.
+func generateSalt() uint64 {
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // It never fails.
+	return binary.BigEndian.Uint64(salt[:])
+}
+
 // createSegment starts a segment under its temporary name.
 func createSegment(directory FS, firstHeight uint64, identity string) (*segment, *appender, error) {
-	var salt [8]byte
-	_, _ = rand.Read(salt[:]) // It never fails, and no behavior depends on the value.
-	created := &segment{firstHeight: firstHeight, salt: binary.BigEndian.Uint64(salt[:]), memoryIndex: &memoryIndex{}}
+	created := &segment{firstHeight: firstHeight, salt: generateSalt(), memoryIndex: &memoryIndex{}}
 	output, err := createAppender(directory, created.logName()+temporarySuffix)
 	if err != nil {
 		return nil, nil, err
 	}
-	header := codec.AppendString(binary.BigEndian.AppendUint64(salt[:], firstHeight), identity)
+	header := codec.AppendString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, created.salt), firstHeight), identity)
 	output.appendBytes(encodeEnvelope(segmentMagic, header))
 	return created, output, nil
 }

@@ -31,17 +31,18 @@ type Options struct {
 	// SegmentBytes is the size at which a segment is closed. Zero selects 4 to 32 MiB,
 	// by the size of the log.
 	SegmentBytes int64
-	// CompactionBlocks is the number of old blocks at which a compaction starts,
+	// CompactionBlocks is the number of blocks at which an archive file can end,
 	// however small they are. Zero selects 256.
 	CompactionBlocks int
-	// CompactionLeadPercent, below 100, makes the first compaction after Open that much smaller. Replicas
-	// that start together then compact at different times, although they commit at the same rate.
+	// CompactionLeadPercent, below 100, makes the first archive file after Open that much smaller. Replicas
+	// that start together then remove segments at different times, although they commit at the same rate.
 	CompactionLeadPercent int
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
 	Sleep func(time.Duration)
-	// IsShortOfCPU, if set, selects a faster codec with larger output. Only a task calls it.
-	IsShortOfCPU func() bool
+	// RecentBytes bounds the latest commits that stay in memory until a compaction has
+	// encoded them. It reads the others from the log.
+	RecentBytes int64
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
 	RetentionBytes int64
@@ -74,20 +75,21 @@ type Store struct {
 	dataFiles          *dataFileSet
 
 	// Only the writer uses these fields.
-	positionFile   File
-	state          []byte
-	damage         string // the content of the recovery file, while it exists
-	hasUnsynced    bool   // records other than markers await a sync
-	positionSynced bool
-	positionBuffer [pageBytes]byte
-	rolloverSize   int64
-	fingerprints   []byte
+	positionFile      File
+	state             []byte
+	damage            string // the content of the recovery file, while it exists
+	hasUnsynced       bool   // records other than markers await a sync
+	positionSynced    bool
+	positionBuffer    [pageBytes]byte
+	rolloverSize      int64
+	compressionBuffer []byte
 
 	// mutex guards the following fields, and is not held during I/O. The writer
 	// alone changes active, output and pendingBlocks, so it reads them without it.
 	mutex sync.Mutex
 	catalog
-	index archiveIndex
+	index  archiveIndex
+	recent recentCommits
 	// deferredArchives are ahead of the log, as after the loss of the data volume alone. They ascend.
 	deferredArchives []*segment
 	damagedArchives  []*segment
@@ -111,8 +113,7 @@ type Store struct {
 	staleDownload sync.Once
 	readCache     atomic.Pointer[readWindow]
 	archiveCache  archiveCache
-	// compactionBuffers is nil until the first compaction. While a task runs, only that task uses it.
-	compactionBuffers *compactionBuffers
+	compactor     compactor
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {
@@ -227,6 +228,9 @@ func (s *Store) closeFiles() error {
 	}
 	for _, merge := range s.index.merges {
 		err = errors.Join(err, merge.closeOutput())
+	}
+	if s.compactor.writer != nil {
+		err = errors.Join(err, s.compactor.writer.closeFile())
 	}
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.Close())

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
@@ -69,6 +70,7 @@ func ComputeFingerprint(indexKey uint64) uint32 { return uint32(indexKey * 0x9e3
 
 // AppendFingerprints appends indexKeys in the form of Entry.Fingerprints.
 func AppendFingerprints(buffer []byte, indexKeys []uint64) []byte {
+	buffer = slices.Grow(buffer, 4*len(indexKeys))
 	for _, key := range indexKeys {
 		buffer = binary.BigEndian.AppendUint32(buffer, ComputeFingerprint(key))
 	}

@@ -33,7 +33,7 @@ var compactionFaults = slices.Concat(faults, slices.Repeat([]fault{
 // WithFrequentCompactions compacts each segment as soon as a snapshot and the later blocks allow.
 func (o Options) WithFrequentCompactions() Options {
 	o = o.WithFrequentSnapshots()
-	o.Storage.CompactionBlocks, o.Storage.IndexBufferBlocks = 1, 8
+	o.Storage.CompactionBlocks, o.Storage.IndexBufferBlocks, o.Storage.RecentBytes = 1, 8, 64<<10
 	return o
 }
 
@@ -91,7 +91,8 @@ func (t target) damageArchive() func() {
 	if name == "" {
 		return nil
 	}
-	t.Tracef("  corrupts %s on %s", name, node)
+	firstHeight, _, _ := strings.Cut(name, "_") // The rest of the name has a random salt.
+	t.Tracef("  corrupts the archive file of height %s on %s", firstHeight, node)
 	node.Disk.FlipRandomBit(runSuffix)
 	node.ReplaceDisk(node.Disk)
 	store, err := storage.Open(node.Disk, t.options.Storage)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -71,9 +73,12 @@ func (n *Node) DamageHeight(height uint64) {
 	field := drawElement(n.simulation.Random, entry.Block, entry.CertifiedHeader)
 	// An earlier repair may have left an unused copy in a lower segment.
 	for _, name := range slices.Backward(n.listLogFiles()) {
-		if offset := bytes.LastIndex(n.Disk.ReadFile(name), field); offset >= 0 {
-			n.Disk.FlipBit(name, offset+n.simulation.Random.IntN(len(field)))
-			return
+		for _, stored := range [][]byte{s2.Encode(nil, field), field} { // The log compresses large blocks.
+			offset := bytes.LastIndex(n.Disk.ReadFile(name), stored)
+			if offset >= 0 {
+				n.Disk.FlipBit(name, offset+n.simulation.Random.IntN(len(stored)))
+				return
+			}
 		}
 	}
 	n.simulation.Failf("no log file of replica %s has height %d", n, height)

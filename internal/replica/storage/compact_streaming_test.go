@@ -1,0 +1,142 @@
+package storage_test
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+)
+
+// These tests compact while blocks are committed, as a running replica does: each file
+// has several batches, and waits for a snapshot under its temporary name.
+
+const (
+	streamingHeight         = 280
+	streamingSnapshotBlocks = 90
+)
+
+var streamingCompaction = storage.Options{SegmentBytes: 64 << 10, CompactionBlocks: 80, RecentBytes: 1 << 20}
+
+// commitWithSnapshots returns the last height that was synced.
+func commitWithSnapshots(store *storage.Store, lastHeight uint64) (syncedHeight uint64, err error) {
+	for height := store.CommittedHeight() + 1; height <= lastHeight; height++ {
+		err = commitHeight(store, height)
+		if err == nil && height%streamingSnapshotBlocks == 0 {
+			err = errors.Join(store.Sync(), writeSnapshot(store, height))
+		}
+		if err != nil {
+			return height - 1, err
+		}
+	}
+	return lastHeight, store.Sync()
+}
+
+func requireCommitsWithSnapshots(t *testing.T, store *storage.Store, lastHeight uint64) {
+	t.Helper()
+	_, err := commitWithSnapshots(store, lastHeight)
+	requireNoError(t, err)
+}
+
+func requireStreamedHistory(t *testing.T, store *storage.Store) {
+	t.Helper()
+	runTasks(store)
+	requireHeights(t, store, 1, streamingHeight)
+	for height := uint64(1); height <= 160; height++ {
+		if !store.IsCompact(height) {
+			t.Fatalf("height %d is in the log, expected an archive file", height)
+		}
+	}
+}
+
+type logReadCounter struct {
+	storage.FS
+	openCount int
+}
+
+func (c *logReadCounter) Open(name string, mode storage.OpenMode) (storage.File, error) {
+	if strings.HasSuffix(name, ".log") && mode&storage.ModeWrite == 0 {
+		c.openCount++
+	}
+	return c.FS.Open(name, mode)
+}
+
+func TestCompactionReadsTheLogOnlyBeyondRecentBytes(t *testing.T) {
+	for recentBytes, expectsReads := range map[int64]bool{0: true, 100 << 10: true, 1 << 20: false} {
+		directory, options := &logReadCounter{FS: memfs.New(1)}, streamingCompaction
+		options.RecentBytes = recentBytes
+		store := createStore(t, directory, options)
+		directory.openCount = 0
+		for height := uint64(1); height <= streamingHeight; height++ {
+			store.AppendBlock(height, makeBlock(height), nil)
+			store.AppendCommit(height, int64(height)*10, makeField("header", height), makeField("events", height), []uint64{height})
+			requireNoError(t, errors.Join(store.Sync(), writeSnapshot(store, height)))
+			runTasks(store)
+		}
+		readCount := directory.openCount
+		requireStreamedHistory(t, store)
+		if expectsReads != (readCount > 0) {
+			t.Errorf("RecentBytes %d: the log was read %d times, expected reads: %t", recentBytes, readCount, expectsReads)
+		}
+	}
+}
+
+// failEachStep repeats the history with injectFault at each step, until one passes.
+func failEachStep(t *testing.T, expected error, injectFault func(archive *memfs.FS, step int)) {
+	t.Parallel()
+	for step := 0; ; step++ {
+		volumes := testVolumes{memfs.New(uint64(step)), memfs.New(uint64(step))}
+		store := createStore(t, volumes.join(), streamingCompaction)
+		injectFault(volumes.archive, step/2)
+		syncedHeight, err := commitWithSnapshots(store, streamingHeight)
+		if err == nil && step >= 40 {
+			return
+		}
+		requireError(t, err, expected)
+		volumes.stopProcess([]func(*memfs.FS){(*memfs.FS).Crash, (*memfs.FS).Kill}[step%2])
+		volumes.archive.SetSpaceLimit(-1)
+		store = openStore(t, volumes.join(), streamingCompaction)
+		temporaryNames := listFiles(t, volumes.archive, ".tmp")
+		if store.HighestHeight() < syncedHeight || len(temporaryNames) > 0 {
+			t.Fatalf("step %d: height is %d with the files %v, expected %d and no temporary file", step, store.HighestHeight(), temporaryNames, syncedHeight)
+		}
+		requireCommitsWithSnapshots(t, store, streamingHeight)
+		requireStreamedHistory(t, store)
+	}
+}
+
+func TestStreamingCompactionSurvivesACrashAtEachOperation(t *testing.T) {
+	failEachStep(t, memfs.ErrInjected, (*memfs.FS).FailAfter)
+}
+
+func TestStreamingCompactionSurvivesAFullDisk(t *testing.T) {
+	failEachStep(t, syscall.ENOSPC, func(archive *memfs.FS, step int) { archive.SetSpaceLimit(int64(step) * 25_000) })
+}
+
+func TestDamageDuringAStreamingCompactionIsRepaired(t *testing.T) {
+	t.Parallel()
+	_, peer := createHistory(t, streamingHeight)
+	for damageHeight := uint64(70); damageHeight < 180; damageHeight += 15 {
+		for _, suffix := range []string{".log", ".index", ".tmp"} {
+			directory := memfs.New(damageHeight)
+			store := createStore(t, directory, streamingCompaction)
+			requireCommitsWithSnapshots(t, store, damageHeight)
+			name := listFiles(t, directory, suffix)[0]
+			directory.FlipBit(name, len(directory.ReadFile(name))/2)
+			failedCount := 0
+			for _, lastHeight := range []uint64{damageHeight, streamingHeight} {
+				requireCommitsWithSnapshots(t, store, lastHeight)
+				failedCount += countUnreadableHeights(t, store, lastHeight)
+				runTasks(store)
+				fillGaps(t, store, peer)
+			}
+			if failedCount == 0 {
+				t.Errorf("no read reported the damage to %s at height %d", name, damageHeight)
+			}
+			directory.Crash()
+			requireStreamedHistory(t, openStore(t, directory, streamingCompaction))
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package storage
+
+// recentCommit is the two records of a committed height.
+type recentCommit struct{ block, commit record }
+
+func (c *recentCommit) countBytes() int64 {
+	return int64(c.block.countFieldBytes() + c.commit.countFieldBytes())
+}
+
+// recentCommits keeps the latest commits in memory until a compaction has encoded them,
+// so that neither it nor a reader of new blocks reads the log back. The Store's mutex guards it.
+type recentCommits struct {
+	// lastBlock is the latest block record.
+	lastBlock record
+	commits   []recentCommit // ascending and consecutive
+	sizeBytes int64
+}
+
+// addCommit removes the oldest commits beyond limitBytes.
+func (r *recentCommits) addCommit(commit record, limitBytes int64) {
+	added := recentCommit{r.lastBlock, commit}
+	r.lastBlock = record{}
+	if added.block.height != commit.height {
+		return // An earlier process has appended the block.
+	}
+	_, isConsecutive := r.findRecord(commit.height-1, recordCommit)
+	if !isConsecutive {
+		r.removeBelow(commit.height)
+	}
+	r.commits, r.sizeBytes = append(r.commits, added), r.sizeBytes+added.countBytes()
+	for len(r.commits) > 0 && r.sizeBytes >= limitBytes {
+		r.removeBelow(r.commits[0].commit.height + 1)
+	}
+}
+
+func (r *recentCommits) removeBelow(height uint64) {
+	for len(r.commits) > 0 && r.commits[0].commit.height < height {
+		r.sizeBytes -= r.commits[0].countBytes()
+		r.commits[0] = recentCommit{}
+		r.commits = r.commits[1:]
+	}
+}
+
+func (r *recentCommits) findRecord(height uint64, kind recordKind) (found record, isFound bool) {
+	if len(r.commits) == 0 || height-r.commits[0].commit.height >= uint64(len(r.commits)) {
+		return record{}, false
+	}
+	recent := &r.commits[height-r.commits[0].commit.height]
+	if kind == recordBlock {
+		return recent.block, true
+	}
+	return recent.commit, true
+}
+
+func (s *Store) findRecentRecord(height uint64, kind recordKind) (found record, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.recent.findRecord(height, kind)
+}
