@@ -40,6 +40,8 @@ type History struct {
 	Unavailable label.Set
 	// Retired holds the retired ledgers that the receipts have passed through. Their events are missing.
 	Retired label.Set
+	// RetiredSteps holds the merges and splits at those ledgers, as the issuers have recorded them.
+	RetiredSteps []api.RetiredStep
 	// IsTruncated reports that MaxHistoryEvents cut off the oldest events.
 	IsTruncated bool
 }
@@ -59,6 +61,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			frontier[ledger] = append(frontier[ledger], id)
 		}
 	}
+	retiredSteps := newRetiredStepSearch(c, &history, id)
 	addToFrontier := func(ledger label.LedgerID, id receipt.ID) {
 		if !c.keyring.RetiredLedgers().Contains(ledger) {
 			addUnread(ledger, id)
@@ -66,6 +69,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		}
 		// A retired ledger cannot say where the receipt came from or went.
 		history.Retired.Add(ledger)
+		retiredSteps.addReceipt(id)
 		for other := range c.listTrustedLedgers().All() {
 			addUnread(other, id)
 		}
@@ -105,6 +109,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 				addToFrontier(destination, id)
 			}
 		}
+		retiredSteps.collectSteps(ctx, addToFrontier)
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
 	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))

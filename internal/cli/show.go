@@ -49,7 +49,7 @@ func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
 			display.DescribeLedgers(manifest, found.Unavailable), manifest.DescribeLedger(found.Ledger))
 	}
 	if !found.Retired.IsEmpty() {
-		fmt.Fprintf(output, "Retired, and not searched: %s. If the receipt was merged or split there, 'tessera holdings' lists\n"+
-			"its owner's replacements. Metal that a retired ledger issued is not replaced.\n\n", display.DescribeLedgers(manifest, found.Retired))
+		fmt.Fprintf(output, "Retired, and not searched: %s. If the receipt was merged or split there, 'tessera history' names\n"+
+			"the results, and 'tessera holdings' lists its owner's replacements. Metal that a retired ledger issued is not replaced.\n\n", display.DescribeLedgers(manifest, found.Retired))
 	}
 }

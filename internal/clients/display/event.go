@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
@@ -55,12 +56,14 @@ type History struct {
 	Truncated          bool      `json:"truncated"`
 	// ControllerUnverified is that of the Receipt at which the history starts.
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
+	// RetiredSteps holds the merges and splits at RetiredLedgers.
+	RetiredSteps []api.RetiredStep `json:"retired_steps,omitempty"`
 }
 
 // NewHistory returns the JSON form of the history of found.
 func NewHistory(manifest *proof.Manifest, history *client.History, found *client.Receipt) History {
 	return History{
-		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, RetiredLedgers: history.Retired,
+		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, RetiredLedgers: history.Retired, RetiredSteps: history.RetiredSteps,
 		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(),
 	}
 }

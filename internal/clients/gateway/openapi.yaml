@@ -682,6 +682,16 @@ components:
         last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
         successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        retired_steps:
+          type: array
+          description: The merges and splits at retired ledgers, as the issuers have recorded them.
+          items:
+            type: object
+            properties:
+              ledger: {$ref: "#/components/schemas/Ledger"}
+              type: {type: string, enum: [merge, split]}
+              inputs: {type: array, items: {$ref: "#/components/schemas/ReceiptID"}}
+              outputs: {type: array, items: {$ref: "#/components/schemas/ReceiptID"}}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         truncated: {type: boolean}
         controller_unverified: {type: boolean, description: As in the Receipt at which the history starts.}

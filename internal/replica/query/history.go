@@ -24,12 +24,9 @@ func (s *Service) handleHistory(q request, parameters api.HistoryQuery) (respons
 	if parameters.Warrant != "" {
 		required = roleOperator
 	}
-	err := cmp.Or(s.checkRole(q, required), s.checkHeight(parameters.MinHeight))
+	err := cmp.Or(s.checkRole(q, required), s.checkHeight(parameters.MinHeight), checkHistoryReceiptCount(parameters.ReceiptIDs))
 	if err != nil {
 		return response{}, err
-	}
-	if len(parameters.ReceiptIDs) > api.MaxHistoryReceipts {
-		return response{}, newError(api.ErrorCode_INVALID, "receipt_ids has %d IDs, limit is %d", len(parameters.ReceiptIDs), api.MaxHistoryReceipts)
 	}
 	showsOrderIDs := q.client.CanSeeLedger(s.loop.ID().Ledger)
 	var warrantKeys []uint64
@@ -39,6 +36,30 @@ func (s *Service) handleHistory(q request, parameters api.HistoryQuery) (respons
 	return newEventsResponse(func(result *api.EventsResult) error {
 		return searchHistory(q.meter, &parameters, warrantKeys, showsOrderIDs, result)
 	}), nil
+}
+
+func checkHistoryReceiptCount(ids []receipt.ID) error {
+	if len(ids) > api.MaxHistoryReceipts {
+		return newError(api.ErrorCode_INVALID, "receipt_ids has %d IDs, limit is %d", len(ids), api.MaxHistoryReceipts)
+	}
+	return nil
+}
+
+// findReceiptHeights returns the ascending heights that the index has for ids or otherKeys, and ids as a set.
+func findReceiptHeights(store archive.Store, ids []receipt.ID, otherKeys []uint64) (heights []uint64, isSelected map[receipt.ID]bool, err error) {
+	keys, isSelected := slices.Clone(otherKeys), map[receipt.ID]bool{}
+	for _, id := range ids {
+		keys, isSelected[id] = append(keys, indexkey.ForReceipt(id)), true
+	}
+	for _, key := range keys {
+		found, err := store.FindHeightsSince(key, 0)
+		if err != nil {
+			return nil, nil, err
+		}
+		heights = append(heights, found...)
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights), isSelected, nil
 }
 
 // newEventsResponse returns what search finds in the archive.
@@ -57,18 +78,10 @@ func newEventsResponse(search func(*api.EventsResult) error) response {
 // access to the whole outcome, with all other receipts of a basket or an import.
 func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKeys []uint64, showsOrderIDs bool, result *api.EventsResult) error {
 	firstHeight, _ := store.FirstHeight()
-	var heights []uint64
-	keys, warrantNumber := slices.Clone(warrantKeys), message.NormalizeWarrantNumber(parameters.Warrant)
-	isSelected := map[receipt.ID]bool{}
-	for _, id := range parameters.ReceiptIDs {
-		keys, isSelected[id] = append(keys, indexkey.ForReceipt(id)), true
-	}
-	for _, key := range keys {
-		found, err := store.FindHeightsSince(key, 0)
-		if err != nil {
-			return err
-		}
-		heights = append(heights, found...)
+	warrantNumber := message.NormalizeWarrantNumber(parameters.Warrant)
+	heights, isSelected, err := findReceiptHeights(store, parameters.ReceiptIDs, warrantKeys)
+	if err != nil {
+		return err
 	}
 	matches := func(part *message.Event) bool {
 		if !showsOrderIDs {
@@ -79,8 +92,7 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
 			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.NormalizeWarrantNumber(part.Warrants[0].Number) == warrantNumber
 	}
-	slices.Sort(heights)
-	for _, height := range slices.Compact(heights) {
+	for _, height := range heights {
 		// Blocks below firstHeight precede a gap, so their events would hide the missing ones.
 		if height < max(parameters.FromHeight, firstHeight) {
 			continue

@@ -59,6 +59,7 @@ var definitions = map[string]definition{
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},
 	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
+	api.QueryRetiredSteps:     {roleAny, costArchive, decodeJSON((*Service).handleRetiredSteps)},
 	api.QueryHoldings:         {roleOwner, costState | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
 	api.QueryActivity:         {roleAny, costState | costArchive, (*Service).handleActivity},

@@ -152,7 +152,14 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 
 func (p *retirementParties) retireForkingLedger(t *testing.T) {
 	holder := p.holder
-	holder.transferReceipt(holder.issueReceipt(1), forkingLedger)
+	whole := holder.transferReceipt(holder.issueReceipt(1), forkingLedger).State
+	split, err := holder.sdk.BuildSplit(whole, []uint64{1}, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	split.Sign(holder.signer)
+	merge, err := holder.sdk.BuildMerge(driver.ListStates(holder.requireSaved(split).Receipts), forkingLedger, whole.Owner, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	merge.Sign(holder.signer)
+	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
 	spent := holder.transferReceipt(holder.issueReceipt(0), forkingLedger).State
 	p.sellToBuyer(t, spent, 1)
 	forged := holder.signTransfer(spent, fastLedger)
@@ -175,6 +182,8 @@ func (p *retirementParties) retireForkingLedger(t *testing.T) {
 	// The forker keeps running, and keeps its copy.
 	requireContains(t, p.authority.runCommand("ledger", "retire", fmt.Sprint(forkingLedger), "--reason", "fork", "--yes"), "reclaimed 1 receipts")
 	p.requireLiveReceipts(t, basketSize+1, 5)
+	requireContains(t, p.buyer.runCommand("history", whole.ID.String()), "into ["+mergedID+"]")
+	requireContains(t, p.buyer.runCommand("history", mergedID), "for warrant")
 	requireContains(t, p.auditor.runCommand("reconcile"), "void")
 	accusation, _, err := holder.sdk.FetchAccusation(newContext(t), 0, forkingLedger)
 	requireNoError(t, err)
