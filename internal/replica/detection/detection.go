@@ -67,6 +67,7 @@ type Ledger interface {
 	FaultyLedgers() label.Set
 	DisputedLedgers() label.Set
 	RetiredLedgers() label.Set
+	CountFaultyBytes(sender label.LedgerID) int
 	ListOversizedIssuers(memoryBytes int64, sampleOffset uint64) label.Set
 	GetRetirement(retired label.LedgerID) []byte
 	ListChallenges() []*ledger.OpenChallenge

@@ -23,6 +23,7 @@ const ledgerCount = 4
 
 // fakeState is the Engine, Ledger and Channels of a ledger without parked steps or challenges.
 type fakeState struct {
+	faultyByteCount     int
 	height              uint64
 	hasUncommittedBlock bool
 	manifest            *proof.Manifest
@@ -59,6 +60,8 @@ func (*fakeState) ScanParkedSteps(uint64, func(ledger.ParkedStep) bool) (uint64,
 }
 func (*fakeState) ScanSpilledSteps([]byte, func(ledger.ParkedStep) bool) bool { return true }
 func (*fakeState) ChannelProgress(label.LedgerID) (_, _ receipt.Timestamp)    { return 0, 0 }
+func (s *fakeState) CountFaultyBytes(label.LedgerID) int                      { return s.faultyByteCount }
+func (*fakeState) ListOversizedIssuers(int64, uint64) label.Set               { return label.Set{} }
 func (*fakeState) ScanInvalidStatements(func(label.LedgerID, uint64) bool)    {}
 func (*fakeState) FindParkedStep(ledger.StepKey) (ledger.ParkedStep, bool) {
 	return ledger.ParkedStep{}, false

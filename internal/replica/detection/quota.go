@@ -10,7 +10,7 @@ import (
 
 // A faulty ledger's messages still end open orders, but each can leave a record
 // on disk. The burst covers what was in flight when it became faulty. It can start no
-// new order, so the total is bounded too. A restart resets the quota.
+// new order, so the total is bounded too.
 const (
 	faultyBytesPerSecond = 8 << 10
 	faultyBurstBytes     = 8 << 20
@@ -39,17 +39,21 @@ func (d *Detector) AdmitDelivery(from proof.ReplicaID, size int) bool {
 	quota.bucket = quota.bucket.ChargeWork(d.loop.Now(), time.Duration(size)*byteDuration, faultyBurstBytes*byteDuration)
 	quota.admittedBytes += size
 	if quota.admittedBytes >= faultyTotalBytes {
-		d.loop.Logger().Warn("dropping all deliveries of a faulty ledger until a restart", "faulty_ledger", from.Ledger, "limit_bytes", faultyTotalBytes)
+		d.loop.Logger().Warn("dropping all deliveries of a faulty ledger, which has used up its quota", "faulty_ledger", from.Ledger, "limit_bytes", faultyTotalBytes)
 	}
 	d.quotas[from.Ledger] = quota
 	return true
 }
 
 // updateQuotas derives the quotas from the state, so that a restart does not reset them.
-//
-// Nothing tells an issuer's invented receipts from real ones, so each issuer may take as much memory as
-// stays free. A rate limit would not stop it there, because one short message confirms a whole basket.
 func (d *Detector) updateQuotas() {
+	for sender := range d.faulty.All() {
+		quota := d.quotas[sender]
+		quota.admittedBytes = max(quota.admittedBytes, d.config.Ledger.CountFaultyBytes(sender))
+		d.quotas[sender] = quota
+	}
+	// An issuer's invented receipts look like real ones, so each issuer may take as much memory as stays
+	// free. A rate limit would not stop it there, because one short message confirms a whole basket.
 	oversized := d.config.Ledger.ListOversizedIssuers(d.config.Options.ReceiptMemoryBytes, d.config.Engine.CommittedHeight())
 	if oversized != d.oversized {
 		d.oversized = oversized

@@ -46,4 +46,15 @@ func TestDeliveriesOfAFaultyLedgerAreBounded(t *testing.T) {
 	}
 }
 
-func (*fixture) ListOversizedIssuers(int64, uint64) label.Set { return label.Set{} }
+func TestRestartKeepsTheQuotaOfAFaultyLedger(t *testing.T) {
+	const faulty = 1
+	f := newFixture(t)
+	f.faulty = label.NewSet(faulty)
+	for byteCount, expected := range map[int]bool{faultyTotalBytes - 1: true, faultyTotalBytes: false} {
+		f.faultyByteCount = byteCount
+		isAdmitted := New(f.host.Loop, f.detector.config).AdmitDelivery(proof.ReplicaID{Ledger: faulty}, 1)
+		if isAdmitted != expected {
+			t.Errorf("after %d committed bytes: isAdmitted is %t, expected %t", byteCount, isAdmitted, expected)
+		}
+	}
+}

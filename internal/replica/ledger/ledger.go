@@ -124,6 +124,7 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 			continue
 		}
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
+		l.maybeAddFaultyBytes(batch)
 		for index := range batch.Encoded {
 			if messageCount%prefetchWindow == 0 {
 				next = l.prefetchMessages(batches, next)

@@ -37,6 +37,7 @@ const (
 	settingInformedPeers
 	settingPendingSweep
 	settingRetired
+	settingFaultyBytes
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

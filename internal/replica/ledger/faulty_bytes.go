@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// byteCountSize is the size of each ledger's entry in settingFaultyBytes.
+const byteCountSize = 8
+
+// CountFaultyBytes returns the size of the messages that sender has delivered since it became faulty.
+func (l *Ledger) CountFaultyBytes(sender label.LedgerID) int {
+	counts, offset := l.getSetting(settingFaultyBytes), int(sender)*byteCountSize
+	if offset >= len(counts) {
+		return 0
+	}
+	return int(binary.BigEndian.Uint64(counts[offset:]))
+}
+
+// maybeAddFaultyBytes keeps the use of a faulty ledger's quota in replicated state, where it outlasts restarts and leaders.
+func (l *Ledger) maybeAddFaultyBytes(batch *PreparedBatch) {
+	if !l.faulty.Contains(batch.Sender) || l.rulesVersion < rulesVersion2 {
+		return
+	}
+	byteCount := l.CountFaultyBytes(batch.Sender)
+	for _, encoded := range batch.Encoded {
+		byteCount += len(encoded)
+	}
+	previous, offset := l.getSetting(settingFaultyBytes), int(batch.Sender)*byteCountSize
+	counts := make([]byte, max(len(previous), offset+byteCountSize))
+	copy(counts, previous)
+	binary.BigEndian.PutUint64(counts[offset:], uint64(byteCount))
+	l.settings.Put([]byte{settingFaultyBytes}, counts)
+}
