@@ -47,6 +47,42 @@ who restores four backups is not faulty, and a label that names the liar does no
 The second review read every page again, and ran the operator's and the back office's commands from a release archive. One procedure failed:
 the steps for a lost machine omitted `manifest install`. The sections from "Unavoidable" on are its result.
 
+## Fixed after the second review
+
+| Caveat | Fix |
+|---|---|
+| Only the gateway kept the proof of a trade | The command line syncs it before it prints `SAVED`, also in the buyer's `order status`. Two transfers took 0.12 s with it and with `b3ceb6e`'s command. |
+| An order's outputs could hide a taint, and an unverified search left no mark | The command line and the gateway verify the taint as a read does, and mark both cases. In the SDK, `IsTaintVerified` is false until `VerifyTaint`. |
+| An issuer could fill another ledger's memory | It may take [as much as stays free](#the-memory-quota). |
+| A restart reset a faulty ledger's quota | The used bytes are replicated state. |
+| Every reader of an `OUTGOING` receipt got its order's ID | That ID opens the order's reference and its whole basket, which is why a history omits it. Participants' reads and all certified reads now omit it too. |
+| Operator and authority keys were permanent | [key-changes.md](key-changes.md) |
+| A history ended at a merge or split that a retired ledger had saved | The issuers' indexes already led to those statements. |
+
+The first test of `reclaimed` events found another defect: a gateway that had just started could answer a feed with `ledger_retired`. It now learns the retirements before it listens.
+
+### The memory quota
+
+Invented receipts equal real ones, so the quota can depend only on what they cost. These were rejected by argument:
+
+- A rate limit for every channel. One that the busiest honest ledger never reaches lets a liar fill the memory within hours.
+- A fixed number of receipts per issuer. It needs a counter on the path of every transfer, and no number fits all machines.
+- A limit per sender. Colluders, or honest ledgers, can forward the receipts. By default each needs its issuer's confirmation, so the issuer's channel is the one to stop.
+- Moving receipts to disk. Scans and holdings skip spilled records.
+
+A replica instead samples 1,024 receipts once a second, and only when its state nears half of its memory. An issuer whose receipts take more than stays free counts as down.
+One liar gets half of the free memory, and each colluder half of the rest. Nothing is stored, so a restart changes nothing.
+
+### Why a seller still sees later owners
+
+`show ID` must print the owner, and a buyer runs it before owning the receipt, with only the ID and a participant's certificate. `order create` for a swap needs the other side's
+state in the same way. A transfer keeps the ID. So a former owner can send exactly the bytes that a prospective buyer sends, and must get the same answer. Denying former owners
+does not help, because a certificate is not tied to owner keys. Polling then yields every later owner, so removing them from `history` would only hide them from those who did not poll,
+and would take the provenance from buyers.
+
+A read permission that the owner signs, or a new ID with each sale, would close it. Both break `show ID` and programs that keep an ID, so it stays in the list below.
+What a seller learns is a key. With a new key for each purchase, that names nobody.
+
 ## Checked and kept
 
 | Caveat | Verdict |
@@ -90,22 +126,24 @@ so a protocol that prevents it must also block that run.
 
 A protocol or a client could avoid these, and none does yet.
 
-- Whoever knows a receipt's ID can read it, so a seller sees all later owners' keys and follows the receipt through splits and merges. A buyer must be able to
-  check a receipt before owning it, so closing this needs read permissions that the owner signs.
-- Only the gateway saves the proof of a trade by itself. A buyer who uses the command line or the SDK, and has not saved it, has no claim if the destination is
-  destroyed before it tells the issuers. A retirement can then also half-apply an order with several issuers, unless it was in `confirmed` mode.
 - A liar evades a challenge by saying that it has pruned the blocks or cannot read them in time. The auditors raise an alert, but the copies are not marked until the authority acts.
   [challenges.md](challenges.md#pruning) has a design.
-- An order's outputs have only the taint that the client knows, without a mark that it is unverified. An order that is built from an unverified search has no mark either.
 - Damage to the last synced block, together with a power loss within a second of that sync, looks like a torn tail. That replica then counts as the one liar.
   A second sync per block would close it.
-- Ledgers that release `b3ceb6e` created keep `require_confirmed` off until their operators set it.
-- A dishonest ledger's messages have no quota until it is proven or declared faulty, and a restart resets that quota. Its own invented receipts stay in memory.
-- Operator, authority and owner keys cannot be replaced.
+- A seller sees all later owners' keys. It is [unavoidable with the present commands](#why-a-seller-still-sees-later-owners), but not with others.
+- Ledgers that release `b3ceb6e` created keep `require_confirmed` off, because an upgrade must not change a policy. `status`, an alert and an upgrade step give the command.
+- A program that calls neither `SaveTradeProof` nor `EncodeTradeProof` has no claim after a retirement. A sync in `Submit` would limit its rate.
+- An order file, and a later `order status`, do not say that the search for the inputs was unverified. Only the command that searched does.
+- A ledger that is not yet faulty can fill other ledgers' disks as fast as a busy honest one, until they admit no new orders. It can also fill the memory of a ledger
+  without `require_confirmed` through a colluder.
+- An owner can split a receipt into milligrams until its issuer's quota, or the issuer's own memory, is used up. The authority can only revoke the certificate.
+- A lost operator or authority key cannot be replaced.
 
 These cost only time:
 
 - Reads of a ledger that is down count against the SDK's `MaxInFlight` and the gateway's request limit until they time out.
 - A locked block cannot shrink, so links that need over 8 s for it halt the ledger until they are faster.
 - A dishonest ledger that answers slowly can make `exposure` run until its timeout. `--controller` can leave that ledger out.
-- A retirement reads every archive, which would take days after months at the peak rate.
+- A retirement reads every archive, which would take days after months at the peak rate. Neither the index nor the registry can replace that today: the index has
+  receipt IDs and no digests, and a registry entry is a digest without its holder, ID or height. Five more bytes per entry, for the holder and the height, would name the blocks
+  to read. That changes the issuer's path of every transfer, and entries from before the change would still need one full scan.

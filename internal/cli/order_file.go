@@ -50,6 +50,7 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.warnOfUnverifiedSearch(request)
 		return env.saveOrder(s.client.Manifest(), request, *path, durable.CreateFile)
 	})
 }
