@@ -92,6 +92,14 @@ func (s Set) Intersects(other Set) bool { return !s.Intersect(other).IsEmpty() }
 // IsSubsetOf reports whether every member of s is in other.
 func (s Set) IsSubsetOf(other Set) bool { return s.Subtract(other).IsEmpty() }
 
+// First returns the lowest member, or 0 if s is empty.
+func (s Set) First() LedgerID {
+	for ledger := range s.All() {
+		return ledger
+	}
+	return 0
+}
+
 // All iterates over the members in ascending order.
 func (s Set) All() iter.Seq[LedgerID] {
 	return func(yield func(LedgerID) bool) {

@@ -28,7 +28,7 @@ func (l *Ledger) handleConfirm(confirm *preparedMessage) {
 	case isForRecord:
 		holder.outgoing.returnConfirmedBy.Add(confirm.Author)
 		l.storeRecord(holder)
-	case l.block.Time <= confirm.OrderID.Deadline() && !hasKey(l.orderDecisions, confirm.OrderID[:]):
+	case l.block.Time <= confirm.OrderID.Deadline() && !l.orderDecisions.hasDecision(&confirm.OrderID):
 		l.storeEarlyConfirm(confirm)
 	}
 }

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -41,34 +39,18 @@ const (
 	DecisionRefused
 )
 
-const decisionSize = 10
-
 type decision struct {
 	state  DecisionState
 	reason message.Reason
 	height uint64
 }
 
-func getDecision(decisions *table.Table, id *receipt.OrderID) decision {
-	value, found := decisions.Get(id[:])
-	if !found {
-		return decision{}
-	}
-	return decision{DecisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
-}
-
-func (l *Ledger) putDecision(decisions *table.Table, id *receipt.OrderID, state DecisionState, reason message.Reason) {
-	value := [decisionSize]byte{byte(state), byte(reason)}
-	binary.BigEndian.PutUint64(value[2:], l.block.Height)
-	decisions.Put(id[:], value[:])
-}
-
 // FindDecision returns this ledger's decision on a request and the height of
 // its block. A destination's decision takes precedence over a source's.
 func (l *Ledger) FindDecision(id receipt.OrderID) (height uint64, state DecisionState) {
-	found := getDecision(l.orderDecisions, &id)
+	found := l.orderDecisions.getDecision(&id)
 	if found.state == DecisionNone {
-		found = getDecision(l.requestDecisions, &id)
+		found = l.requestDecisions.getDecision(&id)
 	}
 	return found.height, found.state
 }
@@ -76,7 +58,7 @@ func (l *Ledger) FindDecision(id receipt.OrderID) (height uint64, state Decision
 // FindRequestHeight returns the height of the block that had the request as an
 // input, or 0. The destination's decision on an order can be in a later block.
 func (l *Ledger) FindRequestHeight(id receipt.OrderID) uint64 {
-	return getDecision(l.requestDecisions, &id).height
+	return l.requestDecisions.getDecision(&id).height
 }
 
 // CheckRequest returns why a block with time now would drop request without an
@@ -87,7 +69,7 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 	}
 	l.refreshCache()
 	switch deadline := request.ID.Deadline(); {
-	case hasKey(l.requestDecisions, request.ID[:]):
+	case l.requestDecisions.hasDecision(&request.ID):
 		return ErrAlreadyDecided
 	case !l.supportsRules(getRequiredRulesVersion(request.body.Kind)):
 		return fmt.Errorf("%w: a %v request needs newer rules than version %d; upgrade all replicas",
@@ -107,8 +89,12 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 // decideRequest makes retries of the request no-ops until its deadline, after
 // which CheckRequest drops them anyway.
 func (l *Ledger) decideRequest(id *receipt.OrderID, state DecisionState, reason message.Reason) {
-	l.putDecision(l.requestDecisions, id, state, reason)
-	l.retention.addTimer(id.Deadline(), timerRequestDecision, id[:])
+	decided := decision{state, reason, l.block.Height}
+	isGrouped := l.maybeGroupDecision(&l.requestDecisions, timerRequestGroup, id, decided, l.id)
+	if !isGrouped {
+		l.requestDecisions.putIndividualDecision(id, decided)
+		l.retention.addTimer(id.Deadline(), timerRequestDecision, id[:])
+	}
 }
 
 func (l *Ledger) rejectRequest(id receipt.OrderID, reason message.Reason) {

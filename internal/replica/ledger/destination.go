@@ -66,7 +66,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	if waiting.exported.Contains(export.author) {
 		return
 	}
-	if decided := getDecision(l.orderDecisions, &orderID); decided.state != DecisionNone {
+	if decided := l.orderDecisions.getDecision(&orderID); decided.state != DecisionNone {
 		if decided.state == DecisionRefused && isWaiting {
 			waiting.exported.Add(export.author)
 			l.putWaitingOrder(orderID, &waiting)
@@ -120,7 +120,7 @@ func (l *Ledger) handleDecline(decline *preparedMessage) {
 		// too, or the replicas would diverge.
 		return
 	}
-	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !hasKey(l.orderDecisions, decline.OrderID[:]) {
+	if decline.isForDestination && l.isAdmissible(decline.Author, &decline.OrderID) && !l.orderDecisions.hasDecision(&decline.OrderID) {
 		waiting, _ := l.loadWaitingOrder(decline.OrderID)
 		waiting.sources = decline.sources
 		l.refuseOrder(decline.OrderID, &waiting, refusal{decline.Reason, decline.Issuer})
@@ -130,7 +130,7 @@ func (l *Ledger) handleDecline(decline *preparedMessage) {
 // evaluateWaitingOrder decides the order if it is still waiting and can be decided.
 func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	waiting, isWaiting := l.loadWaitingOrder(orderID)
-	if !isWaiting || hasKey(l.orderDecisions, orderID[:]) {
+	if !isWaiting || l.orderDecisions.hasDecision(&orderID) {
 		return
 	}
 	if l.block.Time > orderID.Deadline() {
@@ -168,8 +168,7 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 // refuseOrder returns every held Export. The waitingOrder record stays while
 // other sources may still export, so that each of them gets one Return.
 func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, cause refusal) {
-	l.putDecision(l.orderDecisions, &orderID, DecisionRefused, cause.reason)
-	l.scheduleDecisionPruning(orderID, waiting.exported)
+	l.decideOrder(&orderID, DecisionRefused, cause.reason, waiting.exported)
 	l.emitEvent(cause.makeEvent(message.EventRefused, orderID))
 	exports := l.loadHeldExports(orderID, waiting.exported)
 	for _, export := range exports {

@@ -36,7 +36,7 @@ func (l *Ledger) handleConfirmExport(orderID *receipt.OrderID, group inputGroup)
 		return
 	}
 	isApplied := l.maybeConfirmPendingOrder(orderID, group)
-	if isApplied || hasKey(l.orderDecisions, orderID[:]) {
+	if isApplied || l.orderDecisions.hasDecision(orderID) {
 		return
 	}
 	isNew := l.putEarlyConfirm(group.makeEarlyConfirmKey(orderID), group.issuer)

@@ -62,7 +62,9 @@ type Ledger struct {
 	pinChanges []pinChange
 	// stepCheckCount counts toward maxBlockStepChecks.
 	stepCheckCount int
-	secondSpends   secondSpendFilter
+	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
+	prunedDecisionCount int
+	secondSpends        secondSpendFilter
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record          record
@@ -111,6 +113,8 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 		}
 	}
 	l.fireTimers(messageCount + len(requests))
+	l.requestDecisions.flushGroups()
+	l.orderDecisions.flushGroups()
 	l.flushChannels()
 	l.flushPinChanges()
 	l.output = nil

@@ -52,7 +52,7 @@ func (l *Ledger) prefetchMessage(batch *PreparedBatch, index int) {
 		l.prefetchRecord(summary.receiptID[:])
 	case summary.kind == message.KindConfirmExport:
 		l.pendingOrders.Prefetch(digests[0][:])
-		l.orderDecisions.PrefetchAbsent(digests[0][:])
+		l.orderDecisions.prefetchDecision((*receipt.OrderID)(&digests[0]))
 	case summary.isForSource:
 		l.openExports.Prefetch(digests[0][:])
 		l.preparedSettles.Prefetch(digests[0][:])
@@ -82,7 +82,7 @@ func (l *Ledger) prefetchExport(batch *PreparedBatch, summary *messageSummary) {
 	digests := batch.getDigests(summary)
 	l.pendingOrders.PrefetchAbsent(digests[0][:])
 	l.waitingOrders.PrefetchAbsent(digests[0][:])
-	l.orderDecisions.PrefetchAbsent(digests[0][:])
+	l.orderDecisions.prefetchDecision((*receipt.OrderID)(&digests[0]))
 	l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
 	if summary.hasPlan {
 		prefetchPlan(batch.arena.exports[summary.exportIndex:])
@@ -127,7 +127,7 @@ func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
 	for index := range requests {
 		request := &requests[index]
 		table.PrefetchBytes(request.Encoded)
-		l.requestDecisions.PrefetchAbsent(request.ID[:])
+		l.requestDecisions.prefetchDecision(&request.ID)
 		l.openExports.PrefetchAbsent(request.ID[:])
 		l.prefetchRecord(request.firstInputID[:])
 		// Only the record tells whether this ledger is an issuer.
@@ -147,8 +147,8 @@ func (l *Ledger) PrefetchViews(ids []byte) {
 
 // PrefetchDecision speeds up a later CheckRequest or FindDecision for id.
 func (l *Ledger) PrefetchDecision(id *receipt.OrderID) {
-	l.requestDecisions.PrefetchAbsentNow(id[:])
-	l.orderDecisions.PrefetchAbsentNow(id[:])
+	l.requestDecisions.prefetchDecision(id)
+	l.orderDecisions.prefetchDecision(id)
 }
 
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {
@@ -239,9 +239,9 @@ func (l *Ledger) prefetchTimers(batch timerBatch) {
 	for kind, argument := range batch.iterateTimers {
 		switch kind {
 		case timerRequestDecision:
-			l.requestDecisions.Prefetch(argument)
+			l.requestDecisions.individual.Prefetch(argument)
 		case timerOrderDecision:
-			l.orderDecisions.Prefetch(argument[:orderIDSize])
+			l.orderDecisions.individual.Prefetch(argument[:orderIDSize])
 		case timerEarlyConfirm:
 			l.earlyConfirms.Prefetch(argument)
 		default:

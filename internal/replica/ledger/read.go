@@ -158,7 +158,7 @@ func (l *Ledger) CountRecords() RecordCounts {
 	return RecordCounts{
 		Receipts: l.receipts.Len(), Tombstones: l.tombstones.Len(), RegisteredDigests: l.registry.Len() + l.preparedSettles.Len(),
 		OpenExports: l.openExports.Len(), WaitingOrders: l.waitingOrders.Len() + l.pendingOrders.Len(),
-		Decisions: l.requestDecisions.Len() + l.orderDecisions.Len(), EarlyConfirms: l.earlyConfirms.Len(),
+		Decisions: l.requestDecisions.countDecisions() + l.orderDecisions.countDecisions(), EarlyConfirms: l.earlyConfirms.Len(),
 		ParkedSteps: l.parkedSteps.Len(), RelayedSteps: l.relayedSteps.Len() + l.relayedStepAuthors.Len(),
 	}
 }

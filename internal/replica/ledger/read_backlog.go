@@ -48,7 +48,7 @@ func (l *Ledger) ScanWaitingOrders(cursor uint64, visit func(WaitingOrder) bool)
 	}
 	next, done = l.waitingOrders.Scan(cursor&^waitingCursorFlag, func(key, value []byte) bool {
 		waiting := decodeWaitingOrder(value)
-		return hasKey(l.orderDecisions, key) || visit(WaitingOrder{
+		return l.orderDecisions.hasDecision((*receipt.OrderID)(key)) || visit(WaitingOrder{
 			OrderID: receipt.OrderID(key), MissingSources: waiting.sources.Subtract(waiting.exported), MissingIssuers: waiting.missingIssuers,
 		})
 	})

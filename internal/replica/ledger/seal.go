@@ -111,7 +111,7 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 func (l *Ledger) refuseOrdersFrom(source label.LedgerID) {
 	l.demotePendingOrders(l.block.Time)
 	for _, key := range selectKeys(l.waitingOrders, func(value []byte) bool { return decodeWaitingOrder(value).sources.Contains(source) }) {
-		if !hasKey(l.orderDecisions, key) {
+		if !l.orderDecisions.hasDecision((*receipt.OrderID)(key)) {
 			waiting, _ := l.loadWaitingOrder(receipt.OrderID(key))
 			l.refuseOrder(receipt.OrderID(key), &waiting, refusal{reason: message.ReasonSourceFaulty})
 		}

@@ -113,8 +113,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 // settleOrder is the commit point of an order.
 func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 	l.hashOwnOutputs(s)
-	l.putDecision(l.orderDecisions, &s.orderID, DecisionSettled, message.ReasonNone)
-	l.scheduleDecisionPruning(s.orderID, sources)
+	l.decideOrder(&s.orderID, DecisionSettled, message.ReasonNone, sources)
 	var issuers, adopted label.Set
 	for index := range s.inputs {
 		input := &s.inputs[index]

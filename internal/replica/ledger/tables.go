@@ -18,13 +18,14 @@ const (
 	defaultTombstoneMemoryBytes  = 256 << 20
 	defaultParkedStepMemoryBytes = 64 << 20
 	// decisionMemoryFactor scales ParkedStepMemoryBytes for the tables that every order
-	// uses. The default holds 12 million decisions: 30 s of 400,000 orders per second.
+	// uses. The default holds 6 million grouped decisions: 30 s of 200,000 orders per second.
 	decisionMemoryFactor = 8
 
 	idSize      = len(receipt.ID{})
 	digestSize  = len(receipt.Digest{})
 	orderIDSize = len(receipt.OrderID{})
 	timeSize    = 8
+	heightSize  = 8
 )
 
 // Keys of the settings table.
@@ -55,14 +56,14 @@ type tables struct {
 	primarySlots         *table.Table // primary slot key of such an ID -> the ID
 	minSecondaryVersions *table.Table // receipt ID -> slotAssignment.replacedMinVersion
 
-	requestDecisions *table.Table // request ID, or order ID at a source -> decision
-	openExports      *table.Table // order ID -> see openExportPrefixSize
+	requestDecisions decisionStore // by request ID, or order ID at a source
+	openExports      *table.Table  // order ID -> see openExportPrefixSize
 
-	orderDecisions *table.Table // order ID at its destination -> decision
-	waitingOrders  *table.Table // order ID -> waitingOrder
-	heldExports    *table.Table // order ID, source -> source height, encoded Export
-	earlyConfirms  *table.Table // earlyConfirmKey -> the ledgers that confirmed it
-	blockedOrders  multimap     // open order ID -> waiting orders that need one of its receipt IDs
+	orderDecisions decisionStore // by order ID at its destination
+	waitingOrders  *table.Table  // order ID -> waitingOrder
+	heldExports    *table.Table  // order ID, source -> source height, encoded Export
+	earlyConfirms  *table.Table  // earlyConfirmKey -> the ledgers that confirmed it
+	blockedOrders  multimap      // open order ID -> waiting orders that need one of its receipt IDs
 
 	pendingOrders   *table.Table // order ID -> pendingOrder
 	pendingConfirms *table.Table // ID of a pending order -> the awaited issuers that have confirmed
@@ -108,10 +109,10 @@ func declareTables(config *Config, store *table.Store) tables {
 		tombstones: store.NewTable("tombstones", idSize, tombstoneSize).
 			SpillAbove(cmp.Or(config.TombstoneMemoryBytes, defaultTombstoneMemoryBytes)).MoveToColdFilesAbove(hotBytes),
 
-		requestDecisions: store.NewTable("request_decisions", orderIDSize, decisionSize),
+		requestDecisions: declareDecisionStore(store, "request_decisions", decisionBytes, 0),
 		openExports:      store.NewBlobTable("open_exports", orderIDSize),
 
-		orderDecisions: store.NewTable("order_decisions", orderIDSize, decisionSize).SpillAbove(decisionBytes),
+		orderDecisions: declareDecisionStore(store, "order_decisions", decisionBytes, decisionBytes),
 		waitingOrders:  store.NewBlobTable("waiting_orders", orderIDSize).SpillAbove(decisionBytes),
 		heldExports:    store.NewBlobTable("held_exports", orderIDSize+1).SpillAbove(parkedBytes),
 		earlyConfirms:  store.NewBlobTable("early_confirms", timeSize+digestSize).SpillAbove(parkedBytes),

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -36,6 +35,8 @@ const (
 	timerWaitingOrderScan                  // scan cursor
 	timerChallengeCheck                    // height that opened the challenge, its key
 	timerPendingSweep                      // none
+	timerRequestGroup                      // end of a group of requestDecisions
+	timerOrderGroup                        // end of a group of orderDecisions
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -54,6 +55,7 @@ func (l *Ledger) fireTimers(inputCount int) {
 	if inputCount > 0 {
 		pruningLimit = basePruningLimit + prunedPerInput*inputCount
 	}
+	l.prunedDecisionCount = 0
 	l.fireQueueTimers(&l.deadlines, math.MaxInt)
 	l.fireQueueTimers(&l.retention, pruningLimit)
 	l.deadlines.flushTimers(l.block.Height)
@@ -91,32 +93,15 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 	case timerTick:
 		l.maybeSendTick(label.LedgerID(argument[0]))
 	case timerRequestDecision:
-		l.requestDecisions.Delete(argument)
+		l.requestDecisions.individual.Delete(argument)
+	case timerRequestGroup:
+		l.maybePruneDecisionGroup(&l.requestDecisions, kind, argument)
+	case timerOrderGroup:
+		l.maybePruneDecisionGroup(&l.orderDecisions, kind, argument)
 	case timerOrderDecision:
 		l.maybePruneOrderDecision(argument)
 	case timerEarlyConfirm:
 		l.earlyConfirms.Delete(argument)
 	}
 	l.drainLocalWork()
-}
-
-func (l *Ledger) scheduleDecisionPruning(orderID receipt.OrderID, exported label.Set) {
-	argument := append(make([]byte, 0, orderIDSize+1+label.MaxLedgers/8), orderID[:]...)
-	l.retention.addTimer(orderID.Deadline(), timerOrderDecision, exported.AppendTo(argument))
-}
-
-// maybePruneOrderDecision deletes a destination's decision once isAdmissible
-// rejects the order from every source that exported. Until then it retries
-// with exponential backoff.
-func (l *Ledger) maybePruneOrderDecision(argument []byte) {
-	orderID := receipt.OrderID(argument)
-	for source := range decodeSet(argument[orderIDSize:]).Subtract(l.retired).All() {
-		if deadline := orderID.Deadline(); l.channelStates[source].clock <= deadline {
-			backoff := min(l.block.Time.Sub(deadline), message.MaxLifetime)
-			l.retention.addTimer(l.block.Time.Add(backoff), timerOrderDecision, argument)
-			return
-		}
-	}
-	l.orderDecisions.Delete(orderID[:])
-	l.waitingOrders.Delete(orderID[:])
 }

@@ -238,7 +238,11 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	clear(w.inboxes[id])
 	target.height++
 	w.runBlock(id, func(output ledger.Output) [32]byte {
-		target.store.BeginVersion1()
+		if ledger.UsesFormatVersion1(w.rulesVersion) {
+			target.store.BeginVersion1()
+		} else {
+			target.store.Begin()
+		}
 		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: w.rulesVersion}, requests, batches, output)
 		digest, err := target.store.WriteDigest()
 		w.requireNoError(err)

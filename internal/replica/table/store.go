@@ -7,16 +7,10 @@
 package table
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
-
-// writeBufferSize is how many bytes of encoded writes are hashed in one call.
-const writeBufferSize = 2 << 10
 
 // Options configures a Store.
 type Options struct {
@@ -56,7 +50,6 @@ type Store struct {
 	undo              undoLog
 	writeHash         xxhash.Digest
 	writeBuffer       []byte
-	slotBuffer        []byte
 	keyBuffer         []byte
 }
 
@@ -180,27 +173,4 @@ func (s *Store) recordError(err error) {
 	if s.options.HandleError != nil {
 		s.options.HandleError(s.err)
 	}
-}
-
-// Operation codes in the write digest.
-const (
-	operationPut = iota
-	operationDelete
-)
-
-func (s *Store) hashWrite(layout *schema, operation uint64, key, value []byte) {
-	tableID := layout.nameHash
-	if s.hasVersion1Digest {
-		tableID = layout.version1ID
-	}
-	buffer := binary.AppendUvarint(s.writeBuffer, uint64(tableID)<<1|operation)
-	s.writeBuffer = codec.AppendBytes(append(buffer, key...), value)
-	if len(s.writeBuffer) >= writeBufferSize {
-		s.flushWrites()
-	}
-}
-
-func (s *Store) flushWrites() {
-	_, _ = s.writeHash.Write(s.writeBuffer) // never fails
-	s.writeBuffer = s.writeBuffer[:0]
 }

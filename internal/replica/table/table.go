@@ -93,12 +93,7 @@ func (t *Table) Put(key, value []byte) {
 	s := t.store
 	keyHash := t.hashKey(key)
 	t.beginWrite()
-	s.hashWrite(&t.schema, operationPut, key, value)
-	// The arguments may alias the slot, so the record is assembled elsewhere.
-	record := t.appendRecord(s.slotBuffer[:0], key, value)
-	if cap(record) > cap(s.slotBuffer) {
-		s.slotBuffer = record
-	}
+	record := s.hashPut(&t.schema, key, value)
 	class := t.getClass(len(value))
 
 	at, slot := t.findSlot(&t.schema, keyHash, key)
@@ -118,14 +113,17 @@ func (t *Table) Put(key, value []byte) {
 
 // Delete removes key and reports whether it was present.
 func (t *Table) Delete(key []byte) bool {
-	keyHash := t.hashKey(key)
 	t.beginWrite()
+	if t.Len() == 0 && len(key) == t.keySize {
+		return false
+	}
+	keyHash := t.hashKey(key)
 	at, slot := t.findSlot(&t.schema, keyHash, key)
 	found := slot != nil || t.deleteFromDisk(keyHash, key)
 	if !found {
 		return false
 	}
-	t.store.hashWrite(&t.schema, operationDelete, key, nil)
+	t.store.hashDelete(&t.schema, key)
 	if slot != nil {
 		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
