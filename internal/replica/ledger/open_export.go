@@ -4,19 +4,45 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// An open export is its destination and pinned height, then each OUTGOING
-// input's key with the tombstone that a Settle will leave.
 const (
-	openExportPrefixSize = 9
+	openExportPrefixSize = 1 + heightSize
 	openInputSize        = idSize + tombstoneSize
+	// pinnedHeightBits leaves the two highest bytes of the height for the input count.
+	pinnedHeightBits = 48
 )
 
+// openExportRecord is a destination and a pinned height, then each OUTGOING input's key with the
+// tombstone that a Settle will leave. From rulesVersion2 on it has an input count, and the inputs' records follow.
+type openExportRecord []byte
+
+func (r openExportRecord) getDestination() label.LedgerID { return label.LedgerID(r[0]) }
+
+func (r openExportRecord) getPinnedHeight() uint64 {
+	return binary.BigEndian.Uint64(r[1:]) % (1 << pinnedHeightBits)
+}
+
+// getInputs returns openInputSize bytes for each input. r may be nil.
+func (r openExportRecord) getInputs() []byte {
+	if r == nil {
+		return nil
+	}
+	if inputCount := int(binary.BigEndian.Uint16(r[1:])); inputCount > 0 {
+		return r[openExportPrefixSize:][:inputCount*openInputSize]
+	}
+	return r[openExportPrefixSize:]
+}
+
+// openExport stores the OUTGOING inputs of an order, and its open export.
 func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
+	for index := 0; l.rulesVersion < rulesVersion2 && index < len(inputs); index++ {
+		l.storeRecord(&inputs[index])
+	}
 	value, pinnedHeight := append(l.valueBuffer[:0], make([]byte, openExportPrefixSize)...), l.block.Height
 	for index := range inputs {
 		input := &inputs[index]
@@ -31,25 +57,49 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 			l.unpinHeight(input.pinnedHeight)
 		}
 	}
-	value[0], l.valueBuffer = byte(destination), value
+	value[0] = byte(destination)
 	binary.BigEndian.PutUint64(value[1:], pinnedHeight)
+	if l.rulesVersion >= rulesVersion2 {
+		value = l.appendExportedRecords(value, orderID, inputs)
+	}
+	l.valueBuffer = value
 	l.openExports.Put(orderID[:], value)
 	l.pinHeight(pinnedHeight)
 }
 
-// findOpenExport returns the encoded OUTGOING inputs of an order, or
-// nil unless destination is that order's.
-func (l *Ledger) findOpenExport(orderID receipt.OrderID, destination label.LedgerID) []byte {
-	value, found := l.openExports.Get(orderID[:])
-	if !found || label.LedgerID(value[0]) != destination {
-		return nil
+// appendExportedRecords moves the records of inputs into their open export, and makes their heads refer to it.
+func (l *Ledger) appendExportedRecords(export openExportRecord, orderID *receipt.OrderID, inputs []record) openExportRecord {
+	binary.BigEndian.PutUint16(export[1:], uint16(len(inputs)))
+	var encoded encodedRecord
+	for index := range inputs {
+		inputs[index].encodeInto(&encoded)
+		reference := binary.BigEndian.AppendUint32(append(make([]byte, 0, recordHeadSize), orderID[:]...), uint32(len(export)))
+		export = append(export, encoded.body...)
+		l.putRecord(encoded.key, encoded.flags|flagInOpenExport, binary.BigEndian.AppendUint32(reference, uint32(len(export))))
 	}
-	return value[openExportPrefixSize:]
+	return export
 }
 
-func (l *Ledger) closeExport(orderID receipt.OrderID) {
-	value, _ := l.openExports.Get(orderID[:])
-	l.unpinHeight(binary.BigEndian.Uint64(value[1:]))
+// getExportedRecord follows a reference of appendExportedRecords.
+func (l *Ledger) getExportedRecord(reference []byte) []byte {
+	export, _ := l.openExports.Get(reference[:orderIDSize])
+	reader := codec.NewReader(reference[orderIDSize:])
+	start, end := reader.ReadUint32(), reader.ReadUint32()
+	return export[start:end]
+}
+
+// findOpenExport returns the open export of an order, or nil unless destination is that order's.
+func (l *Ledger) findOpenExport(orderID *receipt.OrderID, destination label.LedgerID) openExportRecord {
+	value, found := l.openExports.Get(orderID[:])
+	if !found || openExportRecord(value).getDestination() != destination {
+		return nil
+	}
+	return value
+}
+
+// closeExport deletes export. The caller has replaced the records of all its inputs.
+func (l *Ledger) closeExport(orderID receipt.OrderID, export openExportRecord) {
+	l.unpinHeight(export.getPinnedHeight())
 	l.openExports.Delete(orderID[:])
 	l.unblockOrders(orderID)
 }

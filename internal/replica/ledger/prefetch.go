@@ -153,9 +153,9 @@ func (l *Ledger) PrefetchDecision(id *receipt.OrderID) {
 
 func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {
 	value, _ := l.openExports.Get(orderID[:])
-	for offset := openExportPrefixSize; offset < len(value); offset += openInputSize {
-		l.prefetchRecord(value[offset : offset+idSize])
-		l.tombstones.PrefetchAbsent(value[offset : offset+idSize])
+	for input := range slices.Chunk(openExportRecord(value).getInputs(), openInputSize) {
+		l.prefetchRecord(input[:idSize])
+		l.tombstones.PrefetchAbsent(input[:idSize])
 	}
 }
 

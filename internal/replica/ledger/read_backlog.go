@@ -16,7 +16,8 @@ type OpenExport struct {
 // ScanOpenExports visits this source's open orders, in the manner of ScanReceipts.
 func (l *Ledger) ScanOpenExports(cursor uint64, visit func(OpenExport) bool) (next uint64, done bool) {
 	return l.openExports.Scan(cursor, func(key, value []byte) bool {
-		return visit(OpenExport{OrderID: receipt.OrderID(key), Destination: label.LedgerID(value[0]), InputCount: len(value[openExportPrefixSize:]) / openInputSize})
+		export := openExportRecord(value)
+		return visit(OpenExport{OrderID: receipt.OrderID(key), Destination: export.getDestination(), InputCount: len(export.getInputs()) / openInputSize})
 	})
 }
 

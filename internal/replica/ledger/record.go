@@ -20,6 +20,9 @@ const (
 	flagHasOwnSlot
 	// flagSecondary also means that the record starts with its ID, which is not its key.
 	flagSecondary
+	// flagInOpenExport means that the head holds only an order ID, and the record's offset and end in that
+	// order's open export. An OUTGOING record never fits its head, and this saves it a tail.
+	flagInOpenExport
 )
 
 // record is a live receipt.
@@ -86,7 +89,11 @@ func (l *Ledger) decodeRecord(key receipt.ID, head []byte, destination *record) 
 	if !destination.isSecondary {
 		encoded = append(encoded, key[:]...)
 	}
-	encoded = append(encoded, head[1:]...)
+	if head[0]&flagInOpenExport != 0 {
+		encoded = append(encoded, l.getExportedRecord(head[1:])...)
+	} else {
+		encoded = append(encoded, head[1:]...)
+	}
 	if head[0]&flagHasTail != 0 {
 		tail, _ := l.receiptTails.Get(key[:])
 		encoded = append(encoded, tail...)
@@ -116,36 +123,53 @@ func (r *record) decodeAfterState(reader *codec.Reader, flags byte) {
 	checkStoredValue("receipt", reader.Err())
 }
 
-// storeRecord returns a part of the encoding, which is valid until source changes.
-func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
-	stateAndLabel = source.label.AppendTo(source.encodedState)
-	buffer := stateAndLabel
-	var head [recordHeadSize]byte
-	if source.hasOwnSlot {
-		head[0] |= flagHasOwnSlot
+// encodedRecord aliases the buffer of its record, and is valid until that changes.
+type encodedRecord struct {
+	flags     byte
+	key, body []byte
+	// stateAndLabel is the part that an event repeats.
+	stateAndLabel []byte
+}
+
+func (r *record) encodeInto(encoded *encodedRecord) {
+	buffer, flags := r.label.AppendTo(r.encodedState), byte(0)
+	encoded.stateAndLabel = buffer
+	if r.hasOwnSlot {
+		flags |= flagHasOwnSlot
 	}
-	if !source.isConfirmed() {
-		head[0] |= flagUnconfirmed
-		buffer = binary.AppendUvarint(append(source.pendingIssuers.AppendTo(buffer), source.transit[:]...), source.pinnedHeight)
+	if !r.isConfirmed() {
+		flags |= flagUnconfirmed
+		buffer = binary.AppendUvarint(append(r.pendingIssuers.AppendTo(buffer), r.transit[:]...), r.pinnedHeight)
 	}
-	if outgoing := &source.outgoing; source.isOutgoing {
-		head[0] |= flagOutgoing
+	if outgoing := &r.outgoing; r.isOutgoing {
+		flags |= flagOutgoing
 		buffer = append(append(buffer, outgoing.orderID[:]...), byte(outgoing.destination))
 		buffer = codec.AppendCount(codec.AppendCount(buffer, outgoing.position.Item), outgoing.position.Index)
 		buffer = outgoing.returnConfirmedBy.AppendTo(buffer)
 	}
-	source.encodedState = buffer[:len(source.encodedState)]
-	key, body := buffer[:idSize], buffer[idSize:]
-	if source.isSecondary {
-		head[0] |= flagSecondary
-		key, body = new(source.computeKey())[:], buffer
+	r.encodedState = buffer[:len(r.encodedState)]
+	encoded.flags, encoded.key, encoded.body = flags, buffer[:idSize], buffer[idSize:]
+	if r.isSecondary {
+		encoded.flags, encoded.key, encoded.body = flags|flagSecondary, new(r.computeKey())[:], buffer
 	}
-	if tail := body[copy(head[1:], body):]; len(tail) > 0 {
+}
+
+// storeRecord returns a part of the encoding, which is valid until source changes.
+func (l *Ledger) storeRecord(source *record) (stateAndLabel []byte) {
+	var encoded encodedRecord
+	source.encodeInto(&encoded)
+	l.putRecord(encoded.key, encoded.flags, encoded.body)
+	return encoded.stateAndLabel
+}
+
+func (l *Ledger) putRecord(key []byte, flags byte, body []byte) {
+	head := [recordHeadSize]byte{flags}
+	tail := body[copy(head[1:], body):]
+	if len(tail) > 0 {
 		head[0] |= flagHasTail
 		l.receiptTails.Put(key, tail)
 	} else {
 		l.receiptTails.Delete(key)
 	}
 	l.receipts.Put(key, head[:])
-	return stateAndLabel
 }

@@ -64,11 +64,8 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	l.sendToIssuers(export, l.export.encodedOrder, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
 }
 
-// recordExport stores the OUTGOING inputs, then opens and decides their order.
+// recordExport opens and decides the order of inputs.
 func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
-	for index := range inputs {
-		l.storeRecord(&inputs[index])
-	}
 	l.openExport(orderID, destination, items, inputs)
 	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
@@ -202,22 +199,23 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, caus
 
 // handleSettle replaces the order's OUTGOING inputs by tombstones.
 func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderID) {
-	inputs := l.findOpenExport(orderID, destination)
-	if inputs == nil {
+	export := l.findOpenExport(&orderID, destination)
+	if export == nil {
 		return
 	}
 	// A same-ledger order needs no tombstones here: the destination role has already replaced its
 	// inputs, and a tombstone would hide an output with the same ID.
-	for ; destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
+	for inputs := export.getInputs(); destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
 		l.storeTombstone(inputs[:idSize], inputs[idSize:openInputSize])
 	}
-	l.closeExport(orderID)
+	l.closeExport(orderID, export)
 }
 
 // handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.
 func (l *Ledger) handleReturn(returned *preparedMessage) {
+	export := l.findOpenExport(&returned.OrderID, returned.Author)
 	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
-	if len(l.findOpenExport(returned.OrderID, returned.Author)) != len(returned.Steps)*openInputSize || !returned.Order.IsComplete() {
+	if len(export.getInputs()) != len(returned.Steps)*openInputSize || !returned.Order.IsComplete() {
 		return
 	}
 	l.export.records = l.export.records[:0]
@@ -240,5 +238,5 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 	})
 	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}
 	l.sendToIssuers(&restore, nil, returned.issuers, false)
-	l.closeExport(returned.OrderID)
+	l.closeExport(returned.OrderID, export)
 }

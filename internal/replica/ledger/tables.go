@@ -57,7 +57,7 @@ type tables struct {
 	minSecondaryVersions *table.Table // receipt ID -> slotAssignment.replacedMinVersion
 
 	requestDecisions decisionStore // by request ID, or order ID at a source
-	openExports      *table.Table  // order ID -> see openExportPrefixSize
+	openExports      *table.Table  // order ID -> openExportRecord
 
 	orderDecisions decisionStore // by order ID at its destination
 	waitingOrders  *table.Table  // order ID -> waitingOrder
