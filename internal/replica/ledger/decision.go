@@ -40,7 +40,8 @@ const (
 )
 
 type decision struct {
-	state  DecisionState
+	state DecisionState
+	// reason is kept only by an individual record, which every refusal has.
 	reason message.Reason
 	height uint64
 }

@@ -27,18 +27,18 @@ func (x decisionIndex) isSparse(positionCount int) bool {
 }
 
 // visitPositions calls visit for each position with hash, until it returns false.
-func (x decisionIndex) visitPositions(hash uint32, visit func(position uint32) bool) {
+func (x decisionIndex) visitPositions(hash uint32, visit func(position int) bool) {
 	for probe := hash; ; probe++ {
 		entry := x.getEntry(probe)
-		if entry.number == 0 || entry.hash == hash && !visit(entry.number-1) {
+		if entry.number == 0 || entry.hash == hash && !visit(int(entry.number-1)) {
 			return
 		}
 	}
 }
 
-// addPosition takes the number of positions with the new one.
-func (x *decisionIndex) addPosition(hash, position uint32, positionCount int) {
-	if previous := *x; positionCount*decisionIndexFactor > len(previous) {
+// addPosition must be called for consecutive positions from 0.
+func (x *decisionIndex) addPosition(hash uint32, position int) {
+	if previous := *x; position*decisionIndexFactor >= len(previous) {
 		*x = make(decisionIndex, 2*len(previous))
 		for _, entry := range previous {
 			if entry.number != 0 {
@@ -46,7 +46,7 @@ func (x *decisionIndex) addPosition(hash, position uint32, positionCount int) {
 			}
 		}
 	}
-	x.insertEntry(decisionIndexEntry{hash, position + 1})
+	x.insertEntry(decisionIndexEntry{hash, uint32(position + 1)})
 }
 
 func (x decisionIndex) insertEntry(entry decisionIndexEntry) {

@@ -54,10 +54,10 @@ func (l *Ledger) maybePruneDecisionGroup(decisions *decisionStore, kind timerKin
 		l.retention.addTimer(l.block.Time, kind, argument)
 		return
 	}
-	decisions.deleteGroup(receipt.Timestamp(binary.BigEndian.Uint64(argument)), func(id *receipt.OrderID, decided decision, source label.LedgerID) {
+	decisions.deleteGroup(receipt.Timestamp(binary.BigEndian.Uint64(argument)), func(id receipt.OrderID, decided decision, source label.LedgerID) {
 		l.prunedDecisionCount++
 		if l.canReopenOrder(source, id.Deadline()) {
-			l.putIndividualOrderDecision(id, decided, label.NewSet(source))
+			l.putIndividualOrderDecision(&id, decided, label.NewSet(source))
 		}
 	})
 }

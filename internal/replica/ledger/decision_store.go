@@ -3,7 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"hash/maphash"
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -15,72 +15,62 @@ import (
 const (
 	// An individual decision is its state, reason and height.
 	decisionSize = 2 + heightSize
-	// A batch is a height, then up to maxBatchDecisions of groupedDecision.
-	maxBatchDecisions   = 256
-	groupedDecisionSize = orderIDSize + 3
 
 	decisionGroupInterval = receipt.Timestamp(time.Second / time.Microsecond)
 	// maxGroupDecisions bounds the time to index or delete a group, at a few milliseconds.
 	maxGroupDecisions = 1 << 18
-	// groupedDecisionMemoryBytes includes the index and the unused part of a batch's slot.
-	groupedDecisionMemoryBytes = 80
+	// groupedDecisionMemoryBytes includes the index.
+	groupedDecisionMemoryBytes = 64
 )
 
-// groupedDecision is a request ID, a state, a reason, and the source of a settled order.
-type groupedDecision [groupedDecisionSize]byte
+var groupedCountKey = []byte{0}
 
-func (d *groupedDecision) getID() *receipt.OrderID   { return (*receipt.OrderID)(d[:]) }
-func (d *groupedDecision) getSource() label.LedgerID { return label.LedgerID(d[orderIDSize+2]) }
-
-func (d *groupedDecision) makeDecision(batch []byte) decision {
-	return decision{DecisionState(d[orderIDSize]), message.Reason(d[orderIDSize+1]), binary.BigEndian.Uint64(batch)}
-}
-
-// batchKey is a group's end and a batch's index in it. The zero key holds decisionStore.groupedCount.
-type batchKey [timeSize + 8]byte
-
-func makeBatchKey(end receipt.Timestamp, index uint32) (key batchKey) {
-	binary.BigEndian.AppendUint64(appendTime(key[:0], end), uint64(index))
-	return key
-}
-
-// decisionStore holds the decisions of one role. Most are grouped by the second of their deadline: a
-// block adds them to a group as one record, and one timer deletes the group. So they need
+// decisionStore holds the decisions of one role. Most are grouped by the second of their deadline: they
+// are appended to the group's batches, and one timer deletes the group. So they need
 // no table operation each. The others, and all before rulesVersion2, have individual records.
 type decisionStore struct {
 	store           *table.Store
 	individual      *table.Table // request ID -> decision
-	batches         *table.Table // batchKey -> batch
+	batches         *table.Table // batchKey -> decisionBatch
+	counts          *table.Table // groupedCountKey -> groupedCount
 	maxGroupedCount int
 
 	// The remaining fields are derived from batches, for one generation of the store. No result depends on seed.
-	seed         maphash.Seed
-	generation   uint64
-	groupedCount int
+	seed       maphash.Seed
+	generation uint64
+	// storedCount is groupedCount before the current block.
+	groupedCount, storedCount int
 	// groups holds, by their ends, the groups that have been used.
 	groups         map[receipt.Timestamp]*decisionGroup
 	lastUsedGroup  *decisionGroup
 	modifiedGroups []*decisionGroup
 	spareIndex     decisionIndex
-	spareBatch     []byte
 }
 
 type decisionGroup struct {
 	// end follows every deadline of the group.
 	end           receipt.Timestamp
 	decisionCount int
-	batchCount    uint32
-	// openBatch follows the stored batches until the block ends.
-	openBatch []byte
-	// A position is a batch's index times maxBatchDecisions, plus the index in that batch.
-	index decisionIndex
+	// lastBatch is newer than its record while isModified is set.
+	lastBatch  decisionBatch
+	isModified bool
+	index      decisionIndex
+}
+
+func (g *decisionGroup) getLastBatchIndex() int { return (g.decisionCount - 1) / batchDecisionCount }
+
+// indexDecision counts the group's next decision.
+func (g *decisionGroup) indexDecision(hash uint32) {
+	g.index.addPosition(hash, g.decisionCount)
+	g.decisionCount++
 }
 
 func declareDecisionStore(store *table.Store, name string, groupMemoryBytes, individualMemoryBytes int) decisionStore {
 	return decisionStore{
 		store:      store,
 		individual: store.NewTable(name, orderIDSize, decisionSize).SpillAbove(individualMemoryBytes),
-		batches:    store.NewBlobTable(name+"_batches", len(batchKey{})),
+		batches:    store.NewTable(name+"_batches", len(batchKey{}), len(decisionBatch{})),
+		counts:     store.NewTable(name+"_counts", len(groupedCountKey), 8),
 
 		maxGroupedCount: groupMemoryBytes / groupedDecisionMemoryBytes,
 		seed:            maphash.MakeSeed(),
@@ -91,7 +81,7 @@ func computeGroupEnd(id *receipt.OrderID) receipt.Timestamp {
 	return roundUpTime(id.Deadline(), decisionGroupInterval)
 }
 
-func (s *decisionStore) hashID(id *receipt.OrderID) uint32 {
+func (s *decisionStore) hashID(id *idSuffix) uint32 {
 	return uint32(maphash.Bytes(s.seed, id[:]))
 }
 
@@ -99,7 +89,7 @@ func (s *decisionStore) countDecisions() int {
 	return s.individual.Len() + s.loadGroupedCount()
 }
 
-func (s *decisionStore) loadGroupedCount() int { return int(getUint64(s.batches, new(batchKey)[:])) }
+func (s *decisionStore) loadGroupedCount() int { return int(getUint64(s.counts, groupedCountKey)) }
 
 func (s *decisionStore) hasDecision(id *receipt.OrderID) bool {
 	return s.getDecision(id).state != DecisionNone
@@ -113,10 +103,13 @@ func (s *decisionStore) getDecision(id *receipt.OrderID) (result decision) {
 	if group == nil {
 		return result
 	}
-	group.index.visitPositions(s.hashID(id), func(position uint32) bool {
-		batch := s.getBatch(group, position/maxBatchDecisions)
-		if candidate := (*groupedDecision)(batch[heightSize+int(position%maxBatchDecisions)*groupedDecisionSize:]); *candidate.getID() == *id {
-			result = candidate.makeDecision(batch)
+	group.index.visitPositions(s.hashID(getIDSuffix(id)), func(position int) bool {
+		batch := &group.lastBatch
+		if index := position / batchDecisionCount; index != group.getLastBatchIndex() {
+			batch = s.findBatch(group.end, index)
+		}
+		if entry := batch.getEntry(position); *entry.getIDSuffix() == *getIDSuffix(id) {
+			result = batch.makeDecision(entry)
 		}
 		return result.state == DecisionNone
 	})
@@ -127,7 +120,7 @@ func (s *decisionStore) prefetchDecision(id *receipt.OrderID) {
 	s.individual.PrefetchAbsentNow(id[:])
 	group := s.findGroup(computeGroupEnd(id))
 	if group != nil {
-		group.index.prefetchHash(s.hashID(id))
+		group.index.prefetchHash(s.hashID(getIDSuffix(id)))
 	}
 }
 
@@ -138,7 +131,7 @@ func (s *decisionStore) putIndividualDecision(id *receipt.OrderID, decided decis
 }
 
 // maybeAddToGroup adds the current block's decision on an undecided request, and returns its
-// group. It returns nil if the group or the store is full.
+// group. It returns nil if the decision exceeds a limit.
 func (s *decisionStore) maybeAddToGroup(id *receipt.OrderID, decided decision, source label.LedgerID) *decisionGroup {
 	group := s.findGroup(computeGroupEnd(id))
 	if s.groupedCount >= s.maxGroupedCount || group != nil && group.decisionCount == maxGroupDecisions {
@@ -147,82 +140,83 @@ func (s *decisionStore) maybeAddToGroup(id *receipt.OrderID, decided decision, s
 	if group == nil {
 		group = s.addGroup(computeGroupEnd(id))
 	}
-	if len(group.openBatch) == 0 {
-		group.openBatch, s.spareBatch = binary.BigEndian.AppendUint64(s.spareBatch, decided.height), nil
-		s.modifiedGroups = append(s.modifiedGroups, group)
+	isAdded := group.lastBatch.maybeSetEntry(group.decisionCount, id, decided, source)
+	if !isAdded {
+		return nil
 	}
-	batchSize := uint32(len(group.openBatch) / groupedDecisionSize)
-	group.openBatch = append(append(group.openBatch, id[:]...), byte(decided.state), byte(decided.reason), byte(source))
-	group.decisionCount, s.groupedCount = group.decisionCount+1, s.groupedCount+1
-	group.index.addPosition(s.hashID(id), group.batchCount*maxBatchDecisions+batchSize, group.decisionCount)
-	if batchSize+1 == maxBatchDecisions {
-		s.storeOpenBatch(group)
+	s.groupedCount++
+	group.indexDecision(s.hashID(getIDSuffix(id)))
+	if group.decisionCount%batchDecisionCount == 0 {
+		s.storeLastBatch(group)
+	} else if !group.isModified {
+		group.isModified, s.modifiedGroups = true, append(s.modifiedGroups, group)
 	}
 	return group
 }
 
-func (s *decisionStore) storeOpenBatch(group *decisionGroup) {
-	key := makeBatchKey(group.end, group.batchCount)
-	s.batches.Put(key[:], group.openBatch)
-	s.spareBatch, group.openBatch, group.batchCount = group.openBatch[:0], nil, group.batchCount+1
+func (s *decisionStore) storeLastBatch(group *decisionGroup) {
+	key := makeBatchKey(group.end, group.getLastBatchIndex())
+	s.batches.Put(key[:], group.lastBatch[:])
+	group.isModified = false
 }
 
 // flushGroups stores the decisions that the block has added to groups.
 func (s *decisionStore) flushGroups() {
-	if len(s.modifiedGroups) == 0 {
-		return
-	}
 	for _, group := range s.modifiedGroups {
-		if len(group.openBatch) > 0 {
-			s.storeOpenBatch(group)
+		if group.isModified {
+			s.storeLastBatch(group)
 		}
 	}
 	clear(s.modifiedGroups)
 	s.modifiedGroups = s.modifiedGroups[:0]
-	s.storeGroupedCount()
-}
-
-func (s *decisionStore) storeGroupedCount() {
-	s.batches.Put(new(batchKey)[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(s.groupedCount)))
+	if s.groupedCount != s.storedCount {
+		s.storedCount = s.groupedCount
+		s.counts.Put(groupedCountKey, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(s.groupedCount)))
+	}
 }
 
 // deleteGroup deletes a group whose deadlines have passed, and calls visit for each of its decisions.
-func (s *decisionStore) deleteGroup(end receipt.Timestamp, visit func(id *receipt.OrderID, decided decision, source label.LedgerID)) {
+func (s *decisionStore) deleteGroup(end receipt.Timestamp, visit func(id receipt.OrderID, decided decision, source label.LedgerID)) {
 	s.refreshGroups()
-	for index := uint32(0); ; index++ {
-		key := makeBatchKey(end, index)
-		batch, found := s.batches.Get(key[:])
-		if !found {
-			break
-		}
-		for encoded := range slices.Chunk(batch[heightSize:], groupedDecisionSize) {
-			deleted := (*groupedDecision)(encoded)
-			visit(deleted.getID(), deleted.makeDecision(batch), deleted.getSource())
+	for index, batch := range s.iterateBatches(end) {
+		for entry := range batch.iterateEntries {
+			visit(entry.makeID(end), batch.makeDecision(entry), entry.getSource())
 			s.groupedCount--
 		}
-		s.batches.Delete(key[:])
+		s.batches.Delete(new(makeBatchKey(end, index))[:])
 	}
 	if group := s.groups[end]; group != nil && !group.index.isSparse(group.decisionCount) {
 		s.spareIndex = group.index
 	}
 	delete(s.groups, end)
 	s.lastUsedGroup = nil
-	s.storeGroupedCount()
 }
 
-// getBatch returns the stored or open batch at index.
-func (s *decisionStore) getBatch(group *decisionGroup, index uint32) []byte {
-	key := makeBatchKey(group.end, index)
-	if batch, found := s.batches.Get(key[:]); found {
-		return batch
+// findBatch returns a stored batch, or nil.
+func (s *decisionStore) findBatch(end receipt.Timestamp, index int) *decisionBatch {
+	key := makeBatchKey(end, index)
+	value, found := s.batches.Get(key[:])
+	if !found {
+		return nil
 	}
-	return group.openBatch
+	return (*decisionBatch)(value)
+}
+
+// iterateBatches yields the stored batches of a group with their indexes.
+func (s *decisionStore) iterateBatches(end receipt.Timestamp) iter.Seq2[int, *decisionBatch] {
+	return func(yield func(int, *decisionBatch) bool) {
+		for index := 0; ; index++ {
+			if batch := s.findBatch(end, index); batch == nil || !yield(index, batch) {
+				return
+			}
+		}
+	}
 }
 
 func (s *decisionStore) refreshGroups() {
 	if s.groups == nil || s.generation != s.store.Generation() {
 		s.generation, s.groupedCount = s.store.Generation(), s.loadGroupedCount()
-		s.groups, s.lastUsedGroup = map[receipt.Timestamp]*decisionGroup{}, nil
+		s.groups, s.lastUsedGroup, s.storedCount = map[receipt.Timestamp]*decisionGroup{}, nil, s.groupedCount
 	}
 }
 
@@ -239,19 +233,15 @@ func (s *decisionStore) findGroup(end receipt.Timestamp) *decisionGroup {
 }
 
 // loadGroup indexes a group at its first use, so that a start or a rollback need not index them all.
-func (s *decisionStore) loadGroup(end receipt.Timestamp) *decisionGroup {
-	if firstKey := makeBatchKey(end, 0); !hasKey(s.batches, firstKey[:]) {
-		return nil
-	}
-	group := s.addGroup(end)
-	for batch := s.getBatch(group, 0); batch != nil; batch = s.getBatch(group, group.batchCount) {
-		position := group.batchCount * maxBatchDecisions
-		for encoded := range slices.Chunk(batch[heightSize:], groupedDecisionSize) {
-			group.decisionCount++
-			group.index.addPosition(s.hashID((*groupedDecision)(encoded).getID()), position, group.decisionCount)
-			position++
+func (s *decisionStore) loadGroup(end receipt.Timestamp) (group *decisionGroup) {
+	for index, batch := range s.iterateBatches(end) {
+		if index == 0 {
+			group = s.addGroup(end)
 		}
-		group.batchCount++
+		group.lastBatch = *batch
+		for entry := range batch.iterateEntries {
+			group.indexDecision(s.hashID(entry.getIDSuffix()))
+		}
 	}
 	return group
 }

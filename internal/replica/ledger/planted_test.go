@@ -35,6 +35,7 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{"new_id_overwrites_record", "id_squatting", different, "conflict.go", "hasNewID(output) {", "false {"},
 		{"idle_channel_has_no_tick", "idle_channel_pruning", different, "source.go", "l.scheduleTick(destination, orderID.Deadline())", ""},
+		{"group_drops_needed_decision", "idle_channel_pruning", different, "decision_pruning.go", "l.canReopenOrder(source, id.Deadline())", "false"},
 		{"late_export_reopens_order", "reopened_order", different, "destination.go", "clock <= deadline &&", ""},
 		{"channel_clock_goes_back", "reopened_order", different, "clock.go", "max(state.clock, sendTime)", "sendTime"},
 		{"version_is_unbounded", "version_overflow", different, "../../../receipt/apply.go", "uint64 = 1<<63 - 1", "uint64 = 1<<64 - 2"},

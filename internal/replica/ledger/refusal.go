@@ -23,7 +23,7 @@ func (l *Ledger) checkAwaitedIssuers(awaited label.Set) refusal {
 	if !awaited.Intersects(l.block.Unresponsive) || l.rulesVersion < rulesVersion2 {
 		return refusal{}
 	}
-	return refusal{message.ReasonIssuerUnresponsive, awaited.Intersect(l.block.Unresponsive).Members()[0]}
+	return refusal{message.ReasonIssuerUnresponsive, awaited.Intersect(l.block.Unresponsive).First()}
 }
 
 // findRefusal returns the destination's refusal of an order that has not settled, for which it may have a reason already.

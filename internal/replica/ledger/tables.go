@@ -18,7 +18,7 @@ const (
 	defaultTombstoneMemoryBytes  = 256 << 20
 	defaultParkedStepMemoryBytes = 64 << 20
 	// decisionMemoryFactor scales ParkedStepMemoryBytes for the tables that every order
-	// uses. The default holds 6 million grouped decisions: 30 s of 200,000 orders per second.
+	// uses. The default holds 8 million grouped decisions: 30 s of 280,000 orders per second.
 	decisionMemoryFactor = 8
 
 	idSize      = len(receipt.ID{})
