@@ -12,9 +12,9 @@ func (l *Label) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, len(l.Entries))
 	for index := range l.Entries {
 		entry := &l.Entries[index]
-		buffer = entry.From.appendBitmap(append(buffer, byte(entry.Ledger)))
+		buffer = entry.From.AppendTo(append(buffer, byte(entry.Ledger)))
 	}
-	return l.DisputedBy.appendBitmap(l.Removed.appendBitmap(buffer))
+	return l.DisputedBy.AppendTo(l.Removed.AppendTo(buffer))
 }
 
 // DecodeAt reads the output of AppendTo from encoded[offset:] into l, reusing its
@@ -33,12 +33,11 @@ func (l *Label) decode(reader *codec.Reader) {
 		entry := &l.Entries[index]
 		entry.Ledger = LedgerID(reader.ReadUint8())
 		entry.From.decode(reader)
-		// Set.Contains would copy the set that was just written; see addAll.
-		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From[entry.Ledger/64]>>(entry.Ledger%64)&1 != 0 {
+		if (index > 0 && entry.Ledger <= l.Entries[index-1].Ledger) || entry.From.Contains(entry.Ledger) {
 			reader.Failf("label entry for ledger %d is out of order or has a self-edge", entry.Ledger)
 		}
 		ledgers.Add(entry.Ledger)
-		predecessors.addAll(&entry.From)
+		predecessors = predecessors.Union(entry.From)
 	}
 	l.Removed.decode(reader)
 	l.DisputedBy.decode(reader)

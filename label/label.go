@@ -123,8 +123,7 @@ func (l *Label) Endorse(issuers Set, controller LedgerID) (dropped Set) {
 	retained.Add(controller)
 	issuers.Remove(controller)
 	dropped = l.Ledgers().Subtract(retained)
-	l.Removed.addAll(&dropped)
-	l.Removed.removeAll(&retained)
+	l.Removed = l.Removed.Union(dropped).Subtract(retained)
 	l.Entries = l.Entries[:0]
 	for ledger := range retained.All() {
 		entry := Entry{Ledger: ledger}

@@ -25,65 +25,102 @@ func (id LedgerID) MarshalJSON() ([]byte, error) {
 }
 
 // Set is a set of ledgers. It is a comparable value whose zero value is empty.
-type Set [4]uint64
+type Set struct {
+	// The compiler keeps fields in registers, which it never does for an array.
+	word0, word1, word2, word3 uint64
+}
+
+const wordCount = MaxLedgers / 64
+
+// newWordSet returns the set whose members are 64*index plus the bit positions of word.
+func newWordSet(index int, word uint64) Set {
+	switch index {
+	case 0:
+		return Set{word0: word}
+	case 1:
+		return Set{word1: word}
+	case 2:
+		return Set{word2: word}
+	}
+	return Set{word3: word}
+}
+
+// getWord returns the word that has the bit of ledger.
+func (s *Set) getWord(ledger LedgerID) *uint64 {
+	switch {
+	case ledger < 64:
+		return &s.word0
+	case ledger < 128:
+		return &s.word1
+	case ledger < 192:
+		return &s.word2
+	}
+	return &s.word3
+}
+
+// shiftDown removes the lowest 64 ledgers and lowers the IDs of the others by 64.
+func (s Set) shiftDown() Set { return Set{s.word1, s.word2, s.word3, 0} }
 
 // NewSet returns the set of the given ledgers.
 func NewSet(ledgers ...LedgerID) Set {
 	var set Set
 	for _, ledger := range ledgers {
-		set.Add(ledger)
+		set = set.Union(newWordSet(int(ledger/64), 1<<(ledger%64)))
 	}
 	return set
+}
+
+// NewBitmapSet returns the set that has ledger 64*i+j if bit j of words[i] is 1. It ignores words after the fourth.
+func NewBitmapSet(words ...uint64) Set {
+	var padded [wordCount]uint64
+	copy(padded[:], words)
+	return Set{padded[0], padded[1], padded[2], padded[3]}
 }
 
 // NewRangeSet returns the set of ledgers 0 to ledgerCount-1.
 func NewRangeSet(ledgerCount int) Set {
 	var set Set
-	for word := range set {
-		set[word] = 1<<min(max(ledgerCount-64*word, 0), 64) - 1
+	for index := range wordCount {
+		set = set.Union(newWordSet(index, 1<<min(max(ledgerCount-64*index, 0), 64)-1))
 	}
 	return set
 }
 
 // Add inserts ledger.
-func (s *Set) Add(ledger LedgerID) { s[ledger/64] |= 1 << (ledger % 64) }
+func (s *Set) Add(ledger LedgerID) { *s.getWord(ledger) |= 1 << (ledger % 64) }
 
 // Remove deletes ledger.
-func (s *Set) Remove(ledger LedgerID) { s[ledger/64] &^= 1 << (ledger % 64) }
-
-// addAll and removeAll work in place. The processor stalls on the copy of a set whose words were just written.
-func (s *Set) addAll(other *Set) {
-	s[0], s[1], s[2], s[3] = s[0]|other[0], s[1]|other[1], s[2]|other[2], s[3]|other[3]
-}
-
-func (s *Set) removeAll(other *Set) {
-	s[0], s[1], s[2], s[3] = s[0]&^other[0], s[1]&^other[1], s[2]&^other[2], s[3]&^other[3]
-}
+func (s *Set) Remove(ledger LedgerID) { *s.getWord(ledger) &^= 1 << (ledger % 64) }
 
 // Contains reports whether ledger is a member.
-func (s Set) Contains(ledger LedgerID) bool { return s[ledger/64]>>(ledger%64)&1 != 0 }
+func (s Set) Contains(ledger LedgerID) bool {
+	for ; ledger >= 64; ledger -= 64 {
+		s = s.shiftDown()
+	}
+	return s.word0>>ledger&1 != 0
+}
 
 // IsEmpty reports whether s has no member.
-func (s Set) IsEmpty() bool { return s[0]|s[1]|s[2]|s[3] == 0 }
+func (s Set) IsEmpty() bool { return s.word0|s.word1|s.word2|s.word3 == 0 }
 
 // Len returns the number of members.
 func (s Set) Len() int {
-	return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) + bits.OnesCount64(s[2]) + bits.OnesCount64(s[3])
+	return bits.OnesCount64(s.word0) + bits.OnesCount64(s.word1) + bits.OnesCount64(s.word2) + bits.OnesCount64(s.word3)
 }
 
 // Union returns the ledgers that are in s or in other.
 func (s Set) Union(other Set) Set {
-	return Set{s[0] | other[0], s[1] | other[1], s[2] | other[2], s[3] | other[3]}
+	return Set{s.word0 | other.word0, s.word1 | other.word1, s.word2 | other.word2, s.word3 | other.word3}
 }
 
 // Intersect returns the ledgers that are in both s and other.
 func (s Set) Intersect(other Set) Set {
-	return Set{s[0] & other[0], s[1] & other[1], s[2] & other[2], s[3] & other[3]}
+	return Set{s.word0 & other.word0, s.word1 & other.word1, s.word2 & other.word2, s.word3 & other.word3}
 }
 
 // Subtract returns the ledgers that are in s and not in other.
 func (s Set) Subtract(other Set) Set {
-	return Set{s[0] &^ other[0], s[1] &^ other[1], s[2] &^ other[2], s[3] &^ other[3]}
+	return Set{s.word0 &^ other.word0, s.word1 &^ other.word1, s.word2 &^ other.word2, s.word3 &^ other.word3}
 }
 
 // Intersects reports whether s and other share a member.
@@ -103,8 +140,8 @@ func (s Set) First() LedgerID {
 // All iterates over the members in ascending order.
 func (s Set) All() iter.Seq[LedgerID] {
 	return func(yield func(LedgerID) bool) {
-		for index, word := range s {
-			for ; word != 0; word &= word - 1 {
+		for index, rest := 0, s; !rest.IsEmpty(); index, rest = index+1, rest.shiftDown() {
+			for word := rest.word0; word != 0; word &= word - 1 {
 				if !yield(LedgerID(index*64 + bits.TrailingZeros64(word))) {
 					return
 				}
@@ -149,25 +186,17 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 
 // AppendTo appends the canonical encoding: a size byte and a little-endian
 // bitmap without trailing zero bytes.
-func (s Set) AppendTo(buffer []byte) []byte { return s.appendBitmap(buffer) }
-
-func (s *Set) appendBitmap(buffer []byte) []byte {
-	fullWords, lastWord := 0, s[0]
-	if s[1]|s[2]|s[3] != 0 {
-		for index, word := range s {
-			if word != 0 {
-				fullWords, lastWord = index, word
-			}
-		}
-	}
-	zeroByteCount := bits.LeadingZeros64(lastWord) / 8
-	buffer = append(buffer, byte(8*fullWords+8-zeroByteCount))
-	for _, word := range s[:fullWords] {
-		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+func (s Set) AppendTo(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, 0)
+	for ; !s.shiftDown().IsEmpty(); s = s.shiftDown() {
+		buffer = binary.LittleEndian.AppendUint64(buffer, s.word0)
 	}
 	// A loop over the bytes would end with an unpredictable branch.
-	buffer = binary.LittleEndian.AppendUint64(buffer, lastWord)
-	return buffer[:len(buffer)-zeroByteCount]
+	buffer = binary.LittleEndian.AppendUint64(buffer, s.word0)
+	end := len(buffer) - bits.LeadingZeros64(s.word0)/8
+	buffer[start] = byte(end - start - 1)
+	return buffer[:end]
 }
 
 // DecodeAt reads the output of AppendTo from encoded[offset:] into s, reusing its
@@ -180,13 +209,14 @@ func (s *Set) DecodeAt(encoded []byte, offset int) (end int, err error) {
 
 func (s *Set) decode(reader *codec.Reader) {
 	size := int(reader.ReadUint8())
-	*s = Set{}
+	var decoded Set
 	index, lastSize := 0, size
-	for ; lastSize > 8 && index < len(s)-1; index, lastSize = index+1, lastSize-8 {
-		s[index] = reader.ReadLittleEndian(8)
+	for ; lastSize > 8 && index < wordCount-1; index, lastSize = index+1, lastSize-8 {
+		decoded = decoded.Union(newWordSet(index, reader.ReadLittleEndian(8)))
 	}
-	s[index] = reader.ReadLittleEndian(min(lastSize, 8))
-	if (bits.Len64(s[index])+7)/8 != lastSize {
+	lastWord := reader.ReadLittleEndian(min(lastSize, 8))
+	*s = decoded.Union(newWordSet(index, lastWord))
+	if (bits.Len64(lastWord)+7)/8 != lastSize {
 		reader.Failf("ledger bitmap of %d bytes is too long or has a trailing zero byte", size)
 		*s = Set{}
 	}

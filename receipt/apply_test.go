@@ -29,7 +29,7 @@ func drawOrder(t *rapid.T) (order receipt.Order, states []receipt.State) {
 	drawStates := func(count int) []receipt.State {
 		for range count {
 			var backing receipt.Backing
-			for issuer := range (label.Set{rapid.Uint64Range(1, 1<<ledgerCount-1).Draw(t, "issuers")}).All() {
+			for issuer := range label.NewBitmapSet(rapid.Uint64Range(1, 1<<ledgerCount-1).Draw(t, "issuers")).All() {
 				backing = append(backing, receipt.Share{Issuer: issuer, Quantity: rapid.Uint64Range(4, 1<<58).Draw(t, "quantity")})
 			}
 			states = append(states, newState(len(states), backing...))

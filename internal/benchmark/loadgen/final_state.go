@@ -92,7 +92,7 @@ func (r *runner) planFinalReads(numbers []int64) (entries []finalEntry, entriesB
 		var ledgers label.Set
 		if r.History != nil {
 			mask := uint64(expected.visited)
-			ledgers = label.Set{mask, mask, mask, mask}.Intersect(label.NewRangeSet(len(entriesByLedger)))
+			ledgers = label.NewBitmapSet(mask, mask, mask, mask).Intersect(label.NewRangeSet(len(entriesByLedger)))
 		} else if expected.status == recordLive {
 			ledgers.Add(expected.state.Controller)
 		}

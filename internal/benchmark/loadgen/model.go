@@ -45,7 +45,11 @@ func (o *owner) ensureKey() *owner {
 type ledgerMask uint64
 
 func foldSet(ledgers label.Set) ledgerMask {
-	return ledgerMask(ledgers[0] | ledgers[1] | ledgers[2] | ledgers[3])
+	var folded ledgerMask
+	for ledger := range ledgers.All() {
+		folded |= 1 << (ledger % 64)
+	}
+	return folded
 }
 
 // expectation is what a ledger must answer about one receipt.
@@ -72,7 +76,7 @@ func (e *expectation) checkView(view *message.ReceiptView) error {
 	irremovable.Add(e.state.Controller)
 	if !irremovable.IsSubsetOf(graph) || foldSet(graph.Union(view.Label.Removed)) != e.visited {
 		return fmt.Errorf("label of receipt %v is %v, expected ledgers %v with %v in the graph",
-			e.state.ID, view.Label, label.Set{uint64(e.visited)}, irremovable)
+			e.state.ID, view.Label, label.NewBitmapSet(uint64(e.visited)), irremovable)
 	}
 	if !view.TaintedBy.IsEmpty() {
 		return fmt.Errorf("receipt %v is tainted by ledgers %v", e.state.ID, view.TaintedBy)

@@ -127,7 +127,7 @@ func (c *LieContext) chooseBits() uint64 {
 }
 
 func (c *LieContext) chooseReceivers(required label.LedgerID) label.Set {
-	return label.Set{c.chooseBits()}.Intersect(c.Ledgers).Union(label.NewSet(required))
+	return label.NewBitmapSet(c.chooseBits()).Intersect(c.Ledgers).Union(label.NewSet(required))
 }
 
 func (c *LieContext) forgeExport(destination label.LedgerID, state receipt.State, isAuthorized bool) Lie {
