@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -22,6 +23,9 @@ type snapshotTask struct {
 	checkpoint *table.Checkpoint
 	version1   *table.Snapshot
 
+	// hasWrittenIncrement means that checkpoint holds no captured pages any more.
+	hasWrittenIncrement atomic.Bool
+
 	// mutex is held during a step, and guards the following fields until the last one.
 	mutex      sync.Mutex
 	runStep    func() (struct{}, bool)
@@ -34,19 +38,37 @@ type snapshotTask struct {
 	writtenBytes int
 }
 
-// runSteps runs up to stepCount steps, and reports whether the task has ended.
-func (t *snapshotTask) runSteps(stepCount int) (isFinished bool) {
-	for ; stepCount > 0 && !isFinished; stepCount-- {
-		isFinished = t.runNextStep()
+// taskScope is the part of a snapshotTask that may run.
+type taskScope uint8
+
+const (
+	// scopeAllFiles is only for the oldest task.
+	scopeAllFiles taskScope = iota
+	scopeIncrement
+)
+
+// runSteps runs up to stepCount steps within scope, and reports whether the task has ended.
+func (t *snapshotTask) runSteps(scope taskScope, stepCount int) (isFinished bool) {
+	for hasMore := true; stepCount > 0 && hasMore; stepCount-- {
+		hasMore, isFinished = t.runNextStep(scope)
 	}
 	return isFinished
 }
 
-func (t *snapshotTask) runNextStep() (isFinished bool) {
+func (t *snapshotTask) hasUnwrittenIncrement() bool {
+	return t.checkpoint != nil && !t.hasWrittenIncrement.Load()
+}
+
+// isHoldingRecords reports whether the task keeps captured pages or frozen records in memory.
+func (t *snapshotTask) isHoldingRecords() bool {
+	return !t.hasWrittenIncrement.Load() || t.checkpoint.HasFrozenRecords()
+}
+
+func (t *snapshotTask) runNextStep(scope taskScope) (hasMore, isFinished bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isFinished {
-		return true
+	if t.isFinished || (scope == scopeIncrement && !t.hasUnwrittenIncrement()) {
+		return false, t.isFinished
 	}
 	if t.runStep == nil {
 		t.runStep, t.stop = iter.Pull(func(yield func(struct{}) bool) {
@@ -54,9 +76,9 @@ func (t *snapshotTask) runNextStep() (isFinished bool) {
 			t.err = t.writeAllFiles()
 		})
 	}
-	_, hasMore := t.runStep()
+	_, hasMore = t.runStep()
 	t.isFinished = !hasMore
-	return t.isFinished
+	return hasMore, t.isFinished
 }
 
 // abandonWrite waits for a step in progress, and removes the unfinished file.
@@ -77,14 +99,25 @@ func (t *snapshotTask) writeAllFiles() error {
 		defer t.version1.Release()
 		return t.writeSnapshotFile(t.version1.WriteChunks, nil)
 	}
-	root, files, err := t.checkpoint.WriteFiles(func(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
-		file, err := t.config.Store.CreateDataFile(access)
-		return steppedFileWriter{file, t}, err
-	})
+	err := t.checkpoint.WriteIncrement(t.createDataFile)
+	if err != nil {
+		return err
+	}
+	t.hasWrittenIncrement.Store(true)
+	err = t.waitForNextStep()
+	if err != nil {
+		return err
+	}
+	root, files, err := t.checkpoint.WriteFiles(t.createDataFile)
 	if err != nil {
 		return err
 	}
 	return t.writeSnapshotFile(func(write func([]byte) error) error { return write(root) }, files)
+}
+
+func (t *snapshotTask) createDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
+	file, err := t.config.Store.CreateDataFile(access)
+	return steppedFileWriter{file, t}, err
 }
 
 func (t *snapshotTask) writeSnapshotFile(writeChunks func(write func([]byte) error) error, files []storagetypes.FileDescription) (err error) {
@@ -117,6 +150,10 @@ func (t *snapshotTask) finishStep(appendChunk func([]byte) error, data []byte) e
 		}
 	}
 	t.writtenBytes += len(data)
+	return t.waitForNextStep()
+}
+
+func (t *snapshotTask) waitForNextStep() error {
 	shouldContinue := t.endStep(struct{}{})
 	if !shouldContinue {
 		return errWriteAbandoned

@@ -3,6 +3,7 @@ package statesync
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -27,18 +28,17 @@ const maxChunksPerTask = 256
 
 // minPauseIdleRatio is the idle ratio of CPU time below which a write never pauses,
 // because syncs are then slow from waiting for a core.
-const minPauseIdleRatio = 0.25
+const minPauseIdleRatio = 0.15
 
 // snapshotWrite paces a snapshotTask.
 type snapshotWrite struct {
 	task      *snapshotTask
 	sizeBytes int64
 
-	// window is 0 until the write starts.
-	window        time.Duration
+	// stepInterval is 0 until the write starts.
+	stepInterval  time.Duration
 	startedAt     clock.Instant
 	nextStepAt    clock.Instant
-	stepInterval  time.Duration
 	chunksPerStep int
 	// pausedUntil ends the current pause, and pausedDuration is the sum of all pauses.
 	pausedUntil    clock.Instant
@@ -47,7 +47,7 @@ type snapshotWrite struct {
 }
 
 func (w *snapshotWrite) startPacing(now clock.Instant, window time.Duration, replicaIndex uint8) {
-	w.window, w.startedAt = window, now
+	w.startedAt = now
 	w.nextStepAt = now.Add(window / replicaDelayDivisor * time.Duration(replicaIndex))
 	w.stepInterval = max(window/stepIntervalDivisor, time.Microsecond)
 	w.chunksPerStep = int(w.sizeBytes/table.ChunkSize)*writeDurationDivisor/stepIntervalDivisor + 1
@@ -57,44 +57,75 @@ func (w *snapshotWrite) startPacing(now clock.Instant, window time.Duration, rep
 // will be. One step per call would let the long rounds of an overloaded replica
 // delay the snapshot, and with it pruning, without bound.
 func (s *Snapshotter) Advance() clock.Instant {
-	if len(s.writes) == 0 || s.writes[0].isRunning || s.loop.Err() != nil {
+	if len(s.writes) == 0 || s.loop.Err() != nil {
 		return clock.Never
 	}
 	w := s.writes[0]
-	if w.window == 0 {
+	isPeriodBehind := time.Duration(len(s.writes))*s.getWindowDuration() > s.config.Options.Period
+	// A long merge or migration of cold records must not keep the pages of later checkpoints captured.
+	if later := s.findUnwrittenIncrement(); isPeriodBehind && later != nil && later != w && !later.isRunning {
+		s.startSteps(later, scopeIncrement, maxChunksPerTask)
+	}
+	if w.isRunning {
+		return clock.Never
+	}
+	if w.stepInterval == 0 {
 		w.startPacing(s.loop.Now(), s.getWindowDuration(), s.loop.ID().Index)
 	}
-	// Pacing and pauses end if the next snapshot is waiting.
-	isPaced := len(s.writes) == 1
-	isPaused := isPaced && w.maybePause(s.loop.Now(), &s.config)
-	if isPaused {
+	isPaused := !isPeriodBehind && w.maybePause(s.loop.Now(), &s.config)
+	switch {
+	case isPaused:
 		return w.pausedUntil
+	case len(s.writes) > 1:
+		s.startSteps(w, scopeAllFiles, maxChunksPerTask)
+	case s.loop.Now() < w.nextStepAt:
+		return w.nextStepAt
+	default:
+		s.startSteps(w, scopeAllFiles, w.takeDueChunkCount(s.loop.Now()))
 	}
-	chunkCount := maxChunksPerTask
-	if isPaced {
-		if s.loop.Now() < w.nextStepAt {
-			return w.nextStepAt
+	return clock.Never
+}
+
+// findUnwrittenIncrement returns the oldest such write, or nil.
+func (s *Snapshotter) findUnwrittenIncrement() *snapshotWrite {
+	for _, w := range s.writes {
+		if w.task.hasUnwrittenIncrement() {
+			return w
 		}
-		chunkCount = w.takeDueChunkCount(s.loop.Now())
 	}
+	return nil
+}
+
+func (s *Snapshotter) startSteps(w *snapshotWrite, scope taskScope, stepCount int) {
 	w.isRunning = true
 	var isFinished bool
-	s.loop.RunInBackground(func() { isFinished = w.task.runSteps(chunkCount) }, func() {
+	s.loop.RunInBackground(func() { isFinished = w.task.runSteps(scope, stepCount) }, func() {
 		w.isRunning = false
 		if isFinished {
 			s.finishWrite(w)
 		}
 	})
-	return clock.Never
+}
+
+// reduceBacklog writes an increment, or else the oldest snapshot, on the event loop.
+func (s *Snapshotter) reduceBacklog() {
+	w, scope := s.writes[0], scopeAllFiles
+	if later := s.findUnwrittenIncrement(); later != nil && later != w {
+		w, scope = later, scopeIncrement
+	}
+	isFinished := w.task.runSteps(scope, math.MaxInt)
+	if isFinished {
+		s.finishWrite(w)
+	}
 }
 
 // maybePause leaves a congested disk to the log, and reports whether the write is paused.
-// Pauses delay pruning and lengthen a replay, so their sum is limited to one window.
+// Pauses delay pruning and lengthen a replay, so their sum is limited to one period.
 func (w *snapshotWrite) maybePause(now clock.Instant, config *SnapshotterConfig) bool {
 	if now < w.pausedUntil {
 		return true
 	}
-	if now < w.nextStepAt || w.pausedDuration >= w.window || !config.isDiskBottleneck() {
+	if now < w.nextStepAt || w.pausedDuration >= config.Options.Period || !config.isDiskBottleneck() {
 		return false
 	}
 	w.pausedUntil = now.Add(w.stepInterval)
@@ -114,9 +145,9 @@ func (w *snapshotWrite) takeDueChunkCount(now clock.Instant) (chunkCount int) {
 	return chunkCount
 }
 
-// finishWrite has no effect if w was already finished or abandoned.
+// finishWrite has no effect if w was already finished or abandoned. Only an error ends a write that is not the oldest.
 func (s *Snapshotter) finishWrite(w *snapshotWrite) {
-	if len(s.writes) == 0 || s.writes[0] != w {
+	if !slices.Contains(s.writes, w) {
 		return
 	}
 	task := w.task

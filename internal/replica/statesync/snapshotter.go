@@ -2,7 +2,7 @@ package statesync
 
 import (
 	"fmt"
-	"math"
+	"math/bits"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// checkpointsPerPeriod shortens replays. The cost of an incremental checkpoint hardly depends on its interval.
+	// checkpointsPerPeriod shortens the replay of a ledger that logs more than MaxLogBytes in a period.
 	checkpointsPerPeriod = 3
-	// maxQueuedWrites bounds the captured checkpoints. Since none can be skipped, a commit
-	// beyond it waits for the oldest.
-	maxQueuedWrites = 16
+	// maxQueuedWrites bounds the incomplete checkpoints, and maxWritesInMemory those that hold records
+	// in memory. Since none can be skipped, a commit beyond either limit waits for the disk.
+	maxQueuedWrites   = 1024
+	maxWritesInMemory = 16
 )
 
 // SnapshotOptions configures snapshots. The replicas of a ledger can attest
@@ -26,8 +27,8 @@ type SnapshotOptions struct {
 	// Period is divided into checkpointsPerPeriod windows of block time, whose first block may
 	// take a snapshot. In format version 1 it is one window. It also delays pruning.
 	Period time.Duration
-	// A snapshot is due each time the log has grown by MinLogBytes. In format version 1
-	// it is due after the size of the state, but at least MinLogBytes and at most MaxLogBytes.
+	// A snapshot is due each time the log has grown by the size of the state, but at least MinLogBytes
+	// and at most MaxLogBytes. Checkpoints round that interval up to a power of two.
 	MinLogBytes, MaxLogBytes int64
 	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
 	ChunkBytes int
@@ -114,27 +115,46 @@ func (s *Snapshotter) computeWindow() int64 {
 // blocks, and not on earlier snapshots, so all replicas select the same heights.
 func (s *Snapshotter) HandleCommit() {
 	s.updatePruneLimit()
-	source, options, window := s.config.Source, &s.config.Options, s.computeWindow()
+	source, window := s.config.Source, s.computeWindow()
 	if window == s.window {
 		return
 	}
 	previousBytes := s.windowLogBytes
 	s.window, s.windowLogBytes = window, source.LogBytes()
-	interval := options.MinLogBytes
-	if source.UsesFormatVersion1() {
-		interval = max(min(source.Tables().SizeBytes(), options.MaxLogBytes), interval)
-	}
+	interval := s.computeIntervalBytes()
 	if s.windowLogBytes/interval != previousBytes/interval {
 		s.captureState()
 	}
 }
 
+// computeIntervalBytes lets a replay take about as long as the loading of the state. In a longer interval,
+// more writes replace each other, and more short-lived records are never written (journal/write-bandwidth.md).
+func (s *Snapshotter) computeIntervalBytes() int64 {
+	source, options := s.config.Source, &s.config.Options
+	interval := max(min(source.Tables().SizeBytes(), options.MaxLogBytes), options.MinLogBytes)
+	if source.UsesFormatVersion1() {
+		return interval
+	}
+	// Each interval divides the longest one, so a changing size cannot postpone a checkpoint beyond that.
+	return 1 << bits.Len64(uint64(interval-1))
+}
+
 // CheckProgress returns an error if the writes are so far behind that commits would soon wait for them.
 func (s *Snapshotter) CheckProgress() error {
-	if len(s.writes) >= maxQueuedWrites/2 {
-		return fmt.Errorf("%d checkpoints wait for the disk, expected fewer than %d", len(s.writes), maxQueuedWrites/2)
+	if percent := s.computeBacklogPercent(); percent >= 50 {
+		return fmt.Errorf("%d checkpoints wait for the disk, which is %d%% of the limit, expected under 50%%", len(s.writes), percent)
 	}
 	return nil
+}
+
+func (s *Snapshotter) computeBacklogPercent() int {
+	inMemoryCount := 0
+	for _, w := range s.writes {
+		if w.task.isHoldingRecords() {
+			inMemoryCount++
+		}
+	}
+	return max(100*inMemoryCount/maxWritesInMemory, 100*len(s.writes)/maxQueuedWrites)
 }
 
 func (s *Snapshotter) captureState() {
@@ -143,9 +163,8 @@ func (s *Snapshotter) captureState() {
 		s.writes[1].task.abandonWrite()
 		s.writes = s.writes[:1]
 	}
-	if len(s.writes) == maxQueuedWrites {
-		s.writes[0].task.runSteps(math.MaxInt)
-		s.finishWrite(s.writes[0])
+	for s.computeBacklogPercent() >= 100 && s.loop.Err() == nil {
+		s.reduceBacklog()
 	}
 	if s.loop.Err() != nil {
 		return

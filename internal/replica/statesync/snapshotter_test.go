@@ -122,13 +122,11 @@ func TestSnapshotWriteDurationIsIndependentOfRoundDuration(t *testing.T) {
 }
 
 func TestCheckpointBacklogIsReportedBeforeCommitsWait(t *testing.T) {
-	snapshotter, source := newTestSnapshotter(t, looptest.NewHost().Loop)
-	defer snapshotter.abandonWrites()
-	source.isIncremental = true
-	for count := 1; count < maxQueuedWrites; count++ {
+	snapshotter, _, _ := newIncrementalSnapshotter(t)
+	for count := 1; count < maxWritesInMemory; count++ {
 		snapshotter.captureState()
 		err := snapshotter.CheckProgress()
-		if (err != nil) != (count >= maxQueuedWrites/2) {
+		if (err != nil) != (count >= maxWritesInMemory/2) {
 			t.Errorf("with %d queued checkpoints, the error is %v", count, err)
 		}
 	}

@@ -19,8 +19,9 @@ const (
 	// damagedSuffix replaces dataSuffix until a file is repaired. Its other chunks may be the last intact copies.
 	damagedSuffix = ".damaged"
 
-	// scrubChunksPerSnapshot paces the verification of data files.
-	scrubChunksPerSnapshot = 2
+	// Each snapshot verifies one in scrubChunkDivisor chunks of the data files, and at least minScrubChunks.
+	scrubChunkDivisor = 256
+	minScrubChunks    = 2
 )
 
 func formatDataFileName(hash storagetypes.FileHash, suffix string) string {
@@ -174,10 +175,11 @@ func scrubFiles(height uint64, files []storagetypes.DataFile) {
 	for _, file := range files {
 		chunkCount += uint64(len(file.Description().ChunkHashes))
 	}
+	scrubCount := max(int(chunkCount/scrubChunkDivisor), minScrubChunks)
 	start := int(height * goldenRatio >> 32 * chunkCount >> 32)
 	for _, file := range files {
 		count := len(file.Description().ChunkHashes)
-		for index := max(start, 0); index < min(start+scrubChunksPerSnapshot, count); index++ {
+		for index := max(start, 0); index < min(start+scrubCount, count); index++ {
 			_, _ = file.ReadChunk(index) // A failure schedules the repair.
 		}
 		start -= count

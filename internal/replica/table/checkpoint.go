@@ -101,12 +101,29 @@ func (t *Table) beginCheckpoint() tableCheckpoint {
 // SizeBytes returns about how much WriteFiles will write of the records in memory.
 func (c *Checkpoint) SizeBytes() int64 { return int64(c.increment.sizeBytes) }
 
+// HasFrozenRecords reports whether the checkpoint keeps records in memory until it is complete.
+func (c *Checkpoint) HasFrozenRecords() bool {
+	for index := range c.tables {
+		if c.tables[index].frozen != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// WriteIncrement does the part of WriteFiles that frees the captured pages. It is optional,
+// and may run before or during the WriteFiles of earlier checkpoints.
+func (c *Checkpoint) WriteIncrement(createFile storagetypes.CreateFileFunc) error {
+	return c.increment.writeFile(createFile)
+}
+
 // WriteFiles writes the new files, and returns the root and all files that it needs.
 // It may run on any goroutine while the store changes. An error is final for the store.
 func (c *Checkpoint) WriteFiles(createFile storagetypes.CreateFileFunc) (root []byte, files []storagetypes.FileDescription, err error) {
-	if err := c.increment.writeFile(c.stored, createFile); err != nil {
+	if err := c.WriteIncrement(createFile); err != nil {
 		return nil, nil, err
 	}
+	c.increment.addFileTo(c.stored)
 	if err := c.writeSpillFile(createFile); err != nil {
 		return nil, nil, err
 	}
@@ -154,6 +171,9 @@ func (s *Store) CompleteCheckpoint() {
 
 func (c *Checkpoint) releaseResources() {
 	c.spilled.release()
+	if c.increment.file != nil {
+		c.increment.file.Release()
+	}
 	for _, t := range c.tables {
 		for _, unused := range t.unusedPages {
 			t.memory.releaseBytes(unused.data)

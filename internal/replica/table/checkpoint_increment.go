@@ -26,6 +26,8 @@ type increment struct {
 	oldestSequence uint64
 	sizeBytes      int
 	pages          []incrementPage
+	// file is set from writeFile until addFileTo.
+	file storagetypes.DataFile
 }
 
 type incrementPage struct {
@@ -109,16 +111,19 @@ func selectWholePages(pages []incrementPage) {
 	}
 }
 
-// writeFile adds the increment to stored, and releases those that it makes unnecessary.
-func (i *increment) writeFile(stored *fileSet, createFile storagetypes.CreateFileFunc) error {
-	file, err := storagetypes.WriteFile(createFile, storagetypes.AccessSequential, i.writeFrames)
-	if err != nil {
-		return err
+func (i *increment) writeFile(createFile storagetypes.CreateFileFunc) (err error) {
+	if i.file == nil {
+		i.file, err = storagetypes.WriteFile(createFile, storagetypes.AccessSequential, i.writeFrames)
+		i.pages = nil
 	}
+	return err
+}
+
+// addFileTo also releases the increments that this one makes unnecessary.
+func (i *increment) addFileTo(stored *fileSet) {
 	unusedCount := len(stored.increments) - int(i.sequence-i.oldestSequence)
 	storagetypes.ReleaseFiles(stored.increments[:unusedCount])
-	stored.increments = append(slices.Delete(stored.increments, 0, unusedCount), file)
-	return nil
+	stored.increments, i.file = append(slices.Delete(stored.increments, 0, unusedCount), i.file), nil
 }
 
 func (i *increment) writeFrames(output *storagetypes.ChunkWriter) error {

@@ -141,6 +141,9 @@ func TestCheckpointsMatchModel(t *testing.T) {
 				continue
 			}
 			subject.Checkpoint()
+			if step%3 == 0 {
+				requireNoError(t, subject.checkpoints[len(subject.checkpoints)-1].WriteIncrement(disk.createFile))
+			}
 			reference.Checkpoint()
 			expectedCheckpoints = append(expectedCheckpoints, referenceDisk.writeOldest(t, reference.Store))
 			if random.IntN(6) == 0 {
@@ -148,7 +151,7 @@ func TestCheckpointsMatchModel(t *testing.T) {
 				for len(expectedCheckpoints) > 0 {
 					latest = writeOldest()
 				}
-				subject.Checkpoint() // Install discards it.
+				requireNoError(t, subject.Checkpoint().WriteIncrement(disk.createFile)) // Install discards it.
 				requireNoError(t, disk.restoreCheckpoint(subject.Store, latest))
 			}
 			subject.checkContents(t, committed)

@@ -27,7 +27,7 @@ var checkpointFaults = slices.Concat(faults, slices.Repeat([]fault{
 // WithColdFiles returns o with limits at which a short run writes, merges and divides cold files.
 func (o Options) WithColdFiles() Options {
 	o = o.WithFrequentSnapshots()
-	o.Replica.TombstoneMemoryBytes, o.Replica.Snapshot.MinLogBytes = 16, 8<<10
+	o.Replica.TombstoneMemoryBytes, o.Replica.Snapshot.MinLogBytes, o.Replica.Snapshot.MaxLogBytes = 16, 8<<10, 8<<10
 	return o
 }
 
