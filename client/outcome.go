@@ -41,7 +41,7 @@ type Outcome struct {
 	OrderID            receipt.OrderID
 	// Reference is that of the request, if the request is known.
 	Reference string
-	// Reason is set if Status is Refused, and with ErrOverloaded for an order that was shed until it expired.
+	// Reason is set if Status is Refused.
 	Reason message.Reason
 	// Cause is the last failure seen, if any, when Status is Pending.
 	Cause error

@@ -11,8 +11,7 @@ import (
 // Submit sends a signed request and waits for its outcome, retrying across
 // replicas and leaders. If ctx ends first, the outcome is Pending and the error
 // is nil. With a non-nil error the outcome is also Pending. An order that
-// fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect, unless
-// the outcome's Reason is ReasonExpired: the inputs may then return at their next version.
+// fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
 	return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
 }

@@ -315,25 +315,32 @@ func runPipelined(b *testing.B, start func(done func(isCorrect bool))) {
 	}
 }
 
-func TestOrderThatIsShedUntilItsDeadlineReportsItsExpiry(t *testing.T) {
+func TestShedOrderIsOverloadedOnlyWithTheProofOfItsSource(t *testing.T) {
 	t.Parallel()
-	network := startFakeNetwork(t)
-	request, _ := network.newTransfer(t)
-	var sourceCallCount atomic.Int32
-	network.setScript(fakeScript{decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
-		switch {
-		case replica.Ledger == sourceLedger:
-			sourceCallCount.Add(1)
-			addError(response, tag, api.ErrorCode_OVERLOADED)
-		case sourceCallCount.Load() <= proof.ReplicaCount: // A repeated call shows that the client has seen the overload.
-			addError(response, tag, api.ErrorCode_UNAVAILABLE)
-		default:
-			response.NotFound = append(response.NotFound, &api.NotFound{Tag: tag, Covered: true})
-		}
-	}})
-	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
-	requireOutcome(t, outcome, err, Pending, ErrOverloaded)
-	if outcome.Reason != message.ReasonExpired {
-		t.Errorf("reason is %v, expected %v", outcome.Reason, message.ReasonExpired)
+	for name, isProvenBySource := range map[string]bool{"source": true, "destination": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeNetwork(t)
+			request, _ := network.newTransfer(t)
+			var sourceCallCount atomic.Int32
+			network.setScript(fakeScript{decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+				isSource := replica.Ledger == sourceLedger
+				switch {
+				case sourceCallCount.Load() > proof.ReplicaCount && (isProvenBySource || !isSource): // A repeated call shows that the client has seen the overload.
+					response.NotFound = append(response.NotFound, &api.NotFound{Tag: tag, Covered: true})
+				case isSource:
+					sourceCallCount.Add(1)
+					addError(response, tag, api.ErrorCode_OVERLOADED)
+				default:
+					addError(response, tag, api.ErrorCode_UNAVAILABLE)
+				}
+			}})
+			outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+			if isProvenBySource {
+				requireOutcome(t, outcome, err, Pending, ErrOverloaded)
+			} else {
+				requireOutcome(t, outcome, err, Refused, nil)
+			}
+		})
 	}
 }

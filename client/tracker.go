@@ -35,8 +35,7 @@ func (h trackingHost) EndOperation(ended *tracking.Operation, result tracking.Re
 	case tracking.Expired:
 		finished.outcome.Status, finished.outcome.Reason = Refused, message.ReasonExpired
 	case tracking.Shed:
-		finished.outcome.Reason = message.ReasonExpired
-		finished.err = addLastError(fmt.Errorf("%w: request %v has expired and cannot be saved; read its inputs again, and submit a new one", ErrOverloaded, ended.ID), cause)
+		finished.err = addLastError(fmt.Errorf("%w: request %v was not admitted before its deadline and has no effect; submit a new one", ErrOverloaded, ended.ID), cause)
 	}
 	h.queueCallback(finished)
 }

@@ -59,7 +59,6 @@ func (r *runner) submitRequest(request *client.Request, handle func(client.Outco
 	}
 	start := readClock()
 	r.client.SubmitAsync(r.ctx, request, func(outcome client.Outcome, err error) {
-		err = convertExpiredShedding(&outcome, err)
 		record := calllog.NewRequestRecord(request.ID, &request.Request, request.InputStates, outcome.Receipts)
 		record.Start, record.End, record.Outcome = start, max(start, readClock()), outcome.Status.String()
 		if outcome.Status == client.Refused {
@@ -71,15 +70,6 @@ func (r *runner) submitRequest(request *client.Request, handle func(client.Outco
 		r.History.WriteRecord(record)
 		handle(outcome, err)
 	})
-}
-
-// convertExpiredShedding turns an order that was shed until its deadline into a refusal, because its source may have exported it.
-func convertExpiredShedding(outcome *client.Outcome, err error) error {
-	if outcome.Reason != message.ReasonExpired || !errors.Is(err, client.ErrOverloaded) {
-		return err
-	}
-	outcome.Status = client.Refused
-	return nil
 }
 
 // ignoreUnverifiedTaint lets a run continue while only one ledger is up. The model

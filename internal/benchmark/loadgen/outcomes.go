@@ -49,7 +49,6 @@ func (r *runner) handleView(current *task, view *message.ReceiptView, err error)
 }
 
 func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error) {
-	err = convertExpiredShedding(outcome, err)
 	switch {
 	case err != nil:
 		r.handleCallError(current, err)

@@ -76,7 +76,7 @@ func (m *Machine) Len() int { return m.trackers.count }
 func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.Set, decider label.LedgerID) {
 	t := m.trackers.insertTracker(tracker{
 		Operation: operation, tag: tag, startedAt: m.now,
-		isDecider: m.ledger == decider, canRefuse: m.ledger == decider || sources.Len() == 1,
+		isDecider: m.ledger == decider, isOnlySource: sources.Len() == 1 && sources.Contains(m.ledger),
 		isWatch: operation.Encoded == nil || !sources.Contains(m.ledger),
 	})
 	m.Pacer.addRetryBudget(retryBudgetPerRequest)

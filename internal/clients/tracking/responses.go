@@ -13,6 +13,8 @@ const (
 	// sourceSearchDelay is how long the decider has to prove an expiry from memory,
 	// before the replicas of a source are asked to search their archives.
 	sourceSearchDelay = time.Second
+	// sourceProofTimeout is how long a source that has shed an expired request has to prove that it never exported it.
+	sourceProofTimeout = 5 * time.Second
 	// lastArchiveTimeout is how long the last replica has to find an outcome that the others have lost.
 	// It has maxBroadcastDelay if the only replica that claims the loss could be lying.
 	lastArchiveTimeout = time.Second
@@ -50,7 +52,7 @@ func (m *Machine) HandleOutcome(replica uint8, tag uint64, id receipt.OrderID, i
 			m.Suspect = watcher
 		}
 	}
-	if t.isDecider || isRefusal && t.canRefuse {
+	if t.isDecider || isRefusal && t.isOnlySource {
 		return m.completeTracker(t)
 	}
 	t.accepted = AllReplicas
@@ -83,6 +85,8 @@ func (t *tracker) isCoveredBy(response *api.NotFound) bool {
 	return response.FirstHeight-1 <= t.PriorSourceHeight
 }
 
+func (t *tracker) isExpired() bool { return t.expired.Len() >= proof.QuorumSize }
+
 func (t *tracker) isPruned() bool {
 	return t.pruned != 0 && (t.pruned|t.expired).Len() >= proof.QuorumSize
 }
@@ -90,23 +94,25 @@ func (t *tracker) isPruned() bool {
 // HandleNotFound takes one replica's claim that a request expired without a decision.
 func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 	t := m.trackers.findTracker(response.Tag)
-	if t == nil {
+	if t == nil || t.isExpired() {
 		return
 	}
 	wasPruned := t.isPruned()
 	switch {
-	case t.canRefuse && t.isCoveredBy(response):
+	case (t.isDecider || t.isOnlySource) && t.isCoveredBy(response):
 		t.expired.Add(replica)
 	case t.isDecider:
 		t.pruned.Add(replica)
 	default:
 		t.accepted.Add(replica) // This source has nothing to add to the decider's answer.
 	}
-	isExpired := t.expired.Len() >= proof.QuorumSize
+	isShed := t.isShed.Load()
 	switch {
-	case isExpired && t.isShed.Load():
+	case t.isExpired() && isShed && t.isOnlySource:
 		m.endTracker(t, Shed)
-	case isExpired:
+	case t.isExpired() && isShed:
+		t.retryAt = m.now + sourceProofTimeout
+	case t.isExpired():
 		m.endTracker(t, Expired)
 	case t.isPruned() && t.pruned|t.expired == AllReplicas:
 		m.endTracker(t, Pruned)
@@ -172,7 +178,7 @@ func (m *Machine) HandleError(replica uint8, tag uint64, class ErrorClass, cause
 		m.endTracker(t, Failed)
 		return
 	}
-	if class == ErrorOverloaded && !t.isWatch && t.canRefuse {
+	if class == ErrorOverloaded && !t.isWatch && t.isOnlySource {
 		t.isShed.Store(t.accepted == 0)
 	}
 	m.scheduleRetry(t, replica, class)

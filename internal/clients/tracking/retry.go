@@ -40,6 +40,8 @@ func (m *Machine) advanceTracker(t *tracker) {
 		m.endTracker(t, Canceled)
 	case m.now < t.retryAt:
 		t.idleUntil = t.retryAt
+	case t.isExpired():
+		m.endTracker(t, Expired)
 	case t.isPruned():
 		m.endTracker(t, Pruned)
 	case t.accepted.HasHonestReplica():

@@ -128,6 +128,37 @@ func TestShedOrderEndsOnlyWithProofOfExpiry(t *testing.T) {
 	}
 }
 
+func expireEntry(m *Machine, entry sentEntry) {
+	m.HandleNotFound(entry.replica, &api.NotFound{Tag: entry.tag, Covered: true})
+}
+
+func TestOnlyTheSourceProvesThatShedOrderHadNoEffect(t *testing.T) {
+	for name, test := range map[string]struct {
+		sources      label.Set
+		sourceAnswer func(*Machine, sentEntry)
+		expected     Result
+	}{
+		"source has no record": {label.NewSet(sourceLedger), expireEntry, Shed},
+		"source has exported":  {label.NewSet(sourceLedger), acceptEntry, Expired},
+		"source is down":       {label.NewSet(sourceLedger), ignoreEntry, Expired},
+		"one of two sources":   {label.NewSet(sourceLedger, destinationLedger), ignoreEntry, Expired},
+	} {
+		source, destination := newFakeHost(t, sourceLedger, 0, 0), newFakeHost(t, destinationLedger, 0, 0)
+		operation := &Operation{Context: t.Context(), Encoded: []byte{1}, ExpiresAt: startTime + lifetime}
+		for _, host := range []*fakeHost{source, destination} {
+			host.AddOperation(0, operation, test.sources, destinationLedger)
+			host.runFor(lifetime, shedEntry)
+		}
+		destination.runFor(2*MaxBackoff, expireEntry)
+		source.runFor(sourceProofTimeout, test.sourceAnswer)
+		destination.runFor(sourceProofTimeout, expireEntry)
+		results := slices.Concat(source.results, destination.results)
+		if !slices.Equal(results, []Result{test.expected}) {
+			t.Errorf("%s: results are %v, expected %v", name, results, test.expected)
+		}
+	}
+}
+
 func TestLastReplicaCanSupplyOutcomeThatOthersHaveLost(t *testing.T) {
 	host := newFakeHost(t, destinationLedger, 0, 2)
 	host.runFor(lastArchiveTimeout/2, func(m *Machine, entry sentEntry) {

@@ -42,8 +42,8 @@ const (
 	Pruned
 	// Expired means that a quorum has passed the deadline without a decision.
 	Expired
-	// Shed is Expired for a request that its source did not admit. An overload error
-	// alone ends no operation: a lying replica can send one and still submit the request.
+	// Shed is Expired at the only source, which did not admit the request, so it has had no effect. An overload
+	// error alone ends no operation: a lying replica can send one and still submit the request.
 	Shed
 )
 
@@ -52,10 +52,10 @@ type tracker struct {
 	*Operation
 	tag uint64
 	// idleUntil is the time before which no timeout is due.
-	idleUntil time.Duration
-	isDecider bool // this ledger's outcome is the operation's
-	isWatch   bool // the request is not submitted to this ledger
-	canRefuse bool // a rejection or an expiry at this ledger is final
+	idleUntil    time.Duration
+	isDecider    bool // this ledger's outcome is the operation's
+	isWatch      bool // the request is not submitted to this ledger
+	isOnlySource bool // a rejection or an expiry at this ledger is final, as at the decider
 
 	sent      ReplicaSet // have the entry, or have given a final answer
 	submitted ReplicaSet // were ever sent the request
