@@ -18,9 +18,11 @@ const (
 	// A window is enforced only while outcomes show this fraction of the permitted queueing delay.
 	// A burst, a stall or a ledger that is down therefore sheds nothing by itself.
 	enforcementFraction = 0.3
-	// The permitted delay falls by up to maxYieldFraction with the fraction of orders that are
-	// shed. A client far above the capacity thus yields to one that merely shares its queues.
-	maxYieldFraction = 0.45
+	// The permitted delay falls by maxYieldFraction as the fraction of shed orders rises to fullYieldShedFraction.
+	// A client far above the capacity thus yields to one that merely shares its queues. What remains must exceed
+	// the three block intervals of a saturated machine, or the window shrinks without ever reaching it.
+	maxYieldFraction      = 0.45
+	fullYieldShedFraction = 0.5
 	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
@@ -78,7 +80,8 @@ func (w *window) getShedFraction() float64 {
 func (w *window) getLatencyLimits() (threshold, target float64) {
 	baseLatency := max(w.baseLatency, w.limits.minBaseLatency).Seconds()
 	queueDelay := w.limits.maxQueueDelay.Seconds()
-	return baseLatency + enforcementFraction*queueDelay, baseLatency + (1-maxYieldFraction*w.getShedFraction())*queueDelay
+	yieldFraction := maxYieldFraction * min(w.getShedFraction()/fullYieldShedFraction, 1)
+	return baseLatency + enforcementFraction*queueDelay, baseLatency + (1-yieldFraction)*queueDelay
 }
 
 func (w *window) isFull() bool {
