@@ -36,8 +36,8 @@ const (
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
 	maxSuspicionBackoffCount = 4
 	suspicionBackoffDuration = 20 * time.Second
-	// fastRoundLimit successive fast rounds show that the last timeout has helped, and restore slowPeriod.
-	fastRoundLimit = 64
+	// fastRoundLimit more fast rounds than slow ones show that the last timeout has helped, and restore slowPeriod.
+	fastRoundLimit = 32
 	// monitorPingBit tells the monitor's pings from those of transferState.
 	monitorPingBit = 1 << 62
 )
@@ -62,7 +62,7 @@ type leaderMonitor struct {
 	// suspicions holds the last one of each replica, this one included.
 	suspicions [proof.ReplicaCount]recordedSuspicion
 
-	// fastRoundCount counts the successive fast rounds since the last timeout, and stays at fastRoundLimit.
+	// fastRoundCount is the fast rounds minus the slow ones since the last timeout, and stays at fastRoundLimit.
 	fastRoundCount int
 	backoffCount   int
 	backoffEnd     time.Duration
@@ -123,7 +123,7 @@ func (c *Core) monitorRound(interval time.Duration) {
 	}
 	limit := slowPeriod
 	if m.fastRoundCount < fastRoundLimit {
-		m.fastRoundCount, limit = 0, slowPeriod<<m.backoffCount
+		m.fastRoundCount, limit = max(m.fastRoundCount-1, 0), slowPeriod<<m.backoffCount
 	}
 	m.slowTime = min(m.slowTime+min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2), limit)
 	if m.slowTime == limit {
@@ -131,25 +131,38 @@ func (c *Core) monitorRound(interval time.Duration) {
 	}
 }
 
-// getSilenceDeadline returns when to ping the leader or, after that ping, to suspect it.
-func (c *Core) getSilenceDeadline() time.Duration {
+func (c *Core) awaitsPingReply() bool {
+	return c.monitor.pingedAt > max(c.monitor.heardAt, c.timers.lastCommit)
+}
+
+// getPingDeadline returns when to suspect a leader that has not replied, or to renew that suspicion.
+func (c *Core) getPingDeadline() time.Duration {
+	m := &c.monitor
+	timeout := minPingTimeout + roundTripMultiple*m.roundTrip + 2*m.blockInterval
+	return max(m.pingedAt+timeout<<m.backoffCount, m.suspicions[c.index].expiry)
+}
+
+// getSilenceCheckTime returns when monitorSilence takes its next step.
+func (c *Core) getSilenceCheckTime() time.Duration {
 	m := &c.monitor
 	switch {
 	case !m.expectsBlock || c.IsLeader() || c.hasTimedOut() || c.isBehind() || !c.canSign():
 		return math.MaxInt64
-	case m.pingedAt <= max(m.heardAt, c.timers.lastCommit):
-		return max(m.heardAt, c.timers.lastCommit) + max(minSilence, 2*m.blockInterval)
+	case c.awaitsPingReply():
+		return c.getConfirmationTime(c.getPingDeadline())
 	}
-	timeout := minPingTimeout + roundTripMultiple*m.roundTrip + 2*m.blockInterval
-	return max(m.pingedAt+timeout<<m.backoffCount, m.suspicions[c.index].expiry)
+	return max(m.heardAt, c.timers.lastCommit) + max(minSilence, 2*m.blockInterval)
 }
 
 func (c *Core) monitorSilence() {
 	m := &c.monitor
 	switch {
-	case c.timers.elapsed < c.getSilenceDeadline():
-	case m.pingedAt > max(m.heardAt, c.timers.lastCommit):
-		c.suspectLeader(&c.counters.SilentLeaderSuspicions)
+	case c.timers.elapsed < c.getSilenceCheckTime():
+	case c.awaitsPingReply():
+		isOverdue := c.confirmTimeout(c.getPingDeadline())
+		if isOverdue {
+			c.suspectLeader(&c.counters.SilentLeaderSuspicions)
+		}
 	case m.heardAt > c.timers.lastCommit+maxBusyInterval:
 		m.expectsBlock = false
 	default:

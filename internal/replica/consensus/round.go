@@ -18,6 +18,8 @@ type round struct {
 	// startedAt is when a follower began to check the proposal, if isTimed.
 	startedAt time.Duration
 	isTimed   bool
+	// probedAt is when confirmTimeout last synced the disk, or 0.
+	probedAt time.Duration
 	// block is the leader's own proposal.
 	block *Block
 	// proposalFrame and lockFrame are what the leader has sent.

@@ -41,14 +41,16 @@ type timers struct {
 
 	backoffCount            int
 	peakLatency, lastCommit time.Duration
+	stall                   stallRecord
 }
 
 // advance ignores time far past the requested Tick: then this process did not
 // run, which says nothing about the leader.
 func (t *timers) advance(now clock.Reading) {
 	const maxLateness = 100 * time.Millisecond
-	limit := max(t.next-t.elapsed, 0) + maxLateness
-	step := min(now.Monotonic.Sub(t.now.Monotonic), limit)
+	requested, actual := max(t.next-t.elapsed, 0), now.Monotonic.Sub(t.now.Monotonic)
+	step := min(actual, requested+maxLateness)
+	t.stall.addSample(t.elapsed+step, actual-requested)
 	if t.isWorking && step > 0 {
 		t.isWorking, t.workTime = false, t.workTime+step
 	}
@@ -64,8 +66,13 @@ func (t *timers) recordCommit() {
 }
 
 func (t *timers) getPeakLatency(at time.Duration) time.Duration {
-	age := min(max(at-t.lastCommit, 0), latencyMemory)
-	return t.peakLatency / (latencyMemory / time.Millisecond) * ((latencyMemory - age) / time.Millisecond)
+	return decayLinearly(t.peakLatency, at-t.lastCommit, latencyMemory)
+}
+
+// decayLinearly returns what is left of value at age, if it reaches 0 at lifetime.
+func decayLinearly(value, age, lifetime time.Duration) time.Duration {
+	remaining := lifetime - min(max(age, 0), lifetime)
+	return value / (lifetime / time.Millisecond) * (remaining / time.Millisecond)
 }
 
 // ViewTimeout returns how long the replica now waits for a commit.
@@ -155,12 +162,12 @@ func (c *Core) maybeResend() {
 
 func (c *Core) scheduleTimer() {
 	t := &c.timers
-	t.next = min(t.statusAt, c.getSilenceDeadline(), c.getPartialDeadline())
+	t.next = min(t.statusAt, c.getSilenceCheckTime(), c.getPartialDeadline())
 	if c.needsResend() {
 		t.next = min(t.next, t.resendAt)
 	}
 	if t.isWaiting && !c.hasTimedOut() {
-		t.next = min(t.next, c.getProgressDeadline(), c.getCensorshipDeadline())
+		t.next = min(t.next, c.getConfirmationTime(c.getProgressDeadline()), c.getCensorshipDeadline())
 	}
 	if c.isBehind() {
 		t.next = min(t.next, c.fetch.retryAt)

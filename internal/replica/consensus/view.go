@@ -73,7 +73,10 @@ func (c *Core) findTimeoutCause() *uint64 {
 		return &c.counters.SuspicionTimeouts
 	case !c.timers.isWaiting:
 		return nil
-	case c.timers.elapsed >= c.getProgressDeadline():
+	}
+	isOverdue := c.confirmTimeout(c.getProgressDeadline())
+	switch {
+	case isOverdue:
 		c.timers.backoffCount++
 		return &c.counters.ProgressTimeouts
 	case c.timers.elapsed >= c.getCensorshipDeadline():

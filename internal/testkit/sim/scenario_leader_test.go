@@ -79,6 +79,20 @@ func (s *busyScenario) delayLink(node *Node, delay time.Duration) {
 	s.delayPackets(func() time.Duration { return delay }, func(p *Packet) bool { return p.From == node || p.To == node })
 }
 
+// stallSharedDisk makes all syncs end after duration. The stall begins with a sync of
+// the source's leader, for a block that its followers have already synced.
+func (s *busyScenario) stallSharedDisk(duration time.Duration) {
+	leader := s.FindLeader(source)
+	leader.SyncDuration = duration
+	for leader.busyUntil < s.elapsed+duration/2 {
+		s.measureWorstLatency(40 * time.Millisecond)
+	}
+	s.RunFor(20 * time.Millisecond)
+	for end := leader.busyUntil; s.elapsed < end; s.RunFor(time.Millisecond) {
+		ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = end - s.elapsed })
+	}
+}
+
 var roleNames = map[label.LedgerID]string{issuer: "issuer", source: "source", destination: "destination"}
 
 func TestSilentLeaderIsReplacedWithinASecond(t *testing.T) {
@@ -126,18 +140,23 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 
 func TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader(t *testing.T) {
 	t.Parallel()
-	runWhileBusy(t, "source", func(s *busyScenario) {
-		for range 3 {
-			leader := s.FindLeader(source)
-			leader.Pause()
+	for name, delayedFraction := range map[string]float64{"idle_host": 0, "some_slow_rounds": 0.05} {
+		runWhileBusy(t, name, func(s *busyScenario) {
+			isDelayed := func(*Packet) bool { return delayedFraction > 0 && s.Random.Float64() < delayedFraction }
+			s.delayPackets(func() time.Duration { return 80 * time.Millisecond }, isDelayed)
+			for range 3 {
+				leader := s.FindLeader(source)
+				leader.Pause()
+				s.measureWorstLatency(2 * time.Second)
+				leader.Resume()
+				s.measureWorstLatency(6 * time.Second)
+			}
+			s.rules = nil
+			s.delayLink(s.FindLeader(source), 50*time.Millisecond)
 			s.measureWorstLatency(2 * time.Second)
-			leader.Resume()
-			s.measureWorstLatency(6 * time.Second)
-		}
-		s.delayLink(s.FindLeader(source), 50*time.Millisecond)
-		s.measureWorstLatency(2 * time.Second)
-		s.expectViewChanges(4)
-	})
+			s.expectViewChanges(4)
+		})
+	}
 }
 
 func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
@@ -155,6 +174,12 @@ func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
 		},
 		"slow_disks": func(s *busyScenario) {
 			ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = 80 * time.Millisecond })
+		},
+		"shared_disk_stalls": func(s *busyScenario) {
+			for _, duration := range []time.Duration{700 * time.Millisecond, 3 * time.Second} {
+				s.stallSharedDisk(duration)
+				s.measureWorstLatency(500 * time.Millisecond)
+			}
 		},
 		"intermittent_load": func(s *busyScenario) {
 			for range 5 {
