@@ -140,7 +140,7 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 
 func TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader(t *testing.T) {
 	t.Parallel()
-	for name, delayedFraction := range map[string]float64{"idle_host": 0, "some_slow_rounds": 0.05} {
+	for name, delayedFraction := range map[string]float64{"idle_host": 0, "some_slow_rounds": 0.1} {
 		runWhileBusy(t, name, func(s *busyScenario) {
 			isDelayed := func(*Packet) bool { return delayedFraction > 0 && s.Random.Float64() < delayedFraction }
 			s.delayPackets(func() time.Duration { return 80 * time.Millisecond }, isDelayed)
