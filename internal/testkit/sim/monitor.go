@@ -141,8 +141,9 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 		signed = consensus.RoundSignature{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
 		status, isStatus := sent.(*consensus.Status)
-		if isStatus && status.Recovering && !node.HasLostData && node.Status().Recovering {
-			s.Failf("replica %s is recovering, although its disk lost no synced data", node)
+		if isStatus && status.Recovering && !node.HasLostData {
+			// A retired key sets the flag too. While a repair ends, node.Status still describes the previous Core.
+			s.Schedule(0, node.checkRecoveryHasCause)
 		}
 		return
 	}
@@ -154,4 +155,10 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 		s.Failf("replica %s signed conflicting %T messages in view %d at height %d", node, sent, signed.View, signed.Height)
 	}
 	s.signatures[position] = signed.Signature
+}
+
+func (n *Node) checkRecoveryHasCause() {
+	if !n.HasLostData && n.Status().Recovering {
+		n.simulation.Failf("replica %s is recovering, although its disk lost no synced data", n)
+	}
 }
