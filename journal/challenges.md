@@ -52,6 +52,19 @@ Requiring a ledger to announce pruning a day ahead would make the excuse visible
 an order is refused: 25.6 s and 25.0 s at first. We blamed the load. The cause was that the second buyer had received only forged messages, and so no
 announcement of the liar's rules; it waited one idle period of 10 s. A new challenge now always starts with a `Probe`: 15.2, 15.3, 16.1 and 15.4 s.
 
+## Honest ledgers were disputed at full size
+
+After outages at the peak, honest ledgers were disputed for 5 to 21 s. We first guessed that a busy disk made the exporter's search too slow, and let
+it answer after 4 s. The next run failed in the same way. Its logs showed the cause: all 14 disputes of one ledger ended just after a multiple of 30 s.
+
+A replica rounds the deadline of its own requests to 30 s, so that the four copies have one ID. When the second auditor challenged a gap that the first
+one's challenge had just closed, the new answer had the old one's ID, and never executed. One dishonest auditor could have framed any ledger that way.
+The simulator had missed it, because it submitted each gap once. A number that makes each answer unique would let a lying replica spend that ID in
+advance. So the ledger remembers an answered gap until the answer's deadline, after which that ID cannot be used.
+
+The auditors had no reason to challenge at all. They gave up a block's `Restored` events after four quick attempts, which any outage exceeds, and counted
+a feed as current before they had read those events. Each missing restoration broke a path for good, and caused a search of all 160 archives.
+
 ## Index collisions
 
 A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -116,14 +115,14 @@ func TestLyingReplicaNeitherHidesNorInventsObservations(t *testing.T) {
 			factory := promauto.With(nil)
 			f := newFollower(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), factory), 1, factory)
 			f.height = 0
-			f.auditPages(&honest, &lie, time.Now())
+			f.auditPages(&honest, &lie)
 			rest := auditquery.Page{Height: 2, Items: blocks[1:]}
 			lie.Items = lie.Items[1:]
-			f.auditPages(&rest, &lie, time.Now())
+			f.auditPages(&rest, &lie)
 			if f.height != 1 || f.firstReplica == 0 || len(f.suspects[0]) != 0 {
 				t.Fatalf("height is %d and first replica is %d, expected 1 and another pair, without suspects", f.height, f.firstReplica)
 			}
-			f.auditPages(&rest, &rest, time.Now())
+			f.auditPages(&rest, &rest)
 			if len(f.suspects[0]) != 1 {
 				t.Fatalf("suspect count is %d, expected 1", len(f.suspects[0]))
 			}

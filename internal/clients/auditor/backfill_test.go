@@ -80,8 +80,8 @@ func TestLyingReplicaCannotLowerStartHeight(t *testing.T) {
 	factory := promauto.With(nil)
 	f := newFollower(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), factory), 1, factory)
 	honest := auditquery.Page{Height: 1000}
-	f.auditPages(&honest, &auditquery.Page{Height: 0}, time.Now())
-	f.auditPages(&honest, &honest, time.Now())
+	f.auditPages(&honest, &auditquery.Page{Height: 0})
+	f.auditPages(&honest, &honest)
 	if f.height != honest.Height {
 		t.Fatalf("start height is %d, expected %d", f.height, honest.Height)
 	}

@@ -85,13 +85,16 @@ func (f *follower) followLedger(ctx context.Context) error {
 				f.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", f.ledger, "after_height", f.height)
 				f.height = math.MaxUint64
 			}
-			timing.Sleep(ctx, min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval))
+			timing.Sleep(ctx, computeRetryDelay(failureCount))
 			continue
 		}
 		failureCount = 0
-		delay := f.auditPages(&pages[0], &pages[1], startTime)
+		delay, isCaughtUp := f.auditPages(&pages[0], &pages[1])
 		f.addRestorations(ctx, f.ledger, f.firstReplica, f.returnHeights, false)
 		f.returnHeights = nil
+		if isCaughtUp {
+			f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
+		}
 		if !isBackfillStarted && f.height != math.MaxUint64 {
 			isBackfillStarted = true
 			b := newBackfill(f.auditor, f.ledger, f.height)
@@ -100,6 +103,10 @@ func (f *follower) followLedger(ctx context.Context) error {
 		timing.Sleep(ctx, delay)
 	}
 	return nil
+}
+
+func computeRetryDelay(failureCount int) time.Duration {
+	return min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval)
 }
 
 func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, kind string, heights auditquery.HeightRange) (pages [2]auditquery.Page, errs [2]error) {
@@ -117,16 +124,16 @@ func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstRep
 }
 
 // auditPages audits the blocks on which two answers agree, and returns the delay before the next poll.
-func (f *follower) auditPages(first, second *auditquery.Page, startTime time.Time) time.Duration {
+func (f *follower) auditPages(first, second *auditquery.Page) (delay time.Duration, isCaughtUp bool) {
 	lowest, highest := min(first.Height, second.Height), max(first.Height, second.Height)
 	if f.height == math.MaxUint64 {
 		// A false low height would move the archive from the backfill to this feed, which has no rate limit.
 		if highest-lowest > maxHeightDifference {
 			f.firstReplica++
-			return pollInterval / proof.ReplicaCount
+			return pollInterval / proof.ReplicaCount, false
 		}
 		f.height = lowest
-		return 0
+		return 0, false
 	}
 	blockCount := 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
@@ -139,12 +146,10 @@ func (f *follower) auditPages(first, second *auditquery.Page, startTime time.Tim
 	switch {
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
 		f.firstReplica++
-		return pollInterval / proof.ReplicaCount
+		return pollInterval / proof.ReplicaCount, false
 	case blockCount == 0:
-		f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
-		return idlePollInterval
+		return idlePollInterval, true
 	default:
-		f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
-		return pollInterval
+		return pollInterval, true
 	}
 }

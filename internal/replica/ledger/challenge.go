@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -96,7 +97,7 @@ func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Challe
 		l.rejectRequest(id, message.ReasonChallengeOpen)
 		return
 	}
-	if !found && submitted.Gap.Exporter != l.id {
+	if !found && submitted.Gap.Exporter != l.id && l.getAnswerDeadline(hashGap(&submitted.Gap)) < l.block.Time {
 		l.putChallenge(open)
 		l.scheduleChallengeCheck(open)
 	}
@@ -104,7 +105,13 @@ func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Challe
 }
 
 // handleAnswer closes the challenges of a gap whose answer is verified, and so ends their dispute.
-func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap) {
+// A request executes only once, so the answer also covers the challenges that arrive until its deadline.
+func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap, deadline receipt.Timestamp) {
+	key := hashGap(gap)
+	if deadline > l.getAnswerDeadline(key) {
+		l.answeredGaps.Put(key, binary.BigEndian.AppendUint64(nil, uint64(deadline)))
+		l.retention.addTimer(deadline+1, timerAnsweredGap, key)
+	}
 	for _, open := range l.ListChallenges() {
 		if open.Challenge.Gap.Equal(gap) {
 			l.challenges.Delete(open.makeKey())
@@ -112,6 +119,26 @@ func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap) {
 	}
 	l.loadDisputedLedgers()
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
+}
+
+func hashGap(gap *challenge.Gap) []byte {
+	hash := sha256.Sum256(gap.AppendTo(nil))
+	return hash[:]
+}
+
+// getAnswerDeadline returns 0 for a gap without a recent answer.
+func (l *Ledger) getAnswerDeadline(gapHash []byte) receipt.Timestamp {
+	value, found := l.answeredGaps.Get(gapHash)
+	if !found {
+		return 0
+	}
+	return receipt.Timestamp(binary.BigEndian.Uint64(value))
+}
+
+func (l *Ledger) maybeDeleteAnsweredGap(gapHash []byte) {
+	if l.getAnswerDeadline(gapHash) < l.block.Time {
+		l.answeredGaps.Delete(gapHash)
+	}
 }
 
 // canAnswerChallenge is false for an exporter that is down or cut off, or whose release knows no challenges.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -83,6 +84,7 @@ type tables struct {
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
 	invalidStatements *table.Table // author -> height of its first invalid statement
 	challenges        *table.Table // exporter, auditor's key -> OpenChallenge
+	answeredGaps      *table.Table // hash of a gap -> latest deadline of its Answer requests
 
 	retirements *table.Table // retired ledger -> proof.Retirement
 	sealSenders *table.Table // ledger -> the ledgers that have sent Sealed for it
@@ -150,6 +152,7 @@ func declareTables(config *Config, store *table.Store) tables {
 
 		announcements: store.NewBlobTable("announcements", 1),
 		challenges:    store.NewBlobTable("challenges", 1+len(receipt.PublicKey{})),
+		answeredGaps:  store.NewTable("answered_gaps", sha256.Size, 8).SpillAbove(parkedBytes),
 	}
 }
 

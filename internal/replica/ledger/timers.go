@@ -37,6 +37,7 @@ const (
 	timerPendingSweep                      // none
 	timerRequestGroup                      // end of a group of requestDecisions
 	timerOrderGroup                        // end of a group of orderDecisions
+	timerAnsweredGap                       // key in answeredGaps
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -90,6 +91,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.checkParkedStep(argument, due)
 	case timerChallengeCheck:
 		l.checkChallenge(argument)
+	case timerAnsweredGap:
+		l.maybeDeleteAnsweredGap(argument)
 	case timerTick:
 		l.maybeSendTick(label.LedgerID(argument[0]))
 	case timerRequestDecision:

@@ -154,6 +154,16 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.submitChallenge()
 		f.runWithoutDispute(time.Second, 0)
 	})
+	runFalseChallenge(t, "repeated_by_other_auditors", DefaultOptions(1), func(f falseChallenge) {
+		for _, name := range []string{"first", "second", "third"} {
+			f.scenario.expectSaved(f.challenger.submitAsAuditor(destination, f.gap, symbolic.NewSigner(name)))
+			f.RunFor(2 * time.Second)
+		}
+		f.runWithoutDispute(time.Second, 0)
+		f.RunFor(2 * time.Minute)
+		f.submitChallenge()
+		f.runWithoutDispute(duration, 0)
+	})
 	runFalseChallenge(t, "exporter_down", DefaultOptions(1), func(f falseChallenge) {
 		f.moveReceipt(f.issueReceipts(source, 1)[0], destination)
 		ApplyToNodes(f.Replicas(source), (*Node).CutPower)
