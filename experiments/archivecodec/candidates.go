@@ -53,7 +53,7 @@ func listCodecs() []candidate {
 	matcher, encoder := new(lz77), new(compaction.FrameEncoder)
 	encodeFields := func(entries []storagetypes.Entry) []byte {
 		for _, entry := range entries {
-			encoder.AddEntry(&entry)
+			encoder.AddEntry(compaction.SplitEntry{Entry: entry})
 		}
 		return requireResult(encoder.FinishFrame())
 	}

@@ -3,16 +3,22 @@ package compaction
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
-
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
+
+var errInvalidOperation = errors.New("an operation is unknown, or refers to a field that does not exist")
 
 // fieldDecoder executes the operations of a frame.
 type fieldDecoder struct {
+	// text has the size that the frame states, and a capacity of paddingBytes more.
+	text []byte
+	// decodedBytes is the length of the text that the operations have produced.
+	decodedBytes int
+	literals     inputStream
+	isInvalid    bool
 	frameState
-	streams  [streamCount]codec.Reader
-	literals codec.Reader
+	streams [streamCount]inputStream
 	// appendOrderIDs implements operationOrderIDs.
 	appendOrderIDs func(text []byte, transfers []transferRecord) []byte
 }
@@ -20,104 +26,179 @@ type fieldDecoder struct {
 // decodeText sets text, which has textBytes bytes in a valid frame.
 func (d *fieldDecoder) decodeText(textBytes int) error {
 	d.reset()
-	d.text = slices.Grow(d.text, textBytes)
-	operations := &d.streams[streamOperations]
-	for _, operation := range operations.ReadFixed(operations.Len()) {
-		plainStream := &d.streams[d.selectPlainStream(operation)]
-		plainBytes := int(plainStream.ReadUvarint())
-		if plainBytes != 0 {
-			d.text = append(d.text, plainStream.ReadFixed(plainBytes)...)
+	d.text, d.decodedBytes, d.isInvalid = slices.Grow(d.text[:0], textBytes+paddingBytes)[:textBytes], 0, false
+	operations, context := &d.streams[streamOperations], d.getContext(0)
+	for _, operation := range operations.readBytes(uint64(len(operations.data))) {
+		if d.decodedBytes > textBytes {
+			break
 		}
-		class := fieldClass(operation >> classShift)
-		if class == classNone {
-			d.executeOperation(operation, plainStream, textBytes)
-		} else {
-			d.decodeField(class, int(operation&sourceMask))
-		}
+		operation ^= context.nextOperation
+		context.nextOperation = operation
+		context = d.executeOperation(operation)
 	}
-	err := d.literals.Finish()
-	for index := range d.streams {
-		err = errors.Join(err, d.streams[index].Finish())
-	}
-	return err
+	return d.checkCompletion()
 }
 
-// readSigned reverses binary.AppendVarint.
-func readSigned(reader *codec.Reader) int64 {
-	encoded := reader.ReadUvarint()
-	return int64(encoded>>1) ^ -int64(encoded&1)
+func (d *fieldDecoder) checkCompletion() error {
+	if d.isInvalid {
+		return errInvalidOperation
+	}
+	if d.decodedBytes != len(d.text) {
+		return fmt.Errorf("the operations produce %d bytes, expected %d", d.decodedBytes, len(d.text))
+	}
+	for index, stream := range append(d.streams[:], d.literals) {
+		if stream.offset != len(stream.data) {
+			return fmt.Errorf("the operations read %d bytes of stream %d, expected %d", stream.offset, index, len(stream.data))
+		}
+	}
+	return nil
 }
 
-func (d *fieldDecoder) executeOperation(operation byte, sizes *codec.Reader, textBytes int) {
+func (d *fieldDecoder) addShort(source *[shortBytes]byte, size int) {
+	copyShort(getShort(d.text, d.decodedBytes), source)
+	d.decodedBytes += size
+}
+
+func (d *fieldDecoder) addBytes(source []byte) {
+	copy(d.text[min(d.decodedBytes, len(d.text)):], source)
+	d.decodedBytes += len(source)
+}
+
+// executeOperation returns the context of operation.
+func (d *fieldDecoder) executeOperation(operation byte) *operationContext {
+	class, source := fieldClass(operation>>classShift), operation&sourceMask
+	contextOperation := byte(class) << classShift
+	if class == classNone {
+		contextOperation = source
+	}
+	d.recentOperations = d.addToContext(contextOperation)
+	context := d.getContext(d.recentOperations)
+	if operation&changedPlainFlag != 0 {
+		d.readChangedPlain(context)
+	}
+	binary.LittleEndian.PutUint64(getShort(d.text, d.decodedBytes)[:], context.plainWord)
+	d.decodedBytes += int(context.plainBytes)
+	if class == classNone {
+		d.executeWholeOperation(source)
+	} else {
+		d.decodeField(class, int(source))
+	}
+	return context
+}
+
+// readChangedPlain updates context, and writes the plain text that follows its plainWord.
+func (d *fieldDecoder) readChangedPlain(context *operationContext) {
+	stream := &d.streams[d.getPlainStream(context)]
+	size := int(stream.readShort(1)[0])
+	if size < resizedPlainBase {
+		context.plainWord = context.plainWord&^(1<<uint(8*size)-1) | loadWord(stream.readShort(size), size)
+		return
+	}
+	size = min(size-resizedPlainBase, shortBytes)
+	plain := stream.readShort(size)
+	context.plainWord, context.plainBytes = loadWord(plain, size), uint8(size)
+	copyShort(getShort(d.text, d.decodedBytes), plain)
+}
+
+func (d *fieldDecoder) executeWholeOperation(operation byte) {
+	start := d.decodedBytes
 	switch operation {
-	case operationEnd:
-	case operationOpaque:
-		d.text = append(d.text, d.literals.ReadFixed(int(sizes.ReadUvarint()))...)
-	case operationZeros:
-		d.text = append(d.text, make([]byte, sizes.ReadBounded("size", uint64(max(textBytes-len(d.text), 0))))...)
-	case operationRequest, operationExport:
-		d.addTransfer(operation, len(d.text)-int(sizes.ReadBounded("size", uint64(len(d.text)))), len(d.text))
-	case operationOrderIDs:
-		if len(d.text) < networkBytes {
-			d.literals.Failf("the text has %d bytes, expected a network ID", len(d.text))
-			return
+	case operationText, operationNewString:
+		d.addBytes(d.streams[streamText].readBytes(d.streams[streamSizes].readUnsigned()))
+		if operation == operationNewString {
+			d.strings = append(d.strings, textRange{uint32(start), uint32(d.decodedBytes)})
 		}
-		d.text = d.appendOrderIDs(d.text, d.transfers[d.hashedCount:])
-		d.bindOrderIDs()
-		d.fillDeferredIDs()
+	case operationOpaque:
+		d.addBytes(d.literals.readBytes(d.streams[streamSizes].readUnsigned()))
+	case operationSignature:
+		d.addShort(d.literals.readShort(shortBytes), shortBytes)
+		d.addShort(d.literals.readShort(shortBytes), shortBytes)
+	case operationString:
+		d.decodeString(d.streams[streamStrings].readUnsigned())
+	case operationRequest, operationExport:
+		d.addTransfer(operation, start)
+	case operationOrderIDs:
+		d.decodeOrderIDs()
 	case operationDeferred:
-		d.deferredOffsets = append(d.deferredOffsets, len(d.text))
-		d.text = append(d.text, make([]byte, fieldSizes[classOrderID])...)
+		d.deferredOffsets = append(d.deferredOffsets, start)
+		d.decodedBytes += orderIDBytes
 	case operationDeadline, operationTime:
-		lastTime := &d.lastTimes[operation-operationDeadline]
-		*lastTime += uint64(readSigned(&d.streams[streamTimes]))
-		d.text = binary.BigEndian.AppendUint64(d.text, *lastTime)
+		d.decodeTime(operation)
 	default:
-		d.literals.Failf("operation is %d, expected at most %d", operation, operationTime)
+		d.isInvalid = true
 	}
+}
+
+func (d *fieldDecoder) decodeString(index uint64) {
+	if index >= uint64(len(d.strings)) {
+		d.isInvalid = true
+		return
+	}
+	d.addBytes(d.text[d.strings[index].start:d.strings[index].end])
+}
+
+func (d *fieldDecoder) decodeTime(operation byte) {
+	lastTime := &d.lastTimes[operation-operationDeadline]
+	*lastTime += uint64(d.streams[streamTimes].readSigned())
+	if operation == operationDeadline {
+		d.deadlineOffset = d.decodedBytes
+	}
+	binary.BigEndian.PutUint64(getShort(d.text, d.decodedBytes)[:], *lastTime)
+	d.decodedBytes += wordBytes
 }
 
 func (d *fieldDecoder) decodeField(class fieldClass, source int) {
-	start, size := len(d.text), fieldSizes[class]
+	start, size := d.decodedBytes, fieldSizes[class]
+	var field *[shortBytes]byte
 	switch {
 	case source > sourceFar:
 		d.cursor += source - sourceNear
-		d.text = append(d.text, d.getField(d.values, d.cursor, size)...)
+		field = d.getField(d.values, d.cursor)
 	case source == sourceLiteral:
-		d.text = append(d.text, d.literals.ReadFixed(size)...)
-		if class >= classKey {
+		field = d.literals.readShort(size)
+		if class == classKey {
 			d.keys = append(d.keys, uint32(start))
 		}
 	case class >= classKey:
-		d.text = append(d.text, d.getField(d.keys, int(d.streams[streamKeys].ReadUvarint()), size)...)
+		field = d.getField(d.keys, int(d.streams[streamKeys].readUnsigned()))
 	default:
-		d.cursor += int(readSigned(&d.streams[streamReferences]))
-		d.text = append(d.text, d.getField(d.values, d.cursor, size)...)
+		d.cursor += int(d.streams[streamReferences].readSigned())
+		field = d.getField(d.values, d.cursor)
 	}
+	d.addShort(field, size)
 	if addsValue(class, source) {
 		d.addValue(class, start)
 	}
 }
 
-func (d *fieldDecoder) fillDeferredIDs() {
-	size := fieldSizes[classOrderID]
+// decodeOrderIDs also fills in the deferred IDs.
+func (d *fieldDecoder) decodeOrderIDs() {
+	if d.decodedBytes < networkBytes || d.decodedBytes > len(d.text) {
+		d.isInvalid = true
+		return
+	}
+	d.decodedBytes = len(d.appendOrderIDs(d.text[:d.decodedBytes], d.transfers[d.hashedCount:]))
+	if d.decodedBytes > len(d.text) {
+		return
+	}
+	d.bindOrderIDs(d.decodedBytes)
 	for _, start := range d.deferredOffsets {
-		index := d.cursor + int(readSigned(&d.streams[streamReferences]))
+		index := d.cursor + int(d.streams[streamReferences].readSigned())
 		if index == len(d.values) {
-			copy(d.text[start:], d.literals.ReadFixed(size))
+			copyShort(getShort(d.text, start), d.literals.readShort(orderIDBytes))
 			d.addValue(classOrderID, start)
 		} else {
 			d.cursor = index
-			copy(d.text[start:], d.getField(d.values, d.cursor, size))
+			copyShort(getShort(d.text, start), d.getField(d.values, index))
 		}
 	}
 	d.deferredOffsets = d.deferredOffsets[:0]
 }
 
-func (d *fieldDecoder) getField(offsets []uint32, index, size int) []byte {
-	if uint(index) >= uint(len(offsets)) || int(offsets[index])+size > len(d.text) {
-		d.literals.Failf("field %d of %d does not have %d bytes", index, len(offsets), size)
-		return nil
+func (d *fieldDecoder) getField(offsets []uint32, index int) *[shortBytes]byte {
+	if uint(index) >= uint(len(offsets)) {
+		d.isInvalid = true
+		return getShort(d.text, 0)
 	}
-	return d.text[offsets[index]:][:size]
+	return getShort(d.text, int(offsets[index]))
 }

@@ -3,31 +3,38 @@ package compaction
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/cespare/xxhash/v2"
 )
 
 // A collision in a table only costs a repeated literal.
 const (
-	valueTableBits = 17
-	keyTableBits   = 15
+	valueTableBits  = 16
+	keyTableBits    = 15
+	stringTableBits = 12
+	// tagOffset locates four bytes that a key prefix has, and that tell order IDs with one deadline apart.
+	tagOffset = 8
 )
 
 // fieldEncoder turns the fields of a text into operations. Fields must ascend and not overlap.
 type fieldEncoder struct {
-	frameState
-	streams  [streamCount][]byte
-	literals []byte
+	// text has a capacity of paddingBytes more while it is encoded.
+	text     []byte
+	literals outputStream
 	// encodedBytes is the length of the text that the operations produce.
 	encodedBytes int
-	// The tables map a hash to the latest index in values and in keys.
-	valueTable [1 << valueTableBits]uint32
-	keyTable   [1 << keyTableBits]uint32
-	// recentClasses has the classes of the last three fields.
-	recentClasses     uint16
-	expectedDistances [1 << (3 * classBits)]int8
+	// tags has the tag of each of values, so that a search rarely reads the text of another field.
+	tags []uint32
 	// hasReference reports that the cursor is at a field that the current record repeats.
 	hasReference bool
+	frameState
+	streams [streamCount]outputStream
+	// The tables map a hash to the latest index in values, keys and strings.
+	valueTable  [1 << valueTableBits]uint32
+	keyTable    [1 << keyTableBits]uint32
+	stringTable [1 << stringTableBits]uint32
 }
 
 func (e *fieldEncoder) reset() {
@@ -35,182 +42,220 @@ func (e *fieldEncoder) reset() {
 	for index := range e.streams {
 		e.streams[index] = e.streams[index][:0]
 	}
-	e.literals, e.encodedBytes, e.recentClasses = e.literals[:0], 0, 0
+	e.text, e.literals, e.tags, e.encodedBytes = e.text[:0], e.literals[:0], e.tags[:0], 0
 	clear(e.valueTable[:])
 	clear(e.keyTable[:])
-	clear(e.expectedDistances[:])
+	clear(e.stringTable[:])
 }
 
-// addOperation adds the plain text before start, and operation, which produces size bytes.
-func (e *fieldEncoder) addOperation(operation byte, start, size int) (plainStream *[]byte) {
-	e.streams[streamOperations] = append(e.streams[streamOperations], operation)
-	plainStream = &e.streams[e.selectPlainStream(operation)]
-	if start == e.encodedBytes {
-		*plainStream = append(*plainStream, 0) // saves a call for half of the operations
-	} else {
-		*plainStream = codec.AppendBytes(*plainStream, e.text[e.encodedBytes:start])
+// setText takes text with more bytes appended.
+func (e *fieldEncoder) setText(text []byte) { e.text = slices.Grow(text, paddingBytes) }
+
+// addOperation adds the plain text before start, and operation, which produces size bytes from source.
+func (e *fieldEncoder) addOperation(operation, source byte, start, size int) {
+	if start-e.encodedBytes > shortBytes {
+		e.encodeBytes(operationText, &e.streams[streamText], e.encodedBytes, start)
 	}
+	previous := e.getContext(e.recentOperations)
+	e.recentOperations = e.addToContext(operation)
+	context, plain, plainBytes := e.getContext(e.recentOperations), getShort(e.text, e.encodedBytes), start-e.encodedBytes
 	e.encodedBytes = start + size
-	return plainStream
+	operation |= source
+	if plainBytes != int(context.plainBytes) || plainBytes > wordBytes || loadWord(plain, plainBytes) != context.plainWord {
+		operation |= changedPlainFlag
+		e.addChangedPlain(context, plain, plainBytes)
+	}
+	e.streams[streamOperations].addByte(operation ^ previous.nextOperation)
+	previous.nextOperation = operation
 }
 
-func addSize(stream *[]byte, size int) { *stream = codec.AppendCount(*stream, size) }
-
-// encodeOpaque takes bytes that neither repeat nor compress, unless they are a removed proof.
-func (e *fieldEncoder) encodeOpaque(start, size int) {
-	field := e.text[start : start+size]
-	if field[0] == 0 && bytes.Equal(field[1:], field[:size-1]) {
-		addSize(e.addOperation(operationZeros, start, size), size)
-	} else {
-		addSize(e.addOperation(operationOpaque, start, size), size)
-		e.literals = append(e.literals, field...)
+func (e *fieldEncoder) addChangedPlain(context *operationContext, plain *[shortBytes]byte, size int) {
+	stream, word := &e.streams[e.getPlainStream(context)], loadWord(plain, size)
+	header, changedBytes := resizedPlainBase+size, size
+	if size == int(context.plainBytes) && size <= wordBytes {
+		changedBytes = (bits.Len64(word^context.plainWord) + 7) / 8
+		header = changedBytes
 	}
+	context.plainWord, context.plainBytes = word, uint8(size)
+	stream.addByte(byte(header))
+	stream.addShort(plain, changedBytes)
+}
+
+// encodeBytes adds an operation that takes the text from start to end from stream.
+func (e *fieldEncoder) encodeBytes(operation byte, stream *outputStream, start, end int) {
+	e.addOperation(operation, 0, start, end-start)
+	e.streams[streamSizes].addUnsigned(end - start)
+	*stream = append(*stream, e.text[start:end]...)
+}
+
+func (e *fieldEncoder) encodeSignature(start int) {
+	e.addOperation(operationSignature, 0, start, signatureBytes)
+	e.literals = append(e.literals, e.text[start:start+signatureBytes]...)
+}
+
+// encodeString takes bytes of any size that have few distinct values.
+func (e *fieldEncoder) encodeString(start, end int) {
+	field := e.text[start:end]
+	slot := &e.stringTable[xxhash.Sum64(field)>>(64-stringTableBits)]
+	if int(*slot) < len(e.strings) && bytes.Equal(e.text[e.strings[*slot].start:e.strings[*slot].end], field) {
+		e.addOperation(operationString, 0, start, len(field))
+		e.streams[streamStrings].addUnsigned(int(*slot))
+		return
+	}
+	*slot = uint32(len(e.strings))
+	e.strings = append(e.strings, textRange{uint32(start), uint32(end)})
+	e.encodeBytes(operationNewString, &e.streams[streamText], start, end)
 }
 
 func (e *fieldEncoder) encodeTime(operation byte, start int) {
 	time, lastTime := binary.BigEndian.Uint64(e.text[start:]), &e.lastTimes[operation-operationDeadline]
-	e.streams[streamTimes] = binary.AppendVarint(e.streams[streamTimes], int64(time-*lastTime))
+	e.streams[streamTimes].addSigned(int64(time - *lastTime))
 	*lastTime = time
-	e.addOperation(operation, start, 8)
+	if operation == operationDeadline {
+		e.deadlineOffset = start
+	}
+	e.addOperation(operation, 0, start, wordBytes)
 }
 
-func (e *fieldEncoder) encodeTransfer(operation byte, start, end int) {
-	addSize(e.addOperation(operation, end, 0), end-start)
-	e.addTransfer(operation, start, end)
+func (e *fieldEncoder) encodeTransfer(operation byte, end int) {
+	e.addOperation(operation, 0, end, 0)
+	e.addTransfer(operation, end)
+	e.tags = append(e.tags, 0, 0)
 }
 
 // encodeOrderIDs appends the IDs of the latest transfers to the text, for later fields to refer to.
 func (e *fieldEncoder) encodeOrderIDs(hasher *orderHasher) {
 	start, transfers := len(e.text), e.transfers[e.hashedCount:]
-	e.text = hasher.appendOrderIDs(e.text, transfers)
-	e.addOperation(operationOrderIDs, start, len(e.text)-start)
-	e.bindOrderIDs()
+	e.setText(hasher.appendOrderIDs(e.text, transfers))
+	e.addOperation(operationOrderIDs, 0, start, len(e.text)-start)
+	e.bindOrderIDs(len(e.text))
 	for _, transfer := range transfers {
-		e.indexValue(transfer.valueIndex)
-		e.indexValue(transfer.valueIndex + 1)
+		e.indexValue(int(transfer.valueIndex), orderIDBytes)
+		e.indexValue(int(transfer.valueIndex)+1, idBytes)
 	}
 	for _, offset := range e.deferredOffsets {
-		e.encodeDeferredID(offset, start)
+		e.encodeDeferredID(offset)
 	}
 	e.deferredOffsets = e.deferredOffsets[:0]
 }
 
-func (e *fieldEncoder) deferOrderID(start int) {
-	e.addOperation(operationDeferred, start, fieldSizes[classOrderID])
+// encodeRepliedID defers an order ID that is not among the values yet.
+func (e *fieldEncoder) encodeRepliedID(start int) {
+	source := e.findValueSource(start, orderIDBytes, start)
+	if source == sourceFar {
+		e.addOperation(byte(classOrderID)<<classShift, sourceFar, start, orderIDBytes)
+		return
+	}
+	e.addOperation(operationDeferred, 0, start, orderIDBytes)
 	e.deferredOffsets = append(e.deferredOffsets, start)
 }
 
-// encodeDeferredID refers to no bytes that are still deferred. A reference past the last value announces a literal.
-func (e *fieldEncoder) encodeDeferredID(start, derivedStart int) {
-	id, index := e.text[start:start+fieldSizes[classOrderID]], e.findCandidate(start)
-	isDerived := uint(index) < uint(len(e.values)) && int(e.values[index]) >= derivedStart && bytes.HasPrefix(e.text[e.values[index]:], id)
-	if isDerived || e.repeats(e.values, index, start, len(id)) {
-		e.addFarReference(index)
+// encodeDeferredID announces a literal by a reference past the last value. Bytes that are still deferred are in no value.
+func (e *fieldEncoder) encodeDeferredID(start int) {
+	source := e.findValueSource(start, orderIDBytes, len(e.text))
+	if source == sourceFar {
 		return
 	}
-	e.streams[streamReferences] = binary.AppendVarint(e.streams[streamReferences], int64(len(e.values)-e.cursor))
-	e.literals = append(e.literals, id...)
-	e.addIndexedValue(classOrderID, start)
+	e.streams[streamReferences].addSigned(int64(len(e.values) - e.cursor))
+	e.literals.addShort(getShort(e.text, start), orderIDBytes)
+	e.addTaggedValue(classOrderID, start)
 }
 
-func (e *fieldEncoder) addFarReference(index int) {
-	e.streams[streamReferences] = binary.AppendVarint(e.streams[streamReferences], int64(index-e.cursor))
-	e.cursor = index
+// loadTag gives IDs other tags than longer fields, so that no reference reads past its value into deferred bytes.
+func (e *fieldEncoder) loadTag(offset, size int) uint32 {
+	return binary.LittleEndian.Uint32(getShort(e.text, offset)[tagOffset:])&^uint32(idBytes) | uint32(size&idBytes)
 }
 
-func (e *fieldEncoder) addIndexedValue(class fieldClass, start int) {
-	index := len(e.values)
+func hashTag(tag uint32, bitCount int) uint32 { return tag * 0x9e3779b1 >> (32 - bitCount) }
+
+func (e *fieldEncoder) indexValue(index, size int) {
+	e.tags[index] = e.loadTag(int(e.values[index]), size)
+	e.valueTable[hashTag(e.tags[index], valueTableBits)] = uint32(index)
+}
+
+func (e *fieldEncoder) addTaggedValue(class fieldClass, start int) {
+	tag := e.loadTag(start, fieldSizes[class])
+	if class < classKey {
+		e.valueTable[hashTag(tag, valueTableBits)] = uint32(len(e.values))
+	}
 	e.addValue(class, start)
-	for ; class < classKey && index < len(e.values); index++ {
-		e.indexValue(uint32(index))
+	e.tags = append(e.tags, tag)
+	if class == classOrderID {
+		e.tags = append(e.tags, e.loadTag(start+originOffset, idBytes))
 	}
 }
 
-// hashField reads bytes that a key prefix has, and that tell order IDs with one deadline apart.
-func (e *fieldEncoder) hashField(offset, bitCount int) uint64 {
-	return binary.LittleEndian.Uint64(e.text[offset+4:]) * 0x9e3779b97f4a7c15 >> (64 - bitCount)
-}
-
-func (e *fieldEncoder) indexValue(index uint32) {
-	hash := e.hashField(int(e.values[index]), valueTableBits+8)
-	e.valueTable[hash>>8] = index<<8 | uint32(uint8(hash))
-}
-
-// findCandidate returns the index of a value that may equal the field at start, or -1. More
-// bits of the hash in the table save two cache misses for each field that is new.
-func (e *fieldEncoder) findCandidate(start int) int {
-	hash := e.hashField(start, valueTableBits+8)
-	slot := e.valueTable[hash>>8]
-	if uint8(slot) != uint8(hash) {
-		return -1
-	}
-	return int(slot >> 8)
-}
-
-// repeats reports whether the field at start equals the earlier one at offsets[index].
-func (e *fieldEncoder) repeats(offsets []uint32, index, start, size int) bool {
-	if uint(index) >= uint(len(offsets)) {
-		return false
-	}
-	offset := int(offsets[index])
-	return offset+size <= start && e.text[offset+size-1] == e.text[start+size-1] && bytes.Equal(e.text[offset:offset+size], e.text[start:start+size])
-}
-
-func (e *fieldEncoder) encodeField(class fieldClass, start int) {
-	e.recentClasses = (e.recentClasses<<classBits | uint16(class)) % uint16(len(e.expectedDistances))
-	source, isNear := e.findNearSource(class, start)
+// repeatsField reports whether the field at start equals the one at offset, which must end by limit.
+func (e *fieldEncoder) repeatsField(offset, start, size, limit int) bool {
+	first, second := getShort(e.text, offset), getShort(e.text, start)
 	switch {
-	case isNear:
-	case class >= classKey:
-		source = e.findKeySource(class, start)
+	case offset+size > limit:
+		return false
+	case size == 12:
+		return [12]byte(first[:]) == [12]byte(second[:])
 	default:
-		source = e.findValueSource(class, start)
-	}
-	e.addOperation(byte(class)<<classShift|byte(source), start, fieldSizes[class])
-	if source == sourceLiteral {
-		e.literals = append(e.literals, e.text[start:start+fieldSizes[class]]...)
-	}
-	if addsValue(class, source) {
-		e.addIndexedValue(class, start)
+		return [16]byte(first[:]) == [16]byte(second[:]) && (size == 16 || [16]byte(first[16:]) == [16]byte(second[16:]))
 	}
 }
 
-// findNearSource first tries the distance that last followed the same classes.
-func (e *fieldEncoder) findNearSource(class fieldClass, start int) (source int, found bool) {
-	if !e.hasReference {
-		return 0, false
-	}
-	expected := &e.expectedDistances[e.recentClasses]
-	distance := int(*expected)
-	for next := -maxNearDistance; !e.repeats(e.values, e.cursor+distance, start, fieldSizes[class]); next++ {
-		if next > maxNearDistance {
-			e.hasReference = false
-			return 0, false
-		}
-		distance = next
-	}
-	*expected = int8(distance)
-	e.cursor += distance
-	return sourceNear + distance, true
-}
-
-func (e *fieldEncoder) findValueSource(class fieldClass, start int) int {
-	index := e.findCandidate(start)
-	if !e.repeats(e.values, index, start, fieldSizes[class]) {
+// findValueSource adds a reference to a value that ends by limit and equals the field at start, if it finds one.
+func (e *fieldEncoder) findValueSource(start, size, limit int) (source int) {
+	tag := e.loadTag(start, size)
+	index := int(e.valueTable[hashTag(tag, valueTableBits)])
+	if index >= len(e.tags) || e.tags[index] != tag || !e.repeatsField(int(e.values[index]), start, size, limit) {
 		return sourceLiteral
 	}
-	e.hasReference = true
-	e.addFarReference(index)
+	e.streams[streamReferences].addSigned(int64(index - e.cursor))
+	e.cursor, e.hasReference = index, true
 	return sourceFar
 }
 
-func (e *fieldEncoder) findKeySource(class fieldClass, start int) int {
-	slot := &e.keyTable[e.hashField(start, keyTableBits)]
-	if e.repeats(e.keys, int(*slot), start, fieldSizes[class]) {
-		e.streams[streamKeys] = codec.AppendCount(e.streams[streamKeys], int(*slot))
+func (e *fieldEncoder) encodeField(class fieldClass, start, size int) {
+	source := sourceLiteral
+	if e.hasReference {
+		source = e.findNearSource(class, start, size)
+	}
+	switch {
+	case source != sourceLiteral:
+	case class >= classKey:
+		source = e.findKeySource(class, start, size)
+	default:
+		source = e.findValueSource(start, size, start)
+	}
+	e.addOperation(byte(class)<<classShift, byte(source), start, size)
+	if source == sourceLiteral {
+		e.literals.addShort(getShort(e.text, start), size)
+	}
+	if addsValue(class, source) {
+		e.addTaggedValue(class, start)
+	}
+}
+
+// findNearSource first tries the distance that the context last had. It returns sourceLiteral if none matches.
+func (e *fieldEncoder) findNearSource(class fieldClass, start, size int) (source int) {
+	context, tag := e.getContext(e.addToContext(byte(class)<<classShift)), e.loadTag(start, size)
+	index := e.cursor + int(context.nearDistance)
+	if uint(index) >= uint(len(e.tags)) || e.tags[index] != tag {
+		first := max(e.cursor-maxNearDistance, 0)
+		distance := slices.Index(e.tags[first:min(e.cursor+maxNearDistance+1, len(e.tags))], tag)
+		index, e.hasReference = first+distance, distance >= 0
+	}
+	if !e.hasReference || !e.repeatsField(int(e.values[index]), start, size, start) {
+		return sourceLiteral
+	}
+	context.nearDistance, e.cursor = int8(index-e.cursor), index
+	return sourceNear + int(context.nearDistance)
+}
+
+func (e *fieldEncoder) findKeySource(class fieldClass, start, size int) (source int) {
+	slot := &e.keyTable[hashTag(e.loadTag(start, size), keyTableBits)]
+	if int(*slot) < len(e.keys) && e.repeatsField(int(e.keys[*slot]), start, size, start) {
+		e.streams[streamKeys].addUnsigned(int(*slot))
 		return sourceFar
 	}
-	*slot = uint32(len(e.keys))
-	e.keys = append(e.keys, uint32(start))
+	if class == classKey {
+		*slot = uint32(len(e.keys))
+		e.keys = append(e.keys, uint32(start))
+	}
 	return sourceLiteral
 }

@@ -1,48 +1,31 @@
 package compaction
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // frameCodec is the first byte of a frame. The size and the checksum of the text, the
-// length-prefixed zstd streams and the literals follow.
-const frameCodec = 2
+// length-prefixed literals and the streams follow.
+const frameCodec = 3
 
 // The parts of a frame's CPU time. The input includes the caller's reading of the entries.
 const (
 	inputPercent        = 20
-	fieldsPercent       = 45
-	streamsPercent      = 20
-	verificationPercent = 15
+	fieldsPercent       = 50
+	streamsPercent      = 10
+	verificationPercent = 20
 )
 
 // ErrRoundTrip reports a frame that does not decode to its entries, which is a bug or a memory error.
 var ErrRoundTrip = errors.New("a compressed frame does not decode to its input")
-
-// The options are valid, so the constructors cannot fail.
-var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
-		return compressor
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(math.MaxUint32))
-		return decompressor
-	})
-)
 
 // FrameEncoder compresses entries without loss. The zero value is ready for use, and its memory is reused.
 type FrameEncoder struct {
@@ -50,23 +33,28 @@ type FrameEncoder struct {
 	// follow their CPU time, and add up to about the size of its entries.
 	OnProgress func(workBytes int)
 
-	// entries has the encodings of the added entries, which start at entryOffsets.
-	entries      []byte
-	entryOffsets []int
-	fields       fieldEncoder
-	hasher       orderHasher
-	frame        []byte
-	checker      frameDecoder
+	entries    []SplitEntry
+	inputBytes int
+	// orderIDs has the text of each operationOrderIDs.
+	orderIDs []byte
+	fields   fieldEncoder
+	hasher   orderHasher
+	coder    streamCoder
+	frame    []byte
+	checker  frameDecoder
 }
 
 // Reset removes the added entries.
-func (e *FrameEncoder) Reset() { e.entries, e.entryOffsets = e.entries[:0], e.entryOffsets[:0] }
+func (e *FrameEncoder) Reset() {
+	clear(e.entries)
+	e.entries, e.inputBytes = e.entries[:0], 0
+}
 
-// AddEntry copies entry into the frame. Descending heights compress best.
-func (e *FrameEncoder) AddEntry(entry *storagetypes.Entry) {
-	e.entryOffsets = append(e.entryOffsets, len(e.entries))
-	e.entries = entry.AppendTo(e.entries)
-	e.reportProgress(entry.SizeBytes(), inputPercent)
+// AddEntry retains entry until the frame is finished. Descending heights compress best.
+func (e *FrameEncoder) AddEntry(entry SplitEntry) {
+	sizeBytes := entry.countBytes()
+	e.entries, e.inputBytes = append(e.entries, entry), e.inputBytes+sizeBytes
+	e.reportProgress(sizeBytes, inputPercent)
 }
 
 func (e *FrameEncoder) reportProgress(inputBytes, percent int) {
@@ -76,114 +64,118 @@ func (e *FrameEncoder) reportProgress(inputBytes, percent int) {
 }
 
 // CountInputBytes returns the size of the added entries.
-func (e *FrameEncoder) CountInputBytes() int { return len(e.entries) }
+func (e *FrameEncoder) CountInputBytes() int { return e.inputBytes }
 
 // FinishFrame removes the added entries, at least one, and returns their frame, which it
 // has decoded and compared with them. The result is valid until the next call.
 func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 	e.fields.reset()
-	for _, offset := range slices.Backward(e.entryOffsets) {
-		var entry storagetypes.Entry
-		entry.Decode(new(codec.NewReaderAt(e.entries, offset)))
-		e.encodeEntry(&entry)
-		e.reportProgress(entry.SizeBytes(), fieldsPercent)
+	e.orderIDs = e.orderIDs[:0]
+	e.fields.text = slices.Grow(e.fields.text, e.inputBytes+e.inputBytes/8)
+	for index := range slices.Backward(e.entries) {
+		e.encodeEntry(&e.entries[index])
+		e.reportProgress(e.entries[index].countBytes(), fieldsPercent)
 	}
-	defer e.reportProgress(len(e.entries), verificationPercent)
+	defer e.reportProgress(e.inputBytes, verificationPercent)
 	e.Reset()
 	e.compressStreams()
 	return e.frame, e.verifyFrame()
 }
 
-func (e *FrameEncoder) encodeEntry(entry *storagetypes.Entry) {
+func (e *FrameEncoder) encodeEntry(entry *SplitEntry) {
 	if len(e.fields.text) == 0 {
 		e.fields.text = append(e.fields.text, make([]byte, networkBytes)...)
 		copy(e.fields.text, entry.CertifiedHeader)
 	}
 	e.fields.text = binary.AppendUvarint(binary.AppendUvarint(e.fields.text, entry.Height), uint64(entry.Time))
-	e.encodeRecord(entry.CertifiedHeader, (*fieldScanner).scanCertifiedHeader)
-	e.encodeRecord(entry.Block, (*fieldScanner).scanBlock)
+	e.encodeRecord((*fieldScanner).scanOwnHeader, entry.CertifiedHeader)
+	e.encodeRecord((*fieldScanner).scanBlock, entry.Block, entry.BlockParts...)
+	start := len(e.fields.text)
 	e.fields.encodeOrderIDs(&e.hasher)
-	e.encodeRecord(entry.Events, (*fieldScanner).scanEvents)
-	e.encodeRecord(entry.Fingerprints, func(s *fieldScanner) { s.scanOpaque(s.Len()) })
+	e.orderIDs = append(e.orderIDs, e.fields.text[start:]...)
+	e.encodeRecord((*fieldScanner).scanEvents, entry.Events)
+	e.encodeRecord(func(s *fieldScanner) { s.scanOpaque(s.end - s.offset) }, entry.Fingerprints)
 }
 
-func (e *FrameEncoder) encodeRecord(record []byte, scan func(*fieldScanner)) {
+func (e *FrameEncoder) encodeRecord(scan func(*fieldScanner), record []byte, furtherParts ...[]byte) {
 	start := len(e.fields.text)
-	e.fields.text = codec.AppendBytes(e.fields.text, record)
-	scanner := fieldScanner{codec.NewReaderAt(e.fields.text, start), &e.fields}
+	text := append(codec.AppendCount(e.fields.text, len(record)+sumBytes(furtherParts)), record...)
+	for _, part := range furtherParts {
+		text = append(text, part...)
+	}
+	e.fields.setText(text)
+	scanner := fieldScanner{&e.fields, start, len(e.fields.text)}
 	scanner.scanRecord(scan)
 }
 
 func (e *FrameEncoder) compressStreams() {
 	text := e.fields.text
-	e.fields.addOperation(operationEnd, len(text), 0)
+	e.fields.encodeBytes(operationText, &e.fields.streams[streamText], e.fields.encodedBytes, len(text))
 	e.frame = binary.BigEndian.AppendUint32(append(e.frame[:0], frameCodec), uint32(len(text)))
 	e.frame = binary.BigEndian.AppendUint64(e.frame, xxhash.Sum64(text))
-	totalBytes := 0
-	for _, stream := range e.fields.streams {
-		totalBytes += len(stream)
+	e.frame = codec.AppendBytes(e.frame, e.fields.literals)
+	for index, stream := range &e.fields.streams {
+		e.frame = e.coder.appendStream(e.frame, index, stream)
 	}
-	for _, stream := range e.fields.streams {
-		sizeOffset := len(e.frame)
-		e.frame = getCompressor().EncodeAll(stream, binary.BigEndian.AppendUint32(e.frame, 0))
-		binary.BigEndian.PutUint32(e.frame[sizeOffset:], uint32(len(e.frame)-sizeOffset-4))
-		e.reportProgress(len(text)*len(stream)/totalBytes, streamsPercent)
-	}
-	e.frame = append(e.frame, e.fields.literals...)
+	e.reportProgress(len(text), streamsPercent)
 }
 
-// verifyFrame does not hash the orders again. It checks that a decoder would hash the same bytes.
+// verifyFrame decodes into the memory of the input, which is in the cache, and compares the checksums.
+// It does not hash the orders again, but checks that a decoder would hash the same bytes.
 func (e *FrameEncoder) verifyFrame() error {
-	expected := &e.fields.frameState
-	e.checker.text = e.entries // Its memory is free until the next AddEntry.
-	e.checker.appendOrderIDs = func(text []byte, _ []transferRecord) []byte {
-		reader := codec.NewReaderAt(expected.text, min(len(text), len(expected.text)))
-		return codec.AppendBytes(text, reader.ReadBytes())
-	}
-	_, err := e.checker.decodeFrame(e.frame)
-	if err != nil {
+	clear(e.fields.text)
+	e.checker.text = e.fields.text
+	orderIDs := codec.NewReader(e.orderIDs)
+	e.checker.appendOrderIDs = func(text []byte, _ []transferRecord) []byte { return codec.AppendBytes(text, orderIDs.ReadBytes()) }
+	if err := e.checker.decodeFrame(e.frame); err != nil {
 		return fmt.Errorf("%w: %w", ErrRoundTrip, err)
 	}
-	if !bytes.Equal(e.checker.text, expected.text) || !slices.Equal(e.checker.transfers, expected.transfers) {
-		return fmt.Errorf("%w: the input has %d bytes", ErrRoundTrip, len(expected.text))
+	if !slices.Equal(e.checker.transfers, e.fields.transfers) {
+		return fmt.Errorf("%w: the decoder locates other orders in the %d bytes", ErrRoundTrip, len(e.fields.text))
 	}
 	return nil
 }
 
 type frameDecoder struct {
 	fieldDecoder
-	buffers [streamCount][]byte
+	coder streamCoder
 }
 
-func (d *frameDecoder) decodeFrame(frame []byte) (expectedChecksum uint64, err error) {
+func (d *frameDecoder) decodeFrame(frame []byte) error {
 	reader := codec.NewReader(frame)
-	actualCodec, textBytes, checksum := reader.ReadUint8(), int(reader.ReadUint32()), reader.ReadUint64()
+	actualCodec, textBytes, expectedChecksum := reader.ReadUint8(), int(reader.ReadUint32()), reader.ReadUint64()
 	if actualCodec != frameCodec {
-		return 0, fmt.Errorf("frame codec is %d, expected %d", actualCodec, frameCodec)
+		return fmt.Errorf("frame codec is %d, expected %d", actualCodec, frameCodec)
 	}
+	// Each stream takes at least one byte, so the streams are the padding of the literals.
+	literalBytes := len(reader.ReadBytes())
+	d.literals = inputStream{data: frame[reader.Offset()-literalBytes : reader.Offset()]}
 	for index := range d.streams {
-		d.buffers[index], err = getDecompressor().DecodeAll(reader.ReadFixed(int(reader.ReadUint32())), d.buffers[index][:0])
+		data, err := d.coder.readStream(&reader, index, d.streams[index].data)
 		if err != nil {
-			return 0, fmt.Errorf("frame stream %d: %w", index, err)
+			return fmt.Errorf("frame stream %d: %w", index, err)
 		}
-		d.streams[index] = codec.NewReader(d.buffers[index])
+		d.streams[index] = inputStream{data: slices.Grow(data, paddingBytes)}
 	}
-	d.literals = reader
-	return checksum, d.decodeText(textBytes)
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	if err := d.decodeText(textBytes); err != nil {
+		return err
+	}
+	checksum := xxhash.Sum64(d.text)
+	if checksum != expectedChecksum {
+		return fmt.Errorf("the checksum of the decoded frame is %#x, expected %#x", checksum, expectedChecksum)
+	}
+	return nil
 }
 
 // DecodeFrame returns the entries of frame in the order of AddEntry, as compact ones.
 func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
 	var decoder frameDecoder
 	decoder.appendOrderIDs = new(orderHasher).appendOrderIDs
-	expectedChecksum, err := decoder.decodeFrame(frame)
-	if err != nil {
+	if err := decoder.decodeFrame(frame); err != nil {
 		return nil, err
-	}
-	// The checksum covers the derived order IDs, which depend on code outside this package.
-	checksum := xxhash.Sum64(decoder.text)
-	if checksum != expectedChecksum {
-		return nil, fmt.Errorf("the checksum of the decoded frame is %#x, expected %#x", checksum, expectedChecksum)
 	}
 	var entries []storagetypes.Entry
 	reader := codec.NewReader(decoder.text)

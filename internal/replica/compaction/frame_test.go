@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -26,7 +27,7 @@ func readStoredFrame(t testing.TB) ([]byte, []storagetypes.Entry) {
 func requireRoundTrip(t testing.TB, encoder *compaction.FrameEncoder, entries []storagetypes.Entry) (frameBytes int) {
 	t.Helper()
 	for index := range entries {
-		encoder.AddEntry(&entries[index])
+		encoder.AddEntry(compaction.SplitEntry{Entry: entries[index]})
 	}
 	frame, err := encoder.FinishFrame()
 	requireNoError(t, err)
@@ -105,6 +106,19 @@ func TestDamagedFrameIsAnError(t *testing.T) {
 		entries, err := compaction.DecodeFrame(damaged)
 		if err == nil {
 			t.Errorf("%d damaged bytes decode to %d entries, expected an error", len(damaged), len(entries))
+		}
+	}
+}
+
+func TestMutatedFrameIsAnErrorOrUnchanged(t *testing.T) {
+	const headerBytes = 13 // Its size is allocated before any check.
+	frame, expected := readStoredFrame(t)
+	random := rand.New(rand.NewPCG(2, 0))
+	for range 2000 {
+		start := headerBytes + random.IntN(len(frame)-headerBytes)
+		entries, err := compaction.DecodeFrame(slices.Concat(frame[:start], mutateBytes(random, frame[start:])))
+		if err == nil && !reflect.DeepEqual(entries, expected) {
+			t.Fatalf("a frame with changes after offset %d decodes to other entries, expected an error", start)
 		}
 	}
 }

@@ -22,7 +22,14 @@ const (
 	classShift = 8 - classBits
 )
 
-var fieldSizes = [1 << classBits]int{classID: 16, classHash: 32, classOrderID: 32, classKey: 32, classKeyPrefix: 12}
+var fieldSizes = [1 << classBits]int{classID: 16, classHash: 32, classOrderID: orderIDBytes, classKey: 32, classKeyPrefix: 12}
+
+// changedPlainFlag in an operation means that its plain text is not that of its context. The
+// context's stream then has a count of new leading bytes, or resizedPlainBase plus a new size, and those bytes.
+const (
+	changedPlainFlag = 1 << 4
+	resizedPlainBase = wordBytes + 1
+)
 
 // Sources of a field.
 const (
@@ -32,80 +39,115 @@ const (
 	sourceFar
 	// sourceNear plus a distance of up to maxNearDistance selects the value at that distance from
 	// the cursor. Records that repeat the fields of an earlier one thus have equal operations.
-	sourceNear      = 17
+	sourceNear      = 8
 	maxNearDistance = 6 // covers the fields of one transfer
-	sourceMask      = 1<<classShift - 1
+	sourceMask      = changedPlainFlag - 1
 )
 
 // addsValue reports whether a field joins the list of values, next to the other fields of its
 // record. A repeated order ID does not: later records need the fields near the first one.
 func addsValue(class fieldClass, source int) bool {
-	return source == sourceLiteral || (source == sourceFar && class != classOrderID)
+	return class != classKeyPrefix && (source == sourceLiteral || (source == sourceFar && class != classOrderID))
 }
 
-// The operations of classNone. A size follows the plain text.
+// The operations of classNone. Their sizes are in streamSizes.
 const (
-	operationEnd      = iota
-	operationOpaque   // size bytes of the literals
-	operationZeros    // size zeros
-	operationRequest  // the last size bytes are a request with one transfer
-	operationExport   // the last size bytes are an Export of one transfer
-	operationDeferred // an order ID that operationOrderIDs fills in, since its order may be in the same block
-	operationOrderIDs // the IDs of the block's transfers, with a length prefix
-	operationDeadline // 8 bytes, as the difference from the last deadline
-	operationTime     // the same for the time of a batch
+	operationText      = iota // size bytes of streamText
+	operationOpaque           // size bytes of the literals
+	operationSignature        // 64 bytes of the literals
+	operationNewString        // operationText, and adds the bytes to the strings
+	operationString           // the string whose index is in streamStrings
+	operationRequest          // ends an order with one transfer, which starts at the last deadline
+	operationExport           // the same for an order that has the state of its input
+	operationDeferred         // an order ID that operationOrderIDs fills in, since its order may be in the same block
+	operationOrderIDs         // the IDs of the block's transfers, with a length prefix
+	operationDeadline         // 8 bytes, as the difference from the last deadline
+	operationTime             // the same for the time of a batch
 )
 
 // The streams of a frame that are compressed. The literals are not.
 const (
-	streamOperations = iota
+	// streamText has the text of unknown structure. It is the only one that is searched for matches.
+	streamText = iota
+	// streamOperations has each operation XOR the one that last followed the same context.
+	streamOperations
+	streamSizes
 	streamReferences
 	streamKeys
+	streamStrings
 	streamTimes
-	// streamPlain is the first stream of length-prefixed plain text and sizes. The latest operations
-	// select one, so that it holds the same part of many records, such as their labels.
+	// streamPlain is the first stream of plain text. Each context takes the next one, so that
+	// a stream holds the same part of many records, such as their labels.
 	streamPlain
-	plainStreamBits = 6
-	streamCount     = streamPlain + 1<<plainStreamBits
+	streamCount = 128
 )
 
-// originOffset is that of the receipt.Origin inside a receipt.OrderID.
-const originOffset = 8
+const (
+	orderIDBytes = 32
+	// originOffset is that of the receipt.Origin inside a receipt.OrderID.
+	originOffset = 8
+	contextBits  = 11
+)
+
+// operationContext is what last occurred with a sequence of four operations, whatever their sources.
+type operationContext struct {
+	// plainWord has the first bytes of the plain text before the fourth one, in little-endian order.
+	plainWord  uint64
+	plainBytes uint8
+	// plainStream is 0 until it is needed.
+	plainStream   uint8
+	nextOperation byte
+	nearDistance  int8 // Only the encoder uses it.
+}
+
+type textRange struct{ start, end uint32 }
 
 // frameState is what the encoder and the decoder both derive from the operations so far.
 type frameState struct {
-	text []byte
-	// values and keys are offsets in text.
+	// values and keys are offsets in the text.
 	values, keys []uint32
+	strings      []textRange
 	// cursor is the index of the last value that a field other than a far key has referred to.
-	cursor int
-	// recentOperations has the last four operations, without their sources.
+	cursor           int
 	recentOperations uint32
 	lastTimes        [2]uint64 // by operation
+	deadlineOffset   int
 	transfers        []transferRecord
-	// hashedCount is the number of transfers whose IDs are in text.
+	// hashedCount is the number of transfers whose IDs are in the text.
 	hashedCount int
 	// deferredOffsets are those of the block's operationDeferred.
-	deferredOffsets []int
+	deferredOffsets   []int
+	plainContextCount int
+	contexts          [1 << contextBits]operationContext
 }
 
-// transferRecord locates a request or message from which an order ID is derived.
+// transferRecord locates an order whose ID is derived.
 type transferRecord struct {
-	operation              byte
-	start, end, valueIndex uint32
+	textRange
+	valueIndex uint32
+	hasState   bool
 }
 
 func (s *frameState) reset() {
-	*s = frameState{text: s.text[:0], values: s.values[:0], keys: s.keys[:0], transfers: s.transfers[:0]}
+	*s = frameState{values: s.values[:0], keys: s.keys[:0], strings: s.strings[:0], transfers: s.transfers[:0]}
 }
 
-// selectPlainStream returns the stream of the plain text before operation.
-func (s *frameState) selectPlainStream(operation byte) uint32 {
-	if operation>>classShift != byte(classNone) {
-		operation &^= sourceMask
+// addToContext returns recentOperations after operation, which has no source and no flag.
+func (s *frameState) addToContext(operation byte) uint32 {
+	return s.recentOperations<<8 | uint32(operation)
+}
+
+func (s *frameState) getContext(recentOperations uint32) *operationContext {
+	return &s.contexts[recentOperations*0x9e3779b1>>(32-contextBits)]
+}
+
+// getPlainStream shares a stream between contexts only when all are taken.
+func (s *frameState) getPlainStream(context *operationContext) uint8 {
+	if context.plainStream == 0 {
+		context.plainStream = uint8(streamPlain + s.plainContextCount%(streamCount-streamPlain))
+		s.plainContextCount++
 	}
-	s.recentOperations = s.recentOperations<<8 | uint32(operation)
-	return streamPlain + s.recentOperations*0x9e3779b1>>(32-plainStreamBits)
+	return context.plainStream
 }
 
 // addValue gives an order ID a second value, its origin.
@@ -117,15 +159,16 @@ func (s *frameState) addValue(class fieldClass, offset int) {
 }
 
 // addTransfer reserves the values of the order ID, so that they are near the order's other fields.
-func (s *frameState) addTransfer(operation byte, start, end int) {
-	s.transfers = append(s.transfers, transferRecord{operation, uint32(start), uint32(end), uint32(len(s.values))})
+func (s *frameState) addTransfer(operation byte, end int) {
+	order := textRange{uint32(s.deadlineOffset), uint32(end)}
+	s.transfers = append(s.transfers, transferRecord{order, uint32(len(s.values)), operation == operationExport})
 	s.addValue(classOrderID, 0)
 }
 
-// bindOrderIDs points the reserved values at the IDs that end the text.
-func (s *frameState) bindOrderIDs() {
+// bindOrderIDs points the reserved values at the IDs that end at offset end.
+func (s *frameState) bindOrderIDs(end int) {
 	for index, transfer := range s.transfers[s.hashedCount:] {
-		offset := uint32(len(s.text) - (len(s.transfers)-s.hashedCount-index)*fieldSizes[classOrderID])
+		offset := uint32(end - (len(s.transfers)-s.hashedCount-index)*orderIDBytes)
 		s.values[transfer.valueIndex], s.values[transfer.valueIndex+1] = offset, offset+originOffset
 	}
 	s.hashedCount = len(s.transfers)

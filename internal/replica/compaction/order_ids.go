@@ -1,46 +1,107 @@
 package compaction
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/common/transition"
-	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// orderHasher derives the order IDs that a frame omits.
-type orderHasher struct {
-	hasher  transition.TransferHasher
-	request message.Request
-	export  message.Message
+const (
+	idBytes  = len(receipt.ID{})
+	keyBytes = len(receipt.PublicKey{})
+	// fixedHeaderBytes has the deadline, destination, mode and allow_tainted of an order.
+	fixedHeaderBytes = wordBytes + 3
+	// itemPrefixBytes has the type, input count and new owner of a transfer.
+	itemPrefixBytes = 2 + keyBytes
+	// stateSuffixBytes has the owner, controller and origin of a state.
+	stateSuffixBytes = keyBytes + 1 + len(receipt.Origin{})
+	// hashedTransferCount keeps the inputs of one batch of hashes in the first-level cache.
+	hashedTransferCount = 64
+)
+
+// orderHasher derives the order IDs that a frame omits. It hashes the encoded orders without
+// validating them, so a stored frame does not depend on what a later release accepts.
+type orderHasher struct{ states, items, headers hashInputs }
+
+// hashInputs holds inputs that have the same domain tag, and reuses their memory.
+type hashInputs struct {
+	count int
+	// inputs omit the first byte of the tag, which Sum256Batch takes separately.
+	inputs  [hashedTransferCount][]byte
+	digests [hashedTransferCount][hashBytes]byte
 }
 
-// placeholderOrder takes the position of a record that only resembles a transfer.
-var placeholderOrder = receipt.Order{Items: []receipt.Item{{Type: receipt.Transfer, Inputs: make([]receipt.Input, 1)}}}
+func (h *hashInputs) startInput(tag string) []byte { return append(h.inputs[h.count][:0], tag[1:]...) }
+
+func (h *hashInputs) finishInput(input []byte) {
+	h.inputs[h.count] = input
+	h.count++
+}
+
+// computeDigests hashes and removes the inputs.
+func (h *hashInputs) computeDigests(tag string) [][hashBytes]byte {
+	digests := h.digests[:h.count]
+	hashing.Sum256Batch(digests, tag[0], h.inputs[:h.count])
+	h.count = 0
+	return digests
+}
+
+// encodedTransfer has the parts of an order with one transfer. It has either an input or its state.
+type encodedTransfer struct{ header, itemPrefix, input, state []byte }
+
+// split accepts any bytes, since a record may only resemble a transfer.
+func (t *encodedTransfer) split(order []byte, hasState bool) {
+	reader := codec.NewReader(order)
+	reader.ReadFixed(fixedHeaderBytes)
+	reader.ReadBytes() // trusted ledgers
+	reader.ReadBytes() // reference
+	t.header = reader.SliceFrom(0)
+	reader.ReadUint8() // item count
+	t.itemPrefix = reader.ReadFixed(itemPrefixBytes)
+	t.input = reader.ReadFixed(reader.Len())
+	if hasState && len(t.input) > idBytes+stateSuffixBytes {
+		t.input, t.state = nil, t.input[1:]
+	}
+}
 
 // appendOrderIDs implements operationOrderIDs. The text starts with the network ID.
 func (h *orderHasher) appendOrderIDs(text []byte, transfers []transferRecord) []byte {
-	for _, transfer := range transfers {
-		order, input := h.parseTransfer(transfer.operation, text[transfer.start:transfer.end])
-		h.hasher.AddTransfer(receipt.NetworkID(text), order, input, nil)
-	}
-	text = codec.AppendCount(text, len(transfers)*fieldSizes[classOrderID])
-	digests := h.hasher.ComputeDigests()
-	for index := range digests {
-		text = append(text, digests[index].OrderID[:]...)
+	text = codec.AppendCount(text, len(transfers)*orderIDBytes)
+	for batch := range slices.Chunk(transfers, hashedTransferCount) {
+		for index, digest := range h.hashOrders(text, batch) {
+			deadline := text[batch[index].start:][:originOffset]
+			text = append(append(text, deadline...), digest[:orderIDBytes-originOffset]...)
+		}
 	}
 	return text
 }
 
-func (h *orderHasher) parseTransfer(operation byte, encoded []byte) (*receipt.Order, *receipt.State) {
-	if operation == operationRequest {
-		if h.request.Parse(encoded) == nil && h.request.Kind == message.RequestOrder && h.request.Order.IsSingleTransfer() {
-			return &h.request.Order, nil
+func (h *orderHasher) hashOrders(text []byte, batch []transferRecord) [][hashBytes]byte {
+	var storage [hashedTransferCount]encodedTransfer
+	transfers := storage[:len(batch)]
+	for index, located := range batch {
+		transfers[index].split(text[located.start:located.end], located.hasState)
+		if transfers[index].state != nil {
+			h.states.finishInput(append(h.states.startInput(preimage.StateTag), transfers[index].state...))
 		}
-		return &placeholderOrder, nil
 	}
-	_, err := h.export.Unmarshal(encoded, false)
-	if err == nil && h.export.Order.IsSingleTransfer() && len(h.export.States) == 1 {
-		return &h.export.Order.Order, &h.export.States[0]
+	stateDigests := h.states.computeDigests(preimage.StateTag)
+	for index := range transfers {
+		transfer := &transfers[index]
+		item := append(append(h.items.startInput(preimage.ItemTag), transfer.itemPrefix...), transfer.input...)
+		if transfer.state != nil {
+			suffix := transfer.state[len(transfer.state)-stateSuffixBytes:]
+			item = append(append(item, suffix[keyBytes]), transfer.state[:idBytes]...)
+			item, stateDigests = append(append(item, stateDigests[0][:]...), suffix[:keyBytes]...), stateDigests[1:]
+		}
+		h.items.finishInput(item)
 	}
-	return &placeholderOrder, nil
+	for index, root := range h.items.computeDigests(preimage.ItemTag) {
+		header := append(append(h.headers.startInput(preimage.OrderTag), text[:networkBytes]...), transfers[index].header...)
+		h.headers.finishInput(preimage.AppendOrderSuffix(header, 1, &root))
+	}
+	return h.headers.computeDigests(preimage.OrderTag)
 }

@@ -6,8 +6,10 @@ package compaction
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -47,42 +49,65 @@ type channelPosition struct {
 // proofRemover compacts the blocks of a window in descending order. A block may be compact already.
 type proofRemover struct {
 	// successors has the start of each sender's next delivery, if the previous one may depend on it.
-	successors                 map[label.LedgerID]channelPosition
-	deliveries, payload, block []byte
+	successors map[label.LedgerID]channelPosition
+	prefix     []byte
 }
 
 func (r *proofRemover) startWindow() { r.successors = map[label.LedgerID]channelPosition{} }
 
-// compactBlock keeps a block that does not decode, which was executed as an empty one.
-func (r *proofRemover) compactBlock(encoded []byte) []byte {
+// compactBlock returns the parts of the compact block. It keeps a block that does not decode, which was executed as an empty one.
+func (r *proofRemover) compactBlock(encoded []byte) [][]byte {
+	loadIntoCache(encoded)
 	block, err := consensus.ParseBlock(encoded)
 	if err != nil {
-		return encoded
+		return [][]byte{encoded}
 	}
 	payload, err := blockdata.ParsePayload(block.Payload)
 	if err != nil || len(payload.Deliveries) == 0 {
-		return encoded
+		return [][]byte{encoded}
 	}
-	r.deliveries = slices.Grow(r.deliveries[:0], len(encoded))
-	for index, delivery := range slices.Backward(payload.Deliveries) {
-		payload.Deliveries[index] = r.compactDelivery(delivery)
+	start := measureList(payload.Requests)
+	// The parts are added from the last one on.
+	parts := append(make([][]byte, 0, 2*len(payload.Deliveries)+5), block.Payload[start+measureList(payload.Deliveries):])
+	keptCount := 0
+	for _, delivery := range slices.Backward(payload.Deliveries) {
+		prefix, suffix := r.compactDelivery(delivery)
+		if suffix != nil {
+			parts = append(parts, suffix, append(codec.AppendCount(nil, len(prefix)+len(suffix)), prefix...))
+			keptCount++
+		}
 	}
-	payload.Deliveries = slices.DeleteFunc(payload.Deliveries, func(delivery []byte) bool { return delivery == nil })
-	r.payload = payload.AppendTo(r.payload[:0])
-	block.Payload = r.payload
-	r.block = block.AppendTo(r.block[:0])
-	return r.block
+	parts = append(parts, codec.AppendCount(nil, keptCount), block.Payload[:start])
+	parts = append(parts, codec.AppendCount(nil, sumBytes(parts)), encoded[:len(encoded)-len(block.Payload)-measureCount(len(block.Payload))])
+	slices.Reverse(parts)
+	return parts
 }
 
-// compactDelivery returns nil for a delivery that has only an acknowledgement.
-func (r *proofRemover) compactDelivery(encoded []byte) []byte {
+// loadIntoCache reads data sequentially. A walk over its length prefixes would wait for memory at each one.
+func loadIntoCache(data []byte) { _ = bytes.Count(data, []byte{0}) }
+
+// measureCount returns the size of a count that codec.AppendCount has encoded.
+func measureCount(count int) int { return (bits.Len(uint(count)|1) + 6) / 7 }
+
+// measureList returns the exact size of a list that blockdata.AppendList has encoded.
+func measureList(values [][]byte) int {
+	sizeBytes := measureCount(len(values))
+	for _, value := range values {
+		sizeBytes += measureCount(len(value)) + len(value)
+	}
+	return sizeBytes
+}
+
+// compactDelivery returns a prefix that is valid until the next call, and a suffix of encoded.
+// The suffix is nil for a delivery that has only an acknowledgement.
+func (r *proofRemover) compactDelivery(encoded []byte) (prefix, suffix []byte) {
 	delivery, err := proof.ParseDelivery(encoded)
 	if err != nil {
 		clear(r.successors) // RestoreProof cannot read past this block.
-		return encoded
+		return nil, encoded
 	}
 	if len(delivery.Batches) == 0 {
-		return nil
+		return nil, nil
 	}
 	sender := delivery.Sender()
 	successor, hasSuccessor := r.successors[sender]
@@ -92,14 +117,15 @@ func (r *proofRemover) compactDelivery(encoded []byte) []byte {
 		delete(r.successors, sender)
 	}
 	if !HasProof(delivery) || !hasSuccessor || isOversized || !endsAt(delivery, successor) {
-		return encoded
+		return nil, encoded
 	}
+	r.prefix = delivery.AppendPrefix(r.prefix[:0], len(delivery.Batches))
+	suffix = encoded[len(r.prefix):]
 	delivery.ChannelProof, delivery.Links = proof.ChannelProof{}, proof.Links{}
 	// A certificate decodes only if its signers are a quorum.
 	delivery.Certified.Header.Ledger, delivery.Certified.Certificate.Signers = sender, 1<<proof.QuorumSize-1
-	start := len(r.deliveries)
-	r.deliveries = delivery.AppendTo(r.deliveries)
-	return r.deliveries[start:]
+	r.prefix = delivery.AppendPrefix(r.prefix[:0], len(delivery.Batches))
+	return r.prefix, suffix
 }
 
 // endsAt reports whether the batches of a verified delivery lead to position. A receiver

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
@@ -41,7 +40,6 @@ func collectEntries(source iter.Seq2[storagetypes.Entry, error]) (entries []stor
 		if err != nil {
 			break
 		}
-		entry.Block = bytes.Clone(entry.Block) // The source may reuse it.
 		entries, sizeBytes = append(entries, entry), sizeBytes+entry.SizeBytes()
 		if sizeBytes >= entryBytesPerFetch {
 			break

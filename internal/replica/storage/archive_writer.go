@@ -48,15 +48,15 @@ func (s *Store) createArchiveWriter(firstHeight uint64, buffers *archiveBuffers)
 }
 
 // appendBatch writes the frames of compact entries that descend to the end height of the file.
-func (w *archiveWriter) appendBatch(entries iter.Seq2[storagetypes.Entry, error]) error {
+func (w *archiveWriter) appendBatch(entries iter.Seq2[compaction.SplitEntry, error]) error {
 	encoder, lowestHeight := &w.buffers.encoder, w.created.endHeight()
 	encoder.Reset()
 	for entry, err := range entries {
 		if err != nil {
 			return err
 		}
-		w.describeEntry(&entry)
-		encoder.AddEntry(&entry)
+		w.describeEntry(&entry.Entry)
+		encoder.AddEntry(entry)
 		if entry.Height > lowestHeight && encoder.CountInputBytes() < w.frameBytes {
 			continue
 		}

@@ -77,7 +77,7 @@ func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
 		}
 	}
 	c.buffers.encoder.OnProgress = s.newBatchPacer(firstHeight, endHeight).addBytes
-	err = c.writer.appendBatch(compaction.IterateEntries(firstHeight, endHeight-1, s.ReadEntry))
+	err = c.writer.appendBatch(compaction.IterateSplitEntries(firstHeight, endHeight-1, s.ReadEntry))
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)

@@ -25,7 +25,7 @@ func TestCompactionKeepsEveryBlock(t *testing.T) {
 func TestPlantedCodecBugKeepsTheLog(t *testing.T) {
 	planted.Run(t, []planted.Bug{{
 		Name: "decoder_drops_a_byte", File: "../compaction/field_decoder.go",
-		Old: "plainStream.ReadFixed(plainBytes)...", New: "plainStream.ReadFixed(plainBytes)[1:]...",
+		Old: "[:], context.plainWord)", New: "[:], context.plainWord>>8)",
 		TestArguments:  []string{".", "-run", "TestCompactionKeepsEveryBlock"},
 		ExpectedOutput: "the store runs with every block in the log",
 	}})

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
@@ -69,10 +70,10 @@ func (s *Store) writeGroups(groups [][]storagetypes.Entry) (created []*segment, 
 	return created, nil
 }
 
-func iterateBackward(entries []storagetypes.Entry) iter.Seq2[storagetypes.Entry, error] {
-	return func(yield func(storagetypes.Entry, error) bool) {
+func iterateBackward(entries []storagetypes.Entry) iter.Seq2[compaction.SplitEntry, error] {
+	return func(yield func(compaction.SplitEntry, error) bool) {
 		for _, entry := range slices.Backward(entries) {
-			if !yield(entry, nil) {
+			if !yield(compaction.SplitEntry{Entry: entry}, nil) {
 				return
 			}
 		}

@@ -1,0 +1,257 @@
+package compaction
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	networkBytes   = len(receipt.NetworkID{})
+	hashBytes      = len(proof.Hash{})
+	signatureBytes = len(receipt.Signature{})
+)
+
+func (s *fieldScanner) scanOwnHeader() { s.scanCertifiedHeader((*fieldScanner).scanOpaque) }
+
+func (s *fieldScanner) scanCertifiedHeader(scanHashes func(*fieldScanner, int)) {
+	s.skipFixed(networkBytes + 1)
+	s.skipVarint() // height
+	scanHashes(s, hashBytes)
+	s.skipVarint() // epoch
+	scanHashes(s, 8+4*hashBytes)
+	s.skipVarint() // view
+	s.skipFixed(1) // signers
+	scanHashes(s, proof.QuorumSize*signatureBytes)
+}
+
+func (s *fieldScanner) scanBlock() {
+	s.skipVarint() // height
+	s.scanOpaque(hashBytes)
+	s.scanTime(operationTime)
+	s.scanOpaque(s.readCount() * len(consensus.Nonce{}))
+	s.skipVarint() // payload size
+	for range s.readCount() {
+		s.scanRecord((*fieldScanner).scanRequest)
+	}
+	for range s.readCount() {
+		s.scanRecord((*fieldScanner).scanDelivery)
+	}
+}
+
+func (s *fieldScanner) scanChannelProof(scanHashes func(*fieldScanner, int)) {
+	s.scanCertifiedHeader(scanHashes)
+	s.skipFixed(1) // receiver
+	s.skipVarint() // acknowledged count
+	scanHashes(s, s.readCount()*(1+hashBytes))
+	s.skipVarint() // leaf index
+	s.skipVarint() // leaf count
+	scanHashes(s, s.readCount()*hashBytes)
+	linkCount := s.readCount()
+	scanHashes(s, (linkCount+min(linkCount, 1))*hashBytes)
+}
+
+func (s *fieldScanner) scanDelivery() {
+	start, heightOffset := s.offset, s.offset+networkBytes+1
+	if heightOffset < s.end && s.text[heightOffset] == 0 { // A removed proof depends only on its sender.
+		s.scanChannelProof((*fieldScanner).skipFixed)
+		s.finishString(start)
+	} else {
+		s.scanChannelProof((*fieldScanner).scanOpaque)
+	}
+	s.skipVarint() // first sequence number
+	s.scanField(classHash)
+	for range s.readCount() {
+		s.scanTime(operationTime)
+		for range s.readCount() {
+			s.scanRecord((*fieldScanner).scanMessage)
+		}
+	}
+}
+
+func (s *fieldScanner) scanRequest() {
+	kind := message.RequestKind(s.readByte())
+	switch kind {
+	case message.RequestOrder:
+		s.scanSignatures(s.scanOrder(false))
+	case message.RequestIssue:
+		s.skipFixed(1 + 8) // ledger, deadline
+		s.skipBytes()      // reference
+		for range s.readCount() {
+			s.skipBytes() // number
+			for range 2*s.readCount() + 1 {
+				s.skipBytes() // attributes, kind
+			}
+			s.skipVarint() // quantity
+			s.scanField(classKey)
+		}
+	default:
+	}
+}
+
+func (s *fieldScanner) scanMessage() {
+	kind := message.Kind(s.readByte())
+	switch kind {
+	case message.KindExport:
+		s.scanSignatures(s.scanOrder(true))
+	case message.KindSettle, message.KindReturn, message.KindRestore:
+		s.scanOrder(true)
+	case message.KindSettleNotice, message.KindConfirmExport:
+		s.scanRepliedID()
+	case message.KindConfirm:
+		s.scanRepliedID()
+		s.scanField(classID)
+		s.scanField(classHash)
+	default:
+	}
+}
+
+func (s *fieldScanner) scanSignatures(isSingleTransfer bool) {
+	for signer := s.readCount(); signer != 0; signer = s.readCount() {
+		if isSingleTransfer {
+			s.scanSignature()
+		} else { // Each source's Export repeats the signature.
+			s.scanField(classHash)
+			s.scanField(classHash)
+		}
+	}
+}
+
+func (s *fieldScanner) scanOrder(isPartial bool) (isSingleTransfer bool) {
+	s.scanTime(operationDeadline)
+	s.skipFixed(fixedHeaderBytes - wordBytes)
+	s.skipBytes() // trusted ledgers
+	s.skipBytes() // reference
+	itemCount := s.readCount()
+	for range itemCount {
+		isSingleTransfer = s.scanItem(isPartial) == receipt.Transfer && itemCount == 1
+	}
+	if !isPartial {
+		if isSingleTransfer {
+			s.finishTransfer(operationRequest)
+		}
+		return isSingleTransfer
+	}
+	isWhole := s.offset < s.end && s.text[s.offset] == 0 // omitted item count
+	if isSingleTransfer && isWhole {
+		s.finishTransfer(operationExport)
+	}
+	s.skipVarint()
+	if !isWhole {
+		s.scanItemProof(itemCount)
+	}
+	return isSingleTransfer && isWhole
+}
+
+func (s *fieldScanner) scanItemProof(itemCount int) {
+	for range itemCount {
+		s.skipVarint() // item index
+	}
+	for range s.readCount() {
+		s.scanField(classHash)
+	}
+}
+
+func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
+	itemType, inputCount := receipt.ItemType(s.readByte()), s.readCount()
+	if itemType == receipt.Split {
+		for range s.readCount() {
+			s.scanField(classKey)
+			s.scanBacking(s.offset)
+		}
+	} else {
+		s.scanField(classKey)
+	}
+	for range inputCount {
+		hasState := isPartial && s.readByte() == 1
+		if hasState {
+			s.scanState()
+			continue
+		}
+		s.skipFixed(1) // source
+		s.scanField(classID)
+		s.scanField(classHash)
+		s.scanField(classKey)
+	}
+	return itemType
+}
+
+// scanBacking ends a string that begins at start.
+func (s *fieldScanner) scanBacking(start int) {
+	for range s.readCount() {
+		s.skipFixed(1) // issuer
+		s.skipVarint() // quantity
+	}
+	s.finishString(start)
+}
+
+func (s *fieldScanner) scanVersion() {
+	s.scanField(classID)
+	s.skipVarint()
+}
+
+func (s *fieldScanner) scanVersions() {
+	for range s.readCount() {
+		s.scanVersion()
+	}
+}
+
+func (s *fieldScanner) scanState() {
+	s.scanVersion()
+	kindOffset := s.offset
+	s.skipBytes()
+	s.scanBacking(kindOffset)
+	s.scanField(classKey)
+	s.skipFixed(1) // controller
+	s.scanField(classID)
+}
+
+func (s *fieldScanner) scanEvents() {
+	for s.offset < s.end {
+		s.scanRecord((*fieldScanner).scanEvent)
+	}
+}
+
+func (s *fieldScanner) scanEvent() {
+	kind := message.EventKind(s.readByte())
+	if kind != message.EventEndorsed {
+		s.scanField(classOrderID)
+	}
+	switch kind {
+	case message.EventIssued:
+		s.scanActiveViews()
+	case message.EventSettled:
+		s.skipBytes() // endorsed ledgers
+		s.scanActiveViews()
+		for range s.readCount() {
+			s.scanVersion()
+			s.scanField(classKeyPrefix)
+			s.skipFixed(1) // source
+			for range 3 {
+				s.skipVarint() // source height, first output, output count
+			}
+		}
+	case message.EventExported:
+		s.skipFixed(1) // destination
+		s.scanVersions()
+	case message.EventEndorsed:
+		s.skipBytes() // endorsed ledgers
+		s.skipBytes() // confirming ledgers
+		s.scanVersions()
+	default:
+	}
+}
+
+func (s *fieldScanner) scanActiveViews() {
+	for range s.readCount() {
+		s.skipFixed(1) // status
+		s.scanState()
+		for range s.readCount() {
+			s.skipFixed(1) // a ledger of the label
+			s.skipBytes()  // its predecessors
+		}
+		s.skipBytes() // removed ledgers
+		s.skipBytes() // disputing ledgers
+	}
+}
