@@ -138,7 +138,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 		tuner = sharedmachine.NewTuner()
 	}
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(config.joinArchiveVolume(disk), config.buildServingOptions(ctx, genesis, logger, tuner))
+	store, err := storage.Open(config.joinArchiveVolume(disk), config.buildServingOptions(ctx, genesis, logger, tuner, disk))
 	if err != nil {
 		return err
 	}

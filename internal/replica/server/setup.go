@@ -68,13 +68,18 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 const recentCommitBytes = 128 << 20
 
 // buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
-func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner) storage.Options {
+func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner, disk *syncMonitor) storage.Options {
 	options := c.StorageOptions(genesis)
 	options.Logger, options.GetArchiveFreeBytes = logger, c.measureArchiveFreeBytes
 	options.CompactionLeadPercent, options.RecentBytes = rand.IntN(100), recentCommitBytes
 	options.Sleep = func(duration time.Duration) {
 		tuner.RecordTaskPause(duration)
 		timing.Sleep(ctx, duration)
+	}
+	isShortOfCPU := sharedmachine.NewShortageDetector()
+	options.IsDiskCongested = func() bool {
+		// On a shared machine, a lack of CPU time also slows syncs.
+		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU())
 	}
 	return options
 }

@@ -64,8 +64,12 @@ func (s *Store) isObsolete(file finishedFile) bool {
 	return slices.ContainsFunc(file.sources, isReplaced) || countCommits(file.sources) != file.created.commitCount
 }
 
-// encodeBatch adds the heights to the unfinished file, or starts one with them.
+// encodeBatch adds the heights to the unfinished file, or starts one with them. It may only pause instead.
 func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
+	if s.yieldsToLog(firstHeight) {
+		s.pauseTask(congestionPause)
+		return nil
+	}
 	c := &s.compactor
 	if c.buffers == nil {
 		c.buffers = new(archiveBuffers)

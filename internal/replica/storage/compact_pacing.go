@@ -10,8 +10,12 @@ const (
 	// A batch pauses for this part of the time in which its blocks were committed. Without pauses,
 	// replicas that share a machine and commit at the same rate all take a core at once (journal/archive.md).
 	pausePercent = 60
-	// backlogSpeedup shortens the pauses of a batch if a later window is committed too.
-	backlogSpeedup = 8
+	// A backlog halves the pauses, and divides them by 1 more for each backlogStepBlocks. Catching
+	// up at full speed would congest the disk again.
+	backlogStepBlocks = 1024
+	// A batch waits for a congested disk in steps of congestionPause, until its blocks are maxCongestionDelay old.
+	congestionPause    = 250 * time.Millisecond
+	maxCongestionDelay = 30 * time.Second
 	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
 	maxBatchPause = 2 * time.Second
 	// pauseIntervalBytes is the least work between two pauses.
@@ -34,8 +38,9 @@ func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
 	first, last := s.findSegment(firstHeight), s.findSegment(endHeight-1)
 	blockInterval := time.Duration(last.lastTime-first.firstTime) * time.Microsecond / time.Duration(last.endHeight()-first.firstHeight)
 	pause := min(blockInterval*time.Duration(endHeight-firstHeight)/100*pausePercent, maxBatchPause)
-	if compaction.GetWindowStart(s.active.endHeight()) > compaction.GetWindowEnd(endHeight-1)+1 {
-		pause /= backlogSpeedup
+	backlogBlocks := compaction.GetWindowStart(s.active.endHeight()) - 1 - compaction.GetWindowEnd(endHeight-1)
+	if backlogBlocks > 0 {
+		pause /= time.Duration(2 + backlogBlocks/backlogStepBlocks)
 	}
 	sizeBytes := s.estimateLogBytes(firstHeight, endHeight) * 3 / 2 // The log compresses to about two thirds.
 	return &batchPacer{sleep: s.pauseTask, nanosecondsPerByte: float64(pause) / float64(sizeBytes), remainingPause: pause}
@@ -48,6 +53,17 @@ func (p *batchPacer) addBytes(count int) {
 		p.sleep(pause)
 		p.pendingBytes, p.remainingPause = 0, p.remainingPause-pause
 	}
+}
+
+// yieldsToLog reports whether the batch at firstHeight must leave the disk's bandwidth to the log.
+func (s *Store) yieldsToLog(firstHeight uint64) bool {
+	if s.options.IsDiskCongested == nil || !s.options.IsDiskCongested() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	latest := s.findSegmentBelow(s.active.endHeight())
+	return latest.lastTime-s.findSegment(firstHeight).firstTime < maxCongestionDelay.Microseconds()
 }
 
 func (s *Store) pauseTask(duration time.Duration) {

@@ -13,7 +13,7 @@ const (
 	maxCompactionBytes = 256 << 20
 	// A start lists every file, so both limits are multiplied by 1 more for each filesPerScaleStep
 	// files. A long archive thus has larger files, and pays with a log that is longer by one of them.
-	filesPerScaleStep = 4096
+	filesPerScaleStep = 1024
 	maxBytesScale     = 4
 	maxBlocksScale    = 64
 	// minBatchDivisor selects the part of a full frame that a quiet ledger logs before it encodes a batch.

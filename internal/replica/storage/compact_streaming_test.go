@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
@@ -138,5 +139,30 @@ func TestDamageDuringAStreamingCompactionIsRepaired(t *testing.T) {
 			directory.Crash()
 			requireStreamedHistory(t, openStore(t, directory, streamingCompaction))
 		}
+	}
+}
+
+func TestCompactionYieldsToACongestedDiskForABoundedTime(t *testing.T) {
+	const blockInterval, expectedDelay = 100 * time.Millisecond, 30 * time.Second
+	var store *storage.Store
+	directory, options, startHeight := memfs.New(1), streamingCompaction, uint64(0)
+	commitNext := func() {
+		height := store.CommittedHeight() + 1
+		if startHeight == 0 && len(listFiles(t, directory, ".archive.tmp")) > 0 {
+			startHeight = height
+		}
+		store.AppendBlock(height, makeBlock(height), nil)
+		store.AppendCommit(height, int64(height)*blockInterval.Microseconds(), nil, nil, nil)
+	}
+	options.IsDiskCongested = func() bool { return store.CommittedHeight() < 400 }
+	options.Sleep = func(time.Duration) { commitNext() }
+	store = createStore(t, directory, options)
+	for options.IsDiskCongested() {
+		commitNext()
+		runTasks(store)
+	}
+	delay := time.Duration(startHeight) * blockInterval
+	if delay < expectedDelay || delay > expectedDelay+time.Second {
+		t.Errorf("the archive file started after %v, expected %v", delay, expectedDelay)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/gofrs/flock"
@@ -39,14 +40,19 @@ func (d directoryFS) Open(name string, mode OpenMode) (File, error) {
 }
 
 func (d directoryFS) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
-	var names []string
+	directory, err := os.Open(d.path)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := directory.ReadDir(0) // os.ReadDir would sort the entries, which is slower than sorting their names.
+	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, err
+	slices.Sort(names)
+	return names, errors.Join(err, directory.Close())
 }
 
 func (d directoryFS) Rename(oldName, newName string) error {

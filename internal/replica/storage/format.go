@@ -54,6 +54,13 @@ func formatFileName(height uint64, suffix string) string {
 	return fmt.Sprintf("%020d%s", height, suffix)
 }
 
+// parseHeight reverses formatFileName without a suffix.
+func parseHeight(digits string) (height uint64, isHeight bool) {
+	const heightDigits = 20
+	height, err := strconv.ParseUint(digits, 10, 64)
+	return height, err == nil && height > 0 && len(digits) == heightDigits
+}
+
 // parseFileHeights returns the heights in those names that have suffix.
 func parseFileHeights(names []string, suffix string) []uint64 {
 	var heights []uint64
@@ -62,8 +69,8 @@ func parseFileHeights(names []string, suffix string) []uint64 {
 		if !hasSuffix {
 			continue
 		}
-		height, err := strconv.ParseUint(digits, 10, 64)
-		if err == nil && height > 0 && name == formatFileName(height, suffix) {
+		height, isHeight := parseHeight(digits)
+		if isHeight {
 			heights = append(heights, height)
 		}
 	}

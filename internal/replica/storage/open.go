@@ -28,9 +28,9 @@ func Open(directory FS, options Options) (*Store, error) {
 }
 
 func (s *Store) loadDirectory(names []string) (err error) {
-	temporaryNames := slices.DeleteFunc(selectContentFiles(slices.Clone(names)), func(name string) bool {
+	temporaryNames := selectContentFiles(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return !strings.HasSuffix(name, temporarySuffix)
-	})
+	}))
 	if err := removeFiles(s.volumes, temporaryNames...); err != nil {
 		return err
 	}

@@ -1,5 +1,14 @@
 package storage
 
+import "time"
+
+// Commits leave memory at maxRecentAge, unless all of them take less than minRecentBytes. The memory of
+// replicas that share a congested disk thus follows their total rate, and not their number.
+const (
+	maxRecentAge   = 10 * time.Second
+	minRecentBytes = maxFrameBytes
+)
+
 // recentCommit is the two records of a committed height.
 type recentCommit struct{ block, commit record }
 
@@ -16,7 +25,7 @@ type recentCommits struct {
 	sizeBytes int64
 }
 
-// addCommit removes the oldest commits beyond limitBytes.
+// addCommit removes the oldest commits beyond limitBytes and maxRecentAge.
 func (r *recentCommits) addCommit(commit record, limitBytes int64) {
 	added := recentCommit{r.lastBlock, commit}
 	r.lastBlock = record{}
@@ -28,8 +37,13 @@ func (r *recentCommits) addCommit(commit record, limitBytes int64) {
 		r.removeBelow(commit.height)
 	}
 	r.commits, r.sizeBytes = append(r.commits, added), r.sizeBytes+added.countBytes()
-	for len(r.commits) > 0 && r.sizeBytes >= limitBytes {
-		r.removeBelow(r.commits[0].commit.height + 1)
+	for len(r.commits) > 0 {
+		oldest := &r.commits[0].commit
+		isExpired := r.sizeBytes >= minRecentBytes && commit.time-oldest.time > maxRecentAge.Microseconds()
+		if !isExpired && r.sizeBytes < limitBytes {
+			return
+		}
+		r.removeBelow(oldest.height + 1)
 	}
 }
 

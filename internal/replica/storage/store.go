@@ -40,6 +40,8 @@ type Options struct {
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
 	Sleep func(time.Duration)
+	// IsDiskCongested, if set with Sleep, postpones compaction for a bounded time. Only a task calls it.
+	IsDiskCongested func() bool
 	// RecentBytes bounds the latest commits that stay in memory until a compaction has
 	// encoded them. It reads the others from the log.
 	RecentBytes int64
