@@ -104,6 +104,17 @@ func TestOverloadKeepsGoodputAndLatencyInEachRole(t *testing.T) {
 	}
 }
 
+func TestYieldingKeepsGoodputAtLatencyThatLoadDoesNotCause(t *testing.T) {
+	for latency := 500 * time.Millisecond; latency <= testQueueDelay*3/4; latency += modelBlockTime {
+		heavy := &flow{limiter: NewLimiter(testQueueDelay), rate: 3 * modelCapacity, end: time.Minute}
+		bottleneck{latency: latency}.runFlows(heavy)
+		t.Logf("latency %v: %d outcomes, p99 %v", latency, len(heavy.latencies), heavy.getP99())
+		if len(heavy.latencies) < modelCapacity*60*90/100 {
+			t.Errorf("latency %v: expected 90%% of the capacity", latency)
+		}
+	}
+}
+
 func TestBacklogAtStartIsNotTakenForBaseLatency(t *testing.T) {
 	limiter := NewLimiter(testQueueDelay)
 	early := &flow{limiter: limiter, rate: 3 * modelCapacity, end: 30 * time.Second}
@@ -120,10 +131,11 @@ func TestSustainableLoadIsNotShed(t *testing.T) {
 		roundTrip time.Duration
 		stuckRate int
 	}{
-		"near the capacity": {bottleneck: bottleneck{latency: 300 * time.Millisecond}},
-		"slow link":         {bottleneck: bottleneck{latency: 2200 * time.Millisecond}, roundTrip: time.Second},
-		"stalled leader":    {bottleneck: bottleneck{latency: modelBlockTime, stallStart: 10 * time.Second, stallEnd: 10500 * time.Millisecond}},
-		"issuer is down":    {bottleneck: bottleneck{latency: modelBlockTime}, stuckRate: modelCapacity},
+		"near the capacity":                {bottleneck: bottleneck{latency: 300 * time.Millisecond}},
+		"slow link":                        {bottleneck: bottleneck{latency: 2200 * time.Millisecond}, roundTrip: time.Second},
+		"stalled leader":                   {bottleneck: bottleneck{latency: modelBlockTime, stallStart: 10 * time.Second, stallEnd: 10500 * time.Millisecond}},
+		"issuer is down on a busy machine": {bottleneck: bottleneck{latency: 450 * time.Millisecond}, stuckRate: modelCapacity / 10},
+		"issuer is down":                   {bottleneck: bottleneck{latency: modelBlockTime}, stuckRate: modelCapacity},
 	} {
 		limiter := NewLimiter(testQueueDelay)
 		limiter.SetRoundTrip(test.roundTrip)

@@ -19,13 +19,15 @@ const (
 	// A burst, a stall or a ledger that is down therefore sheds nothing by itself.
 	enforcementFraction = 0.3
 	// The permitted delay falls by maxYieldFraction as the fraction of shed orders rises to fullYieldShedFraction.
-	// A client far above the capacity thus yields to one that merely shares its queues. What remains must exceed
-	// the three block intervals of a saturated machine, or the window shrinks without ever reaching it.
+	// A client far above the capacity thus yields to one that merely shares its queues.
 	maxYieldFraction      = 0.45
 	fullYieldShedFraction = 0.5
 	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
+	// If their mean exceeds it by floorFactor, the window permits that multiple of the mean, which then decays per period.
+	floorFactor = 1.15
+	floorDecay  = 0.995
 	// Each outcome moves recentLatency by this fraction of the difference.
 	latencyDivisor = 64
 	// baseLatencyDecay applies per period with a queue, in case the base latency was one too.
@@ -39,6 +41,13 @@ type periodTotals struct {
 	duration, shedCount   float64
 	outcomeCount, latency float64
 }
+
+func (p *periodTotals) addOutcome(latency time.Duration) {
+	p.outcomeCount++
+	p.latency += latency.Seconds()
+}
+
+func (p *periodTotals) getMeanLatency() float64 { return p.latency / p.outcomeCount }
 
 // window limits the unfinished orders of one ledger in one role by Little's
 // law: to the recent throughput times the permitted latency.
@@ -56,10 +65,13 @@ type window struct {
 	recentLatency   time.Duration
 	// baseLatency is one that shedding did not reduce, such as that of a slow disk.
 	baseLatency time.Duration
+	// latencyFloor limits the yield, in seconds. A window that permits less than the latency without a queue leaves capacity unused.
+	latencyFloor float64
 	// peakThroughput carries a client that sheds little through a short drop of its throughput.
 	peakThroughput float64
 	// evaluatedLatency is the lowest since evaluationStart of the orders that were admitted while shedding, or 0.
 	evaluationStart, evaluatedLatency time.Duration
+	evaluated                         periodTotals
 }
 
 func (w *window) advanceSlots(now time.Duration) {
@@ -81,7 +93,8 @@ func (w *window) getLatencyLimits() (threshold, target float64) {
 	baseLatency := max(w.baseLatency, w.limits.minBaseLatency).Seconds()
 	queueDelay := w.limits.maxQueueDelay.Seconds()
 	yieldFraction := maxYieldFraction * min(w.getShedFraction()/fullYieldShedFraction, 1)
-	return baseLatency + enforcementFraction*queueDelay, baseLatency + (1-yieldFraction)*queueDelay
+	target = max(baseLatency+(1-yieldFraction)*queueDelay, w.latencyFloor)
+	return baseLatency + enforcementFraction*queueDelay, target
 }
 
 func (w *window) isFull() bool {
@@ -90,11 +103,16 @@ func (w *window) isFull() bool {
 		return false
 	}
 	threshold, target := w.getLatencyLimits()
-	if max(w.recentLatency.Seconds(), history.latency/history.outcomeCount) < threshold {
+	latency := max(w.recentLatency.Seconds(), history.getMeanLatency())
+	if latency < threshold {
 		return false
 	}
 	throughput := max(history.outcomeCount/history.duration, w.period.outcomeCount/measurementPeriod.Seconds())
 	throughput += max(w.peakThroughput-throughput, 0) * (1 - w.getShedFraction())
+	if latency < target {
+		// Older orders are not in the queue that these outcomes have passed. They wait for a ledger that is down.
+		return float64(w.recentCount) >= throughput*target
+	}
 	return float64(w.unfinishedCount) >= throughput*target
 }
 
@@ -122,16 +140,16 @@ func (w *window) recordOutcome(now, latency time.Duration, isEvaluated bool) {
 	}
 	latency = min(latency, maxLatencySample)
 	w.recentLatency += (latency - w.recentLatency) / latencyDivisor
-	w.period.outcomeCount++
-	w.period.latency += latency.Seconds()
+	w.period.addOutcome(latency)
 	if isEvaluated && latency < maxLatencySample {
 		w.evaluateShedding(now, latency)
 	}
 }
 
-// evaluateShedding adopts a latency that shedding does not reduce as the base latency.
+// evaluateShedding adopts a latency that shedding does not reduce as the base latency, or as the floor.
 func (w *window) evaluateShedding(now, latency time.Duration) {
 	w.evaluatedLatency = min(w.evaluatedLatency, latency)
+	w.evaluated.addOutcome(latency)
 	elapsed := now - w.evaluationStart
 	if elapsed < evaluationPeriod {
 		return
@@ -140,7 +158,10 @@ func (w *window) evaluateShedding(now, latency time.Duration) {
 	if elapsed < 2*evaluationPeriod && w.evaluatedLatency.Seconds() > ineffectiveFactor*target {
 		w.baseLatency = w.evaluatedLatency
 	}
-	w.evaluationStart, w.evaluatedLatency = now, latency
+	if w.evaluated.getMeanLatency() > floorFactor*target {
+		w.latencyFloor = min(floorFactor*w.evaluated.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
+	}
+	w.evaluationStart, w.evaluatedLatency, w.evaluated = now, latency, periodTotals{}
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -160,7 +181,8 @@ func (w *window) endPeriod(now time.Duration) {
 	history.outcomeCount = periodDecay*history.outcomeCount + period.outcomeCount
 	history.latency = periodDecay*history.latency + period.latency
 	w.peakThroughput = max(peakDecay*w.peakThroughput, history.outcomeCount/history.duration)
-	meanLatency := history.latency / history.outcomeCount
+	meanLatency := history.getMeanLatency()
+	w.latencyFloor *= floorDecay
 	threshold, _ := w.getLatencyLimits()
 	if meanLatency > threshold {
 		w.baseLatency = convertSeconds(baseLatencyDecay * w.baseLatency.Seconds())
