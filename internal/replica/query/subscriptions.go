@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -39,6 +37,8 @@ type follower struct {
 	isAuthorized bool
 	// activeHeight is the latest unreported block that may concern the owner, or 0.
 	activeHeight uint64
+	// previous and next have the same owner key. A client can choose many such owners, so a removal must not search.
+	previous, next *follower
 }
 
 func (f *follower) markActive(height uint64) {
@@ -77,7 +77,7 @@ type subscriptionTable struct {
 	// height is that of the last recorded block.
 	height         uint64
 	byClient       map[session.ClientID]*subscription
-	byOwnerKey     map[uint64][]*follower
+	byOwnerKey     map[uint64]*follower
 	followerCounts map[receipt.PublicKey]int // by certificate
 	followerCount  int
 	// buckets cover the blocks above startHeight. They save the index search for an idle owner with a recent cursor.
@@ -90,7 +90,7 @@ func (t *subscriptionTable) skipTo(height uint64) {
 	if t.height != height || t.byClient == nil {
 		*t = subscriptionTable{
 			height: height, startHeight: height, byClient: map[session.ClientID]*subscription{},
-			byOwnerKey: map[uint64][]*follower{}, followerCounts: map[receipt.PublicKey]int{},
+			byOwnerKey: map[uint64]*follower{}, followerCounts: map[receipt.PublicKey]int{},
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (t *subscriptionTable) RecordActivity(height uint64, ownerKeys []uint64) {
 	t.height = height
 	for _, key := range ownerKeys {
 		t.buckets[key%activityBucketCount].recordOwner(key, height)
-		for _, f := range t.byOwnerKey[key] {
+		for f := t.byOwnerKey[key]; f != nil; f = f.next {
 			f.markActive(height)
 		}
 	}
@@ -138,9 +138,12 @@ func (t *subscriptionTable) addFollower(s *subscription, access api.FollowedOwne
 	if t.followerCount >= maxFollowers || t.followerCounts[s.client.Key] >= api.MaxFollowedOwners {
 		return nil
 	}
-	added := &follower{subscription: s, access: access}
 	key := indexkey.ForOwner(owner[:])
-	s.followers[owner], t.byOwnerKey[key] = added, append(t.byOwnerKey[key], added)
+	added := &follower{subscription: s, access: access, next: t.byOwnerKey[key]}
+	if added.next != nil {
+		added.next.previous = added
+	}
+	s.followers[owner], t.byOwnerKey[key] = added, added
 	t.followerCounts[s.client.Key]++
 	t.followerCount++
 	return added
@@ -152,8 +155,15 @@ func (t *subscriptionTable) removeFollower(s *subscription, owner receipt.Public
 		return
 	}
 	delete(s.followers, owner)
-	t.byOwnerKey[key] = slices.DeleteFunc(t.byOwnerKey[key], func(f *follower) bool { return f == removed })
-	if len(t.byOwnerKey[key]) == 0 {
+	if removed.next != nil {
+		removed.next.previous = removed.previous
+	}
+	switch {
+	case removed.previous != nil:
+		removed.previous.next = removed.next
+	case removed.next != nil:
+		t.byOwnerKey[key] = removed.next
+	default:
 		delete(t.byOwnerKey, key)
 	}
 	t.followerCount--

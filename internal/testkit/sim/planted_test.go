@@ -31,6 +31,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"slow_leader_stays", "TestThreeHealthyReplicas", "../../replica/consensus/leader_monitor.go", "m.slowTime == limit", "false"},
 		{"slow_watcher_stays", "TestThreeHealthyReplicas", "../../clients/tracking/machine.go", "m.maybeSampleWatch(t)", ""},
 		{"leader_blamed_for_distance", "TestEquallySlowReplicas", "../../replica/consensus/leader_monitor.go", "roundTripMultiple = 4", "roundTripMultiple = 0"},
+		{"no_disk_probe", "TestEquallySlowReplicas", "../../replica/consensus/own_stall.go", "c.syncState()", ""},
 		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../../replica/consensus/view.go", "c.pace.excess >= c.getCensorshipTimeout()", "false"},
 		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../../replica/consensus/ping.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
 		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},

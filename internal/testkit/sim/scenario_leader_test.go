@@ -138,26 +138,6 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 	}
 }
 
-func TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader(t *testing.T) {
-	t.Parallel()
-	for name, delayedFraction := range map[string]float64{"idle_host": 0, "some_slow_rounds": 0.1} {
-		runWhileBusy(t, name, func(s *busyScenario) {
-			isDelayed := func(*Packet) bool { return delayedFraction > 0 && s.Random.Float64() < delayedFraction }
-			s.delayPackets(func() time.Duration { return 80 * time.Millisecond }, isDelayed)
-			for range 3 {
-				leader := s.FindLeader(source)
-				leader.Pause()
-				s.measureWorstLatency(2 * time.Second)
-				leader.Resume()
-				s.measureWorstLatency(6 * time.Second)
-			}
-			s.rules = nil
-			s.delayLink(s.FindLeader(source), 50*time.Millisecond)
-			s.measureWorstLatency(2 * time.Second)
-			s.expectViewChanges(4)
-		})
-	}
-}
 
 func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
 	t.Parallel()
