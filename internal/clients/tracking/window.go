@@ -25,9 +25,10 @@ const (
 	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
-	// If their mean exceeds it by floorFactor, the window permits that multiple of the mean, which then decays per period.
-	floorFactor = 1.15
-	floorDecay  = 0.995
+	// If fewer than minTimelyFraction meet it, the window permits floorFactor times their mean, which then decays per period.
+	minTimelyFraction = 0.1
+	floorFactor       = 1.15
+	floorDecay        = 0.995
 	// Each outcome moves recentLatency by this fraction of the difference.
 	latencyDivisor = 64
 	// baseLatencyDecay applies per period with a queue, in case the base latency was one too.
@@ -69,9 +70,15 @@ type window struct {
 	latencyFloor float64
 	// peakThroughput carries a client that sheds little through a short drop of its throughput.
 	peakThroughput float64
-	// evaluatedLatency is the lowest since evaluationStart of the orders that were admitted while shedding, or 0.
-	evaluationStart, evaluatedLatency time.Duration
-	evaluated                         periodTotals
+	evaluation     evaluation
+}
+
+// evaluation covers the orders that were admitted while shedding, and have ended since start.
+type evaluation struct {
+	periodTotals
+	start, minLatency time.Duration
+	// timelyCount counts those within the permitted latency.
+	timelyCount float64
 }
 
 func (w *window) advanceSlots(now time.Duration) {
@@ -148,20 +155,25 @@ func (w *window) recordOutcome(now, latency time.Duration, isEvaluated bool) {
 
 // evaluateShedding adopts a latency that shedding does not reduce as the base latency, or as the floor.
 func (w *window) evaluateShedding(now, latency time.Duration) {
-	w.evaluatedLatency = min(w.evaluatedLatency, latency)
-	w.evaluated.addOutcome(latency)
-	elapsed := now - w.evaluationStart
-	if elapsed < evaluationPeriod {
-		return
-	}
+	current := &w.evaluation
 	_, target := w.getLatencyLimits()
-	if elapsed < 2*evaluationPeriod && w.evaluatedLatency.Seconds() > ineffectiveFactor*target {
-		w.baseLatency = w.evaluatedLatency
+	current.addOutcome(latency)
+	current.minLatency = min(current.minLatency, latency)
+	if latency.Seconds() <= target {
+		current.timelyCount++
 	}
-	if w.evaluated.getMeanLatency() > floorFactor*target {
-		w.latencyFloor = min(floorFactor*w.evaluated.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
+	elapsed := now - current.start
+	switch {
+	case elapsed < evaluationPeriod:
+		return
+	case elapsed >= 2*evaluationPeriod:
+	case current.timelyCount < minTimelyFraction*current.outcomeCount:
+		w.latencyFloor = min(floorFactor*current.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
+		if current.minLatency.Seconds() > ineffectiveFactor*target {
+			w.baseLatency = current.minLatency
+		}
 	}
-	w.evaluationStart, w.evaluatedLatency, w.evaluated = now, latency, periodTotals{}
+	*current = evaluation{start: now, minLatency: latency}
 }
 
 func convertSeconds(seconds float64) time.Duration {
