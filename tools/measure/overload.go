@@ -24,7 +24,7 @@ const (
 	dropShedFlag    = "--drop-shed"
 	timedLinePrefix = `{"at_us":`
 	pipeBufferBytes = 1 << 16
-	// A burst's hot set has at least this many seconds of the capacity, so that most of it is idle while orders queue.
+	// A hot set has at least this many seconds of its client's goodput, so that most of it is idle while orders queue.
 	hotSetSeconds = 6
 	// maxGeneratorRate is in transfers per second. One thread of a generator reads and schedules its whole trace.
 	maxGeneratorRate = 70_000
@@ -167,7 +167,7 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 	if p.factor*capacity <= p.rate {
 		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
 	}
-	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds)
+	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds).ExpandHotSet(hotSetSeconds * p.rate)
 	bursts, err := n.prepareBursts(ctx, p.factor*capacity-p.rate, p.seconds, capacity)
 	if err != nil {
 		return err

@@ -68,21 +68,26 @@ func (w Parameters) countBaskets() (total, hot int) {
 	return total, cmp.Or(w.hotBasketCount, max(total/hotReceiptDivisor, 1))
 }
 
+// countReceipts includes the inputs of the merges.
+func (w Parameters) countReceipts(basketCount int) int {
+	return basketCount*max(w.BasketSize, 1) + w.countMerges()*mergeInputCount
+}
+
 // ReduceColdSet returns the workload for a network that already holds ReceiptCount
 // receipts. It has the same hot set, and one cold receipt for each cold transfer.
 func (w Parameters) ReduceColdSet() Parameters {
 	_, w.hotBasketCount = w.countBaskets()
 	coldBasketCount := max(int(float64(w.Rate*w.Seconds)*(1-hotOperationFraction)), minBasketCount)
-	w.ReceiptCount = min(w.ReceiptCount, (w.hotBasketCount+coldBasketCount)*max(w.BasketSize, 1)+w.countMerges()*mergeInputCount)
+	w.ReceiptCount = min(w.ReceiptCount, w.countReceipts(w.hotBasketCount+coldBasketCount))
 	return w
 }
 
 // ExpandHotSet returns the workload with at least hotBasketCount hot baskets. A receipt has one
 // transfer at a time, so the hot set divided by the latency limits the rate.
 func (w Parameters) ExpandHotSet(hotBasketCount int) Parameters {
-	_, previousCount := w.countBaskets()
+	totalCount, previousCount := w.countBaskets()
 	w.hotBasketCount = max(previousCount, hotBasketCount)
-	w.ReceiptCount += (w.hotBasketCount - previousCount) * max(w.BasketSize, 1)
+	w.ReceiptCount = w.countReceipts(totalCount - previousCount + w.hotBasketCount)
 	return w
 }
 

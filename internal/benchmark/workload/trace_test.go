@@ -146,3 +146,12 @@ func FuzzReadOperation(f *testing.F) {
 		}
 	})
 }
+
+func TestExpandedHotSetLeavesColdReceipts(t *testing.T) {
+	// The merges need more receipts than ReceiptCount. Generate would not return without a cold receipt.
+	parameters := workload.Parameters{LedgerCount: 4, ReceiptCount: 1000, Rate: 10_000, Seconds: 5}
+	err := workload.Generate(io.Discard, parameters.ExpandHotSet(2000))
+	if err != nil {
+		t.Fatal(err)
+	}
+}
