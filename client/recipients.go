@@ -3,8 +3,17 @@ package client
 import (
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// maxValidRecipients take about 3 MB.
+const maxValidRecipients = 1 << 14
+
+// validRecipients holds keys that have passed Validate, which costs as much as a signature.
+// lru.New fails only for a size below 1.
+var validRecipients, _ = lru.New[receipt.PublicKey, struct{}](maxValidRecipients)
 
 // Validate checks everything that needs no ledger, and so reports the errors of
 // the Build methods that return none. Submit calls it.
@@ -15,7 +24,7 @@ func (r *Request) Validate(ledgerCount int) error {
 	return r.Request.Validate(ledgerCount)
 }
 
-// checkRecipients validates each distinct key to which r gives a receipt. Ledgers accept any key.
+// checkRecipients validates each key to which r gives a receipt. Ledgers accept any key.
 func (r *Request) checkRecipients() error {
 	var recipients []receipt.PublicKey
 	for index := range r.Warrants {
@@ -29,15 +38,14 @@ func (r *Request) checkRecipients() error {
 			recipients = append(recipients, output.Owner)
 		}
 	}
-	isChecked := map[receipt.PublicKey]bool{}
 	for index, recipient := range recipients {
-		if isChecked[recipient] {
+		if validRecipients.Contains(recipient) {
 			continue
 		}
 		if err := recipient.Validate(); err != nil {
 			return fmt.Errorf("owner of output %d: %w", index, err)
 		}
-		isChecked[recipient] = true
+		validRecipients.Add(recipient, struct{}{})
 	}
 	return nil
 }

@@ -143,7 +143,16 @@ func (s *session) scheduleFlush(interval time.Duration) {
 	if s.flushTimer != nil && (interval >= s.flushInterval || !s.flushTimer.Stop()) {
 		return
 	}
-	s.flushTimer, s.flushInterval = time.AfterFunc(s.flushedAt+interval-s.now, s.flush), interval
+	s.flushTimer, s.flushInterval = time.AfterFunc(s.alignDelay(s.flushedAt+interval-s.now), s.flush), interval
+}
+
+// alignDelay moves the end of delay to the nearest multiple of half the least linger, so
+// that one wake-up of the process serves the timers of many sessions. It postpones nothing that is due.
+func (s *session) alignDelay(delay time.Duration) time.Duration {
+	if delay <= 0 {
+		return 0
+	}
+	return (s.now + delay).Round(min(s.client.linger, DefaultLinger)/2) - s.now
 }
 
 func (s *session) flush() {
@@ -166,7 +175,7 @@ func (s *session) flush() {
 func (s *session) scheduleTick() {
 	if !s.tickScheduled {
 		s.tickScheduled = true
-		time.AfterFunc(s.machine.Pacer.GetTickInterval(), s.handleTick)
+		time.AfterFunc(s.alignDelay(s.machine.Pacer.GetTickInterval()), s.handleTick)
 	}
 }
 

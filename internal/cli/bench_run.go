@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
+	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 )
 
 // benchHeapHeadroom is how far the load generator's heap may grow between collections.
@@ -77,7 +79,6 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	defer s.Close()
 	options, input := run.options, env.stdin
 	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
-	options.OnStart = setHeapHeadroom
 	for _, name := range run.excludedLedgers {
 		ledger, err := s.parseLedger(name)
 		if err != nil {
@@ -95,13 +96,22 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	if run.partialResultPath != "" {
 		options.PartialResult = files.createFile(run.partialResultPath)
 	}
+	var profile io.Writer
 	if run.cpuProfilePath != "" {
-		profile := files.createFile(run.cpuProfilePath)
-		options.OnFinish = pprof.StopCPUProfile
-		options.OnStart = func() {
-			setHeapHeadroom()
+		profile = files.createFile(run.cpuProfilePath)
+	}
+	timedContext, endTimedPart := context.WithCancel(ctx)
+	defer endTimedPart()
+	options.OnStart = func() {
+		setHeapHeadroom()
+		go sharedmachine.LimitThreads(timedContext)
+		if profile != nil {
 			files.err = pprof.StartCPUProfile(profile)
 		}
+	}
+	options.OnFinish = func() {
+		endTimedPart()
+		pprof.StopCPUProfile()
 	}
 	if files.err != nil {
 		return nil, files.closeFiles(nil)

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/gateway"
 	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 )
 
 const (
@@ -42,6 +45,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		defer runtime.KeepAlive(prepareGatewayHeap())
 		s, err := env.openSession()
 		if err != nil {
 			return err
@@ -68,6 +72,18 @@ func newGatewayCommand(env *environment) *cobra.Command {
 		return errors.Join(serveGateway(command.Context(), listener, handler), closeHandler())
 	}
 	return command
+}
+
+// prepareGatewayHeap returns a ballast that is never resident, and lets the heap grow by that much more between
+// collections. Each one scans and shrinks the stacks of all requests in progress (journal/client-cost.md).
+func prepareGatewayHeap() (ballast []byte) {
+	const ballastBytes, hugeHeapBytes = 512 << 20, 2 << 30
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	ballast = make([]byte, ballastBytes)
+	offheap.AdviseHugeHeap(hugeHeapBytes)
+	return ballast
 }
 
 func listenForGateway(address, certificateFile, keyFile string) (listener net.Listener, url string, err error) {

@@ -27,7 +27,7 @@ const (
 	LookaheadCount = 1 << 14
 	// dispatchInterval is the shortest sleep, so that one wake-up starts many
 	// operations. The delay that it adds counts as latency.
-	dispatchInterval = 2 * time.Millisecond
+	dispatchInterval = 4 * time.Millisecond
 )
 
 // scheduler starts each task when it is due and all earlier tasks on its receipts have finished.

@@ -55,10 +55,8 @@ func newThreadGovernor() *threadGovernor {
 // adjustThreads is cheap enough to call in every round.
 func (g *threadGovernor) adjustThreads() {
 	now := time.Now()
-	if elapsed := now.Sub(g.sampleTime); elapsed >= threadAdjustmentInterval {
-		cpuTime := readCPUTime()
-		g.recordUsage(float64(cpuTime-g.sampleCPUTime) / float64(elapsed))
-		g.sampleTime, g.sampleCPUTime = now, cpuTime
+	if now.Sub(g.sampleTime) >= threadAdjustmentInterval {
+		g.sampleUsage(now)
 		if steps := g.chooseNiceSteps(); steps != g.niceSteps {
 			g.niceSteps = steps
 			setNiceValue(g.baseNiceValue - steps)
@@ -94,6 +92,12 @@ func (g *threadGovernor) addTasks(now time.Time, difference int) {
 func (g *threadGovernor) isLongTask(now time.Time) bool {
 	pacedUntil := g.pacedUntil.Load()
 	return now.Sub(g.busySince) >= longTaskDuration && (pacedUntil == nil || now.After(*pacedUntil))
+}
+
+func (g *threadGovernor) sampleUsage(now time.Time) {
+	cpuTime := readCPUTime()
+	g.recordUsage(float64(cpuTime-g.sampleCPUTime) / float64(now.Sub(g.sampleTime)))
+	g.sampleTime, g.sampleCPUTime = now, cpuTime
 }
 
 func (g *threadGovernor) recordUsage(usedCores float64) {
