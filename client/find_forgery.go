@@ -35,10 +35,12 @@ func (c *Client) readSlots(ctx context.Context, ledger label.LedgerID, view mess
 
 // readAllSlots returns all records that ledger has under each of ids.
 func (c *Client) readAllSlots(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([][]Receipt, error) {
-	views, err := c.readRecords(ctx, ledger, ids...)
-	records := make([][]Receipt, len(views))
+	// Most ledgers of a search have no record, and a view for each would dominate its memory.
+	call := &readCall{ctx: ctx, addsTaint: true, knownIndexes: []int{}}
+	views, err := c.readViews(ledger, ids, call)
+	records := make([][]Receipt, len(ids))
 	for index := 0; err == nil && index < len(views); index++ {
-		records[index], err = c.readSlots(ctx, ledger, views[index])
+		records[call.knownIndexes[index]], err = c.readSlots(ctx, ledger, views[index])
 	}
 	return records, err
 }

@@ -40,6 +40,8 @@ type readCall struct {
 	addsTaint, verifiesTaint bool
 	// ambiguousIndexes are those of the views that the ledger selected from several records of an ID.
 	ambiguousIndexes []int
+	// knownIndexes, unless nil, makes views omit the IDs without a record. It has each view's index among the IDs.
+	knownIndexes []int
 	// One of these is set.
 	done    func([]message.ReceiptView, error)
 	doneOne func(message.ReceiptView, error)
@@ -80,6 +82,11 @@ func (e readEntry) isResolved() bool { return e.call == nil || e.call.remainingC
 
 func (e readEntry) getView() *message.ReceiptView {
 	switch call := e.call; {
+	case call.knownIndexes != nil:
+		if len(call.views) == len(call.knownIndexes) {
+			call.views = append(call.views, message.ReceiptView{})
+		}
+		return &call.views[len(call.knownIndexes)]
 	case call.views != nil:
 	case call.remainingCount == 1:
 		call.views = allocateView()
@@ -290,6 +297,12 @@ func (s *session) resolveRead(entry *readEntry) {
 	}
 	if view.Slot != receipt.NoSlot && view.State.ID == entry.id && call.verifiesTaint {
 		call.ambiguousIndexes = append(call.ambiguousIndexes, entry.index)
+	}
+	if call.knownIndexes != nil {
+		if view.Status != message.StatusUnknown || view.Slot != receipt.NoSlot {
+			call.knownIndexes = append(call.knownIndexes, entry.index)
+		}
+		call.views = call.views[:len(call.knownIndexes)]
 	}
 	entry.call = nil
 	call.remainingCount--

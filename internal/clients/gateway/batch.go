@@ -55,6 +55,7 @@ type batchCall struct {
 	// tradeTimeout runs from the start of each trade.
 	tradeTimeout time.Duration
 	trades       []*tradefile.Trade
+	locator      chainLocator
 }
 
 // parseBatch rejects a malformed file as a whole, because an unreadable line could be a link in any chain.
@@ -72,6 +73,7 @@ func (g *gateway) parseBatch(request *http.Request) (any, error) {
 		return nil, err
 	}
 	batch.body, batch.wallet = nil, batch.wallet.FreezeOwners()
+	batch.locator.fallback, batch.wallet.Locator = g.wallet.Locator, &batch.locator
 	return batch, tradefile.LinkTrades(batch.trades, batch.wallet.ParseOwner)
 }
 
@@ -148,6 +150,7 @@ func (b *batchCall) settleTrade(ctx context.Context, job batchJob) (client.Outco
 	for delay := overloadRetryDelay; ; delay = min(2*delay, maxOverloadRetryDelay) {
 		outcome, isReplayed, err := b.gateway.settler.settleOnce(ctx, operation)
 		if !errors.Is(err, client.ErrOverloaded) {
+			b.locator.recordOutcome(&outcome, !isReplayed && len(job.trade.Dependents) > 0)
 			return outcome, isReplayed && !isBuilt, err
 		}
 		isActive := timing.Sleep(ctx, delay)

@@ -37,6 +37,7 @@ const (
 const (
 	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
+	fileBytes     = 64 << 20
 	// minSyncInterval lets a sync cover more writes on a fast disk.
 	minSyncInterval = time.Millisecond
 	// keyLockCount is far above the number of writes that wait for one sync.
@@ -101,11 +102,22 @@ func openDatabase(fileSystem vfs.FS, directory string) (_ *database, err error) 
 			WriteStallEnd:   func() { d.stalledAt.Store(nil) },
 		},
 	}
+	// A file of orders usually keeps the size that its first compaction gave it, and start time and memory grow with the file count.
+	options.Experimental.SpanPolicyFunc = separateOrdersFromKeys
 	for index := range options.Levels {
+		options.TargetFileSizes[index] = fileBytes
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	d.db, err = pebble.Open(directory, options)
 	return d, err
+}
+
+// separateOrdersFromKeys ends each file after its last order, so that compactions of keys rewrite no orders.
+func separateOrdersFromKeys(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if bytes.Compare(startKey, []byte{prefixKey}) < 0 {
+		endKey = []byte{prefixKey}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
 }
 
 func (d *database) Close() error {

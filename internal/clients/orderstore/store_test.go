@@ -9,8 +9,6 @@ import (
 	"reflect"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -130,37 +128,4 @@ func TestVisibleBindingSurvivesPowerLoss(t *testing.T) {
 		}
 		checkError(t, restarted.Close())
 	}
-}
-
-// BenchmarkTrades stores trades with random keys and incompressible values, and reports the CPU
-// time of the second and the last tenth. Run it with a count, such as -benchtime 3000000x.
-func BenchmarkTrades(b *testing.B) {
-	const writerCount, requestBytes, outcomeBytes = 2000, 300, 500
-	store := newTestStore(b, b.TempDir())
-	var cpuTimes [10]float64
-	for tenth := range cpuTimes {
-		var startedCount atomic.Int64
-		var writers sync.WaitGroup
-		for range writerCount {
-			writers.Go(func() {
-				for startedCount.Add(1) <= int64(b.N/10) {
-					key, record, values := rand.Text(), newRecord(time.Now()), make([]byte, requestBytes+outcomeBytes)
-					_, _ = rand.Read(values) // It never fails.
-					record.Request = values[:requestBytes]
-					_, findError := store.FindByKey(b.Context(), key)
-					swapRecord(b, store, key, receipt.OrderID{}, record)
-					saveError := store.SaveOrder(b.Context(), Record{OrderID: record.OrderID, Outcome: values[requestBytes:]})
-					if findError != nil || saveError != nil {
-						b.Error(findError, saveError)
-					}
-				}
-			})
-		}
-		writers.Wait()
-		var usage syscall.Rusage
-		checkError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		cpuTimes[tenth] = float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000 / float64(max(b.N/10, 1))
-	}
-	b.ReportMetric(cpuTimes[1]-cpuTimes[0], "early-cpu-us/op")
-	b.ReportMetric(cpuTimes[9]-cpuTimes[8], "late-cpu-us/op")
 }

@@ -15,6 +15,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// Locator is a faster client.Client.LocateReceipts.
+type Locator interface {
+	LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]client.Receipt, error)
+}
+
 // Wallet is a profile and a client of its network.
 type Wallet struct {
 	Client  *client.Client
@@ -23,7 +28,7 @@ type Wallet struct {
 	// profile has several keys. The command line sets it; a shared service must not.
 	InfersSeller bool
 	// Locator, unless nil, searches for the inputs of operations.
-	Locator *client.Locator
+	Locator Locator
 
 	keys keyCache
 	// parent is the wallet that this one is derived from. It signs only with allowedSigners, unless that is nil.
