@@ -4,9 +4,9 @@
 package connlimit
 
 import (
+	"container/list"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"syscall"
 )
@@ -19,7 +19,8 @@ type Pool struct {
 	capacity int
 
 	mutex      sync.Mutex
-	members    []member // oldest first
+	members    list.List // of *member, oldest first
+	elements   map[net.Conn]*list.Element
 	hostCounts map[string]int
 }
 
@@ -35,7 +36,7 @@ func NewPool(maxCount int) *Pool {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err == nil {
 		maxCount = int(min(uint64(maxCount), max(limit.Cur/descriptorLimitDivisor, 1)))
 	}
-	return &Pool{capacity: maxCount, hostCounts: map[string]int{}}
+	return &Pool{capacity: maxCount, elements: map[net.Conn]*list.Element{}, hostCounts: map[string]int{}}
 }
 
 // Add adds a new connection, and closes another one if the Pool is full.
@@ -43,10 +44,11 @@ func (p *Pool) Add(connection net.Conn) {
 	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
 	var evicted net.Conn
 	p.mutex.Lock()
-	if len(p.members) == p.capacity {
-		evicted = p.removeMember(p.selectEvictionIndex())
+	if p.members.Len() == p.capacity {
+		evicted = p.selectEviction()
+		p.removeMember(evicted)
 	}
-	p.members = append(p.members, member{connection: connection, host: host})
+	p.elements[connection] = p.members.PushBack(&member{connection: connection, host: host})
 	p.hostCounts[host]++
 	p.mutex.Unlock()
 	if evicted != nil {
@@ -58,8 +60,8 @@ func (p *Pool) Add(connection net.Conn) {
 func (p *Pool) SetActive(connection net.Conn, isActive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := p.findMember(connection); index >= 0 {
-		p.members[index].isActive = isActive
+	if element := p.elements[connection]; element != nil {
+		element.Value.(*member).isActive = isActive
 	}
 }
 
@@ -67,9 +69,7 @@ func (p *Pool) SetActive(connection net.Conn, isActive bool) {
 func (p *Pool) Remove(connection net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := p.findMember(connection); index >= 0 {
-		p.removeMember(index)
-	}
+	p.removeMember(connection)
 }
 
 // TrackHTTPState is an http.Server.ConnState that keeps all the server's connections in the Pool.
@@ -93,13 +93,14 @@ func (p *Pool) TrackIdleHTTPState(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// selectEvictionIndex takes the host with the most connections, so that a flood
+// selectEviction takes the host with the most connections, so that a flood
 // displaces only itself. It returns the oldest of that host's idle connections or of
 // its active ones, whichever are more, so that neither kind displaces the other.
-func (p *Pool) selectEvictionIndex() int {
+func (p *Pool) selectEviction() net.Conn {
 	var busiestHost string
 	maxCount, activeCount := 0, 0
-	for _, candidate := range p.members {
+	for element := p.members.Front(); element != nil; element = element.Next() {
+		candidate := element.Value.(*member)
 		if count := p.hostCounts[candidate.host]; count > maxCount {
 			busiestHost, maxCount, activeCount = candidate.host, count, 0
 		}
@@ -108,21 +109,23 @@ func (p *Pool) selectEvictionIndex() int {
 		}
 	}
 	evictsActive := 2*activeCount > maxCount
-	return slices.IndexFunc(p.members, func(candidate member) bool {
-		return candidate.host == busiestHost && candidate.isActive == evictsActive
-	})
+	for element := p.members.Front(); ; element = element.Next() {
+		candidate := element.Value.(*member)
+		if candidate.host == busiestHost && candidate.isActive == evictsActive {
+			return candidate.connection
+		}
+	}
 }
 
-func (p *Pool) findMember(connection net.Conn) int {
-	return slices.IndexFunc(p.members, func(candidate member) bool { return candidate.connection == connection })
-}
-
-func (p *Pool) removeMember(index int) net.Conn {
-	removed := p.members[index]
-	p.members = slices.Delete(p.members, index, index+1)
+func (p *Pool) removeMember(connection net.Conn) {
+	element := p.elements[connection]
+	if element == nil {
+		return
+	}
+	delete(p.elements, connection)
+	removed := p.members.Remove(element).(*member)
 	p.hostCounts[removed.host]--
 	if p.hostCounts[removed.host] == 0 {
 		delete(p.hostCounts, removed.host)
 	}
-	return removed.connection
 }
