@@ -107,16 +107,24 @@ func (c epochChain) encodeThrough(lastEpoch uint32) (chain []byte) {
 func (k *Keyring) AddEpochChain(chain []byte) error { return k.addEpochChain(chain, MaxEpochs) }
 
 func (k *Keyring) addEpochChain(chain []byte, lastEpoch uint32) error {
+	return visitEpochChanges(chain, func(change *EpochChange) error {
+		if change.Certified.Header.Epoch >= lastEpoch {
+			return nil
+		}
+		return k.AddEpochChange(change)
+	})
+}
+
+// visitEpochChanges stops at the first error.
+func visitEpochChanges(chain []byte, visit func(*EpochChange) error) error {
 	var change EpochChange
 	for reader := codec.NewReader(chain); reader.Len() > 0; {
 		change.decode(&reader)
 		if reader.Err() != nil {
 			return reader.Err()
 		}
-		if change.Certified.Header.Epoch >= lastEpoch {
-			continue
-		}
-		if err := k.AddEpochChange(&change); err != nil {
+		err := visit(&change)
+		if err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,8 @@ type Keyring struct {
 type keyringContents struct {
 	manifest *Manifest
 	epochs   []epochChain // By ledger.
+	// conflictingChanges holds an encoded EpochChange of each ledger with a key conflict.
+	conflictingChanges map[label.LedgerID][]byte
 }
 
 // NewKeyring returns a Keyring that trusts manifest, which the caller must not
@@ -35,7 +37,7 @@ func NewKeyring(manifest *Manifest, verifier signing.Verifier) *Keyring {
 		verifier = signature.NewVerifier()
 	}
 	keyring := &Keyring{verifier: verifier}
-	keyring.publishManifest(manifest, nil)
+	keyring.publishManifest(manifest, keyringContents{})
 	keyring.retirements.Store(new(retirementSet))
 	return keyring
 }
@@ -54,12 +56,13 @@ func ParseKeyring(manifestFile []byte) (*Keyring, error) {
 	return keyring, nil
 }
 
-func (k *Keyring) publishManifest(manifest *Manifest, known []epochChain) {
-	epochs := slices.Clone(known)
+func (k *Keyring) publishManifest(manifest *Manifest, contents keyringContents) {
+	epochs := slices.Clone(contents.epochs)
 	for index := len(epochs); index < len(manifest.Ledgers); index++ {
 		epochs = append(epochs, epochChain{{keys: manifest.Ledgers[index].GenesisKeys()}})
 	}
-	k.contents.Store(&keyringContents{manifest: manifest, epochs: epochs})
+	contents.manifest, contents.epochs = manifest, epochs
+	k.contents.Store(&contents)
 }
 
 // Manifest returns the latest manifest, which the caller must not modify.
@@ -71,10 +74,10 @@ func (k *Keyring) Network() receipt.NetworkID { return k.Manifest().Network }
 // LedgerCount returns the number of ledgers in the latest manifest.
 func (k *Keyring) LedgerCount() int { return len(k.Manifest().Ledgers) }
 
-// Revision returns a number that increases whenever k learns a manifest or a key epoch.
+// Revision returns a number that increases whenever k learns a manifest, a key epoch or a key conflict.
 func (k *Keyring) Revision() uint64 {
 	contents := k.contents.Load()
-	revision := contents.manifest.Version
+	revision := contents.manifest.Version + uint64(len(contents.conflictingChanges))
 	for _, epochs := range contents.epochs {
 		revision += uint64(len(epochs) - 1)
 	}
@@ -99,7 +102,7 @@ func (k *Keyring) UpdateManifest(next *Manifest) error {
 	if err := next.Verify(k.verifier); err != nil {
 		return err
 	}
-	k.publishManifest(next, contents.epochs)
+	k.publishManifest(next, *contents)
 	return nil
 }
 
@@ -152,6 +155,8 @@ func (k *Keyring) AppendCertificateItems(items []signing.Item, certified *Certif
 		return items, fmt.Errorf("%w: network is %s, expected %s", ErrInvalidCertificate, header.Network, k.Network())
 	case epochs == nil:
 		return items, fmt.Errorf("%w %d: the manifest has %d ledgers; a ledger that was admitted later needs a newer manifest", ErrUnknownLedger, header.Ledger, k.LedgerCount())
+	case k.CheckKeyConflict(header.Ledger) != nil:
+		return items, k.CheckKeyConflict(header.Ledger)
 	case uint64(header.Epoch) >= uint64(len(epochs)):
 		return items, fmt.Errorf("%w: ledger %d, height %d: epoch is %d, latest known is %d",
 			ErrUnknownEpoch, header.Ledger, header.Height, header.Epoch, len(epochs)-1)

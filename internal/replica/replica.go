@@ -175,6 +175,7 @@ func (r *Replica) followView() {
 	if view != r.view {
 		r.view = view
 		r.loop.Logger().Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.engine.CommittedHeight())
+		r.pool.ReverifyProofs()
 		r.pool.RestartForwards()
 		r.sessions.NotifySessions()
 	}

@@ -35,7 +35,7 @@ func (a *Answer) Verify(keyring *proof.Keyring) error {
 		if !found || !signature.Verify(keyring.Verifier(), item) {
 			return fmt.Errorf("%w: replica %s did not sign the answer", proof.ErrInvalidProof, replica)
 		}
-		return nil
+		return keyring.CheckKeyConflict(a.Gap.Exporter)
 	}
 	statement, err := transition.ParseStatement(a.Arrival.Network(), a.Arrival.Author(), a.Arrival.Message)
 	if err != nil {

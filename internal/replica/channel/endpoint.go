@@ -60,6 +60,8 @@ type Endpoint struct {
 
 	queues       []queue
 	pendingSince clock.Instant
+	// keyringRevision is as of the last view change.
+	keyringRevision uint64
 	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
 	isForwardDue bool
 	// maxForwardBytes is the size of that window.

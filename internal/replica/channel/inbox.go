@@ -178,12 +178,13 @@ func (e *Endpoint) SetView(now clock.Instant, view uint64) {
 		return
 	}
 	e.view = view
-	if e.isLeader() {
-		return
-	}
 	var entries []*entry
 	for index := range e.queues {
 		entries = append(entries, e.queues[index].entries...)
+	}
+	e.maybeResetVerification(entries)
+	if e.isLeader() {
+		return
 	}
 	e.verifyEntries(entries)
 	for _, queued := range entries {

@@ -33,6 +33,19 @@ func (e *Endpoint) verifyEntries(entries []*entry) bool {
 	return allValid
 }
 
+// maybeResetVerification has entries verified again if the keyring has changed. A dishonest sender's key
+// change can invalidate a verified delivery, and followers would reject every block that has it.
+func (e *Endpoint) maybeResetVerification(entries []*entry) {
+	revision := e.config.Keyring.Revision()
+	if revision == e.keyringRevision {
+		return
+	}
+	e.keyringRevision = revision
+	for _, queued := range entries {
+		queued.isVerified = false
+	}
+}
+
 // VerifyProposedDeliveries checks the proofs and certificates of a proposed block's deliveries.
 // It reads no channel state.
 func (e *Endpoint) VerifyProposedDeliveries(deliveries []*proof.Delivery) error {

@@ -116,6 +116,8 @@ type Detector struct {
 
 	// disputed is the last logged set of ledgers with an overdue challenge.
 	disputed label.Set
+	// keyConflicts holds the ledgers whose conflicting key changes are logged.
+	keyConflicts label.Set
 	// faulty is the committed set. accusations holds verified evidence against other ledgers.
 	faulty      label.Set
 	accusations map[label.LedgerID]proof.Accusation
@@ -225,6 +227,16 @@ func (d *Detector) inspectCommittedState() clock.Instant {
 	return min(d.challenges.Advance(now, d.config.Ledger.ListChallenges), d.resolver.Advance(now, d.config.Engine.NextBlockTime(), d.config.Ledger))
 }
 
+func (d *Detector) logKeyConflicts() {
+	for id := range d.config.Keyring.RemainingLedgers().Subtract(d.keyConflicts).All() {
+		err := d.config.Keyring.CheckKeyConflict(id)
+		if err != nil {
+			d.keyConflicts.Add(id)
+			d.loop.Logger().Error("accepting no messages of a ledger; the authority must retire it", "error", err)
+		}
+	}
+}
+
 // learnRetirements copies the committed retirements to the keyring, from which gossip and clients learn them.
 func (d *Detector) learnRetirements() {
 	for retired := range d.config.Ledger.RetiredLedgers().Subtract(d.config.Keyring.RetiredLedgers()).All() {
@@ -279,6 +291,7 @@ func (d *Detector) Advance() clock.Instant {
 	}
 	d.submittedAt = d.loop.Now()
 	d.updateQuotas()
+	d.logKeyConflicts()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))
 	for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {

@@ -61,6 +61,9 @@ type chain struct {
 	hashes, bodies []proof.Hash
 	// version is Node.version as of the last change of head.
 	version uint64
+	// keysVersion is Node.version as of the last change of keyChangeCount.
+	keysVersion    uint64
+	keyChangeCount int
 }
 
 func (c *chain) getHeight() uint64 { return c.head.Header.Height }

@@ -10,6 +10,7 @@ package gossip
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -18,7 +19,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxEpochChainBytes is the size at which a summary takes no further ledger's epochs.
+// maxEpochChainBytes is the size at which a summary takes no further ledger's missing epochs.
 const maxEpochChainBytes = 1 << 20
 
 // Host is what a Node needs from its replica.
@@ -105,9 +106,16 @@ func (n *Node) syncWithKeyring() {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: label.LedgerID(len(n.chains)), Index: n.id.Index}})
 		n.chains = append(n.chains, chain{})
 	}
-	if version != n.keyringVersion {
-		n.keyringVersion = version
-		n.version++
+	if version == n.keyringVersion {
+		return
+	}
+	n.keyringVersion = version
+	n.version++
+	for index := range n.chains {
+		chain, count := &n.chains[index], n.keyring.CountKeyChanges(label.LedgerID(index))
+		if count != chain.keyChangeCount {
+			chain.keyChangeCount, chain.keysVersion = count, n.version
+		}
 	}
 }
 
@@ -161,13 +169,19 @@ func (n *Node) ListUnansweredLedgers() (ledgers label.Set) {
 
 func (n *Node) hasUpdatesFor(peer *peer) bool {
 	return peer.acknowledged != n.version ||
-		peer.manifestVersion < n.keyring.Manifest().Version || len(n.encodeMissingEpochs(peer)) > 0
+		peer.manifestVersion < n.keyring.Manifest().Version || len(n.encodeKeyChanges(peer)) > 0
 }
 
-func (n *Node) encodeMissingEpochs(peer *peer) (chain []byte) {
-	for ledger, epoch := range peer.epochs {
-		if epoch < uint64(n.keyring.CurrentEpoch(label.LedgerID(ledger))) && len(chain) < maxEpochChainBytes {
-			chain = append(chain, n.keyring.EncodeEpochChain(label.LedgerID(ledger))...)
+// encodeKeyChanges returns the epochs that peer lacks. Until peer acknowledges them, it also gets
+// each key conflict and, if it is of this ledger, each new epoch, to compare it with its own.
+func (n *Node) encodeKeyChanges(peer *peer) (chain []byte) {
+	for index := range n.chains {
+		ledger := label.LedgerID(index)
+		hasConflict := n.keyring.CheckKeyConflict(ledger) != nil
+		needsComparison := n.chains[index].keysVersion > peer.acknowledged && (hasConflict || peer.id.Ledger == n.id.Ledger)
+		isMissing := !hasConflict && index < len(peer.epochs) && peer.epochs[index] < uint64(n.keyring.CurrentEpoch(ledger))
+		if needsComparison || isMissing && len(chain) < maxEpochChainBytes {
+			chain = append(chain, n.keyring.EncodeKeyChanges(ledger)...)
 		}
 	}
 	return chain
@@ -178,7 +192,7 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	manifest := n.keyring.Manifest()
 	outgoing := summary{
 		isPoll: isPoll || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
-		epochChain: n.encodeMissingEpochs(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
+		epochChain: n.encodeKeyChanges(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
 		isClockTrusted: n.isClockTrusted(),
 	}
 	for index := range n.chains {
@@ -249,5 +263,5 @@ func (n *Node) learnKeys(received *summary) error {
 			return err
 		}
 	}
-	return n.keyring.AddEpochChain(received.epochChain)
+	return n.keyring.CompareAndAddEpochChain(slices.Concat(received.epochChain, received.segmentEpochs))
 }

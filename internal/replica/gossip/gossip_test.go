@@ -183,11 +183,7 @@ func TestKeysSpreadAfterPartitionAndThenNothingIsSent(t *testing.T) {
 		}
 	}
 	network.runFor(10 * time.Second)
-	network.messageCount = 0
-	network.runFor(time.Minute)
-	if network.messageCount > 0 {
-		t.Fatalf("an idle network sent %d messages", network.messageCount)
-	}
+	network.expectSilence()
 }
 
 func (n *testNetwork) expectReadiness(ledger label.LedgerID, expected error) {
@@ -273,5 +269,43 @@ func TestPartitionDoesNotAdmitClockThatIsAhead(t *testing.T) {
 			replica.clockOffset = 0
 		}
 		network.expectReadiness(0, nil)
+	}
+}
+
+func TestKeyConflictSpreadsAndThenNothingIsSent(t *testing.T) {
+	for _, hasConflict := range []bool{false, true} {
+		network, first := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+		second, forged := first, first
+		if hasConflict {
+			second.AddEmptyBlocks(1)
+		}
+		forged.AddEmptyBlocks(2)
+		unsigned := forged.ChangeKeys()
+		unsigned.Certified.Certificate.View++
+		keyrings := []*proof.Keyring{network.replicas[0].keyring, network.replicas[1].keyring}
+		err := errors.Join(keyrings[0].AddEpochChange(first.ChangeKeys()), keyrings[0].AddEpochChange(first.ChangeKeys()), keyrings[1].AddEpochChange(second.ChangeKeys()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = keyrings[0].CompareAndAddEpochChain(unsigned.AppendTo(nil))
+		if !errors.Is(err, proof.ErrInvalidCertificate) {
+			t.Fatalf("the error of an unsigned change is %v, expected %v", err, proof.ErrInvalidCertificate)
+		}
+		network.runFor(10 * time.Second)
+		for _, replica := range network.replicas {
+			if err := replica.keyring.CheckKeyConflict(thirdParty); (err != nil) != hasConflict {
+				t.Errorf("hasConflict is %t, but replica %s reports %v", hasConflict, replica.id, err)
+			}
+		}
+		network.expectSilence()
+	}
+}
+
+func (n *testNetwork) expectSilence() {
+	n.t.Helper()
+	n.messageCount = 0
+	n.runFor(time.Minute)
+	if n.messageCount > 0 {
+		n.t.Fatalf("an idle network sent %d messages", n.messageCount)
 	}
 }

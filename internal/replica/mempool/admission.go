@@ -90,6 +90,21 @@ func (p *Pool) AdmitArrivals() {
 	})
 }
 
+// ReverifyProofs returns the requests that have a proof to the arrivals, for a new view. A key change, a revocation or
+// an expiry can invalidate a verified proof, and followers would reject every block that has it until its deadline.
+func (p *Pool) ReverifyProofs() {
+	hasProof := func(request *pooledRequest) bool { return request.Request().Kind.HasPayload() }
+	// The clients' watches remain, so the new arrivals need no response.
+	ownSession := p.replicaSessions[p.loop.ID().Index]
+	for _, request := range p.queue {
+		if hasProof(request) {
+			ownSession.ChargeMemory(measureRequest(request.Encoded))
+			p.arrivals = append(p.arrivals, arrival{Reply: session.Reply{Session: ownSession}, encoded: request.Encoded, arrivedAt: p.loop.Now()})
+		}
+	}
+	p.removeRequests(hasProof)
+}
+
 // admitVerified removes the first arrivals, which decode to requests.
 func (p *Pool) admitVerified(requests []ledger.PreparedRequest) {
 	arrivals, pooled := p.arrivals[:len(requests)], make([]pooledRequest, len(requests))

@@ -137,12 +137,14 @@ func (c *Challenges) handleChallenge(now clock.Instant, from proof.ReplicaID, en
 			startedCount++
 		}
 	}
-	if err := received.Verify(c.Archive.Keyring, c.VerifyAuditor); err != nil {
-		return err
-	}
+	err = received.Verify(c.Archive.Keyring, c.VerifyAuditor)
 	if startedCount == maxServedPerReplica {
+		err = fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
+	}
+	if err != nil {
+		// Silence would cause a dispute: a committed challenge outlasts its auditor's certificate.
 		c.Host.SendToChallenges(from, c.signPrunedAnswer(received.Gap).AppendTo([]byte{messageAnswer}))
-		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
+		return err
 	}
 	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}})
 	return nil
