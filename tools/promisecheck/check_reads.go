@@ -84,8 +84,9 @@ func (c *checker) checkView(recorded *call, view *message.ReceiptView) {
 		return
 	}
 	if consumer := origin.consumer; consumer != nil {
-		// A certified read names only the open order's destination.
-		isSameOrder := view.OrderID == consumer.OrderID || view.OrderID == receipt.OrderID{} && view.MovedTo == consumer.Ledger
+		// A certified read omits the order's ID. The version identifies it too, because only one order exports each.
+		isSameOrder := view.OrderID == consumer.OrderID ||
+			view.OrderID == receipt.OrderID{} && view.MovedTo == consumer.Ledger && state.Version == origin.consumedVersion
 		isAwaitingNotice := view.Status == message.StatusOutgoing && isSameOrder && consumer.Ledger != recorded.Ledger
 		c.require(state.Version <= origin.consumedVersion && (recorded.Start < consumer.End || isAwaitingNotice), ruleSingleControl, recorded,
 			"receipt %v is %v at version %d, but order %v consumed version %d", state.ID, view.Status, state.Version, consumer.OrderID, origin.consumedVersion)

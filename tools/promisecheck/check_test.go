@@ -80,6 +80,10 @@ var alterations = []struct {
 	alterRecord func(c []call)
 }{
 	{ruleSingleControl, "consumed version 0", func(c []call) { c[sourceReadIndex].Views = c[issueIndex].Views }},
+	{ruleSingleControl, "is OUTGOING at version 0", func(c []call) {
+		c[transferIndex].Views[0].State.Version, c[sourceReadIndex].Views = 2, slices.Clone(c[issueIndex].Views)
+		c[sourceReadIndex].Views[0].Status, c[sourceReadIndex].Views[0].MovedTo = message.StatusOutgoing, 1
+	}},
 	{ruleSingleControl, "no controller", func(c []call) { c[destinationReadIndex].Views = nil }},
 	{ruleCompleteLabel, "in the graph", func(c []call) { c[destinationReadIndex].Views[0].Label = label.New(1) }},
 	{ruleCompleteLabel, "holdings via sdk", func(c []call) { c[holdingsIndex].Views[0].Label = label.New(1) }},
