@@ -30,6 +30,9 @@ func formatDataFileName(hash storagetypes.FileHash, suffix string) string {
 
 // parseDataFileName accepts the name of an intact or damaged data file.
 func parseDataFileName(name string) (hash storagetypes.FileHash, isValid bool) {
+	if !strings.HasSuffix(name, dataSuffix) && !strings.HasSuffix(name, damagedSuffix) {
+		return hash, false // A start calls this for every archive file.
+	}
 	decoded, _ := hex.DecodeString(name[:min(len(name), hex.EncodedLen(len(hash)))])
 	copy(hash[:], decoded)
 	return hash, name == formatDataFileName(hash, dataSuffix) || name == formatDataFileName(hash, damagedSuffix)

@@ -24,8 +24,8 @@ type recordRun struct {
 	state           []byte
 	pendingBlocks   map[uint64]record
 	endOffset       int
-	// precedesMarker reports that the file proves that synced data follows the run.
-	precedesMarker bool
+	// precedesDamage reports that the file proves that damage follows the run.
+	precedesDamage bool
 }
 
 // salvageSegment returns the runs of a damaged segment in file order. A missing file has none.
@@ -37,7 +37,7 @@ func salvageSegment(directory FS, damaged *segment) ([]recordRun, error) {
 	var runs []recordRun
 	for offset := findNextRecord(data, 0, damaged); offset >= 0; {
 		run := readRecordRun(data, offset, damaged.salt)
-		run.precedesMarker = containsMarker(data, run.endOffset, damaged.salt)
+		run.precedesDamage = provesDamage(data, run.endOffset, damaged.salt)
 		runs = append(runs, run)
 		offset = findNextRecord(data, run.endOffset, damaged)
 	}
@@ -110,7 +110,7 @@ func groupEntries(entries []storagetypes.Entry, firstHeight, endHeight uint64) (
 // damaged record was the lock of an uncommitted block.
 func findIntactTail(runs []recordRun, syncedBytes int64) (tail recordRun, found bool) {
 	for _, run := range runs {
-		if !run.precedesMarker && int64(run.endOffset) >= syncedBytes {
+		if !run.precedesDamage && int64(run.endOffset) >= syncedBytes {
 			return run, run.state != nil && run.committedHeight > 0
 		}
 	}

@@ -90,7 +90,7 @@ type segmentScan struct {
 	identity      string
 	state         []byte
 	pendingBlocks map[uint64]extent
-	// damaged reports that the file itself proves that synced data follows the prefix.
+	// damaged reports that the file itself proves that damage follows the prefix.
 	damaged bool
 	// hasMarker reports a marker in the prefix.
 	hasMarker bool
@@ -117,7 +117,7 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 	salt, headerHeight, identity := reader.ReadUint64(), reader.ReadUint64(), reader.ReadBytes()
 	if reader.Finish() == nil && headerHeight == firstHeight {
 		scanned.salt, scanned.sizeBytes, scan.identity = salt, int64(envelopeBytes+len(header)), string(identity)
-		scan.damaged = !scan.applyRecords(data) || containsMarker(data, int(scanned.sizeBytes), salt)
+		scan.damaged = !scan.applyRecords(data) || provesDamage(data, int(scanned.sizeBytes), salt)
 		scan.state = bytes.Clone(scan.state)
 	}
 	scan.invalidBytes = len(bytes.TrimRight(data[scanned.sizeBytes:], "\x00"))
@@ -151,20 +151,4 @@ func (s *segmentScan) applyRecords(data []byte) bool {
 		}
 		s.segment.sizeBytes = location.end()
 	}
-}
-
-// containsMarker reports whether a valid marker starts at or after offset.
-func containsMarker(data []byte, offset int, salt uint64) bool {
-	pattern := binary.BigEndian.AppendUint64(nil, salt)
-	for ; offset+recordHeaderBytes <= len(data); offset++ {
-		distance := bytes.Index(data[offset+recordHeightOffset:], pattern)
-		if distance < 0 {
-			return false
-		}
-		offset += distance
-		if r, _, valid := parseRecord(data[offset:], salt, uint32(offset)); valid && r.kind == recordMarker {
-			return true
-		}
-	}
-	return false
 }
