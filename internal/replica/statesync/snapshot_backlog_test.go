@@ -74,7 +74,7 @@ func TestCheckpointBacklogIsBounded(t *testing.T) {
 
 func TestCheckpointIntervalFollowsTheStateSize(t *testing.T) {
 	snapshotter, source, _ := newIncrementalSnapshotter(t)
-	for _, test := range []struct{ stateMiB, expectedMiB int64 }{{0, 8}, {20, 32}, {130, 128}} {
+	for _, test := range []struct{ stateMiB, expectedMiB int64 }{{0, 8}, {20, 32}, {70, 64}} {
 		source.growState(t, test.stateMiB<<20)
 		if interval := snapshotter.computeIntervalBytes(); interval != test.expectedMiB<<20 {
 			t.Errorf("with a state of %d MiB, the interval is %d bytes, expected %d MiB", test.stateMiB, interval, test.expectedMiB)

@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"fmt"
-	"math/bits"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -28,7 +27,7 @@ type SnapshotOptions struct {
 	// take a snapshot. In format version 1 it is one window. It also delays pruning.
 	Period time.Duration
 	// A snapshot is due each time the log has grown by the size of the state, but at least MinLogBytes
-	// and at most MaxLogBytes. Checkpoints round that interval up to a power of two.
+	// and at most MaxLogBytes. For checkpoints, that interval is MinLogBytes times a power of two.
 	MinLogBytes, MaxLogBytes int64
 	// ChunkBytes is the unit of a transfer: a power of two, at most table.ChunkSize.
 	ChunkBytes int
@@ -131,12 +130,16 @@ func (s *Snapshotter) HandleCommit() {
 // more writes replace each other, and more short-lived records are never written (journal/write-bandwidth.md).
 func (s *Snapshotter) computeIntervalBytes() int64 {
 	source, options := s.config.Source, &s.config.Options
-	interval := max(min(source.Tables().SizeBytes(), options.MaxLogBytes), options.MinLogBytes)
+	stateBytes := source.Tables().SizeBytes()
 	if source.UsesFormatVersion1() {
-		return interval
+		return max(min(stateBytes, options.MaxLogBytes), options.MinLogBytes)
 	}
 	// Each interval divides the longest one, so a changing size cannot postpone a checkpoint beyond that.
-	return 1 << bits.Len64(uint64(interval-1))
+	interval := options.MinLogBytes
+	for interval < stateBytes && 2*interval <= options.MaxLogBytes {
+		interval *= 2
+	}
+	return interval
 }
 
 // CheckProgress returns an error if the writes are so far behind that commits would soon wait for them.
