@@ -9,11 +9,14 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
 
 func TestRestorationsAreReadAfterAnOutage(t *testing.T) {
-	event := message.Event{Kind: message.EventRestored, Ledger: 2, Receipts: []message.ReceiptView{{State: prooftest.NewState(1, 0)}}}
+	event := message.Event{Kind: message.EventRestored, Ledger: 2, Reason: message.ReasonExpired, Receipts: []message.ReceiptView{
+		{Status: message.StatusActive, State: prooftest.NewState(1, 0), Label: label.New(1)},
+	}}
 	event.Receipts[0].State.Version = 5
 	page := auditquery.Page{Items: [][]byte{codec.AppendBytes(nil, event.AppendTo(nil))}}
 	synctest.Test(t, func(t *testing.T) {
