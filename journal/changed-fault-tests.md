@@ -51,8 +51,9 @@ the `owner_address` column, the field path of `silent_state_divergence`, the fau
 
 ## The reviewer's own change
 
-Nobody else has checked this one. After its timed part, the load generator read up to 256 histories at once. On a saturated machine
+After its timed part, the load generator read up to 256 histories at once. On a saturated machine
 they waited for the new query budget until one timed out, which failed an upgrade run. It now reads the same histories, 8 at a time.
+A second reviewer accepted that: the same 256 samples reach the checker, and a failed read still fails the run.
 
 ## A gap in the fixtures
 
@@ -63,3 +64,21 @@ change of execution under version 1 could pass them. `TestRecordedBlocks` now re
 A larger replay ran once. Of 1,046 ledgers from that commit's ledger tests (71,370 blocks), one differed, because its test sets the
 height by hand. All 1,648 chains of honest ledgers from its simulator reproduced their certified headers. 57 of them first failed, and
 passed with the 512-byte batches that their seeds had drawn.
+
+## Changes after 2bbb9f7
+
+The second reviewer wrote none of these either, and read the diff of every changed test in `internal/testkit` and `tools/promisecheck`.
+
+One check was weaker. A certified read no longer has the open order's ID, so promisecheck matched an `OUTGOING` view by its destination. That also accepted
+a stale view of an earlier, refused order to the same destination. The view must now have the version that the saved order consumed, which only one order
+can export. A new altered record passes the weaker check and fails this one (run).
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Chaos `hasHaltedOnOwnFork` (earlier) | `ErrForked` explains an exit, beside `ErrDiverged`. | Only at a dishonest ledger, and only as the last log line. Both are the required halt on the ledger's own fork; the height of the conflicting header selects one. |
+| End-to-end `TestRetirement` | The claim is the proof that the buyer's CLI kept. The forker's receipt is split and merged first. | The faults, their order and every earlier assertion remain, and four are new. |
+| Simulator's check for a recovery without a cause | It runs after the replica's step, at the same simulated time. | A recovery needs a committed block to end, so it is still visible. |
+| `WithColdFiles` | It also sets `MaxLogBytes`. | That keeps the old checkpoint interval of 8 KiB. |
+| `WithFrequentCompactions`, `DamageHeight` | 64 KiB of recent commits; the bit flips in the compressed form. | Compaction reads both memory and the log. A field that is not found still fails the run. |
+| Channel `network_test.go`, and the test of forged deliveries | One endpoint checks a block again; four must reject instead of three. | Stricter. Each endpoint now checks every delivery that it is given. |
+| `TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader` | A second case delays 10% of the packets. | The first case is the old test. |
