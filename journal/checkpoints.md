@@ -65,6 +65,31 @@ A `b3ceb6e` ledger with 11 million tombstones, some in Pebble, was upgraded one 
 846 MB in 58 s at a load average of 80, while 8 more queued and transfers continued. In another run, a wiped `b3ceb6e` replica
 installed a snapshot for which one old and one new peer vouched.
 
+## A long checkpoint stopped the commits
+
+That migration would shed orders after 40 s and stop commits after 80 s, because each queued checkpoint keeps pages captured. Moving the tombstones
+over many checkpoints does not help: the first must still contain them all. A pause in the schedule would have to guess the disk's speed, since all
+replicas must select the same heights. But an increment does not depend on earlier files. Later checkpoints now write theirs while the
+long one runs, and then hold only a header. The limit of 16 counts only those with captured pages or frozen records. This is tested with a
+checkpoint that never ends, and was not repeated with real tombstones.
+
+## The aged network
+
+One run on 32 cores with IFMA, by an unprivileged user, with an interval of up to 128 MiB ([write-bandwidth.md](write-bandwidth.md)):
+`measure -devnet-flags '--retention-size 32MiB' -receipts 4000000 -rate 30000 -seconds 40 steady age steady kill-leader:seconds=30 wipe-follower:seconds=45`.
+
+| | p99, ms | Read p99, ms | µs | Written, KB |
+|---|---|---|---|---|
+| New | 250 | 69 | 663 | 8.7 |
+| After 30 million IDs | 184 | 38 | 658 | 8.3 |
+
+The new network had up to 3 cores of steal time. Its seconds with little steal had a p99 of about 205 ms. After 5 s of downtime, the killed leader was ready in
+4.8 s, and the worst second's p99 was 340 ms. It replayed 124 blocks, of up to 400. The wiped follower was ready in 11.2 s; the retention left it little history to copy.
+
+`statebench` has 1.68 bytes of resident memory per ID at 30 million. The replicas' own memory does not confirm that: it rose from about 450 to 720 MiB,
+which includes a second trace's receipts and whatever the ageing's large blocks left in the heap. Ageing took 454 s, and is limited by the
+execution of 1,000-way merges on the event loop, so more clients would not shorten it.
+
 ## What failed
 
 - **Sorting the free list does not shrink a slab.** Records that expire at the high end return to the head of the list and are reused at
