@@ -17,6 +17,8 @@ type slotAssignment struct {
 	isSecondary bool
 	// isOutgoing means that the slot holds an input of another order.
 	isOutgoing bool
+	// isUnused means that the slot is known to have no record or tombstone.
+	isUnused bool
 	// replacedMinVersion follows the version of a replaced tombstone that has no variant. Otherwise it is 0.
 	replacedMinVersion uint64
 }
@@ -135,6 +137,7 @@ func (l *Ledger) assignSlot(s *settlement, state message.ReceiptVersion, variant
 		}
 		s.hasSecondarySlot, contents = true, l.loadSlotContents(slot.computeKey(state.ID))
 	}
+	slot.isUnused = contents.status == message.StatusUnknown
 	if contents.status == message.StatusOutgoing {
 		slot.isOutgoing, s.isBlocked, s.blockingKey = true, true, l.record.outgoing.orderID
 	}

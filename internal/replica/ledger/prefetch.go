@@ -11,6 +11,9 @@ import (
 // prefetchWindow is the number of inputs whose records are prefetched together.
 const prefetchWindow = 64
 
+// minPrefetchedTails is the size below which the index of receiptTails stays in the cache.
+const minPrefetchedTails = 1024
+
 // messagePosition locates a message in a block's batches.
 type messagePosition struct{ batchIndex, index int }
 
@@ -81,7 +84,6 @@ func (l *Ledger) prefetchStatement(batch *PreparedBatch, summary *messageSummary
 func (l *Ledger) prefetchExport(batch *PreparedBatch, summary *messageSummary) {
 	digests := batch.getDigests(summary)
 	l.pendingOrders.PrefetchAbsent(digests[0][:])
-	l.waitingOrders.PrefetchAbsent(digests[0][:])
 	l.orderDecisions.prefetchDecision((*receipt.OrderID)(&digests[0]))
 	l.prefetchEarlyConfirms((*receipt.OrderID)(&digests[0]), &digests[len(digests)-1])
 	if summary.hasPlan {
@@ -101,6 +103,10 @@ func (l *Ledger) prefetchOrderReceipts(batch *PreparedBatch, index int) {
 		if found {
 			l.prefetchArrival(peekLastInputID(value))
 		}
+	case summary.hasPlan:
+		for _, group := range batch.arena.exports[summary.exportIndex].plan.groups {
+			l.earlyConfirms.Prefetch(group.makeEarlyConfirmKey((*receipt.OrderID)(&digests[0]))[:])
+		}
 	case summary.isForSource:
 		l.prefetchExportedReceipts(&digests[0])
 		value, found := l.preparedSettles.Get(digests[0][:])
@@ -119,6 +125,7 @@ func prefetchPlan(exports []plannedExport) {
 	table.PrefetchValue(&e.summary)
 	table.PrefetchValue(&e.plan.inputs[0])
 	table.PrefetchValue(&e.plan.transits[0])
+	table.PrefetchValue(&e.plan.groups[0])
 	table.PrefetchBytes(e.plan.outputs)
 	table.PrefetchBytes(e.summary.encoded)
 }
@@ -161,13 +168,17 @@ func (l *Ledger) prefetchExportedReceipts(orderID *receipt.Digest) {
 
 func (l *Ledger) prefetchRecord(id []byte) {
 	l.receipts.Prefetch(id)
-	l.receiptTails.Prefetch(id)
+	if l.receiptTails.Len() >= minPrefetchedTails {
+		l.receiptTails.Prefetch(id)
+	}
 }
 
 // prefetchArrival is for a receipt that is probably not live here.
 func (l *Ledger) prefetchArrival(id *receipt.ID) {
 	l.receipts.PrefetchAbsent(id[:])
-	l.receiptTails.PrefetchAbsent(id[:])
+	if l.receiptTails.Len() >= minPrefetchedTails {
+		l.receiptTails.PrefetchAbsent(id[:])
+	}
 	l.tombstones.Prefetch(id[:])
 }
 

@@ -124,7 +124,7 @@ func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 		l.recordSlotUse(input.ID, slot)
 		if hasNewID(output) {
 			l.replaceWithTombstone(key, tombstone{status: message.StatusConsumed, movedTo: l.id, variant: slot.variant, version: input.Version})
-		} else {
+		} else if !slot.isUnused {
 			l.tombstones.Delete(key[:])
 		}
 	}
