@@ -44,7 +44,7 @@ type decisionStore struct {
 	groups         map[receipt.Timestamp]*decisionGroup
 	lastUsedGroup  *decisionGroup
 	modifiedGroups []*decisionGroup
-	spareIndex     decisionIndex
+	spareIndex     positionIndex
 }
 
 type decisionGroup struct {
@@ -54,7 +54,7 @@ type decisionGroup struct {
 	// lastBatch is newer than its record while isModified is set.
 	lastBatch  decisionBatch
 	isModified bool
-	index      decisionIndex
+	index      positionIndex
 }
 
 func (g *decisionGroup) getLastBatchIndex() int { return (g.decisionCount - 1) / batchDecisionCount }
@@ -250,7 +250,7 @@ func (s *decisionStore) loadGroup(end receipt.Timestamp) (group *decisionGroup) 
 func (s *decisionStore) addGroup(end receipt.Timestamp) *decisionGroup {
 	group := &decisionGroup{end: end, index: s.spareIndex}
 	if group.index == nil {
-		group.index = make(decisionIndex, minDecisionIndexSize)
+		group.index = make(positionIndex, minPositionIndexSize)
 	}
 	clear(group.index)
 	s.groups[end], s.spareIndex = group, nil

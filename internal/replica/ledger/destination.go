@@ -85,7 +85,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		if plan == nil {
 			plan = l.planSettlement([]heldExport{getStatement()})
 		}
-		waiting.confirmedBy = l.peekConfirmExport(&orderID, plan.groups)
+		waiting.confirmedBy = l.peekConfirmExports(&orderID, plan.groups)
 		isPending := waiting.confirmedBy.IsEmpty() && l.maybeAddPendingOrder(export, plan)
 		if isPending {
 			return

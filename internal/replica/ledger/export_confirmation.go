@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/label"
@@ -29,35 +28,63 @@ func (g inputGroup) makeEarlyConfirmKey(orderID *receipt.OrderID) *earlyConfirmK
 	return key
 }
 
-// handleConfirmExport ignores a message about a decided order. If that order has settled
-// unconfirmed, the issuer answers its Settle with Confirms.
+// exportConfirmation is the content of a ConfirmExport.
+type exportConfirmation struct {
+	orderID receipt.OrderID
+	group   inputGroup
+}
+
+// handleConfirmExport postpones a message that no pending order awaits, because its Export may follow in the block.
 func (l *Ledger) handleConfirmExport(orderID *receipt.OrderID, group inputGroup) {
 	if l.rulesVersion < rulesVersion2 || l.block.Time > orderID.Deadline() {
 		return
 	}
+	isConsumed := l.maybeConsumeConfirmExport(orderID, group)
+	if !isConsumed {
+		l.postponedConfirms = append(l.postponedConfirms, exportConfirmation{*orderID, group})
+	}
+}
+
+// maybeConsumeConfirmExport ignores a message about a decided order. If that order has settled
+// unconfirmed, the issuer answers its Settle with Confirms.
+func (l *Ledger) maybeConsumeConfirmExport(orderID *receipt.OrderID, group inputGroup) bool {
 	isApplied := l.maybeConfirmPendingOrder(orderID, group)
-	if isApplied || l.orderDecisions.hasDecision(orderID) {
-		return
+	return isApplied || l.orderDecisions.hasDecision(orderID)
+}
+
+// applyPostponedConfirms follows the block's batches. It stores the messages that still have no pending order.
+func (l *Ledger) applyPostponedConfirms() {
+	for index := range l.postponedConfirms {
+		orderID, group := &l.postponedConfirms[index].orderID, l.postponedConfirms[index].group
+		isConsumed := l.maybeConsumeConfirmExport(orderID, group)
+		isNew := !isConsumed && l.putEarlyConfirm(group.makeEarlyConfirmKey(orderID), group.issuer)
+		if isNew {
+			l.countConfirmations(*orderID, uint32(group.inputCount))
+		}
+		l.drainLocalWork()
 	}
-	isNew := l.putEarlyConfirm(group.makeEarlyConfirmKey(orderID), group.issuer)
-	if isNew {
-		l.countConfirmations(*orderID, uint32(group.inputCount))
-	}
+	l.postponedConfirms = l.postponedConfirms[:0]
 }
 
 func (l *Ledger) hasConfirmExport(orderID *receipt.OrderID, group inputGroup) bool {
 	return l.rulesVersion >= rulesVersion2 && group.issuer != l.id && l.getEarlyConfirms(group.makeEarlyConfirmKey(orderID)).Contains(group.issuer)
 }
 
-// peekConfirmExport returns the source if it is the only issuer, and its ConfirmExport is the next
-// message. The order can then settle without becoming pending.
-func (l *Ledger) peekConfirmExport(orderID *receipt.OrderID, groups []inputGroup) (confirmedBy label.Set) {
-	group := groups[0]
-	if l.rulesVersion < rulesVersion2 || len(groups) > 1 || group.issuer != group.source || group.source == l.id || len(l.laterMessages) == 0 {
-		return confirmedBy
+// peekConfirmExports returns the other issuers of groups, which have one source, if the block has the
+// ConfirmExport of each. The order can then settle without becoming pending.
+func (l *Ledger) peekConfirmExports(orderID *receipt.OrderID, groups []inputGroup) (confirmedBy label.Set) {
+	if l.rulesVersion < rulesVersion2 || groups[0].source == l.id {
+		return label.Set{}
 	}
-	l.encodeBuffer = group.makeConfirmExport(orderID).AppendTo(l.encodeBuffer[:0])
-	if bytes.Equal(l.laterMessages[0], l.encodeBuffer) {
+	for _, group := range groups {
+		if group.issuer == l.id {
+			continue
+		}
+		l.encodeBuffer = group.makeConfirmExport(orderID).AppendTo(l.encodeBuffer[:0])
+		_, found := l.blockConfirms.findMessage(blockConfirm{group.issuer, l.encodeBuffer})
+		if !found || l.retired.Contains(group.issuer) {
+			return label.Set{}
+		}
 		confirmedBy.Add(group.issuer)
 	}
 	return confirmedBy

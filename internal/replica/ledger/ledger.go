@@ -7,6 +7,8 @@
 package ledger
 
 import (
+	"hash/maphash"
+
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
@@ -54,8 +56,9 @@ type Ledger struct {
 	output Output
 	// localMessages holds the encoded messages to this ledger that are not yet applied.
 	localMessages [][]byte
-	// laterMessages follow the current message in its batch.
-	laterMessages [][]byte
+	// blockConfirms and postponedConfirms are empty outside applyBatches.
+	blockConfirms     blockConfirms
+	postponedConfirms []exportConfirmation
 	// readyOrders holds the waiting orders to evaluate again.
 	readyOrders []receipt.OrderID
 	// pinChanges holds the block's changes to archivePins, sorted by height.
@@ -89,7 +92,11 @@ type Ledger struct {
 
 // New declares the ledger's tables in store and returns the ledger.
 func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
-	return &Ledger{preparer: preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier}, tables: declareTables(&config, store)}
+	return &Ledger{
+		preparer:      preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier},
+		tables:        declareTables(&config, store),
+		blockConfirms: blockConfirms{seed: maphash.MakeSeed()},
+	}
 }
 
 // ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
@@ -121,6 +128,7 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 }
 
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
+	l.blockConfirms.collectMessages(batches)
 	var next messagePosition
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
@@ -134,7 +142,6 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 				next = l.prefetchMessages(batches, next)
 			}
 			messageCount++
-			l.laterMessages = batch.Encoded[index+1:]
 			switch summary := batch.getSummary(index); {
 			case summary.isMalformed:
 				if summary.kind.IsStatement() {
@@ -148,7 +155,8 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 			l.drainLocalWork()
 		}
 	}
-	l.laterMessages = nil
+	l.applyPostponedConfirms()
+	l.blockConfirms.releasePayload()
 	return messageCount
 }
 

@@ -87,6 +87,10 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: []string{".", "-run", "TestFaultScenarios/parked_step_flood"}, ExpectedOutput: "expected the ACTIVE, confirmed state",
 		},
 		{
+			Name: "any_sender_confirms_in_the_block", File: "block_confirms.go", Old: "blockConfirm{batches[index].Sender,", New: "blockConfirm{min(batches[index].Sender, 1),",
+			TestArguments: []string{".", "-run", "TestConfirmExportsInTheBlockOfTheirExport"}, ExpectedOutput: "records are",
+		},
+		{
 			Name: "issued_ids_are_predictable", File: "../../../message/warrant.go", Old: "r.OperatorSignature[:]...", New: "r.OperatorSignature[:0]...",
 			TestArguments: []string{"../../../message", "-run", "TestIssuedIDsDependOnTheOperatorSignature"}, ExpectedOutput: "is predictable",
 		},

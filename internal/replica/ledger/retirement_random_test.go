@@ -121,7 +121,7 @@ func TestPlantedRetirementBugs(t *testing.T) {
 		{"partial_trade", "TestRetirementDoesNotHalfApply", command + "planner.go", "if !isPartial {", "if true || !isPartial {"},
 		{"predictable_id", "TestRetirementIDCannot", common + "preimage.go", ", signature[:]))", "))"},
 		{"removed_has_only_retired", "TestRetirementLabel", "reclaim.go", "l.knownLedgers.Subtract(label.NewSet(l.id))", "l.retired"},
-		{"decision_waits_for_clock", random, "timers.go", ".Subtract(l.retired)", ""},
+		{"decision_waits_for_clock", random, "decision_pruning.go", " && !l.retired.Contains(source)", ""},
 		{"holder_need_not_seal", "TestRetirementWaits", common + "preimage.go", "seals[producer].Contains(holder)", "!seals[producer].IsEmpty()"},
 		{"digest_stays_registered", random, "reclaim.go", "l.registry.Delete(preimage.digest[:])", ""},
 		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(record.Request)", ""},
