@@ -70,6 +70,19 @@ type ItemSelector struct {
 	tree  merkle.Tree
 }
 
+func (s *ItemSelector) ensureTree() {
+	if s.tree.Len() == 0 {
+		s.tree.Build(s.Order.appendLeafHashes(make([]merkle.Hash, 0, 16)))
+	}
+}
+
+// ComputeID is Order.ComputeID. Afterwards a copy of s selects items without hashing,
+// also if its Order is replaced by an equal one.
+func (s *ItemSelector) ComputeID(network NetworkID) OrderID {
+	s.ensureTree()
+	return s.Order.Header.computeOrderID(network, len(s.Order.Items), s.tree.Root())
+}
+
 // SelectItems returns the partial order with the items at indexes, which must
 // be non-empty, strictly ascending and in range. The result shares memory with
 // the order and with indexes.
@@ -77,9 +90,7 @@ func (s *ItemSelector) SelectItems(indexes []int) PartialOrder {
 	if len(indexes) == len(s.Order.Items) {
 		return PartialOrder{Order: *s.Order}
 	}
-	if s.tree.Len() == 0 {
-		s.tree.Build(s.Order.appendLeafHashes(nil))
-	}
+	s.ensureTree()
 	items := make([]Item, len(indexes))
 	for includedIndex, index := range indexes {
 		items[includedIndex] = s.Order.Items[index]

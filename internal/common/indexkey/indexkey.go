@@ -83,3 +83,25 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 	}
 	return keys
 }
+
+// AppendEventOwnerKeys appends the keys of the owners that event names.
+func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
+	for index := range event.Receipts {
+		keys = append(keys, ForOwner(event.Receipts[index].State.Owner[:]))
+	}
+	for index := range event.Inputs {
+		keys = append(keys, ForOwner(event.Inputs[index].OwnerPrefix[:]))
+	}
+	return keys
+}
+
+// AppendRequestOwnerKeys appends the keys of the owners of request's inputs, which a source's events do not name.
+func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
+	if request.Kind == message.RequestRedeem {
+		return append(keys, ForOwner(request.Input.Owner[:]))
+	}
+	for _, input := range request.Order.Inputs {
+		keys = append(keys, ForOwner(input.Owner[:]))
+	}
+	return keys
+}

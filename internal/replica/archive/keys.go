@@ -98,8 +98,9 @@ func (c *keyCollector) addStatement(author label.LedgerID, encoded []byte) {
 func AppendOwnerKeys(keys []uint64, requests [][]byte, encodedEvents []byte) []uint64 {
 	var request message.Request
 	for _, encoded := range requests {
-		for input := range IterateInputs(&request, encoded) {
-			keys = append(keys, indexkey.ForOwner(input.Owner[:]))
+		err := request.Parse(encoded)
+		if err == nil {
+			keys = indexkey.AppendRequestOwnerKeys(keys, &request)
 		}
 	}
 	// These two are frequent, and name no owner.
@@ -107,12 +108,7 @@ func AppendOwnerKeys(keys []uint64, requests [][]byte, encodedEvents []byte) []u
 		return kind != message.EventExported && kind != message.EventEndorsed
 	}
 	for event := range iterateEvents(encodedEvents, mayNameOwner) {
-		for index := range event.Receipts {
-			keys = append(keys, indexkey.ForOwner(event.Receipts[index].State.Owner[:]))
-		}
-		for index := range event.Inputs {
-			keys = append(keys, indexkey.ForOwner(event.Inputs[index].OwnerPrefix[:]))
-		}
+		keys = indexkey.AppendEventOwnerKeys(keys, event)
 	}
 	return keys
 }

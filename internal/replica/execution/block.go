@@ -6,7 +6,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
-	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -24,7 +23,7 @@ type Result struct {
 	Events *blockdata.Events
 	// DisputeCount is the number of Dispute messages sent.
 	DisputeCount uint64
-	// OwnerKeys is the result of archive.AppendOwnerKeys.
+	// OwnerKeys is the result of ledger.Ledger.CopyOwnerKeys.
 	OwnerKeys []uint64
 
 	time      receipt.Timestamp
@@ -53,14 +52,6 @@ func (r *Result) ListIndexKeys() []uint64 {
 	return gossip.AppendIndexKeys(r.indexKeys, r.Inputs.Deliveries)
 }
 
-func (r *Result) collectOwnerKeys() {
-	requests := make([][]byte, len(r.Inputs.Requests))
-	for index := range requests {
-		requests[index] = r.Inputs.Requests[index].Encoded
-	}
-	r.OwnerKeys = archive.AppendOwnerKeys(make([]uint64, 0, len(r.indexKeys)/2), requests, r.Events.Encoded)
-}
-
 // ExecuteBlock applies block, whose payload decodes to inputs, in a new transaction and returns its header.
 func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Header {
 	if errors.Is(inputs.parseErr, ledger.ErrUnknownRulesVersion) {
@@ -82,10 +73,11 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		batches := e.applyDeliveries(inputs)
 		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: inputs.RulesVersion}
 		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
+		e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
 		e.channels.DropOutboxes(e.ledger.RetiredLedgers())
 	})
 	var err error
-	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTree() }, e.executed.collectOwnerKeys}, e.channels.ListHashingTasks()...)...)
+	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)...)
 	e.loop.Halt(err)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
 	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))

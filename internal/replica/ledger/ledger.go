@@ -10,6 +10,7 @@ import (
 	"hash/maphash"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -52,8 +53,9 @@ type Ledger struct {
 	tables
 	cache
 
-	block  BlockContext
-	output Output
+	block     BlockContext
+	output    Output
+	ownerKeys []uint64
 	// localMessages holds the encoded messages to this ledger that are not yet applied.
 	localMessages [][]byte
 	// blockConfirms and postponedConfirms are empty outside applyBatches.
@@ -105,7 +107,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.refreshCache()
-	l.block, l.output = block, output
+	l.block, l.output, l.ownerKeys = block, output, l.ownerKeys[:0]
 	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
@@ -183,6 +185,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 	case message.RequestAcceptWarrantGaps:
 		l.handleAcceptWarrantGaps(id, request.GapCount)
 	case message.RequestRedeem:
+		l.ownerKeys = indexkey.AppendRequestOwnerKeys(l.ownerKeys, &request.Request)
 		l.handleRedeem(id, &request.Input)
 	case message.RequestEndorse:
 		l.handleEndorse(id, request.ReceiptIDs)

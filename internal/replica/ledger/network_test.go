@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -181,7 +184,28 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		}
 		n.onEvent(id, &event)
 	}
+	n.checkOwnerKeys(target, requests, output)
 	n.requireNoError(n.checker.CheckSafety(n.honest))
+}
+
+// checkOwnerKeys compares the owner keys of the last block with those that a rebuilt index derives from its decided requests and its events.
+func (n *network) checkOwnerKeys(target *node, requests []ledger.PreparedRequest, output *blockOutput) {
+	var decided [][]byte
+	for index := range requests {
+		if target.FindRequestHeight(requests[index].ID) == target.height {
+			decided = append(decided, requests[index].Encoded)
+		}
+	}
+	var events []byte
+	for _, event := range output.events {
+		events = codec.AppendBytes(events, event)
+	}
+	actual, expected := target.CopyOwnerKeys(), archive.AppendOwnerKeys(nil, decided, events)
+	slices.Sort(actual)
+	slices.Sort(expected)
+	if !slices.Equal(slices.Compact(actual), slices.Compact(expected)) {
+		n.t.Errorf("height %d: owner keys are %x, expected %x", target.height, actual, expected)
+	}
 }
 
 func (n *network) enqueueMessage(from label.LedgerID, sent sentMessage) {

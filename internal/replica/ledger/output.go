@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -48,8 +50,13 @@ func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 	}
 	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
+	l.ownerKeys = indexkey.AppendEventOwnerKeys(l.ownerKeys, event)
 	l.addIndexKeys(indexkey.AppendEventKeys(l.indexKeys[:0], event))
 }
+
+// CopyOwnerKeys returns the index key of every owner whose feed may have an event of the last executed
+// block. They do not go to Output.AddIndexKey, whose keys all releases must agree on.
+func (l *Ledger) CopyOwnerKeys() []uint64 { return slices.Clone(l.ownerKeys) }
 
 // addIndexKeys keeps the memory of keys as l.indexKeys.
 func (l *Ledger) addIndexKeys(keys []uint64) {

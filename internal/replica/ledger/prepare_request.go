@@ -37,6 +37,8 @@ type PreparedRequest struct {
 	highestLedger label.LedgerID // that an order or a policy names
 	// firstStepDigests are the state digest and the transit digest of a single transfer.
 	firstStepDigests [2]receipt.Digest
+	// selector has the hashes of a basket's items, and no Order.
+	selector *receipt.ItemSelector
 }
 
 // requestBody is a request with everything that can be computed without state.
@@ -97,7 +99,11 @@ func (p *preparer) prepareRequests(encoded [][]byte, verify bool, verifier signi
 			continue
 		}
 		isTransfer, itemStart := decoded.Order.IsSingleTransfer(), len(work.signatures.items)
-		if !isTransfer {
+		if len(decoded.Order.Items) > 1 {
+			request.selector = &receipt.ItemSelector{Order: &decoded.Order}
+			request.ID = request.selector.ComputeID(p.genesis.Network)
+			request.selector.Order = nil
+		} else if !isTransfer {
 			request.ID = decoded.ComputeID(p.genesis.Network)
 		}
 		request.Err = p.prepareRequest(request, decoded, verify)

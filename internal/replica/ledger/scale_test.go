@@ -252,3 +252,26 @@ func FuzzExecuteBlock(f *testing.F) {
 		n.advanceTime(5*time.Minute, label.Set{}, n.deliverMessages)
 	})
 }
+
+func TestExportHasOnlyTheSignaturesOfItsStates(t *testing.T) {
+	const destination = 2
+	n := newNetwork(t, make([]proof.Policies, 3), label.Set{}, 0)
+	issued := n.issueStates(0, 2)
+	moved := n.settleOrder(1, issued[1:], receipt.NewTransfer(&issued[1], receipt.PublicKey{2}))
+	exportCount := 0
+	n.onMessage = func(from label.LedgerID, sent sentMessage) {
+		export, err := message.ParseMessage(sent.encoded)
+		n.requireNoError(err)
+		if export.Kind != message.KindExport {
+			return
+		}
+		exportCount++
+		if len(export.Signatures) != 1 || export.Signatures[0].Owner != export.States[0].Owner {
+			t.Errorf("Export of ledger %d has signatures %v, expected only that of %v", from, export.Signatures, export.States[0].Owner)
+		}
+	}
+	n.settleOrder(destination, []receipt.State{issued[0], moved[0]})
+	if exportCount != 3 {
+		t.Errorf("Export count is %d, expected 3", exportCount)
+	}
+}

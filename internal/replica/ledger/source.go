@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/label"
@@ -27,6 +30,7 @@ type exportBuffers struct {
 // handleOrder exports all of this source's inputs of an order, or none.
 func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	checkStoredValue("order", l.order.Parse(prepared.Encoded))
+	l.ownerKeys = indexkey.AppendRequestOwnerKeys(l.ownerKeys, &l.order)
 	orderID, order := prepared.ID, &l.order.Order
 	if order.InputCount() > 1 {
 		l.prefetchInputs(order)
@@ -52,7 +56,7 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 
 	export := &message.Message{
 		Kind: message.KindExport, OrderID: orderID, Order: receipt.PartialOrder{Order: *order},
-		States: states, Labels: labels, Signatures: l.order.Signatures,
+		States: states, Labels: labels, Signatures: l.selectSignatures(l.order.Signatures, states),
 	}
 	l.export.encodedOrder = export.Order.AppendWithStates(l.export.encodedOrder[:0], states)
 	l.sendStatement(destination, export, l.export.encodedOrder, true)
@@ -61,7 +65,23 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 		l.registerOwnExport(export, prepared)
 		issuers.Remove(l.id)
 	}
-	l.sendToIssuers(export, l.export.encodedOrder, issuers, l.needsConfirmation(order.Header.Mode, l.id, destination))
+	isAwaited := l.needsConfirmation(order.Header.Mode, l.id, destination)
+	if prepared.selector != nil {
+		l.sendPartsToIssuers(*export, *prepared.selector, issuers, isAwaited)
+	} else {
+		l.sendToIssuers(export, l.export.encodedOrder, issuers, isAwaited)
+	}
+}
+
+// selectSignatures removes the signatures that no step of an Export of states needs. Otherwise each
+// source of a swap would repeat those of all the others.
+func (l *Ledger) selectSignatures(signatures []message.OwnerSignature, states []receipt.State) []message.OwnerSignature {
+	if l.rulesVersion < rulesVersion2 || len(signatures) == 1 {
+		return signatures
+	}
+	return slices.DeleteFunc(signatures, func(signature message.OwnerSignature) bool {
+		return !slices.ContainsFunc(states, func(state receipt.State) bool { return state.Owner == signature.Owner })
+	})
 }
 
 // recordExport opens and decides the order of inputs.

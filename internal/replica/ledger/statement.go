@@ -25,7 +25,9 @@ func collectIssuers(states []receipt.State) label.Set {
 // with one item, encodedOrder may replace the statement's Order and States.
 func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, issuers label.Set, urgent bool) {
 	if len(statement.Order.Items) > 1 {
-		l.sendPartsToIssuers(*statement, issuers, urgent)
+		// The Merkle proofs of the parts cover the input digests, which decoding may have left zero.
+		transition.HashStates(statement)
+		l.sendPartsToIssuers(*statement, receipt.ItemSelector{}, issuers, urgent)
 		return
 	}
 	for issuer := range issuers.All() {
@@ -33,9 +35,8 @@ func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, 
 	}
 }
 
-func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set, urgent bool) {
-	// The Merkle proofs of the parts cover the input digests, which decoding may have left zero.
-	transition.HashStates(&statement)
+// sendPartsToIssuers is sendToIssuers for a basket. selector may have the hashes of its items.
+func (l *Ledger) sendPartsToIssuers(statement message.Message, selector receipt.ItemSelector, issuers label.Set, urgent bool) {
 	items := statement.Order.Items
 	itemStates := make([][]receipt.State, len(items))
 	states := statement.States
@@ -48,7 +49,7 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, issuers label.Set
 		}
 		itemStates[index], states = states[:count], states[count:]
 	}
-	selector := receipt.ItemSelector{Order: &statement.Order.Order}
+	selector.Order = &statement.Order.Order
 	part := message.Message{Kind: statement.Kind, Signatures: statement.Signatures, Reason: statement.Reason}
 	indexes := make([]int, 0, len(items))
 	part.States = make([]receipt.State, 0, len(statement.States))
