@@ -39,7 +39,7 @@ func (c Coverage) addStatus(status replica.Status) {
 			continue
 		}
 		for field, value := range counters.Fields() {
-			if value.CanUint() {
+			if value.CanUint() && field.IsExported() {
 				c[strings.ToLower(group.Name)+"."+field.Name] += value.Uint()
 			}
 		}
