@@ -48,7 +48,7 @@ func (s *Store) createArchiveWriter(firstHeight uint64, buffers *archiveBuffers)
 }
 
 // appendBatch writes the frames of compact entries that descend to the end height of the file.
-func (w *archiveWriter) appendBatch(entries iter.Seq2[compaction.SplitEntry, error]) error {
+func (w *archiveWriter) appendBatch(entries iter.Seq2[compaction.SplitEntry, error], onNextFrame func()) error {
 	encoder, lowestHeight := &w.buffers.encoder, w.created.endHeight()
 	encoder.Reset()
 	for entry, err := range entries {
@@ -60,9 +60,10 @@ func (w *archiveWriter) appendBatch(entries iter.Seq2[compaction.SplitEntry, err
 		if entry.Height > lowestHeight && encoder.CountInputBytes() < w.frameBytes {
 			continue
 		}
-		if err := w.writeFrame(entry.Height); err != nil {
+		if err := w.writeFrame(entry.Height); err != nil || entry.Height == lowestHeight {
 			return err
 		}
+		onNextFrame()
 	}
 	return nil
 }
@@ -122,7 +123,7 @@ func (s *Store) writeArchiveFile(entries []storagetypes.Entry) (*segment, error)
 	if err != nil {
 		return nil, err
 	}
-	err = writer.appendBatch(iterateBackward(entries))
+	err = writer.appendBatch(iterateBackward(entries), func() {})
 	if err == nil {
 		err = writer.finishFile()
 	}

@@ -80,8 +80,11 @@ func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
 			return err
 		}
 	}
-	c.buffers.encoder.OnProgress = s.newBatchPacer(firstHeight, endHeight).addBytes
-	err = c.writer.appendBatch(compaction.IterateSplitEntries(firstHeight, endHeight-1, s.ReadEntry))
+	pacer := s.newBatchPacer(firstHeight, endHeight)
+	defer pacer.finishBatch()
+	pacer.pauseForFrame(s.options.CompactionLeadPercent)
+	c.buffers.encoder.OnProgress = pacer.addBytes
+	err = c.writer.appendBatch(compaction.IterateSplitEntries(firstHeight, endHeight-1, s.ReadEntry), func() { pacer.pauseForFrame(100) })
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.
 		s.logger.Error("a compaction failed; its blocks stay in the log until the next start", "first_height", firstHeight, "error", err)

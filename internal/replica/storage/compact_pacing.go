@@ -18,18 +18,19 @@ const (
 	maxCongestionDelay = 30 * time.Second
 	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
 	maxBatchPause = 2 * time.Second
-	// pauseIntervalBytes is the least work between two pauses.
-	pauseIntervalBytes = 384 << 10
+	// Within a frame, a shortPause after each stepBytes of work lets the event loop have the
+	// thread. After a long one, the encoder would load its tables and text into the cache again.
+	shortPause = 200 * time.Microsecond
+	stepBytes  = 384 << 10
 	// removalPause spaces the removals of segments, because each delays the syncs of the log.
 	removalPause = 20 * time.Millisecond
 )
 
-// batchPacer distributes the pauses of one batch over its bytes.
+// batchPacer distributes the pause of one batch between its frames.
 type batchPacer struct {
-	sleep              func(time.Duration)
-	nanosecondsPerByte float64
-	remainingPause     time.Duration
-	pendingBytes       int
+	sleep                      func(time.Duration)
+	framePause, remainingPause time.Duration
+	pendingBytes               int
 }
 
 func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
@@ -43,15 +44,23 @@ func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
 		pause /= time.Duration(2 + backlogBlocks/backlogStepBlocks)
 	}
 	sizeBytes := s.estimateLogBytes(firstHeight, endHeight) * 3 / 2 // The log compresses to about two thirds.
-	return &batchPacer{sleep: s.pauseTask, nanosecondsPerByte: float64(pause) / float64(sizeBytes), remainingPause: pause}
+	return &batchPacer{sleep: s.pauseTask, framePause: pause / time.Duration(1+sizeBytes/s.getFrameBytes()), remainingPause: pause}
 }
+
+// pauseForFrame takes percent of the pause of one frame.
+func (p *batchPacer) pauseForFrame(percent int) {
+	pause := min(p.framePause/100*time.Duration(percent), p.remainingPause)
+	p.remainingPause -= pause
+	p.sleep(pause)
+}
+
+func (p *batchPacer) finishBatch() { p.sleep(p.remainingPause) }
 
 func (p *batchPacer) addBytes(count int) {
 	p.pendingBytes += count
-	if p.pendingBytes >= pauseIntervalBytes && p.remainingPause > 0 {
-		pause := min(time.Duration(p.nanosecondsPerByte*float64(p.pendingBytes)), p.remainingPause)
-		p.sleep(pause)
-		p.pendingBytes, p.remainingPause = 0, p.remainingPause-pause
+	if p.pendingBytes >= stepBytes {
+		p.pendingBytes = 0
+		p.sleep(shortPause)
 	}
 }
 

@@ -300,8 +300,8 @@ func TestCompactionPausesForAPartOfItsBlocksTime(t *testing.T) {
 	for _, pause := range pauses {
 		total += pause
 	}
-	if len(pauses) < 12 || total < blockCount*blockInterval/2 || total > blockCount*blockInterval*9/10 {
-		t.Errorf("the pauses are %v, expected at least 12 that take 50%% to 90%% of %v", pauses, blockCount*blockInterval)
+	if len(pauses) < 20 || total < blockCount*blockInterval/2 || total > blockCount*blockInterval*9/10 {
+		t.Errorf("the pauses are %v, expected at least 20 that take 50%% to 90%% of %v", pauses, blockCount*blockInterval)
 	}
 }
 

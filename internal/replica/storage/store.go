@@ -34,8 +34,8 @@ type Options struct {
 	// CompactionBlocks is the number of blocks at which an archive file can end,
 	// however small they are. Zero selects 256.
 	CompactionBlocks int
-	// CompactionLeadPercent, below 100, makes the first archive file after Open that much smaller. Replicas
-	// that start together then remove segments at different times, although they commit at the same rate.
+	// CompactionLeadPercent, below 100, makes the first archive file after Open that much smaller, and moves that much
+	// of each frame's pause before it. Replicas that commit at the same rate then compact at different times.
 	CompactionLeadPercent int
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
