@@ -44,7 +44,6 @@ type decisionStore struct {
 	groups         map[receipt.Timestamp]*decisionGroup
 	lastUsedGroup  *decisionGroup
 	modifiedGroups []*decisionGroup
-	spareIndex     positionIndex
 }
 
 type decisionGroup struct {
@@ -185,9 +184,6 @@ func (s *decisionStore) deleteGroup(end receipt.Timestamp, visit func(id receipt
 		}
 		s.batches.Delete(new(makeBatchKey(end, index))[:])
 	}
-	if group := s.groups[end]; group != nil && !group.index.isSparse(group.decisionCount) {
-		s.spareIndex = group.index
-	}
 	delete(s.groups, end)
 	s.lastUsedGroup = nil
 }
@@ -246,13 +242,7 @@ func (s *decisionStore) loadGroup(end receipt.Timestamp) (group *decisionGroup) 
 	return group
 }
 
-// addGroup reuses the index of the last deleted group, which under steady load has the right size.
 func (s *decisionStore) addGroup(end receipt.Timestamp) *decisionGroup {
-	group := &decisionGroup{end: end, index: s.spareIndex}
-	if group.index == nil {
-		group.index = make(positionIndex, minPositionIndexSize)
-	}
-	clear(group.index)
-	s.groups[end], s.spareIndex = group, nil
-	return group
+	s.groups[end] = &decisionGroup{end: end, index: make(positionIndex, minPositionIndexSize)}
+	return s.groups[end]
 }

@@ -33,10 +33,6 @@ func (x positionIndex) getEntry(probe uint32) *positionIndexEntry { return &x[in
 
 func (x positionIndex) prefetchHash(hash uint32) { table.PrefetchValue(x.getEntry(hash)) }
 
-func (x positionIndex) isSparse(positionCount int) bool {
-	return len(x) > 4*positionIndexFactor*positionCount
-}
-
 // visitPositions calls visit for each position with hash, until it returns false.
 func (x positionIndex) visitPositions(hash uint32, visit func(position int) bool) {
 	for probe := hash; ; probe++ {
