@@ -49,7 +49,7 @@ func (s *Store) selectCompactionStep() (step func() error, endsTask bool) {
 	firstHeight := s.compactor.getEncodedEnd(plan.firstHeight)
 	endHeight, isReady := s.selectBatchEnd(plan, firstHeight)
 	switch {
-	case !isReady:
+	case !isReady || s.expectsPruning(plan.firstHeight):
 		return nil, false
 	case firstHeight == endHeight:
 		return func() error { return s.finishArchiveFile(plan.sources) }, false
