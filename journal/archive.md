@@ -82,4 +82,4 @@ With `shared_machine`, a frame uses S2 while under a quarter of CPU time is idle
 The first version stopped the replica when the round trip failed. A decoder bug then stopped the replicas of a ledger together, since they
 compact the same blocks. The check had saved the data; now it also leaves the replica running, with those blocks in the log.
 
-[The steady state](steady-state.md) has the later work on pacing, memory and segment files.
+[The steady state](steady-state.md) has the later work on pacing, memory and segment files. [Log bytes](log-bytes.md) replaced both codecs and the reading of the log.

@@ -119,6 +119,8 @@ so a protocol that prevents it must also block that run.
   The buyer's proof is the only other record, and is accepted as a claim.
 - **A client misses a taint while every ledger with the evidence is unreachable.** That equals an outage without evidence. A read that waited for
   all ledgers would break the isolation promise. For the same reason, a search during an outage can return a false record; it is marked as unverified.
+- **The disk zeroes or cuts off part of the last sync, and the power fails within a second.** Every byte equals that of a sync that the power loss interrupted.
+  Other damage to it is now detected. [log-sync.md](log-sync.md#damage-to-the-last-sync) has the argument.
 - **An offline proof omits a later taint.** It states its time.
 - **An import whose last cell, an attribute, is cut off.** The bytes equal those of a complete file without a final line break. No quantity, kind or owner is affected.
 
@@ -128,8 +130,6 @@ A protocol or a client could avoid these, and none does yet.
 
 - A liar evades a challenge by saying that it has pruned the blocks or cannot read them in time. The auditors raise an alert, but the copies are not marked until the authority acts.
   [challenges.md](challenges.md#pruning) has a design.
-- Damage to the last synced block, together with a power loss within a second of that sync, looks like a torn tail. That replica then counts as the one liar.
-  A second sync per block would close it.
 - A seller sees all later owners' keys. It is [unavoidable with the present commands](#why-a-seller-still-sees-later-owners), but not with others.
 - Ledgers that release `b3ceb6e` created keep `require_confirmed` off, because an upgrade must not change a policy. `status`, an alert and an upgrade step give the command.
 - A program that calls neither `SaveTradeProof` nor `EncodeTradeProof` has no claim after a retirement. A sync in `Submit` would limit its rate.

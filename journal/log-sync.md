@@ -41,6 +41,20 @@ A mistake: the first version checked only the active segment and the blocks that
 `corrupt_synced_log` failed: a replica with a flipped bit started as intact. A start now verifies the last five segments, and a
 paced scrub covers the others.
 
+## Damage to the last sync
+
+After a power loss, neither record may cover the last sync, and damage to it was truncated as a torn tail. The replica then forgot a vote.
+
+No format with one sync can always tell the two apart. A write's sectors reach the disk in any order, so for each sector there is an
+interrupted sync that lacks only that one. Damage that restores the sector's old contents gives the same disk. To call that disk damaged
+would make every torn tail a recovery, and a power loss on two replicas would halt their ledger. Writing everything twice within the sync
+would survive one such sector, and doubles the bytes that limit the rate.
+
+All other damage can be told apart, because the old contents are zeros: segments are never recycled. If an invalid record is followed by a valid
+state record, with no zero sector between them, it was written whole. A start now treats that as damage.
+`TestDamageToTheLastSyncIsNoTornTail` fails without the rule. Its price: a file system that exposes stale data in the middle of an interrupted
+write causes a needless recovery, which is safe.
+
 ## Archive index
 
 The starting design suggested an `sstable` with a Bloom filter per segment. The index stores 6 bytes per key instead: a 32-bit

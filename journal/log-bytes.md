@@ -1,0 +1,66 @@
+# The bytes and CPU time of the log and its compaction
+
+## Problem
+
+Over all replicas, a transfer wrote 6.5 KB of log. Compaction read all of it back, took 55 to 70 µs, and kept 2.1 KB with the index.
+The disk of the machine without IFMA sustains about 330 MiB/s of writes. The goals were 20 µs for compaction and index, 5.5 KB written for log and archive,
+no reading back, and 1.8 KB kept. **Only the reading is gone. The other three goals are missed.**
+
+## Result
+
+`measure -receipts 2000000 -rate 30000 -seconds 56 steady`, 40 ledgers, 32 cores without IFMA, unprivileged. `8bf4adc` alternated with the first four changes
+below and no others. Bytes and µs are per transfer. Disk counters and `perf` cover seconds 34 to 54, and the last three rows the whole run.
+
+| | Before | After |
+|---|---|---|
+| Read from the disk, KB | 8.63; 8.71; 8.64 | 0.57; 0.57; 0.60 |
+| Written to the disk, with checkpoints, KB | 11.00; 10.93; 10.92 | 9.32; 9.28; 9.32 |
+| Archive kept, without 0.17 of index, KB | 1.97; 1.95; 1.99 | 1.97; 1.96; 1.97 |
+| Compaction, µs | 73.5; 66.4; 69.8 | 50.2; 48.0; 44.7 |
+| Compression of the log, µs | 0 | 9.6; 10.8; 9.6 |
+| All CPU time, µs | 591; 539; 521 | 579; 546; 527 |
+| p99, ms | 184; 188; 182 | 188; 184; 180 |
+| Memory, GiB | 18.6; 18.5; 18.5 | 22.0; 21.8; 21.8 |
+
+The old version had compacted only about 60% of the run when it ended, and the new one all of it. That favors the old total by about 25 µs. Index and owner keys take 6 to 10 µs in both.
+
+## Changes
+
+**S2 for blocks and events.** On the logs of 10 ledgers it stores 704 of 1,067 bytes, for 1.9 µs in each replica set. That time precedes the vote, and p99 did not change.
+It explains the written bytes above. Delivery proofs are about a third of what remains at the peak, and do not compress.
+
+**Compaction from memory.** The store keeps references to the blocks and events until their window of 64 heights is encoded. Encoding each block at its commit
+would need no such memory, but it must keep every proof until the next delivery from that sender, and replicas would no longer store equal compact blocks.
+The file keeps a temporary name until the log can drop its segments, so a crash has the same outcomes as before. This explains the read bytes and the memory.
+
+**A cheaper codec.** Medians of the runs above, in µs:
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Entropy coding | 12.5 | 4.3 | Plain text that repeats in its context costs one bit. Huffman codes replace zstd. |
+| Order IDs | 10.4 | 4.7 | They are hashed from the encoded bytes, without parsing and without the transit digest. |
+| Verification | 11.7 | 7.0 | Copies of a fixed size, into the input's own memory. It is still a whole decoding. |
+| Fields | 17.8 | 16.7 | Tags instead of comparisons. It now includes the only copy of the block. |
+| Proof removal | 8.8 | 7.8 | No copies. Half of it is the hashes of the continuity check. |
+
+We expected the fields to become three times cheaper, from the instructions that we removed. They wait for memory instead. In one process, on the logs
+of 10 ledgers, the codec's best time fell from 6.7 to 3.8 µs per replica set, and its output grew from 358 to 367 bytes. Value tables of 14 and 13 bits
+instead of 16 gave 378 and 392 bytes, and no gain above the noise. The S2 frames for a shortage of CPU time are removed: they would now save less, and kept 1.55 times the bytes permanently.
+
+**Yielding to a congested disk.** The archive is a fifth of the writes, and can wait for 30 s. Most of that costs no space, since the log keeps 15 s anyway. The runs above
+show no slow period, so its gain is not measured.
+
+**Pauses between frames.** A frame of 2 MiB took 14.9 and 9.1 ms of CPU time without pauses, 16.0 and 9.3 ms with pauses of 0.1 ms, and 19.0 and 10.4 ms with pauses
+of 100 ms, on a loaded machine with 8 cores. Long pauses now fall between frames. This came after the runs above.
+
+## Considered and not built
+
+These figures are estimates.
+
+- **One form for the log and the archive** would write about 2.5 KB. But a record would depend on all earlier ones of its frame, so old damage could lose the last vote,
+  and the proofs would stay permanently: 3.4 KB at the peak.
+- **No events in the log** saves 0.6 KB. Every snapshot would then wait for the archive volume, and a replay would have to store events.
+- **No fingerprints under rules version 2** saves 0.16 KB. The simulator's check of derived index keys reads them.
+- **Writes of 512 bytes** instead of pages save at most 0.37 KB. ext4 zeroes the rest of a new block with a further request.
+- **No owner signature in the Export to a destination** would save 0.2 KB of the archive, most of what is missing to 1.8 KB. Release `b3ceb6e` could not verify such evidence.
+- **Checking continuity during execution**, which has the hash, saves 3.6 µs. It must also be stored, for a compaction after a restart.
