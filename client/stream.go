@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/rawsocket"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -61,10 +63,24 @@ func (r *stream) takeBatch() (batch api.EncodedRequests) {
 	return batch
 }
 
+// rawSocketCredentials puts a rawsocket.Socket below TLS. A dialer could do that too, but gRPC
+// sets its TCP options only on a plain connection.
+type rawSocketCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c rawSocketCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	socket, err := rawsocket.New(connection)
+	if err == nil { // The plain connection only costs more CPU time.
+		connection = socket
+	}
+	return c.TransportCredentials.ClientHandshake(ctx, authority, connection)
+}
+
 // runStream exchanges batches with replica until the connection fails or ctx ends.
 func (s *session) runStream(ctx context.Context, replica *stream, target endpoint) error {
 	connection, err := grpc.NewClient("passthrough:///"+target.address,
-		grpc.WithTransportCredentials(credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id))),
+		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id))}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(),

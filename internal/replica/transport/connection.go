@@ -41,7 +41,7 @@ func newConnection(secured *tls.Conn, socket *socket, counters *Counters) (*conn
 	peerKey := secured.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	socket.startBuffering()
 	return &connection{secured: secured, socket: socket, peerKey: receipt.PublicKey(peerKey), counters: counters},
-		limitRetransmission(socket.raw)
+		limitRetransmission(socket.Raw)
 }
 
 // close skips the TLS closing alert, which can block.

@@ -1,13 +1,13 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/tevora-clearing/tessera/internal/common/rawsocket"
 )
 
 const (
@@ -24,16 +24,7 @@ var ciphertextBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // records, so that many share a system call, and so that a write can stop
 // when the kernel's buffer is full, which crypto/tls would treat as fatal.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
-	// tryRead takes its argument and leaves its result in read, so that Read does not allocate.
-	tryRead func(descriptor uintptr) (isDone bool)
-	read    struct {
-		data      []byte
-		mayBlock  bool
-		byteCount int
-		err       error
-	}
+	*rawsocket.Socket
 	// batch is nil unless the connection is to another ledger. isDrained is set if the last read emptied the socket.
 	batch     *batchMember
 	isDrained bool
@@ -45,17 +36,8 @@ type socket struct {
 }
 
 func newSocket(connection net.Conn) (*socket, error) {
-	file, hasDescriptor := connection.(syscall.Conn)
-	if !hasDescriptor {
-		return nil, fmt.Errorf("connection is a %T, expected a TCP connection", connection)
-	}
-	raw, err := file.SyscallConn()
-	s := &socket{Conn: connection, raw: raw}
-	s.tryRead = func(descriptor uintptr) bool {
-		s.read.byteCount, s.read.err = readDescriptor(descriptor, s.read.data)
-		return !s.read.mayBlock || !errors.Is(s.read.err, syscall.EAGAIN)
-	}
-	return s, err
+	inner, err := rawsocket.New(connection)
+	return &socket{Socket: inner}, err
 }
 
 func (s *socket) startBuffering() { s.isBuffering = true }
@@ -63,7 +45,7 @@ func (s *socket) startBuffering() { s.isBuffering = true }
 // Write implements net.Conn.
 func (s *socket) Write(record []byte) (int, error) {
 	if !s.isBuffering {
-		return s.writeAll(record)
+		return s.Socket.Write(record)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -86,7 +68,7 @@ func (s *socket) tryFlush() (isComplete bool) {
 		return true
 	}
 	data := *s.buffer
-	writtenBytes := s.writeWithoutBlocking(data)
+	writtenBytes := s.WriteWithoutBlocking(data)
 	*s.buffer = data[:copy(data, data[writtenBytes:])]
 	if len(*s.buffer) > 0 {
 		return false
@@ -105,7 +87,7 @@ func (s *socket) flush() error {
 	if buffer == nil {
 		return nil
 	}
-	_, err := s.writeAll(*buffer)
+	_, err := s.Socket.Write(*buffer)
 	*buffer = (*buffer)[:0]
 	ciphertextBuffers.Put(buffer)
 	return err
@@ -114,11 +96,11 @@ func (s *socket) flush() error {
 // Read implements net.Conn. crypto/tls serializes its calls.
 func (s *socket) Read(data []byte) (int, error) {
 	if s.batch == nil {
-		return s.readOnce(data, true)
+		return s.ReadOnce(data, true)
 	}
 	for {
 		mayBlock := s.isDrained && !s.batch.waitForCollection()
-		byteCount, err := s.readOnce(data, mayBlock)
+		byteCount, err := s.ReadOnce(data, mayBlock)
 		s.isDrained = byteCount < len(data)
 		if !errors.Is(err, syscall.EAGAIN) {
 			s.batch.recordRead(byteCount)
@@ -130,43 +112,11 @@ func (s *socket) Read(data []byte) (int, error) {
 // joinBatcher must precede the first Read after the handshake.
 func (s *socket) joinBatcher(batcher *ReadBatcher) (leave func()) {
 	s.batch = batcher.newMember(func(byteCount int) {
-		err := setWakeupThreshold(s.raw, byteCount)
+		err := setWakeupThreshold(s.Raw, byteCount)
 		if err != nil {
 			// With a threshold that cannot be lowered, small frames would never be read.
 			_ = s.Close()
 		}
 	})
 	return s.batch.leaveBatch
-}
-
-// readOnce returns EAGAIN if there is no data and mayBlock is false.
-func (s *socket) readOnce(data []byte, mayBlock bool) (int, error) {
-	s.read.data, s.read.mayBlock = data, mayBlock
-	err := s.raw.Read(s.tryRead)
-	s.read.data = nil
-	switch {
-	case err != nil || s.read.err != nil:
-		return 0, cmp.Or(err, s.read.err)
-	case s.read.byteCount == 0 && len(data) > 0:
-		return 0, io.EOF
-	}
-	return s.read.byteCount, nil
-}
-
-// writeWithoutBlocking leaves errors for a blocking write to report.
-func (s *socket) writeWithoutBlocking(data []byte) (writtenBytes int) {
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		writtenBytes, _ = writeDescriptor(descriptor, data)
-		return true
-	})
-	return max(writtenBytes, 0)
-}
-
-func (s *socket) writeAll(data []byte) (int, error) {
-	writtenBytes := s.writeWithoutBlocking(data)
-	if writtenBytes == len(data) {
-		return writtenBytes, nil
-	}
-	remainingBytes, err := s.Conn.Write(data[writtenBytes:])
-	return writtenBytes + remainingBytes, err
 }

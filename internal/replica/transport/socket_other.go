@@ -9,11 +9,3 @@ func limitRetransmission(syscall.RawConn) error { return nil }
 
 // setWakeupThreshold keeps the platform's default, which only costs wake-ups.
 func setWakeupThreshold(syscall.RawConn, int) error { return nil }
-
-func readDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return syscall.Read(int(descriptor), data)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return syscall.Write(int(descriptor), data)
-}
