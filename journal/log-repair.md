@@ -34,6 +34,13 @@ Time from starting four replicas until all are ready, with 4 KiB zeroed in the m
 
 The 1.14 s matches one request timeout, probably of a request sent before the peer was listening.
 
+## Forks
+
+A replica under repair runs no consensus, and so had none of its fork checks. In `TestLogRepairHaltsAtAFork` it took the fork's snapshot
+without an error, or reported the fork's block as a divergence. Each replayed block must now cite the previous header, and a snapshot
+past the log's end waits until two peers have the log's last header. The requests are those of the backfill, so b3ceb6e answers them too.
+Peers that have pruned that height cannot answer; after four requests the repair continues, or it would never end.
+
 ## SYNCED
 
 Treating a bad checksum as damage is safe, but one flipped bit on two replicas with whole logs would then halt a ledger that used

@@ -53,9 +53,14 @@ func (e *Engine) PreparePayload(encoded []byte) *Inputs {
 	return inputs
 }
 
-// ReplayBlock executes and commits a certified block, and releases inputs. If the
-// result differs from certified, it halts the loop and returns nil.
+// ReplayBlock executes and commits a certified block, and releases inputs. If the parent
+// or the result differs from certified, it halts the loop and returns nil.
 func (e *Engine) ReplayBlock(block *consensus.Block, inputs *Inputs, certified *proof.CertifiedHeader) *Result {
+	if e.CommittedHeight() > 0 && certified.Header.Parent != e.committed.Header.Hash() {
+		e.loop.Halt(fmt.Errorf("%w: the replayed block %d has parent %x, expected %x",
+			consensus.ErrForked, block.Height, certified.Header.Parent, e.committed.Header.Hash()))
+		return nil
+	}
 	header := e.ExecuteBlock(block, inputs)
 	if header != certified.Header {
 		e.loop.Halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, block.Height))

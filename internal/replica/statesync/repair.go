@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -36,6 +37,10 @@ func (s *Syncer) AdvanceRepair(now clock.Instant, height, maxLagBlocks uint64) (
 	minSnapshotHeight := height + maxLagBlocks
 	if s.repair.timeout > minRequestTimeout {
 		minSnapshotHeight = height
+	}
+	replacesLog := s.fetcher.selectTarget().Height >= max(minSnapshotHeight, s.store.CommittedHeight())
+	if replacesLog && !s.advanceForkCheck(now) {
+		minSnapshotHeight = math.MaxUint64
 	}
 	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, height-1), s.repair.requestTime.Add(s.repair.timeout)), nil
 }

@@ -66,10 +66,11 @@ type Syncer struct {
 	host     Host
 	err      error
 
-	sessions [proof.ReplicaCount]session
-	fetcher  fetcher
-	backfill backfill
-	repair   entryRepair
+	sessions  [proof.ReplicaCount]session
+	fetcher   fetcher
+	backfill  backfill
+	repair    entryRepair
+	forkCheck forkCheck
 }
 
 // New returns the Syncer of the replica at ownIndex.
@@ -96,9 +97,11 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 		s.fetcher.handleChunk(now, from, message)
 	case KindEntries, KindDigests:
 		s.backfill.handleResponse(from, message)
+		s.handleForkCheckResponse(from, message)
 		s.handleRepairResponse(from, message)
 	case KindCompactEntries, KindCompactDigests:
 		s.backfill.handleResponse(from, message)
+		s.handleForkCheckResponse(from, message)
 	default:
 		s.handleRequest(now, from, message)
 	}
@@ -106,7 +109,7 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 
 // Advance sends what is due, and returns when it must be called again. It fetches
 // a snapshot at minSnapshotHeight or above, unless that is 0; the caller sees the
-// result in Store.SnapshotHeight. An error is a failed write, and is final.
+// result in Store.SnapshotHeight. An error is a failed write or a fork, and is final.
 func (s *Syncer) Advance(now clock.Instant, minSnapshotHeight uint64) (clock.Instant, error) {
 	if s.err != nil {
 		return clock.Never, s.err
