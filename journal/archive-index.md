@@ -63,7 +63,7 @@ crowded machine, median milliseconds after 8,088 and after 109,557 transfers. An
 | Item | State |
 |---|---|
 | An auditor's check of paths from before its start | It waited for the whole backfill, which reads at a duty cycle of 5%. It now runs after 1, 4, 16, … hours of history. |
-| An auditor's backfill | **Still linear**: an auditor keeps no files, so each start reads the archives again, newest first. Its memory is bounded, and new blocks are checked at once. |
+| An auditor's backfill | Each start read the archives again. It now reads only what its [checkpoint](auditor-checkpoint.md) lacks. |
 | The list of archive files | Read at each start and kept in memory, one entry per file. |
 | The scrub | One file per 100 blocks, so a pass takes longer as files accumulate. Runs are not scrubbed; searches and merges verify their pages. |
 | Caches of frames, observations, outcomes and feed blocks; the auditor's tables | Bounded by count. |

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +37,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 	flags.Uint64Var(&options.HistoryBlocks, "history-blocks", options.HistoryBlocks, "most earlier blocks of each ledger to check")
 	flags.Lookup("history-blocks").DefValue = "all"
 	flags.IntVar(&options.MaxReceipts, "max-receipts", options.MaxReceipts, "receipts whose exports are remembered")
+	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` of this auditor's checkpoint (default: audit/FIRST_REPLICA in the profile)")
 	metricsAddress := flags.String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`/metrics")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.FirstReplica >= proof.ReplicaCount || options.MaxReceipts < 2 {
@@ -46,6 +49,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 			return err
 		}
 		defer s.Close()
+		options.StateDirectory = cmp.Or(options.StateDirectory, filepath.Join(s.profile.Directory, "audit", fmt.Sprint(options.FirstReplica)))
 		registry := prometheus.NewRegistry()
 		health.RegisterMetrics(registry, s.client)
 		if *metricsAddress != "" {

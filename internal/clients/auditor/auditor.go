@@ -39,6 +39,8 @@ type Options struct {
 	// MaxReceipts bounds the receipts whose exported versions and locations are
 	// remembered. At least the MaxReceipts/2 most recent ones stay.
 	MaxReceipts int
+	// StateDirectory holds the checkpoint. If it is empty, each start rereads the archives.
+	StateDirectory string
 }
 
 // DefaultOptions returns the production settings.
@@ -49,6 +51,7 @@ type auditor struct {
 	options    Options
 	logger     *slog.Logger
 	tracker    *tracker
+	progress   *progress
 	submitter  *submitter
 	challenger *challenger
 	locations  *locationTable
@@ -68,10 +71,14 @@ type auditor struct {
 	caughtUpAt [label.MaxLedgers]atomic.Int64
 	// backfillDeadlines is, by ledger, when its backfill counts as stalled, in Unix nanoseconds. It is 0 after its end.
 	backfillDeadlines [label.MaxLedgers]atomic.Int64
-	// backfillStage is the current stage. The stages count back from startTime.
+	// backfillStage is the current stage. The stages count back from startTime, that of the last start without a checkpoint.
 	backfillStage       atomic.Int64
 	finishedStageCounts [label.MaxLedgers]atomic.Int64
 	startTime           time.Time
+	// stageMutex keeps a checkpoint out of the end of a stage, and guards stallExtension.
+	stageMutex sync.Mutex
+	// stallExtension is added to backfillDeadlines.
+	stallExtension time.Duration
 
 	observationCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
 	brokenPathCount, challengeCount, prunedGapCount                                       prometheus.Counter
@@ -91,7 +98,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		client: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
 		challenger: &challenger{client: connection, logger: logger},
-		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(),
+		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(), progress: newProgress(),
 		observationCount: newCounter("claims_total", "Exports and order outcomes checked."),
 		suspectCount:     newCounter("suspects_total", "Observations that may conflict with an earlier one."),
 		droppedCount:     newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
@@ -127,6 +134,13 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 	defer stop(nil)
 	var group sync.WaitGroup
 	var stopAudits [label.MaxLedgers]context.CancelFunc
+	if options.StateDirectory != "" {
+		err := a.loadCheckpoint(connection.Network())
+		if err != nil {
+			return err
+		}
+		group.Go(func() { a.runCheckpoints(running, connection.Network()) })
+	}
 	group.Go(func() { a.investigateBrokenPaths(running) })
 	for ledgerCount := 0; running.Err() == nil; timing.Sleep(running, manifestInterval) {
 		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
@@ -144,6 +158,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 		}
 		for retired := range connection.Keyring().RetiredLedgers().Intersect(label.NewRangeSet(ledgerCount)).All() {
 			stopAudits[retired]()
+			a.backfillDeadlines[retired].Store(0)
 		}
 		a.reportEvictions()
 	}
@@ -171,9 +186,12 @@ func (a *auditor) reportEvictions() {
 
 // auditBlock reports whether the block has a Return, for which the caller must call addRestorations.
 func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) (hasReturn bool) {
-	queues := &a.suspects
-	if isOld {
-		queues = &a.oldSuspects
+	a.progress.mutex.Lock()
+	defer a.progress.mutex.Unlock()
+	// Lagging replicas can start a follower below the end of the checkpoint.
+	isNew := a.progress.ledgers[receiver].audited.addHeight(height)
+	if !isNew {
+		return false
 	}
 	counts, suspects, err := a.tracker.addBlock(receiver, block, isOld)
 	if err != nil {
@@ -182,18 +200,29 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 	a.observationCount.Add(float64(counts.observationCount))
 	a.suspectCount.Add(float64(len(suspects)))
 	for _, suspect := range suspects {
-		queue := queues[suspect.Author]
-		if suspect.class == observationConflicting {
-			queue = a.conflicts[suspect.Author]
-		}
-		select {
-		case queue <- suspect.Observation:
-		default:
-			a.droppedCount.Inc()
-			if !a.hasOverflowed[suspect.Author].Swap(true) {
-				a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", suspect.Author, "limit", maxQueuedSuspects)
-			}
-		}
+		a.queueSuspect(suspect, isOld)
+	}
+	if counts.returnCount > 0 {
+		a.progress.ledgers[receiver].returnHeights[height] = true
 	}
 	return counts.returnCount > 0
+}
+
+// queueSuspect needs the mutex of a.progress.
+func (a *auditor) queueSuspect(added suspect, isOld bool) {
+	queue := a.suspects[added.Author]
+	if added.class == observationConflicting {
+		queue = a.conflicts[added.Author]
+	} else if isOld {
+		queue = a.oldSuspects[added.Author]
+	}
+	select {
+	case queue <- added.Observation:
+		a.progress.suspects[added.Observation] = added.class
+	default:
+		a.droppedCount.Inc()
+		if !a.hasOverflowed[added.Author].Swap(true) {
+			a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", added.Author, "limit", maxQueuedSuspects)
+		}
+	}
 }

@@ -25,12 +25,14 @@ const (
 	backfillStallTimeout = pollTimeout + idlePollInterval
 )
 
-// backfill audits the archived blocks that precede the auditor's start, newest first.
+// backfill audits the archived blocks that precede the auditor's start and are not in its checkpoint, newest first.
 type backfill struct {
 	*auditor
 	ledger       label.LedgerID
 	firstReplica uint8
-	remaining    auditquery.HeightRange
+	// remaining is the range that is being read. It is empty only if earlier is.
+	remaining auditquery.HeightRange
+	earlier   heightSet
 	// stageHeight is the highest block that the current stage omits.
 	stageHeight uint64
 	// queryBlockCount is the size of the next query.
@@ -42,13 +44,26 @@ type backfill struct {
 }
 
 func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
-	return &backfill{
-		auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, queryBlockCount: 1,
-		remaining: auditquery.HeightRange{After: height - min(height, a.options.HistoryBlocks), Through: height},
+	b := &backfill{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, queryBlockCount: 1}
+	b.earlier, b.returnHeights = a.progress.listUnaudited(ledger, auditquery.HeightRange{After: height - min(height, a.options.HistoryBlocks), Through: height})
+	b.maybeStartEarlierRange()
+	return b
+}
+
+func (b *backfill) maybeStartEarlierRange() {
+	last := len(b.earlier) - 1
+	if b.remaining.After == b.remaining.Through && last >= 0 {
+		b.remaining, b.earlier = b.earlier[last], b.earlier[:last]
 	}
 }
 
-func (b *backfill) countRemainingBlocks() uint64 { return b.remaining.Through - b.remaining.After }
+func (b *backfill) countRemainingBlocks() uint64 {
+	count := b.remaining.Through - b.remaining.After
+	for _, heights := range b.earlier {
+		count += heights.Through - heights.After
+	}
+	return count
+}
 
 func (b *backfill) countStageBlocks() uint64 {
 	return b.remaining.Through - min(max(b.remaining.After, b.stageHeight), b.remaining.Through)
@@ -60,6 +75,8 @@ func (b *backfill) getNextRange() auditquery.HeightRange {
 
 func (b *backfill) readArchive(ctx context.Context) {
 	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
+	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, true)
+	b.returnHeights = nil
 	b.runStages(ctx, b.findStageHeight, b.readNextRange)
 }
 
@@ -94,7 +111,7 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 	// A lying replica is in only two of the four pairs.
 	if b.prunedPairCount == proof.ReplicaCount {
 		b.logger.Warn("the backfill ends at pruned blocks", "ledger", b.ledger, "through_height", heights.Through)
-		b.remaining.After = b.remaining.Through
+		b.remaining.After, b.earlier = b.remaining.Through, nil
 		return 0
 	}
 	if err != nil || uint64(len(blocks)) != heights.Through-heights.After || !slices.EqualFunc(blocks, pages[1].Items, bytes.Equal) {
@@ -111,6 +128,7 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 		b.remaining.Through--
 		size += len(block)
 	}
+	b.maybeStartEarlierRange()
 	if duration > backfillQueryDuration || size > backfillQueryBytes {
 		b.queryBlockCount = max(b.queryBlockCount/2, 1)
 	} else {

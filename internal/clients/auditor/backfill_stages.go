@@ -18,6 +18,9 @@ const (
 	stageGrowthFactor = 4
 	// lastStage reaches back 120 years.
 	lastStage = 10
+	// resumeStallExtension lets ledgers restart together with the auditor. Until their blocks
+	// since the checkpoint are read, each receipt that moved in them would have a broken path.
+	resumeStallExtension = time.Minute
 )
 
 func computeStageAge(stage int64) time.Duration {
@@ -62,12 +65,24 @@ func (b *backfill) markAdvancing(delay time.Duration) {
 	b.backfillDeadlines[b.ledger].Store(time.Now().Add(delay + backfillStallTimeout).UnixNano())
 }
 
+// awaitResumedBackfills makes the current stage wait for each ledger of the checkpoint.
+func (a *auditor) awaitResumedBackfills() {
+	a.stallExtension = resumeStallExtension
+	for ledger := range a.progress.ledgers {
+		if len(a.progress.ledgers[ledger].audited) > 0 {
+			a.backfillDeadlines[ledger].Store(time.Now().UnixNano())
+		}
+	}
+}
+
 // maybeFinishStage joins the old paths unless a backfill is still in the current stage. It ignores stalled
 // ones, so that a ledger that is down does not hold back the check of the others' paths.
 func (a *auditor) maybeFinishStage(now time.Time) {
+	a.stageMutex.Lock()
+	defer a.stageMutex.Unlock()
 	stage, isAwaited := a.backfillStage.Load(), false
 	for ledger := range a.backfillDeadlines {
-		if a.backfillDeadlines[ledger].Load() <= now.UnixNano() {
+		if a.backfillDeadlines[ledger].Load() <= now.Add(-a.stallExtension).UnixNano() {
 			continue
 		}
 		if a.finishedStageCounts[ledger].Load() <= stage {
@@ -76,6 +91,7 @@ func (a *auditor) maybeFinishStage(now time.Time) {
 		isAwaited = true
 	}
 	a.tracker.paths.joinOldPaths(now)
+	a.stallExtension = 0
 	if isAwaited {
 		a.backfillStage.Add(1)
 	}

@@ -112,6 +112,7 @@ func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout t
 		}
 		a.challengeCount.Inc()
 		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them", "is_reachable", isReachable)
+		a.progress.addChallenge(gap.Exporter, id)
 		a.challenger.submitChallenge(ctx, gap)
 		isFinished = true
 	}

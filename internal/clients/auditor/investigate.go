@@ -22,9 +22,13 @@ const (
 // investigateAuthor examines the suspect observations of author until it is proven dishonest.
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
 	var evidence *proof.Evidence
+	var investigated auditquery.Observation
 	for observation := a.takeSuspect(ctx, author); ctx.Err() == nil; observation = a.takeSuspect(ctx, author) {
 		if evidence == nil {
-			evidence = a.investigateObservation(ctx, observation)
+			evidence, investigated = a.investigateObservation(ctx, observation), observation
+		}
+		if ctx.Err() == nil && (evidence == nil || observation != investigated) {
+			a.progress.removeSuspect(observation)
 		}
 	}
 }

@@ -17,10 +17,10 @@ func TestDoubleExportPrecedesSuspectFlood(t *testing.T) {
 		var log strings.Builder
 		a := newAuditor(nil, DefaultOptions(), slog.New(slog.NewTextHandler(&log, nil)), promauto.With(nil))
 		for version := range uint64(3) {
-			a.auditBlock(1, 1, encodeExportObservation(version, 1, version), false)
+			a.auditBlock(1, 1+version, encodeExportObservation(version, 1, version), false)
 		}
 		for sequence := range uint64(10 * maxQueuedSuspects) {
-			a.auditBlock(1, 2, encodeExportObservation(sequence, 2, 0), false)
+			a.auditBlock(1, 4+sequence, encodeExportObservation(sequence, 2, 0), false)
 		}
 		a.auditBlock(2, 1, encodeExportObservation(0, 1, spentVersion), false)
 		actual, expected := a.takeSuspect(t.Context(), 0).Subject.Receipt, (receipt.ID{1})
@@ -50,7 +50,7 @@ func TestEvictionIsReported(t *testing.T) {
 	registry.MustRegister(a.evictedCount)
 	moveReceipts := func(receiptCount byte, version uint64) (evictedCount float64) {
 		for id := range receiptCount {
-			a.auditBlock(1, version, encodeExportObservation(version, id, version), false)
+			a.auditBlock(1, 1+version<<8+uint64(id), encodeExportObservation(version, id, version), false)
 			a.locations.addLocation(receipt.ID{id}, 1, version+1)
 		}
 		a.reportEvictions()

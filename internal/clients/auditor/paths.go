@@ -1,7 +1,6 @@
 package auditor
 
 import (
-	"hash/maphash"
 	"math"
 	"sync"
 	"time"
@@ -62,24 +61,29 @@ type brokenPath struct {
 type pathTracker struct {
 	mutex sync.Mutex
 	// seed and weights are secret, so that no ledger can make keys collide or imbalances cancel.
-	seed    maphash.Seed
+	seed    hashKey
 	weights [label.MaxLedgers]uint64
 	spans   recentMap[pathSpan]
 	broken  map[uint64]brokenPath
 	// oldPaths holds the backfill's moves. It reads the archives at different rates, so most of these are broken until it ends.
 	oldPaths map[receipt.ID]path
+	// resumedKeys holds the keys whose spans are not from the checkpoint. It is nil without one, and after joinOldPaths.
+	resumedKeys map[uint64]bool
 	// droppedCount counts the broken paths and old moves that exceeded a limit.
 	droppedCount uint64
 }
 
 func newPathTracker(maxReceipts int) *pathTracker {
-	t := &pathTracker{
-		seed: maphash.MakeSeed(), spans: newRecentMap[pathSpan](maxReceipts), broken: map[uint64]brokenPath{}, oldPaths: map[receipt.ID]path{},
-	}
-	for ledger := range t.weights {
-		t.weights[ledger] = maphash.Comparable(t.seed, ledger)
-	}
+	t := &pathTracker{spans: newRecentMap[pathSpan](maxReceipts), broken: map[uint64]brokenPath{}, oldPaths: map[receipt.ID]path{}}
+	t.setSeed(newHashKey())
 	return t
+}
+
+func (t *pathTracker) setSeed(seed hashKey) {
+	t.seed = seed
+	for ledger := range t.weights {
+		t.weights[ledger] = seed.hashWords(uint64(ledger))
+	}
 }
 
 // joinPaths returns the union of two paths, and the ledger at which the later one starts.
@@ -116,7 +120,8 @@ func (t *pathTracker) addMove(id receipt.ID, move pathSpan, isOld bool, now time
 
 // addPath needs the mutex. It returns the key of id, and whether the receipt's path has become broken.
 func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Time) (key uint64, isNewlyBroken bool) {
-	key = maphash.Bytes(t.seed, id[:])
+	key = t.seed.hashBytes(id[:])
+	t.maybeDetachSpan(key, id)
 	joined, exporter := added, added.low.ledger
 	if known, found := t.spans.getValue(key); found {
 		joined, exporter = t.joinPaths(path{pathSpan: known}, added)
@@ -149,7 +154,7 @@ func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Ti
 func (t *pathTracker) joinOldPaths(now time.Time) {
 	t.mutex.Lock()
 	oldPaths := t.oldPaths
-	t.oldPaths = map[receipt.ID]path{}
+	t.oldPaths, t.resumedKeys = map[receipt.ID]path{}, nil
 	t.mutex.Unlock()
 	brokenCount := 0
 	for id, old := range oldPaths {
@@ -183,7 +188,7 @@ func (t *pathTracker) takeBrokenPath(firstExporter label.LedgerID, retryAt time.
 	}
 	if found {
 		taken.since = retryAt
-		t.broken[maphash.Bytes(t.seed, taken.id[:])] = taken
+		t.broken[t.seed.hashBytes(taken.id[:])] = taken
 	}
 	return taken, found
 }
@@ -192,7 +197,7 @@ func (t *pathTracker) takeBrokenPath(firstExporter label.LedgerID, retryAt time.
 func (t *pathTracker) finishBrokenPath(taken brokenPath, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := maphash.Bytes(t.seed, taken.id[:])
+	key := t.seed.hashBytes(taken.id[:])
 	broken, found := t.broken[key]
 	if !found || !broken.since.Equal(taken.since) {
 		return

@@ -20,6 +20,13 @@ func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
 	return value, found
 }
 
+func (m *recentMap[V]) countEntries() int { return len(m.current) + len(m.previous) }
+
+func (m *recentMap[V]) deleteKey(key uint64) {
+	delete(m.current, key)
+	delete(m.previous, key)
+}
+
 // setValue sets the value of key. With isOld, it drops a new key rather than evict an entry.
 func (m *recentMap[V]) setValue(key uint64, value V, isOld bool) {
 	if isOld {

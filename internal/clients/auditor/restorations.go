@@ -28,9 +28,15 @@ func (a *auditor) addRestorations(ctx context.Context, ledger label.LedgerID, fi
 		restorations := readRestorations(ctx, &firstReplica, func() ([2]auditquery.Page, [2]error) {
 			return a.queryPair(ctx, ledger, firstReplica, auditquery.QueryEvents, selection)
 		})
+		if ctx.Err() != nil {
+			return
+		}
+		a.progress.mutex.Lock()
 		for _, restored := range restorations {
 			a.tracker.paths.addMove(restored.exported.ID, newMove(restored.exported.Version, true, restored.destination, ledger), isOld, time.Now())
 		}
+		delete(a.progress.ledgers[ledger].returnHeights, height)
+		a.progress.mutex.Unlock()
 	}
 }
 

@@ -1,7 +1,6 @@
 package auditor
 
 import (
-	"hash/maphash"
 	"sync"
 	"time"
 
@@ -26,7 +25,7 @@ type suspect struct {
 type tracker struct {
 	mutex sync.Mutex
 	// seed is secret, so that no ledger can choose IDs whose keys collide.
-	seed     maphash.Seed
+	seed     hashKey
 	batches  recentMap[struct{}]
 	exports  exportedVersions
 	outcomes recentMap[message.Kind]
@@ -38,7 +37,7 @@ type blockCounts struct{ observationCount, returnCount int }
 
 func newTracker(maxReceipts int) *tracker {
 	return &tracker{
-		seed: maphash.MakeSeed(), batches: newRecentMap[struct{}](maxTrackedBatches), outcomes: newRecentMap[message.Kind](maxTrackedOrders),
+		seed: newHashKey(), batches: newRecentMap[struct{}](maxTrackedBatches), outcomes: newRecentMap[message.Kind](maxTrackedOrders),
 		exports: exportedVersions{newRecentMap[versionRange](maxReceipts), newRecentMap[uint64](maxTrackedChunks)},
 		paths:   newPathTracker(maxReceipts),
 	}
@@ -49,7 +48,7 @@ func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (c
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNewBatch := func(encoded []byte) bool {
-		return t.batches.addKey(maphash.Bytes(t.seed, encoded) + uint64(receiver))
+		return t.batches.addKey(t.seed.hashBytes(encoded) + uint64(receiver))
 	}
 	now := time.Now()
 	err = auditquery.VisitObservations(block, isNewBatch, func(observation auditquery.Observation) {
@@ -76,11 +75,11 @@ func (t *tracker) countEvictedReceipts() uint64 {
 
 func (t *tracker) addObservation(receiver label.LedgerID, observation *auditquery.Observation, isOld bool) observationClass {
 	if observation.Kind == message.KindExport {
-		key := maphash.Bytes(t.seed, observation.Subject.Receipt[:])
-		hash := maphash.Comparable(t.seed, [...]uint64{key, observation.Subject.Version, uint64(observation.Author)})
+		key := t.seed.hashBytes(observation.Subject.Receipt[:])
+		hash := t.seed.hashWords(key, observation.Subject.Version, uint64(observation.Author))
 		return t.exports.addVersion(key, observation.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
 	}
-	key := maphash.Bytes(t.seed, observation.Subject.Order[:]) + uint64(observation.Author)
+	key := t.seed.hashBytes(observation.Subject.Order[:]) + uint64(observation.Author)
 	previous, found := t.outcomes.getValue(key)
 	t.outcomes.setValue(key, observation.Kind, isOld)
 	if found && previous != observation.Kind {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 )
 
+const temporaryPattern = ".temporary-*"
+
 // CreateFile atomically and durably creates path, and its directory if needed.
 // If path exists, it is unchanged and the error matches fs.ErrExist.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
@@ -23,12 +25,21 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return publishFile(path, content, mode, os.Rename)
 }
 
+// RemoveTemporaryFiles deletes, as far as it can, what interrupted writes have left in
+// directoryPath. A concurrent write in that directory fails, and leaves its target unchanged.
+func RemoveTemporaryFiles(directoryPath string) {
+	names, _ := fs.Glob(os.DirFS(directoryPath), temporaryPattern) // It fails only for a malformed pattern.
+	for _, name := range names {
+		_ = os.Remove(filepath.Join(directoryPath, name))
+	}
+}
+
 func publishFile(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
 	directoryPath := filepath.Dir(path)
 	if err := CreateDirectory(directoryPath); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directoryPath, ".temporary-*")
+	file, err := os.CreateTemp(directoryPath, temporaryPattern)
 	if err != nil {
 		return err
 	}

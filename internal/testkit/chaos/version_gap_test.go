@@ -139,18 +139,18 @@ func (s *lieScript) runGapBeforeAuditorStart(logger *slog.Logger) {
 		s.err = fmt.Errorf("auditor: %w", err)
 	}
 	// The archives hold one gap of each liar. A further investigation would be one of honest traffic.
-	count := readCounter(registry, "tessera_auditor_broken_paths_total")
+	count := readMetric(registry, "tessera_auditor_broken_paths_total")
 	if s.err == nil && count != versionGapLiarCount {
 		s.err = fmt.Errorf("the auditor investigated %v paths, expected %d", count, versionGapLiarCount)
 	}
 }
 
-// readCounter returns 0 if registry has no such counter.
-func readCounter(registry *prometheus.Registry, name string) float64 {
+// readMetric returns 0 if registry has no such counter or gauge.
+func readMetric(registry *prometheus.Registry, name string) float64 {
 	families, _ := registry.Gather()
 	for _, family := range families {
 		if family.GetName() == name {
-			return family.GetMetric()[0].GetCounter().GetValue()
+			return family.GetMetric()[0].GetCounter().GetValue() + family.GetMetric()[0].GetGauge().GetValue()
 		}
 	}
 	return 0
