@@ -129,7 +129,7 @@ so a protocol that prevents it must also block that run.
 A protocol or a client could avoid these, and none does yet.
 
 - A liar evades a challenge by saying that it has pruned the blocks or cannot read them in time. The auditors raise an alert, but the copies are not marked until the authority acts.
-  [challenges.md](challenges.md#pruning) has a design.
+  [No challenge can avoid that](challenges.md#pruning) without disputing honest ledgers. A new form of `Export` could, once no ledger runs `b3ceb6e`.
 - A seller sees all later owners' keys. It is [unavoidable with the present commands](#why-a-seller-still-sees-later-owners), but not with others.
 - Ledgers that release `b3ceb6e` created keep `require_confirmed` off, because an upgrade must not change a policy. `status`, an alert and an upgrade step give the command.
 - A program that calls neither `SaveTradeProof` nor `EncodeTradeProof` has no claim after a retirement. A sync in `Submit` would limit its rate.

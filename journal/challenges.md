@@ -31,7 +31,16 @@ a lying replica. So the auditor signs, and the limit is per auditor.
 
 An honest ledger that has pruned the arrival, facing a dishonest buyer that denies having sent it, looks exactly like the liar. Keeping every
 arrival would end pruning. So a replica may answer that its archive lacks the blocks, and a liar may say so too. The auditor counts and logs that.
-Requiring a ledger to announce pruning a day ahead would make the excuse visible beforehand. It was not built.
+Requiring a ledger to announce pruning a day ahead would make the excuse visible beforehand. It was not built, because the liar would use another
+excuse: an honest ledger can also have a damaged or slow archive, or be copying it after a restore.
+
+No challenge can close this. Let L export version 1 to B and version 3 to C. In one run L lies. In another, B has sent version 2 back to L, hides
+that and keeps a copy, and the honest L cannot read that block in time. Only L and B have seen B's `Export`, so all others get the same messages in both
+runs. Marking L by a deadline in the first run marks an honest ledger in the second.
+
+The proof would have to exist before anyone asks: each `Export` by an issuer would name and prove the receipt's last arrival, or state that there was none. Two
+exports after one arrival would then be evidence. That adds a certificate to each such export and to each returned receipt's record, and helps only once
+ledgers refuse the present form, which b3ceb6e sends.
 
 ## Finding the gaps
 

@@ -17,6 +17,8 @@ The taint must show on all ledgers within 2 s of the second version, and detecti
 - The clock rule cannot use periodic samples: one block after a step of a day would fix the ledger's time there. A replica notices the
   step itself, and prepares nothing until another ledger confirms its time. That alone stalled a replica whose one peer in each other
   ledger was faulty (simulator seeds 401638 and 401927), so two replicas of its own ledger that trust their clocks may confirm it too.
+- `TestIsolatedStartWithClocksAhead` fails without either half of its fix. Without the check in `CheckStartTime`, the ledger commits a block with an
+  unconfirmed clock. Without `checkBlockTime`, `status` shows 4/4 ready replicas for a ledger whose block time is a day ahead.
 
 ## Resolver
 
