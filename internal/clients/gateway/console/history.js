@@ -2,7 +2,7 @@ import { fetchResource } from "./api.js";
 import { createBadge, createHint, createIdLink, createNotice, createSection, createTime, groupBadges } from "./elements.js";
 import { createErrorNotice, createFailureNotice, listFailures } from "./errors.js";
 import { formatLedger, formatLedgers, formatOwner } from "./names.js";
-import { createPagedTable, describeEmptyList } from "./tables.js";
+import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 
 /** Other event types are neutral. @type {Record<string, string>} */
 const EVENT_SEVERITIES = {
@@ -17,6 +17,22 @@ export function fetchHistory(id, cursor = "") {
   return fetchResource(["receipts", id, "history"], { cursor, limit: "500" });
 }
 
+/** @param {string[]} ids */
+function createReceiptLinks(ids) {
+  return groupBadges(...ids.map((id) => createIdLink("receipt", id)));
+}
+
+/** @param {RetiredStep[]} steps */
+function createRetiredStepTable(steps) {
+  const rows = steps.map(({ type, ledger, inputs, outputs }) => [
+    createBadge(type),
+    formatLedger(ledger),
+    createReceiptLinks(inputs),
+    createReceiptLinks(outputs),
+  ]);
+  return createTable(["Reported step", "Retired ledger", "Inputs", "Outputs"], rows);
+}
+
 /** @param {LedgerEvent} event @param {string} id of the receipt whose page shows the row @returns {Content[]} */
 function createEventRow({ inputs = [], receipts = [], ...event }, id) {
   const otherIds = new Set([...inputs, ...receipts].map((receipt) => receipt.id));
@@ -27,19 +43,21 @@ function createEventRow({ inputs = [], receipts = [], ...event }, id) {
     formatLedger(event.ledger),
     event.description,
     formatOwner(receipts[0]?.owner_address ?? null),
-    otherIds.size > 0 ? groupBadges(...[...otherIds].map((otherId) => createIdLink("receipt", otherId))) : "",
+    otherIds.size > 0 ? createReceiptLinks([...otherIds]) : "",
     event.order_id ? createIdLink("order", event.order_id) : "",
   ];
 }
 
 /** @param {string} id @param {HistoryPage} firstPage @returns {Content[]} */
 function renderHistory(id, firstPage) {
-  const { pruned_ledgers: pruned, truncated } = firstPage;
+  const { pruned_ledgers: pruned, retired_ledgers: retired = [], retired_steps: retiredSteps = [], truncated } = firstPage;
   const failures = listFailures(firstPage);
   return [
     pruned.length > 0 ? createNotice(`Earlier events may be missing: the archive is pruned at ${formatLedgers(pruned)}.`, "warning") : "",
     truncated ? createNotice("The history exceeds the event limit, so its oldest part is missing.", "warning") : "",
     createFailureNotice(failures),
+    retired.length > 0 ? createNotice(`The events at retired ledgers are missing: ${formatLedgers(retired)}.`, "warning") : "",
+    retiredSteps.length > 0 ? createRetiredStepTable(retiredSteps) : "",
     createPagedTable({
       columns: ["Event", "Time (UTC)", "Ledger", "Details", "Owner", "Other receipts", "Order"],
       firstPage,

@@ -8,6 +8,7 @@ export function createStatusBadges(receipt) {
   if (listTaintingLedgers(receipt).length > 0) problems.push(createBadge("tainted", "bad"));
   if (receipt.disputed_by.length > 0) problems.push(createBadge("disputed", "bad"));
   if (receipt.controller_unverified) problems.push(createBadge("unverified", "warning"));
+  if (receipt.taint_unverified) problems.push(createBadge("taint unverified", "warning"));
   const confirmation = receipt.confirmed
     ? createBadge("confirmed", problems.length === 0 ? "good" : "")
     : createBadge("not confirmed", "warning");

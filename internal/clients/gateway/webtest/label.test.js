@@ -119,3 +119,11 @@ test("Incidents shows an unanswered challenge instead of an all-clear", async ()
   await tab.waitForText(`${OPERATORS[1]} has an unanswered challenge`);
   assert.doesNotMatch(await tab.readText(), /No ledger is known/);
 });
+
+test("an order's page marks an output whose taint is unverified", async () => {
+  const tab = await openLabel([{ from: 0, to: 1 }], "phone", VIEWPORTS.phone);
+  const outcome = { outcome: "SAVED", receipts: [{ ...issued, taint_unverified: true }] };
+  await tab.page.route("**/v1/orders/*", (route) => route.fulfill({ json: outcome }));
+  await tab.openPage(`order/${issued.id}`);
+  await tab.waitForText("taint unverified");
+});

@@ -15,8 +15,10 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await network.start("--ledgers", "3");
   network.runCommand("key", "create", "alice");
   const flags = ["--ledger", "0", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"];
-  const { id } = network.runCommand("issue", ...flags).receipts[0];
-  network.runCommand("transfer", id, "--to-ledger", "2");
+  const issued = network.runCommand("issue", ...flags).receipts[0];
+  network.runCommand("transfer", issued.id, "--to-ledger", "2");
+  const [{ id }, exported] = network.runCommand("split", issued.id, "--quantity", "10t").receipts;
+  network.runCommand("transfer", exported.id, "--to-ledger", "1");
   const ownMetal = network.runCommand("issue", "--ledger", "2", ...flags.slice(2)).receipts[0];
   network.killLedger(2);
   network.runCommand("ledger", "retire", "2", "--reason", "destroyed", "--yes");
@@ -28,6 +30,9 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.waitForText("stranded at a retired ledger");
   await tab.getSection("Successors, as created").locator(`a[href$="${replacementId}"]`).click();
   await tab.waitForText("ACTIVE");
+  await tab.openPage(`receipt/${exported.id}`);
+  await tab.waitForText("The events at retired ledgers are missing: Chicago");
+  await tab.getSection("History").locator("table", { hasText: "Reported step" }).locator(`a[href$="${issued.id}"]`).waitFor();
   await tab.openPage(`receipt/${ownMetal.id}`);
   await tab.waitForText("It may have been at a retired one: Chicago");
   await tab.openPage("network");

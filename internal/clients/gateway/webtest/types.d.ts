@@ -21,6 +21,7 @@ interface Receipt {
   retired_ledgers?: number[];
   disputed_by: number[];
   controller_unverified?: boolean;
+  taint_unverified?: boolean;
   unavailable_ledgers?: number[];
   moved_to?: number;
   open_order_id?: string;
@@ -51,9 +52,18 @@ interface Page {
   unavailable_ledgers?: number[];
 }
 
+interface RetiredStep {
+  ledger: number;
+  type: string;
+  inputs: string[];
+  outputs: string[];
+}
+
 interface HistoryPage extends Page {
   events: LedgerEvent[];
   pruned_ledgers: number[];
+  retired_ledgers?: number[];
+  retired_steps?: RetiredStep[];
   truncated: boolean;
   last_state?: Receipt;
   successors?: Receipt[];
