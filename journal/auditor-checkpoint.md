@@ -23,4 +23,7 @@ The seed of `maphash` cannot be saved, so the tables now use SipHash.
 `BenchmarkCheckpoint`, 2 million receipts, a busy machine: 32 bytes per receipt, 0.14 s to encode and 0.92 s to load. No block is audited during either.
 For 20 million receipts that extrapolates to 640 MB, 1.4 s and 9 s; it was not measured at that size. `--max-receipts` bounds all three.
 
+On 4 ledgers at 2,000 transfers/s, one auditor was stopped and later killed. Its checkpoint had 41,921 claims and its last run read 105,966, together exactly
+the 147,887 of the other auditor. Neither investigated a path, and after a restart of the whole devnet both read 0 claims.
+
 A new auditor on an old network still reads all archives once, unless it is given a copy of another one's checkpoint.
