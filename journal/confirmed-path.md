@@ -124,3 +124,5 @@ The profile of execution is flat: table writes 25%, prefetching 18%, table reads
 still have one record each and an entry in a timer batch; dropping them by deadline would need tables that can be discarded whole. Events are
 unchanged, because released clients decode them. Reaching the floor needs receipts and orders addressed by slot instead of by hash, or
 [parallel execution](parallel-execution.md).
+
+[ledger-work.md](ledger-work.md) continues this work: it groups decisions, and measures the Merkle tree for merges.

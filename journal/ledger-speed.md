@@ -174,3 +174,4 @@ ledger has no cliff, but it has two slopes:
 
 Table operations and their prefetching are about half of the serial stage. Fewer writes would need a new version of the execution rules.
 [Parallel execution](parallel-execution.md) gains too little for its CPU time.
+`label.Set` later became a struct after all; see [ledger-work.md](ledger-work.md).
