@@ -74,6 +74,10 @@ advance. So the ledger remembers an answered gap until the answer's deadline, af
 The auditors had no reason to challenge at all. They gave up a block's `Restored` events after four quick attempts, which any outage exceeds, and counted
 a feed as current before they had read those events. Each missing restoration broke a path for good, and caused a search of all 160 archives.
 
+With both fixed, the next run had no dispute but 302 challenges, and the machine ran out of memory. A feed had also counted as current while one of its two
+replicas was a few blocks behind. If the ledger then stopped, the paths through those blocks looked like real gaps, and were searched at the full rate
+for the whole outage. A poll now counts only when all of its blocks are audited, and any lagging feed slows all searches.
+
 ## Index collisions
 
 A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first

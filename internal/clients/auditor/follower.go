@@ -39,6 +39,13 @@ type follower struct {
 	height uint64
 	// returnHeights holds the audited blocks whose restorations are not added yet.
 	returnHeights []uint64
+	// target is what the oldest poll that is not audited completely has reported. Its time is zero if there is none.
+	target pollResult
+}
+
+type pollResult struct {
+	startTime time.Time
+	height    uint64
 }
 
 func newFollower(a *auditor, ledger label.LedgerID, factory promauto.Factory) *follower {
@@ -89,12 +96,10 @@ func (f *follower) followLedger(ctx context.Context) error {
 			continue
 		}
 		failureCount = 0
-		delay, isCaughtUp := f.auditPages(&pages[0], &pages[1])
+		delay := f.auditPages(&pages[0], &pages[1])
 		f.addRestorations(ctx, f.ledger, f.firstReplica, f.returnHeights, false)
 		f.returnHeights = nil
-		if isCaughtUp {
-			f.caughtUpAt[f.ledger].Store(startTime.UnixNano())
-		}
+		f.updateCaughtUpTime(pollResult{startTime, max(pages[0].Height, pages[1].Height)})
 		if !isBackfillStarted && f.height != math.MaxUint64 {
 			isBackfillStarted = true
 			b := newBackfill(f.auditor, f.ledger, f.height)
@@ -103,6 +108,24 @@ func (f *follower) followLedger(ctx context.Context) error {
 		timing.Sleep(ctx, delay)
 	}
 	return nil
+}
+
+// updateCaughtUpTime counts a poll only once every block that it reported is audited. If the ledger
+// stops before that, the paths through the unread blocks would otherwise pass for real gaps.
+func (f *follower) updateCaughtUpTime(latest pollResult) {
+	switch {
+	case f.height == math.MaxUint64:
+	case f.height >= latest.height:
+		f.caughtUpAt[f.ledger].Store(latest.startTime.UnixNano())
+		f.target = pollResult{}
+	case f.target.startTime.IsZero():
+		f.target = latest
+	case f.height >= f.target.height:
+		f.caughtUpAt[f.ledger].Store(f.target.startTime.UnixNano())
+		f.target = latest
+	case latest.height < f.target.height: // A lying replica may have reported that height.
+		f.target = latest
+	}
 }
 
 func computeRetryDelay(failureCount int) time.Duration {
@@ -124,16 +147,16 @@ func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstRep
 }
 
 // auditPages audits the blocks on which two answers agree, and returns the delay before the next poll.
-func (f *follower) auditPages(first, second *auditquery.Page) (delay time.Duration, isCaughtUp bool) {
+func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 	lowest, highest := min(first.Height, second.Height), max(first.Height, second.Height)
 	if f.height == math.MaxUint64 {
 		// A false low height would move the archive from the backfill to this feed, which has no rate limit.
 		if highest-lowest > maxHeightDifference {
 			f.firstReplica++
-			return pollInterval / proof.ReplicaCount, false
+			return pollInterval / proof.ReplicaCount
 		}
 		f.height = lowest
-		return 0, false
+		return 0
 	}
 	blockCount := 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
@@ -146,10 +169,10 @@ func (f *follower) auditPages(first, second *auditquery.Page) (delay time.Durati
 	switch {
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
 		f.firstReplica++
-		return pollInterval / proof.ReplicaCount, false
+		return pollInterval / proof.ReplicaCount
 	case blockCount == 0:
-		return idlePollInterval, true
+		return idlePollInterval
 	default:
-		return pollInterval, true
+		return pollInterval
 	}
 }

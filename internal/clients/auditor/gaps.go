@@ -26,6 +26,8 @@ const (
 	// A lagging feed breaks the path of every receipt that passes through its ledger, and searches would make it lag more.
 	// So investigations of such paths are separated by laggingDelayPerMove for each move searched, up to laggingFeedDelay.
 	laggingDelayPerMove = 500 * time.Millisecond
+	// While a feed is more than maxFeedLag behind, that delay applies to every path.
+	maxFeedLag = idlePollInterval + pollTimeout
 	// gapRetryDelay follows the start of an investigation that a ledger did not answer.
 	gapRetryDelay = 30 * time.Second
 	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
@@ -68,9 +70,13 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 	for ledger := range ledgers.All() {
 		allCaughtUpAt = min(allCaughtUpAt, a.caughtUpAt[ledger].Load())
 	}
+	// A ledger that is down also hides its arrivals from every search.
+	isLagging := func(broken brokenPath) bool {
+		return allCaughtUpAt <= broken.since.UnixNano() || now.Sub(time.Unix(0, allCaughtUpAt)) > maxFeedLag
+	}
 	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 		age, since := now.Sub(broken.since), broken.since.UnixNano()
-		if allCaughtUpAt <= since && now.Before(schedule.nextLaggingTime) {
+		if isLagging(broken) && now.Before(schedule.nextLaggingTime) {
 			return false
 		}
 		return age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
@@ -79,7 +85,7 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 		return taken, false
 	}
 	schedule.nextExporter = taken.exporter + 1
-	if allCaughtUpAt <= taken.since.UnixNano() {
+	if isLagging(taken) {
 		schedule.nextLaggingTime = now.Add(min(time.Duration(taken.ceiling/2)*laggingDelayPerMove, laggingFeedDelay))
 	}
 	return taken, true

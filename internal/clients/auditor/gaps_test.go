@@ -11,28 +11,51 @@ import (
 // The paths name ledger 2 as their exporter, but any feed can hold their missing moves.
 func TestLaggingFeedSlowsInvestigations(t *testing.T) {
 	const pathCount, version = 100, 20
-	for isLagging, expectedCount := range map[bool]int{false: pathCount, true: int(time.Minute / (version * laggingDelayPerMove))} {
+	const pollCount = int(time.Minute / gapInvestigationInterval)
+	const slowCount = int(time.Minute / (version * laggingDelayPerMove))
+	for name, test := range map[string]struct {
+		// Ledger 3 is current for the first currentPollCount polls.
+		currentPollCount, minCount, maxCount int
+	}{
+		"no_lag":                     {pollCount, pathCount, pollCount},
+		"lag_before_the_paths_broke": {0, slowCount, slowCount},
+		"later_outage":               {1, slowCount, slowCount + int(maxFeedLag/gapInvestigationInterval) + 1},
+	} {
 		a, start := &auditor{tracker: &tracker{paths: newPathTracker(1000)}}, time.Unix(1, 0)
 		for index := range byte(pathCount) {
 			a.tracker.paths.addMove(receipt.ID{index}, newMove(0, false, 0, 1), false, start)
 			a.tracker.paths.addMove(receipt.ID{index}, newMove(version, false, 2, 1), false, start)
 		}
-		start = start.Add(2 * brokenPathDelay)
-		for ledger := range testLedgerCount {
-			if ledger != 3 || !isLagging {
-				a.caughtUpAt[ledger].Store(start.UnixNano())
-			}
-		}
 		var schedule gapSchedule
 		takenCount := 0
-		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += gapInvestigationInterval {
-			_, found := a.takeDuePath(&schedule, label.NewRangeSet(testLedgerCount), start.Add(elapsed))
+		for pollIndex := range pollCount {
+			now := start.Add(2*brokenPathDelay + time.Duration(pollIndex)*gapInvestigationInterval)
+			for ledger := range testLedgerCount {
+				if ledger != 3 || pollIndex < test.currentPollCount {
+					a.caughtUpAt[ledger].Store(now.UnixNano())
+				}
+			}
+			_, found := a.takeDuePath(&schedule, label.NewRangeSet(testLedgerCount), now)
 			if found {
 				takenCount++
 			}
 		}
-		if takenCount < expectedCount || isLagging && takenCount > expectedCount {
-			t.Errorf("%d investigations started in a minute with isLagging %t, expected %d", takenCount, isLagging, expectedCount)
+		if takenCount < test.minCount || takenCount > test.maxCount {
+			t.Errorf("%s: %d investigations started in a minute, expected %d to %d", name, takenCount, test.minCount, test.maxCount)
+		}
+	}
+}
+
+func TestFeedIsCurrentOnlyThroughItsAuditedBlocks(t *testing.T) {
+	f := &follower{auditor: &auditor{}}
+	for index, poll := range []struct {
+		reportedHeight, auditedHeight uint64
+		expectedTime                  int64
+	}{{10, 10, 1}, {12, 11, 1}, {14, 13, 2}, {1000, 14, 3}, {16, 15, 3}, {18, 17, 5}} {
+		f.height = poll.auditedHeight
+		f.updateCaughtUpTime(pollResult{time.Unix(0, int64(index+1)), poll.reportedHeight})
+		if f.caughtUpAt[0].Load() != poll.expectedTime {
+			t.Errorf("caughtUpAt is %d after poll %d, expected %d", f.caughtUpAt[0].Load(), index+1, poll.expectedTime)
 		}
 	}
 }

@@ -15,21 +15,25 @@ import (
 // memory. That many concurrent scans decode each frame only once.
 const archiveCacheSize = 4
 
+// maxConcurrentDecodes bounds the memory and the cores that readers of the archive take.
+const maxConcurrentDecodes = 2
+
 type frameKey struct {
 	archived *segment
 	offset   uint32
 }
 
 type archiveCache struct {
-	tables *lru.Cache[*segment, record]
-	frames *lru.Cache[frameKey, []storagetypes.Entry]
+	tables      *lru.Cache[*segment, record]
+	frames      *lru.Cache[frameKey, []storagetypes.Entry]
+	decodeSlots chan struct{}
 }
 
 func newArchiveCache() archiveCache {
 	// New fails only for a size below 1.
 	tables, _ := lru.New[*segment, record](archiveCacheSize)
 	frames, _ := lru.New[frameKey, []storagetypes.Entry](archiveCacheSize)
-	return archiveCache{tables, frames}
+	return archiveCache{tables, frames, make(chan struct{}, maxConcurrentDecodes)}
 }
 
 func (s *Store) readArchivedEntry(view segmentView, height uint64) (storagetypes.Entry, error) {
@@ -61,6 +65,8 @@ func (s *Store) readFrame(view segmentView, location extent) ([]storagetypes.Ent
 	if isCached {
 		return entries, nil
 	}
+	s.archiveCache.decodeSlots <- struct{}{}
+	defer func() { <-s.archiveCache.decodeSlots }()
 	frame, err := s.readArchiveRecord(view, location, recordFrame)
 	if err != nil {
 		return nil, err
