@@ -53,6 +53,26 @@ show no slow period, so its gain is not measured.
 **Pauses between frames.** A frame of 2 MiB took 14.9 and 9.1 ms of CPU time without pauses, 16.0 and 9.3 ms with pauses of 0.1 ms, and 19.0 and 10.4 ms with pauses
 of 100 ms, on a loaded machine with 8 cores. Long pauses now fall between frames. This came after the runs above.
 
+**Listing the archive.** With 100,000 files, `BenchmarkOpenWithManyArchiveFiles` took 0.57, 0.55 and 0.55 s, and 0.30, 0.29 and 0.30 s after we removed formatting from it.
+It is still linear. Merging files would write the archive twice, and a backup would copy it twice. Files now grow four times sooner instead.
+
+## Lookups and overload
+
+`measure -ledgers 2 -receipts 50000 steady:rate=1000,seconds=36 lookups steady:rate=4000,seconds=82 lookups` compares 36,500 transfers with 369,000.
+These are median milliseconds on 8 shared cores. The load average rose from about 5 to 40 during the third run.
+
+| Run | Start | History | Order status | Feed page |
+|---|---|---|---|---|
+| 1 | 176, 281 | 1.9, 2.9 | 23.2, 20.1 | 2.3, 1.6 |
+| 2 | 139, 150 | 2.8, 3.0 | 20.7, 20.2 | 1.5, 1.8 |
+| 3 | 173, 433 | 2.8, 4.2 | 20.0, 25.0 | 1.2, 3.3 |
+
+**Only the second run keeps every ratio within 1.5.** An archive of this size is listed in under a millisecond, so the listing does not explain the slower starts.
+We did not separate the machine's load from the larger state and replay.
+
+With 4 ledgers on one core and 2.6 times their capacity (`-devnet-cpus 7 -rate 9000 -seconds 30`, one run of about 80 s), 1.28 KB per transfer was encoded at the end, and
+1.11 KB of log remained. That is between the whole archives of 2 and 10 ledgers, about 0.96 and 1.47 KB, so compaction seems to keep up. It is not shown on 32 cores.
+
 ## Considered and not built
 
 These figures are estimates.
