@@ -96,4 +96,4 @@ liar was silent. It now ends with `ErrPruned`.
 Aligning the flush timers of all ledgers, and waking the generator every 5 ms instead of 2, should have saved wake-ups. At 30,000/s the
 generator used 1.68, 1.89 and 1.87 cores with both, against 1.42, 1.81 and 1.85 before; the network was also faster, which causes more
 batches. Both were reverted. Of 63 µs per transfer, the scheduler takes 14 and gRPC with its sockets about 20. Those follow the number of
-batches, and a longer linger would add to the latency of reads.
+batches, and a longer linger would add to the latency of reads. A [later attempt](client-cost.md) combined both with a thread limit.

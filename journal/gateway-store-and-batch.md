@@ -1,7 +1,7 @@
 # The gateway's store and the batch
 
 The gateway wrote a file, with two syncs, for each idempotency key, and read all 40 ledgers to find each input. The target is 30,000 trades/s on
-8 cores, which allows 267 µs of CPU per trade. **The runs below miss it.**
+8 cores, which allows 267 µs of CPU per trade. **The runs below miss it.** [client-cost.md](client-cost.md) has later ones.
 
 ## The store
 

@@ -17,7 +17,10 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-var priorKeyCount = flag.Uint64("prior-keys", 0, "idempotency keys in the store before BenchmarkTrades starts")
+var (
+	priorKeyCount = flag.Uint64("prior-keys", 0, "idempotency keys in the store before BenchmarkTrades starts")
+	keyPrefix     = flag.String("key-prefix", "", "start of the keys of BenchmarkTrades, such as a time")
+)
 
 // BenchmarkTrades stores trades with random keys and incompressible values, and reports the CPU
 // time of the second and the last tenth. Run it with a count, such as -benchtime 3000000x.
@@ -34,7 +37,7 @@ func BenchmarkTrades(b *testing.B) {
 		for range writerCount {
 			writers.Go(func() {
 				for startedCount.Add(1) <= int64(b.N/10) {
-					key, record, values := rand.Text(), newRecord(time.Now()), make([]byte, requestBytes+outcomeBytes)
+					key, record, values := *keyPrefix+rand.Text(), newRecord(time.Now()), make([]byte, requestBytes+outcomeBytes)
 					_, _ = rand.Read(values) // It never fails.
 					record.Request = values[:requestBytes]
 					_, findError := store.FindByKey(b.Context(), key)
