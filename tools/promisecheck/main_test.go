@@ -88,8 +88,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: append(selectPhase("-old-disks"), "-ledgers=4", "-consumed-ids=300000"), ExpectedOutput: "violation of retention",
 		},
 		{
-			Name: "archive_returns_adjacent_block", File: "../../internal/replica/storage/archive_read.go",
-			Old: "return entries[index], nil", New: "return entries[max(index-1, 0)], nil",
+			Name: "archive_returns_adjacent_block", File: "../../internal/replica/storage/frame_cache.go",
+			Old: "&frame.Entries[index]", New: "&frame.Entries[max(index-1, 0)]",
 			TestArguments: selectPhase("-compaction"), ExpectedOutput: "violation of compaction",
 		},
 		{

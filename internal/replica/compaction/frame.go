@@ -170,23 +170,45 @@ func (d *frameDecoder) decodeFrame(frame []byte) error {
 	return nil
 }
 
-// DecodeFrame returns the entries of frame in the order of AddEntry, as compact ones.
-func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
-	var decoder frameDecoder
-	decoder.appendOrderIDs = new(orderHasher).appendOrderIDs
-	if err := decoder.decodeFrame(frame); err != nil {
-		return nil, err
+// DecodedFrame is the result of a FrameDecoder, which reuses its memory.
+type DecodedFrame struct {
+	// Entries are compact, in the order of AddEntry. They all alias one buffer.
+	Entries []storagetypes.Entry
+	text    []byte
+}
+
+// FrameDecoder reverses a FrameEncoder. The zero value is ready for use, and its memory is reused.
+type FrameDecoder struct {
+	decoder frameDecoder
+	hasher  orderHasher
+}
+
+// DecodeInto overwrites decoded with the entries of frame. After an error, decoded is only fit for reuse.
+func (d *FrameDecoder) DecodeInto(decoded *DecodedFrame, frame []byte) error {
+	clear(decoded.text[:cap(decoded.text)]) // The encoder has verified the frame on zeroed memory.
+	d.decoder.text, d.decoder.appendOrderIDs = decoded.text, d.hasher.appendOrderIDs
+	err := d.decoder.decodeFrame(frame)
+	clear(decoded.Entries)
+	decoded.Entries, decoded.text, d.decoder.text = decoded.Entries[:0], d.decoder.text, nil
+	if err != nil {
+		return err
 	}
-	var entries []storagetypes.Entry
-	reader := codec.NewReader(decoder.text)
+	reader := codec.NewReader(decoded.text)
 	reader.ReadFixed(networkBytes)
 	for reader.Len() > 0 {
 		entry := storagetypes.Entry{Height: reader.ReadUvarint(), Time: int64(reader.ReadUvarint()), IsCompact: true}
 		entry.CertifiedHeader, entry.Block = reader.ReadBytes(), reader.ReadBytes()
 		reader.ReadBytes() // the derived order IDs
 		entry.Events, entry.Fingerprints = reader.ReadBytes(), reader.ReadBytes()
-		entries = append(entries, entry)
+		decoded.Entries = append(decoded.Entries, entry)
 	}
-	slices.Reverse(entries)
-	return entries, reader.Err()
+	slices.Reverse(decoded.Entries)
+	return reader.Err()
+}
+
+// DecodeFrame returns the Entries of frame in new memory.
+func DecodeFrame(frame []byte) ([]storagetypes.Entry, error) {
+	var decoded DecodedFrame
+	err := new(FrameDecoder).DecodeInto(&decoded, frame)
+	return decoded.Entries, err
 }

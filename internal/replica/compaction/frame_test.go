@@ -122,3 +122,24 @@ func TestMutatedFrameIsAnErrorOrUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestDecoderReusesMemoryAfterOtherAndDamagedFrames(t *testing.T) {
+	frame, expected := readStoredFrame(t)
+	var encoder compaction.FrameEncoder
+	encoder.AddEntry(compaction.SplitEntry{Entry: expected[0]})
+	shortFrame, err := encoder.FinishFrame()
+	requireNoError(t, err)
+
+	var decoder compaction.FrameDecoder
+	var decoded compaction.DecodedFrame
+	requireNoError(t, decoder.DecodeInto(&decoded, frame))
+	firstAddress := &decoded.Entries[0].Block[0]
+	requireNoError(t, decoder.DecodeInto(&decoded, shortFrame))
+	if decoder.DecodeInto(&decoded, frame[:len(frame)-1]) == nil {
+		t.Error("a truncated frame decodes, expected an error")
+	}
+	requireNoError(t, decoder.DecodeInto(&decoded, frame))
+	if !reflect.DeepEqual(decoded.Entries, expected) || &decoded.Entries[0].Block[0] != firstAddress {
+		t.Error("the second decode of the frame has other entries or other memory than the first")
+	}
+}

@@ -2,7 +2,7 @@ package storage
 
 import (
 	"fmt"
-	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -18,25 +18,26 @@ const archiveCacheSize = 4
 // maxConcurrentDecodes bounds the memory and the cores that readers of the archive take.
 const maxConcurrentDecodes = 2
 
-type frameKey struct {
-	archived *segment
-	offset   uint32
-}
-
 type archiveCache struct {
 	tables      *lru.Cache[*segment, record]
-	frames      *lru.Cache[frameKey, []storagetypes.Entry]
+	frames      *frameCache
 	decodeSlots chan struct{}
 }
 
 func newArchiveCache() archiveCache {
-	// New fails only for a size below 1.
-	tables, _ := lru.New[*segment, record](archiveCacheSize)
-	frames, _ := lru.New[frameKey, []storagetypes.Entry](archiveCacheSize)
-	return archiveCache{tables, frames, make(chan struct{}, maxConcurrentDecodes)}
+	tables, _ := lru.New[*segment, record](archiveCacheSize) // The size is valid.
+	return archiveCache{tables, newFrameCache(), make(chan struct{}, maxConcurrentDecodes)}
 }
 
-func (s *Store) readArchivedEntry(view segmentView, height uint64) (storagetypes.Entry, error) {
+// decodeBuffers is the temporary memory of one decode.
+type decodeBuffers struct {
+	input   readBuffer
+	decoder compaction.FrameDecoder
+}
+
+var decodeBufferPool = sync.Pool{New: func() any { return new(decodeBuffers) }}
+
+func (s *Store) readArchivedEntry(view segmentView, height uint64, parts entryParts) (storagetypes.Entry, error) {
 	table, err := s.readFrameTable(view)
 	if err != nil {
 		return storagetypes.Entry{}, err
@@ -46,37 +47,42 @@ func (s *Store) readArchivedEntry(view segmentView, height uint64) (storagetypes
 		if lowestHeight > height {
 			continue
 		}
-		entries, err := s.readFrame(view, location)
-		if err != nil {
-			return storagetypes.Entry{}, err
-		}
-		index := slices.IndexFunc(entries, func(entry storagetypes.Entry) bool { return entry.Height == height })
-		if index >= 0 {
-			return entries[index], nil
+		entry, err := s.readFrameEntry(view, location, height, parts)
+		if err != nil || entry.Height == height {
+			return entry, err
 		}
 		break
 	}
 	return storagetypes.Entry{}, fmt.Errorf("%w: %s has no frame with height %d", ErrCorrupt, view.archiveName, height)
 }
 
-func (s *Store) readFrame(view segmentView, location extent) ([]storagetypes.Entry, error) {
-	key := frameKey{view.original, location.offset}
-	entries, isCached := s.archiveCache.frames.Get(key)
+// readFrameEntry returns the result of copyEntry for the frame at location.
+func (s *Store) readFrameEntry(view segmentView, location extent, height uint64, parts entryParts) (storagetypes.Entry, error) {
+	frames, key := s.archiveCache.frames, frameKey{view.original, location.offset}
+	entry, isCached := frames.findEntry(key, height, parts)
 	if isCached {
-		return entries, nil
+		return entry, nil
 	}
 	s.archiveCache.decodeSlots <- struct{}{}
 	defer func() { <-s.archiveCache.decodeSlots }()
-	frame, err := s.readArchiveRecord(view, location, recordFrame)
-	if err != nil {
-		return nil, err
+	entry, isCached = frames.findEntry(key, height, parts) // Another reader may have decoded it during the wait.
+	if isCached {
+		return entry, nil
 	}
-	entries, err = compaction.DecodeFrame(frame.fields[0])
+	buffers := decodeBufferPool.Get().(*decodeBuffers)
+	defer decodeBufferPool.Put(buffers)
+	frame, err := s.readArchiveRecord(&buffers.input, view, location, recordFrame)
 	if err != nil {
-		return nil, fmt.Errorf("decode %s at offset %d: %w", view.archiveName, location.offset, err)
+		return entry, err
 	}
-	s.archiveCache.frames.Add(key, entries)
-	return entries, nil
+	decoded := frames.takeSpareFrame()
+	err = buffers.decoder.DecodeInto(decoded, frame.fields[0])
+	if err != nil {
+		return entry, fmt.Errorf("decode %s at offset %d: %w", view.archiveName, location.offset, err)
+	}
+	entry = copyEntry(decoded, height, parts)
+	frames.addFrame(key, decoded)
+	return entry, nil
 }
 
 func (s *Store) readFrameTable(view segmentView) (record, error) {
@@ -88,16 +94,17 @@ func (s *Store) readFrameTable(view segmentView) (record, error) {
 	if err != nil {
 		return table, err
 	}
-	table, err = s.readArchiveRecord(view, readExtent(new(codec.NewReader(trailer))), recordFrameTable)
+	table, err = s.readArchiveRecord(new(readBuffer), view, readExtent(new(codec.NewReader(trailer))), recordFrameTable)
 	if err == nil {
 		s.archiveCache.tables.Add(view.original, table)
 	}
 	return table, err
 }
 
-func (s *Store) readArchiveRecord(view segmentView, location extent, kind recordKind) (record, error) {
+// readArchiveRecord returns a record that aliases buffer.
+func (s *Store) readArchiveRecord(buffer *readBuffer, view segmentView, location extent, kind recordKind) (record, error) {
 	// The trailer has no checksum, so its size may be anything.
-	data, err := readFileRange(s.volumes, view.archiveName, 0, int64(location.offset), int(min(int64(location.size), view.sizeBytes)))
+	data, err := buffer.readFileRange(s.volumes, view.archiveName, 0, int64(location.offset), int(min(int64(location.size), view.sizeBytes)))
 	if err != nil {
 		return record{}, err
 	}

@@ -62,8 +62,18 @@ const temporarySuffix = ".tmp"
 
 // readRange reads size bytes at offset, or fewer if the file ends first.
 func readRange(file File, offset int64, size int) ([]byte, error) {
+	return new(readBuffer).readRange(file, offset, size)
+}
+
+// readBuffer reuses its memory, so the result of a read is valid until the next one.
+type readBuffer struct{ pages []byte }
+
+func (b *readBuffer) readRange(file File, offset int64, size int) ([]byte, error) {
 	skipped := int(offset % pageBytes)
-	data, err := readInto(file, offset-int64(skipped), allocateAligned(skipped+size))
+	if len(b.pages) < skipped+size {
+		b.pages = allocateAligned(skipped + size)
+	}
+	data, err := readInto(file, offset-int64(skipped), b.pages[:roundUpToPage(skipped+size)])
 	end := min(len(data), skipped+size)
 	return data[min(skipped, end):end:end], err
 }
@@ -79,11 +89,15 @@ func readInto(file File, offset int64, buffer []byte) ([]byte, error) {
 
 // readFileRange is readRange on a file that is not open.
 func readFileRange(directory FS, name string, mode OpenMode, offset int64, size int) ([]byte, error) {
+	return new(readBuffer).readFileRange(directory, name, mode, offset, size)
+}
+
+func (b *readBuffer) readFileRange(directory FS, name string, mode OpenMode, offset int64, size int) ([]byte, error) {
 	file, err := directory.Open(name, mode)
 	if err != nil {
 		return nil, err
 	}
-	data, err := readRange(file, offset, size)
+	data, err := b.readRange(file, offset, size)
 	return data, errors.Join(err, file.Close())
 }
 

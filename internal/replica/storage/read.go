@@ -63,7 +63,7 @@ func (s *Store) ReadBlock(height uint64) (block, lock []byte, err error) {
 func (s *Store) ReadArchivedBlock(height uint64) ([]byte, error) {
 	block, _, err := s.ReadBlock(height)
 	if errors.Is(err, errCompacted) {
-		entry, err := s.ReadEntry(height)
+		entry, err := s.readEntryParts(height, partBlock)
 		return entry.Block, err
 	}
 	return block, err
@@ -74,7 +74,7 @@ func (s *Store) ReadArchivedBlock(height uint64) ([]byte, error) {
 func (s *Store) ReadCommit(height uint64) (certifiedHeader, events []byte, err error) {
 	r, err := s.readRecord(height, recordCommit)
 	if errors.Is(err, errCompacted) {
-		entry, err := s.ReadEntry(height)
+		entry, err := s.readEntryParts(height, partCommit)
 		return entry.CertifiedHeader, entry.Events, err
 	}
 	return r.fields[0], r.fields[1], err
@@ -83,10 +83,15 @@ func (s *Store) ReadCommit(height uint64) (certifiedHeader, events []byte, err e
 // ReadEntry returns the entry at a committed height, in the form in which it is
 // stored. The caller must not modify it. It is concurrent.
 func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
+	return s.readEntryParts(height, partBlock|partCommit)
+}
+
+// readEntryParts is ReadEntry, but may omit the fields outside parts.
+func (s *Store) readEntryParts(height uint64, parts entryParts) (storagetypes.Entry, error) {
 	return retryRead(func() (storagetypes.Entry, error) {
 		commit, view, err := s.readLogRecord(height, recordCommit)
 		if errors.Is(err, errCompacted) {
-			entry, err := s.readArchivedEntry(view, height)
+			entry, err := s.readArchivedEntry(view, height, parts)
 			return entry, s.classifyReadError(view.original, err)
 		}
 		if err != nil {
