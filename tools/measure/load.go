@@ -105,7 +105,7 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 	// A failed disturbance ends the generator, which might otherwise wait for a network that is down.
 	disturbance, generatorContext := errgroup.WithContext(ctx)
 	var initialViews int
-	output, err := runGenerator(generatorContext, trace, "", func() {
+	output, err := runGenerator(generatorContext, trace, n.generatorFlags, func() {
 		disturbance.Go(func() error {
 			initialViews = n.sumViews(ctx)
 			if disturb == nil {

@@ -38,6 +38,8 @@ type network struct {
 	exitCount int
 	// traceCount counts the traces so far, and transferCount their timed transfers.
 	traceCount, transferCount uint64
+	// generatorFlags are further flags of 'bench run' in the current scenario.
+	generatorFlags string
 	// capacity is the result of the last search.
 	capacity     int
 	firstOrder   lookupTarget

@@ -54,16 +54,17 @@ type burst struct {
 	output    *generatorOutput
 }
 
-// prepareBurst returns once the generator has read its set-up. The caller must call finishBurst.
-func prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error) {
+// findDropShedFlag returns dropShedFlag if the binary has it.
+func findDropShedFlag(ctx context.Context) (string, error) {
 	help, err := newCommand(ctx, "bench run --help").Output()
-	if err != nil {
-		return nil, err
+	if !bytes.Contains(help, []byte(dropShedFlag)) {
+		return "", err
 	}
-	flags := ""
-	if bytes.Contains(help, []byte(dropShedFlag)) {
-		flags = dropShedFlag
-	}
+	return dropShedFlag, err
+}
+
+// prepareBurst returns once the generator has read its set-up. The caller must call finishBurst.
+func (n *network) prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error) {
 	input, trace, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -73,7 +74,7 @@ func prepareBurst(ctx context.Context, load workload.Parameters) (*burst, error)
 	b := &burst{source: source, lines: bufio.NewReaderSize(source, workload.MaxLineSize), trace: trace}
 	b.generator.Go(func() (err error) {
 		defer input.Close()
-		b.output, err = runGenerator(ctx, input, flags, func() {})
+		b.output, err = runGenerator(ctx, input, n.generatorFlags, func() {})
 		return err
 	})
 	err = b.copyLinesWhile(func() bool {
@@ -133,7 +134,7 @@ func callBursts(bursts []*burst, action func(*burst) error) error {
 func (n *network) prepareBursts(ctx context.Context, rate, seconds, capacity int) (bursts []*burst, err error) {
 	generatorCount := (rate + maxGeneratorRate - 1) / maxGeneratorRate
 	for range generatorCount {
-		next, err := prepareBurst(ctx, n.getNextWorkload(rate/generatorCount, seconds).ExpandHotSet(hotSetSeconds*capacity/generatorCount))
+		next, err := n.prepareBurst(ctx, n.getNextWorkload(rate/generatorCount, seconds).ExpandHotSet(hotSetSeconds*capacity/generatorCount))
 		if err != nil {
 			return nil, errors.Join(err, callBursts(bursts, (*burst).finishBurst))
 		}
@@ -155,7 +156,7 @@ func buildOverloadFigures(normal *generatorOutput, bursts []*burst, start, end t
 			figures.BurstRetries[reason] += count
 		}
 	}
-	droppedPerSecond := float64(figures.BurstRetries[loadgen.DroppedTransfersKey]) / end.Sub(start).Seconds()
+	droppedPerSecond := float64(figures.BurstRetries[loadgen.DroppedTransfersKey]+normal.report.Retries[loadgen.DroppedTransfersKey]) / end.Sub(start).Seconds()
 	figures.Goodput, figures.GoodputRatio = roundToHundredths(goodput), computeRatio(goodput, float64(capacity))
 	figures.OfferedRatio = computeRatio(goodput+droppedPerSecond, float64(capacity))
 	return figures
@@ -167,6 +168,13 @@ func runOverload(ctx context.Context, n *network, p parameters, result *summary)
 	if p.factor*capacity <= p.rate {
 		return fmt.Errorf("factor is %d and capacity is %d, expected a product above the rate %d", p.factor, capacity, p.rate)
 	}
+	// A client that retried its shed orders would continue the overload after its end.
+	flags, err := findDropShedFlag(ctx)
+	if err != nil {
+		return err
+	}
+	n.generatorFlags = flags
+	defer func() { n.generatorFlags = "" }()
 	normalLoad := n.getNextWorkload(p.rate, p.seconds+3*p.normalSeconds).ExpandHotSet(hotSetSeconds * p.rate)
 	bursts, err := n.prepareBursts(ctx, p.factor*capacity-p.rate, p.seconds, capacity)
 	if err != nil {
