@@ -28,9 +28,10 @@ const (
 	// roundTripMultiple allows twice the two round trips of a round.
 	roundTripMultiple = 4
 	// slowPeriod is how long rounds must be slow. It takes minSlowRoundCount of them, or
-	// fewer very slow ones, but never just one.
+	// two that exceed verySlowDelay, but never just one.
 	slowPeriod        = 1200 * time.Millisecond
 	minSlowRoundCount = 5
+	verySlowDelay     = 300 * time.Millisecond
 
 	suspicionLifetime = time.Second
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
@@ -125,10 +126,19 @@ func (c *Core) monitorRound(interval time.Duration) {
 	if m.fastRoundCount < fastRoundLimit {
 		m.fastRoundCount, limit = max(m.fastRoundCount-1, 0), slowPeriod<<m.backoffCount
 	}
-	m.slowTime = min(m.slowTime+min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2), limit)
+	m.slowTime = min(m.slowTime+c.weighSlowRound(interval, delay), limit)
 	if m.slowTime == limit {
 		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
 	}
+}
+
+// weighSlowRound returns what a round adds to slowTime.
+func (c *Core) weighSlowRound(interval, delay time.Duration) time.Duration {
+	ownStall := c.timers.stall.getDuration(c.timers.elapsed)
+	if delay > verySlowDelay+stallMultiple*ownStall {
+		return slowPeriod / 2
+	}
+	return min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2)
 }
 
 func (c *Core) awaitsPingReply() bool {

@@ -139,6 +139,21 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 }
 
 
+func TestVerySlowLeaderIsReplacedAfterTwoRounds(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		// The backoff after this pause keeps the slow syncs from counting as silence.
+		leader := s.FindLeader(source)
+		leader.Pause()
+		s.measureWorstLatency(2 * time.Second)
+		leader.Resume()
+		s.measureWorstLatency(10 * time.Second)
+		s.FindLeader(source).SyncDuration = 350 * time.Millisecond
+		s.measureWorstLatency(time.Second)
+		s.expectViewChanges(2)
+	})
+}
+
 func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
 	t.Parallel()
 	isInsideLedger := func(p *Packet) bool { return p.Frame != nil && p.From.ID.Ledger == p.To.ID.Ledger }
