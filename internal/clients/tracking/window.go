@@ -15,14 +15,14 @@ const (
 	// Each period halves the weight of the earlier ones.
 	periodDecay = 0.5
 	peakDecay   = 0.97
-	// A window is enforced only while outcomes show this fraction of the permitted queueing delay.
+	// A window is enforced only while outcomes show this fraction of the permitted queueing delay, or while it yields fully.
 	// A burst, a stall or a ledger that is down therefore sheds nothing by itself.
 	enforcementFraction = 0.3
 	// The permitted delay falls by maxYieldFraction as the fraction of shed orders rises to fullYieldShedFraction.
 	// A client far above the capacity thus yields to one that merely shares its queues.
 	maxYieldFraction      = 0.45
 	fullYieldShedFraction = 0.5
-	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
+	// Shedding is ineffective if, for a second evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
 	// If fewer than minTimelyFraction meet it, the window permits floorFactor times their mean, which then decays per period.
@@ -79,6 +79,8 @@ type evaluation struct {
 	start, minLatency time.Duration
 	// timelyCount counts those within the permitted latency.
 	timelyCount float64
+	// followsIneffective is set after one ineffective period, which the start of a burst or a stall can explain.
+	followsIneffective bool
 }
 
 func (w *window) advanceSlots(now time.Duration) {
@@ -111,7 +113,7 @@ func (w *window) isFull() bool {
 	}
 	threshold, target := w.getLatencyLimits()
 	latency := max(w.recentLatency.Seconds(), history.getMeanLatency())
-	if latency < threshold {
+	if latency < threshold && w.getShedFraction() < fullYieldShedFraction {
 		return false
 	}
 	throughput := max(history.outcomeCount/history.duration, w.period.outcomeCount/measurementPeriod.Seconds())
@@ -163,17 +165,17 @@ func (w *window) evaluateShedding(now, latency time.Duration) {
 		current.timelyCount++
 	}
 	elapsed := now - current.start
-	switch {
-	case elapsed < evaluationPeriod:
+	if elapsed < evaluationPeriod {
 		return
-	case elapsed >= 2*evaluationPeriod:
-	case current.timelyCount < minTimelyFraction*current.outcomeCount:
+	}
+	isIneffective := elapsed < 2*evaluationPeriod && current.timelyCount < minTimelyFraction*current.outcomeCount
+	if isIneffective && current.followsIneffective {
 		w.latencyFloor = min(floorFactor*current.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
 		if current.minLatency.Seconds() > ineffectiveFactor*target {
 			w.baseLatency = current.minLatency
 		}
 	}
-	*current = evaluation{start: now, minLatency: latency}
+	*current = evaluation{start: now, minLatency: latency, followsIneffective: isIneffective}
 }
 
 func convertSeconds(seconds float64) time.Duration {
