@@ -75,6 +75,41 @@ Reads stay about twice as slow as at the capacity: they wait for a commit, and b
 Plain `bench run` at 13,500/s for 10 s drained at 4,075/s with a deadline of 3 s (193 expiries) and at 4,383/s with one of 10 minutes, on a crowded machine.
 An import of 60,000 warrants and a retirement of 20,000 receipts each finished beside an overload, and so did a gateway batch of 60,000 trades on one core.
 
+## How far a client yields
+
+The p99 of admitted orders is about twice the latency that the window permits. Concurrent single runs, 15,000/s for 25 s on one core each:
+
+| Permitted latency, about | Goodput per second | Admitted p99, s | Other client's read p99, ms |
+|---|---|---|---|
+| 0.9 s, as before | 6,290 | 1.98 | 729 |
+| **0.67 s** | 5,585 | 1.31 | 352 |
+| 0.35 s | 3,121 | 0.93 | 205 |
+
+A client now permits 0.66 s once it sheds half of its orders. The last row shows the danger: below the latency without a queue, a window leaves capacity unused.
+In the queue model with a fixed latency of 0.8 s, goodput was 65%. Three signals for a floor were tried:
+
+- Falling throughput never triggered. Orders form convoys, and the window settles at 65% instead of shrinking further.
+- A mean latency above the permitted one gave 93%, but on a crowded machine a run then had a p99 of 2.8 s, probably because noise triggered it.
+- **Fewer than a tenth of the orders on time**, in two successive periods, gives 90%. One period gave 94%, but the start of a burst can fill it.
+
+The model showed another fault. Orders that waited for a ledger that was down filled the windows of healthy routes as soon as those took 0.36 s:
+56,935 of 90,000 sustainable orders were shed. Orders older than 4 s now count only while the outcomes are late too.
+
+## Overload on 32 cores
+
+The first run offered 210,000/s on a disk of 23 GiB. Checkpoints stayed within 60 blocks of the head on average, the disk reached its reserve after 45 s,
+and all replicas shed instead of failing. The scenario's normal client retried its shed orders, so its backlog would have outlasted the burst. It now drops them too.
+
+With 180,000/s on a larger disk, goodput was 63,719, 74,439 and 73,908/s, admitted p99 2.85, 3.41 and 3.74 s, and the time to a normal p99 4.3, 11.8 and
+10.6 s. The first run had most of its tail in the first 12 s: a window is enforced only once outcomes are late, and by then about 2 s of work is admitted.
+Later seconds had 1.1 to 2.4 s, with 3 to 7 cores idle and 360 to 515 MiB/s written, which is about where this host throttles. The slow recoveries coincide
+with the compaction of 3 to 6 GiB of log. A slow start would bound the beginning, but would shed every short burst; it was not built.
+
+## What `ErrOverloaded` promises
+
+For a while, an order that was shed until its deadline ended with `ErrOverloaded` on the destination's proof alone, although its source might have exported it.
+The error again means that nothing happened: it needs the source's proof. The client waits 5 s for that, and otherwise reports the ordinary expiry.
+
 ## Disk space
 
 With 48 MiB left on a 1 GiB file system under 3 ledgers, 11 replicas of b3ceb6e exited. Now none did, and no operation failed (one run each).

@@ -242,7 +242,7 @@ The last run checked `history` 467,303 times, `single_control` 431,059, `listing
 | 22 | A replica exited with `EINVAL` just after a restart. `os.File.ReadAt` continues a short direct read at an unaligned offset, which fails if the log has grown meanwhile. | a run | That read ends at the unaligned size. |
 | 23 | `tessera check` took each shed order for one without an outcome: 45,347 violations. | a run | The outcome `SHED`, which must explain no state. |
 | 24 | After outages of 15 to 25 s, the network stayed saturated for over four minutes, until I stopped the auditors. Their lagging feeds broke the paths of honest receipts. The searches for those took 56% of the machine, mostly to restore compacted proofs, and shared four archive slots with the feeds. Three honest ledgers missed challenges and were disputed. | full size, with a profile | One search at a time per certificate. While any feed lags, investigations are spaced by the receipt's number of moves. |
-| 25 | A few receipts were `OUTGOING` or at a later version than the load generator expected. By reading: an order that is shed until its deadline ends with `ErrOverloaded` on the destination's proof alone, so its source may have exported it. | full size | **A weaker promise**: the outcome has the reason `expired`, and the caller reads the inputs again. Waiting for the source's proof would add searches to an overload, and block while the source is down. |
+| 25 | A few receipts were `OUTGOING` or at a later version than the load generator expected. By reading: an order that is shed until its deadline ends with `ErrOverloaded` on the destination's proof alone, so its source may have exported it. | full size | **A weaker promise**: the outcome has the reason `expired`, and the caller reads the inputs again. Waiting for the source's proof would add searches to an overload, and block while the source is down. A bounded wait has since [restored the promise](admission-control.md#what-erroverloaded-promises). |
 | 26 | Two orders ended with `ErrPruned` without a retention size. By the logs, three rebuilt replicas in turn had not yet copied the block of their export, and the SDK never asks again. | full size | Such a replica answers `UNAVAILABLE`. |
 
 My first fix of 21 failed its own test: it took a lack of compact blocks for a lack of all, but peers have that form only once a window

@@ -41,5 +41,20 @@ round monitor, the watcher sample and the round-trip allowance has a planted bug
 A leader whose *outgoing* bandwidth is low delays the proposal, before a follower starts timing the round. It is replaced only once that
 looks like silence, or delays the lock and the certificate too.
 
-With the shorter backoff, one of three runs with 400 ms syncs still had p99 1,753 ms after 3 s. A block then takes about as long as the silence
-monitor waits, so that monitor probably fires in some runs only, and the round monitor needs three or four rounds.
+## A slow disk, and a shared one
+
+With 400 ms syncs, one of three runs still had p99 1,753 ms after 3 s. Such a block takes about as long as the silence monitor waits, so after any
+earlier timeout only the round monitor acts.
+
+- First guess: one slow round reset the count of 64 fast ones, so a busy host never left the backoff. A simulator trace confirmed that for one
+  follower, and the count is now fast rounds minus slow ones. That was not enough: on 32 cores, p99 after 3 s was 967, 205 and 369 ms.
+- Three rounds of just under 400 ms fall short of the 1.2 s, so it took four. A round that exceeds 300 ms and twice the follower's own
+  stalls now counts for half of the period.
+
+Full-size runs had 1 to 9 view changes without a fault, on a host that throttles all writes. Their causes were not recorded. The simulator shows
+one way: if a shared stall begins after the followers' sync and before the leader's, the followers are idle and see a silent leader (3 view changes
+for 2 stalls). Longer timeouts would miss the target for a silent leader, and past sync times do not predict a stall. So a replica syncs its own disk
+100 ms before a deadline, and then allows twice its longest recent stall (no view change). A first version synced at the deadline, which delayed
+every timeout and failed the consensus scripts.
+
+Three overloads of 60 s on that host then had 0, 0 and 2 view changes, none from the monitor. The two came from the view timer, for an unknown cause.

@@ -75,3 +75,12 @@ With both, and with other work on compaction and pacing in between, all readers 
 were served. About one basket in nine and one key query in twenty failed; a local run shows that such baskets are shed. The start still costs 1 s of CPU time for signatures and 2.5 s for subscriptions.
 
 The index files of these runs took 132 bytes per transfer over all replicas, without the buffers in memory.
+
+## The start of many feeds
+
+Later series had 1.7 to 1.8 times the normal p99. Feeds alone raise it from 190 to 350 ms, but only for the two seconds in which they subscribe.
+`experiments/paced-feeds` limits a client to 300 new owners per second on 40 ledgers. With all readers on 32 cores, in both orders, p99 was 549, 279 and 307 ms
+with it and 270, 303 and 299 ms without, against a normal 190 to 203 ms. It gains nothing and delays a restarted gateway, so it was dropped, and the target is missed at 1.5 to 1.6.
+
+A local profile has no dominant part: the baskets, the readers' own signatures and garbage collection, subscribing, and 14% for first touches of huge pages.
+Followers with the same 8-byte key are now a linked list. Their removal was quadratic, and a client can choose such keys.
