@@ -49,7 +49,7 @@ earlier timeout only the round monitor acts.
 - First guess: one slow round reset the count of 64 fast ones, so a busy host never left the backoff. A simulator trace confirmed that for one
   follower, and the count is now fast rounds minus slow ones. That was not enough: on 32 cores, p99 after 3 s was 967, 205 and 369 ms.
 - Three rounds of just under 400 ms fall short of the 1.2 s, so it took four. A round that exceeds 300 ms and twice the follower's own
-  stalls now counts for half of the period.
+  stalls now counts for half of the period, if the ledger was busy before.
 
 Full-size runs had 1 to 9 view changes without a fault, on a host that throttles all writes. Their causes were not recorded. The simulator shows
 one way: if a shared stall begins after the followers' sync and before the leader's, the followers are idle and see a silent leader (3 view changes

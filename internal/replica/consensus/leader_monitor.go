@@ -28,7 +28,7 @@ const (
 	// roundTripMultiple allows twice the two round trips of a round.
 	roundTripMultiple = 4
 	// slowPeriod is how long rounds must be slow. It takes minSlowRoundCount of them, or
-	// two that exceed verySlowDelay, but never just one.
+	// two that exceed verySlowDelay on a busy ledger, but never just one.
 	slowPeriod        = 1200 * time.Millisecond
 	minSlowRoundCount = 5
 	verySlowDelay     = 300 * time.Millisecond
@@ -60,6 +60,8 @@ type leaderMonitor struct {
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration
+	// wasBusy says whether the ledger was busy when slowTime was last 0.
+	wasBusy bool
 	// suspicions holds the last one of each replica, this one included.
 	suspicions [proof.ReplicaCount]recordedSuspicion
 
@@ -96,6 +98,9 @@ func (c *Core) recordPingResponse(from uint8, response uint64) {
 // monitorRound evaluates the round that is being committed, interval after its parent.
 func (c *Core) monitorRound(interval time.Duration) {
 	m := &c.monitor
+	if m.slowTime == 0 {
+		m.wasBusy = m.busyCount >= busyBlockCount
+	}
 	m.busyCount++
 	if interval > maxBusyInterval && c.hasCertificateOfView() {
 		m.busyCount = 0
@@ -135,7 +140,7 @@ func (c *Core) monitorRound(interval time.Duration) {
 // weighSlowRound returns what a round adds to slowTime.
 func (c *Core) weighSlowRound(interval, delay time.Duration) time.Duration {
 	ownStall := c.timers.stall.getDuration(c.timers.elapsed)
-	if delay > verySlowDelay+stallMultiple*ownStall {
+	if c.monitor.wasBusy && delay > verySlowDelay+stallMultiple*ownStall {
 		return slowPeriod / 2
 	}
 	return min(interval, max(delay, slowPeriod/minSlowRoundCount), slowPeriod/2)

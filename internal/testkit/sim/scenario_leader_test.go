@@ -138,7 +138,6 @@ func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 	}
 }
 
-
 func TestVerySlowLeaderIsReplacedAfterTwoRounds(t *testing.T) {
 	t.Parallel()
 	runWhileBusy(t, "source", func(s *busyScenario) {
