@@ -46,7 +46,7 @@ for platform in "${platforms[@]}"; do
     -o "$archive_directory/tessera" ./cmd/tessera
   cp -R "$staging_directory/completions" "$archive_directory/"
   # The manual, and the files that it links to.
-  tar -cf - README.md CHANGELOG.md docs deploy examples journal internal/clients/gateway/openapi.yaml | tar -C "$archive_directory" -xf -
+  tar -cf - README.md CHANGELOG.md docs deploy examples experiments journal internal/clients/gateway/openapi.yaml | tar -C "$archive_directory" -xf -
 
   "${target_go[@]}" list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/tessera | sort -u |
     while read -r module_path module_directory; do
