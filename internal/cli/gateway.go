@@ -11,13 +11,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/gateway"
 	"github.com/tevora-clearing/tessera/internal/common/connlimit"
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 )
@@ -45,7 +45,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		defer runtime.KeepAlive(prepareGatewayHeap())
+		prepareGatewayHeap()
 		s, err := env.openSession()
 		if err != nil {
 			return err
@@ -74,16 +74,15 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	return command
 }
 
-// prepareGatewayHeap returns a ballast that is never resident, and lets the heap grow by that much more between
-// collections. Each one scans and shrinks the stacks of all requests in progress (journal/client-cost.md).
-func prepareGatewayHeap() (ballast []byte) {
-	const ballastBytes, hugeHeapBytes = 512 << 20, 2 << 30
+// prepareGatewayHeap lets the heap of a busy gateway grow far between collections.
+// Each one scans and shrinks the stacks of all requests in progress (journal/client-cost.md).
+func prepareGatewayHeap() {
+	const maxExtraBytes, hugeHeapBytes = 512 << 20, 2 << 30
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return nil
+		return
 	}
-	ballast = make([]byte, ballastBytes)
 	offheap.AdviseHugeHeap(hugeHeapBytes)
-	return ballast
+	heapsize.ApplyPolicy(heapsize.Policy{Interval: time.Second, MaxExtraBytes: maxExtraBytes})
 }
 
 func listenForGateway(address, certificateFile, keyFile string) (listener net.Listener, url string, err error) {

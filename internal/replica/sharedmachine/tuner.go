@@ -2,24 +2,27 @@
 // devnet. None of it helps a replica with a machine of its own (journal/block-cost.md).
 package sharedmachine
 
-import "time"
+import (
+	"time"
 
-// heapBallastBytes sets the least allocation between two garbage collections.
-// The tables are outside the Go heap, which would otherwise be so small that
-// the collector ran every few blocks. The ballast itself is never resident.
-const heapBallastBytes = 8 << 20
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
+)
+
+// heapPolicy gives a busy replica more headroom than its live heap. The tables are outside
+// the Go heap, which can be so small that the collector would run every few blocks.
+var heapPolicy = heapsize.Policy{Interval: 5 * time.Second, MaxExtraBytes: 8 << 20}
 
 // Tuner adapts the whole process to its load. Only the event loop calls it.
 // A nil Tuner stands for a dedicated machine, and changes nothing.
 type Tuner struct {
 	threads *threadGovernor
 	idle    idleSampler
-	ballast []byte
 }
 
 // NewTuner returns the Tuner of this process.
 func NewTuner() *Tuner {
-	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: readCPUTimes}, ballast: make([]byte, heapBallastBytes)}
+	heapsize.ApplyPolicy(heapPolicy)
+	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: readCPUTimes}}
 }
 
 // AdjustThreads sets the number and priority of threads. It is cheap enough to call in every round.

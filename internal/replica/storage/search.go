@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage/postings"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -125,6 +126,8 @@ func (s *Store) getLowestHeight() uint64 {
 	return s.active.firstHeight
 }
 
+var pageBufferPool = sync.Pool{New: func() any { return new(readBuffer) }}
+
 func (s *Store) searchRun(heights []uint64, view runView, query indexQuery) ([]uint64, error) {
 	from := postings.Posting{Hash: query.hash, Height: max(query.fromHeight, view.lowestHeight)}
 	if view.pageCount == 0 {
@@ -134,8 +137,9 @@ func (s *Store) searchRun(heights []uint64, view runView, query indexQuery) ([]u
 	if err != nil {
 		return nil, err
 	}
-	page := allocateAligned(postings.PageBytes)
-	reader := view.newReader(func(offset int64) ([]byte, error) { return readInto(file, offset, page) })
+	page := pageBufferPool.Get().(*readBuffer)
+	defer pageBufferPool.Put(page)
+	reader := view.newReader(func(offset int64) ([]byte, error) { return page.readRange(file, offset, postings.PageBytes) })
 	return reader.AppendHeights(heights, from, query.limit)
 }
 
