@@ -75,13 +75,12 @@ func (s *Store) readFrameEntry(view segmentView, location extent, height uint64,
 	if err != nil {
 		return entry, err
 	}
-	decoded := frames.takeSpareFrame()
-	err = buffers.decoder.DecodeInto(decoded, frame.fields[0])
+	entry, err = frames.decodeEntry(key, height, parts, func(decoded *compaction.DecodedFrame) error {
+		return buffers.decoder.DecodeInto(decoded, frame.fields[0])
+	})
 	if err != nil {
 		return entry, fmt.Errorf("decode %s at offset %d: %w", view.archiveName, location.offset, err)
 	}
-	entry = copyEntry(decoded, height, parts)
-	frames.addFrame(key, decoded)
 	return entry, nil
 }
 

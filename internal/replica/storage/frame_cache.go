@@ -29,6 +29,8 @@ const (
 type frameCache struct {
 	mutex  sync.Mutex
 	frames *simplelru.LRU[frameKey, *compaction.DecodedFrame]
+	// takenCount is the number of frames that are being decoded.
+	takenCount int
 }
 
 func newFrameCache() *frameCache {
@@ -47,22 +49,30 @@ func (c *frameCache) findEntry(key frameKey, height uint64, parts entryParts) (e
 	return copyEntry(frame, height, parts), true
 }
 
-// takeSpareFrame returns a frame to decode into. A full cache gives up its least recently used one.
-func (c *frameCache) takeSpareFrame() *compaction.DecodedFrame {
+// decodeEntry adds a frame to the cache, and returns the result of copyEntry.
+func (c *frameCache) decodeEntry(key frameKey, height uint64, parts entryParts, decode func(*compaction.DecodedFrame) error) (storagetypes.Entry, error) {
+	frame := c.takeFrame()
+	err := decode(frame)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.frames.Len() < archiveCacheSize {
+	c.takenCount--
+	if err != nil {
+		return storagetypes.Entry{}, err
+	}
+	c.frames.Add(key, frame)
+	return copyEntry(frame, height, parts), nil
+}
+
+// takeFrame returns a frame to decode into. A full cache gives up its least recently used one.
+func (c *frameCache) takeFrame() *compaction.DecodedFrame {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.takenCount++
+	if c.frames.Len() <= max(archiveCacheSize-c.takenCount, 0) {
 		return new(compaction.DecodedFrame)
 	}
 	_, frame, _ := c.frames.RemoveOldest()
 	return frame
-}
-
-// addFrame takes ownership of frame.
-func (c *frameCache) addFrame(key frameKey, frame *compaction.DecodedFrame) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.frames.Add(key, frame)
 }
 
 // copyEntry returns the zero Entry if frame lacks height.
