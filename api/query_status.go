@@ -34,6 +34,8 @@ type StatusResult struct {
 	SheddingCause string `json:"shedding_cause,omitempty"`
 	// OversizedIssuers have used up their memory quota, so the replica drops their deliveries.
 	OversizedIssuers label.Set `json:"oversized_issuers,omitzero"`
+	// LimitedIssuers are those of which the replica has no memory for more receipts.
+	LimitedIssuers label.Set `json:"limited_issuers,omitzero"`
 	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
 	MissingHeight  uint64 `json:"missing_height,omitempty"`
 	CopyingHistory bool   `json:"copying_history,omitempty"`

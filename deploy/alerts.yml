@@ -48,6 +48,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} admits no new orders for lack of storage; see 'tessera status'."
+      - alert: TesseraMemoryShortage
+        expr: tessera_memory_shortage == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} has no memory for more receipts; see 'tessera status'."
       - alert: TesseraCopyingHistory
         expr: tessera_copying_history == 1
         for: 10m

@@ -136,7 +136,8 @@ A protocol or a client could avoid these, and none does yet.
 - An order file, and a later `order status`, do not say that the search for the inputs was unverified. Only the command that searched does.
 - A ledger that is not yet faulty can fill other ledgers' disks as fast as a busy honest one, until they admit no new orders. It can also fill the memory of a ledger
   without `require_confirmed` through a colluder.
-- An owner can split a receipt into milligrams until its issuer's quota, or the issuer's own memory, is used up. The authority can only revoke the certificate.
+- An owner can split a receipt into milligrams until a ledger [sheds all orders that add receipts](memory.md#shedding-for-lack-of-memory) of that issuer, other owners' too.
+  Nothing makes that owner merge them; the authority can only revoke the certificate.
 - A lost operator or authority key cannot be replaced.
 
 These cost only time:

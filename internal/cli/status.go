@@ -128,6 +128,10 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 		if replica.SheddingCause != "" {
 			problems = append(problems, fmt.Sprintf("replica %d admits no new orders: %.200q", replica.Index, replica.SheddingCause))
 		}
+		if !replica.LimitedIssuers.IsEmpty() {
+			problems = append(problems, fmt.Sprintf("replica %d has no memory for more receipts of %s",
+				replica.Index, display.DescribeLedgers(manifest, replica.LimitedIssuers)))
+		}
 		if !replica.OversizedIssuers.IsEmpty() {
 			problems = append(problems, fmt.Sprintf("replica %d takes no messages from %s, whose receipts use more of its memory than stays free",
 				replica.Index, display.DescribeLedgers(manifest, replica.OversizedIssuers)))

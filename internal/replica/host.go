@@ -44,6 +44,7 @@ const (
 	FrameSnapshot
 	FrameDetection
 	FrameStorageShortage
+	FrameMemoryShortage
 )
 
 // announcementPrefix starts a frame of package upgrade.

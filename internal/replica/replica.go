@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
 	"github.com/tevora-clearing/tessera/internal/replica/pacing"
 	"github.com/tevora-clearing/tessera/internal/replica/query"
@@ -48,6 +49,7 @@ type Replica struct {
 	snapshotter  *statesync.Snapshotter
 	loader       *statesync.Loader
 	diskGuard    *diskguard.Guard
+	memoryGuard  *memoryguard.Guard
 	sessions     *session.Registry
 	pacer        *pacing.Pacer
 
@@ -90,6 +92,8 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 		r.handleDelivery(from, body)
 	case kind == FrameDetection && !isAnnouncement:
 		r.detector.HandleFrame(from, body)
+	case kind == FrameMemoryShortage:
+		r.memoryGuard.HandleAnnouncement(from, body)
 	case from.Ledger != r.config.ID.Ledger:
 		// The other kinds are valid only inside a ledger.
 	case isAnnouncement:
@@ -160,7 +164,7 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 
 	next = min(next, r.loader.Advance(r.core), r.snapshotter.Advance(), r.detector.Advance())
 	r.upgrader.Advance()
-	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance())
+	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance(), r.memoryGuard.Advance())
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
 	"github.com/tevora-clearing/tessera/internal/replica/pacing"
 	"github.com/tevora-clearing/tessera/internal/replica/query"
@@ -111,10 +112,14 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		_, isCopying := r.loader.GetMissingHistory()
 		return isCopying
 	})
+	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
+		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
+		MemoryBytes: config.Options.Detection.ReceiptMemoryBytes, FrameKind: FrameMemoryShortage,
+	})
 	r.pool = mempool.New(r.loop, mempool.Config{
 		Consensus: core, Engine: r.engine, Ledger: state, Sessions: r.sessions,
 		FindCongestedPeers: r.endpoint.FindCongestedPeers, FindFullPeers: r.endpoint.FindFullPeers,
-		CheckStorage: r.diskGuard.CheckAdmission, AddWatch: r.watches.AddWatch,
+		CheckStorage: r.diskGuard.CheckAdmission, CheckMemory: r.memoryGuard.CheckAdmission, AddWatch: r.watches.AddWatch,
 		CheckAdmission: func(client session.Client, kind message.RequestKind) (api.ErrorCode, error) {
 			return r.upgrader.CheckAdmission(client, kind)
 		},

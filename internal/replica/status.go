@@ -45,6 +45,8 @@ type Status struct {
 	SheddingCause string `json:"shedding_cause,omitempty"`
 	// OversizedIssuers have used up their memory quota, so the replica drops their deliveries.
 	OversizedIssuers label.Set `json:"oversized_issuers,omitzero"`
+	// LimitedIssuers are those of which the replica has no memory for more receipts.
+	LimitedIssuers label.Set `json:"limited_issuers,omitzero"`
 	// MissingHeight is the highest block that the archive lacks, or 0. CopyingHistory is false if the peers cannot supply it.
 	MissingHeight  uint64 `json:"missing_height,omitempty"`
 	CopyingHistory bool   `json:"copying_history,omitempty"`
@@ -63,6 +65,7 @@ func (r *Replica) Status() Status {
 		PendingRequests: r.pool.Len(), PendingBytes: r.sessions.PendingBytes(),
 		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.Ledger().RulesVersion(),
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters, OversizedIssuers: r.detector.OversizedIssuers(),
+		LimitedIssuers: r.memoryGuard.LimitedIssuers(),
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
@@ -88,6 +91,7 @@ func (r *Replica) getStatusResult() api.StatusResult {
 		Height: status.Height, BlockTime: status.BlockTime, RequestsCommitted: status.RequestsCommitted,
 		BinaryVersion: status.BinaryVersion, RulesVersion: &status.RulesVersion, SheddingCause: status.SheddingCause,
 		MissingHeight: status.MissingHeight, CopyingHistory: status.CopyingHistory, OversizedIssuers: status.OversizedIssuers,
+		LimitedIssuers:  status.LimitedIssuers,
 		ManifestVersion: r.config.Keyring.Manifest().Version, KeyEpoch: r.config.Keyring.CurrentEpoch(r.config.ID.Ledger),
 	}
 }

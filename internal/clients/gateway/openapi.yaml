@@ -818,6 +818,7 @@ components:
         height: {type: integer}
         requests_committed: {type: integer}
         shedding_cause: {type: string, description: Why the replica admits no new orders.}
+        limited_issuers: {type: array, items: {type: integer}, description: The issuers of which the replica has no memory for more receipts.}
         missing_height: {type: integer, description: The highest block that the archive lacks.}
         copying_history: {type: boolean, description: Whether the replica is copying that block from its peers.}
         binary_version: {type: string}

@@ -54,6 +54,8 @@ type Config struct {
 	FindFullPeers func() label.Set
 	// CheckStorage returns why the ledger cannot store new orders.
 	CheckStorage func() (api.ErrorCode, error)
+	// CheckMemory returns why a ledger cannot hold the receipts that an unverified request would add.
+	CheckMemory func(encoded []byte) error
 	// CheckAdmission returns why a client may not submit a request of kind now.
 	CheckAdmission func(client session.Client, kind message.RequestKind) (api.ErrorCode, error)
 	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.

@@ -44,6 +44,7 @@ func newFixture(t *testing.T, leader fixedLeader, maxPendingBytes int) *fixture 
 		Consensus: leader, Engine: engine, Ledger: engine.Ledger(), Sessions: f.client.Sessions,
 		FindCongestedPeers: func() label.Set { return label.Set{} },
 		FindFullPeers:      func() label.Set { return label.Set{} },
+		CheckMemory:        func([]byte) error { return nil },
 		CheckStorage:       func() (api.ErrorCode, error) { return 0, nil },
 		CheckAdmission:     func(session.Client, message.RequestKind) (api.ErrorCode, error) { return 0, nil },
 		AddWatch: func(to session.Reply, _ receipt.OrderID) {

@@ -40,6 +40,10 @@ func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode
 		if err != nil {
 			return code, err
 		}
+		err = p.config.CheckMemory(encoded)
+		if err != nil {
+			return api.ErrorCode_OVERLOADED, err
+		}
 	}
 	limit, pendingBytes := &p.backlogLimits[classifyRequest(encoded)], sender.PendingBytes()
 	switch {

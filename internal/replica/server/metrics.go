@@ -46,6 +46,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	output.writeFlag("leader", "Whether the replica leads its view.", sample.Leader)
 	output.writeFlag("storage_shedding", "Whether the replica sheds new orders for lack of storage.", sample.SheddingCause != "")
+	output.writeFlag("memory_shortage", "Whether the replica has no memory for more receipts of some issuer.", !sample.LimitedIssuers.IsEmpty())
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
 	output.writeFlag("copying_history", "Whether the replica is copying missing history from its peers.", sample.CopyingHistory)
 	output.writeGauge("missing_height", "The highest block that the archive lacks, or 0.", float64(sample.MissingHeight))

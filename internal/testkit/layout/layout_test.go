@@ -43,7 +43,7 @@ var (
 	pureLayers = []string{
 		"internal/replica",
 		"internal/replica/pacing",
-		"internal/replica/diskguard internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
+		"internal/replica/diskguard internal/replica/memoryguard internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
 		"internal/replica/execution internal/replica/session",
 		"internal/replica/archive",
 		"internal/replica/compaction",

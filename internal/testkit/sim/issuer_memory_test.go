@@ -20,6 +20,8 @@ func TestOneIssuerCannotFillAnotherLedgersMemory(t *testing.T) {
 		return host
 	}
 	runScenario(t, options, func(s scenario) {
+		// A dishonest issuer ignores the announcements of a shortage.
+		s.DropPackets(func(p *Packet) bool { return len(p.Frame) > 0 && p.Frame[0] == replica.FrameMemoryShortage })
 		restartDestination := func() {
 			for _, node := range s.Replicas(destination) {
 				node.Kill()
