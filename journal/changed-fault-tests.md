@@ -82,3 +82,5 @@ can export. A new altered record passes the weaker check and fails this one (run
 | `WithFrequentCompactions`, `DamageHeight` | 64 KiB of recent commits; the bit flips in the compressed form. | Compaction reads both memory and the log. A field that is not found still fails the run. |
 | Channel `network_test.go`, and the test of forged deliveries | One endpoint checks a block again; four must reject instead of three. | Stricter. Each endpoint now checks every delivery that it is given. |
 | `TestEarlierViewChangesDoNotDelayTheReplacementOfASlowLeader` | A second case delays 10% of the packets. | The first case is the old test. |
+| `TestOneIssuerCannotFillAnotherLedgersMemory` | The announcements of a memory shortage are dropped. | An honest source now sheds before the quota applies, and a dishonest one would not. The assertions remain. |
+| `TestLaggingReplicaHaltsAtAFork`, `TestRestartedAuditorFindsIssuerDoubleSpend`, promisecheck's `archive_returns_adjacent_block` | Helpers were extracted, and the substitution moved. | Mechanical |
