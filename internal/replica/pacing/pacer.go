@@ -25,8 +25,15 @@ const (
 	// Commits are also slow on a slow disk, link or hypervisor, where waiting only adds
 	// latency. So the interval's limit rises from BlockInterval to MaxBlockInterval
 	// only as the idle ratio of CPU time falls from highIdleRatio to lowIdleRatio.
-	highIdleRatio = 0.32
-	lowIdleRatio  = 0.15
+	highIdleRatio = 0.38
+	lowIdleRatio  = 0.24
+	// Most blocks of a network are those of small ledgers, and most transfers wait for those of large ones. So
+	// as the idle ratio falls from unskewedIdleRatio to skewedIdleRatio, the shortest interval becomes inversely
+	// proportional to the fourth root of the payload. It stays at BlockInterval for skewPayloadBytes.
+	unskewedIdleRatio = 0.8
+	skewedIdleRatio   = 0.6
+	skewPayloadBytes  = 96 << 10
+	minSkew, maxSkew  = 0.75, 1.6
 )
 
 // Config is what NewPacer needs.
@@ -47,6 +54,8 @@ type Pacer struct {
 	proposedAt clock.Instant
 	// commitDuration is a moving average of the time from proposal to commit. overhead excludes the payload's part.
 	commitDuration, overhead time.Duration
+	// payloadBytes is a moving average too.
+	payloadBytes int
 }
 
 // NewPacer returns a Pacer with a full bucket.
@@ -56,20 +65,26 @@ func NewPacer(config Config) *Pacer { return &Pacer{config: config} }
 func (p *Pacer) NextProposalTime() clock.Instant { return p.nextProposalAt }
 
 func (p *Pacer) computeInterval() time.Duration {
+	idleRatio := 0.0
+	if p.config.GetIdleCPURatio != nil {
+		idleRatio = p.config.GetIdleCPURatio()
+	}
 	interval := min(max(p.config.BlockInterval, intervalPerOverhead*p.overhead), p.config.MaxBlockInterval)
-	maxDelay := p.config.MaxBlockInterval * shortageDelayPercent / 100
-	shortageInterval := max(interval, min(shortageIntervalPerOverhead*p.overhead, maxDelay-p.commitDuration))
-	if shortageInterval <= p.config.BlockInterval || p.config.GetIdleCPURatio == nil {
+	if idleRatio == 0 {
 		return interval
 	}
-	idleRatio := p.config.GetIdleCPURatio()
-	if idleRatio > 0 {
-		interval = shortageInterval
-	}
-	// The limit is exponential in the shortage, because CPU usage follows the interval's reciprocal.
-	shortage := max(highIdleRatio-idleRatio, 0) / (highIdleRatio - lowIdleRatio)
-	factor := math.Pow(float64(p.config.MaxBlockInterval)/float64(p.config.BlockInterval), shortage)
-	return min(interval, time.Duration(factor*float64(p.config.BlockInterval)))
+	skew := min(max(math.Pow(skewPayloadBytes/float64(p.payloadBytes+1), 0.25), minSkew), maxSkew)
+	minInterval := interpolateInterval(p.config.BlockInterval, time.Duration(skew*float64(p.config.BlockInterval)), idleRatio, unskewedIdleRatio, skewedIdleRatio)
+	maxDelay := p.config.MaxBlockInterval * shortageDelayPercent / 100
+	interval = max(interval, minInterval, min(shortageIntervalPerOverhead*p.overhead, maxDelay-p.commitDuration))
+	return min(interval, interpolateInterval(minInterval, p.config.MaxBlockInterval, idleRatio, highIdleRatio, lowIdleRatio))
+}
+
+// interpolateInterval goes from first to last as idleRatio goes from firstRatio to lastRatio.
+// It is exponential, because CPU usage follows the interval's reciprocal.
+func interpolateInterval(first, last time.Duration, idleRatio, firstRatio, lastRatio float64) time.Duration {
+	fraction := min(max((firstRatio-idleRatio)/(firstRatio-lastRatio), 0), 1)
+	return time.Duration(math.Pow(float64(first), 1-fraction) * math.Pow(float64(last), fraction))
 }
 
 // RecordProposal takes a token. A full block takes none: waiting cannot make it larger.
@@ -88,6 +103,7 @@ func (p *Pacer) RecordCommit(now clock.Instant, payloadBytes int) {
 		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
 		p.overhead += (overhead - p.overhead) / 8
 		p.commitDuration += (duration - p.commitDuration) / 8
+		p.payloadBytes += (payloadBytes - p.payloadBytes) / 8
 		p.proposedAt = 0
 	}
 }

@@ -48,7 +48,7 @@ func TestSlowCommitsStretchTheIntervalOnlyWithoutIdleCPU(t *testing.T) {
 		lowIdleRatio: config.MaxBlockInterval, 0: config.MaxBlockInterval,
 	} {
 		config.GetIdleCPURatio = func() float64 { return idleRatio }
-		p := Pacer{config: config, overhead: 40 * time.Millisecond}
+		p := Pacer{config: config, payloadBytes: skewPayloadBytes, overhead: 40 * time.Millisecond}
 		if interval := p.computeInterval().Round(time.Millisecond); interval != expected {
 			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
 		}
@@ -61,10 +61,31 @@ func TestFastCommitsStretchTheIntervalOnlyInAMeasuredShortage(t *testing.T) {
 		highIdleRatio: config.BlockInterval, lowIdleRatio: 175 * time.Millisecond, 0: 64 * time.Millisecond,
 	} {
 		config.GetIdleCPURatio = func() float64 { return idleRatio }
-		p := Pacer{config: config, overhead: 4 * time.Millisecond, commitDuration: 25 * time.Millisecond}
+		p := Pacer{config: config, payloadBytes: skewPayloadBytes, overhead: 4 * time.Millisecond, commitDuration: 25 * time.Millisecond}
 		interval := p.computeInterval().Round(time.Millisecond)
 		if interval != expected {
 			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
+		}
+	}
+}
+
+func TestSmallLedgersWaitLongerOnlyOnABusyMachine(t *testing.T) {
+	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
+	for _, test := range []struct {
+		idleRatio                          float64
+		payloadBytes, expectedMilliseconds int
+	}{
+		{1, 100, 50},
+		{unskewedIdleRatio, 1 << 20, 50},
+		{skewedIdleRatio, 100, 80},
+		{skewedIdleRatio, skewPayloadBytes / 4, 71},
+		{skewedIdleRatio, 2 * skewPayloadBytes, 42},
+	} {
+		config.GetIdleCPURatio = func() float64 { return test.idleRatio }
+		p := Pacer{config: config, payloadBytes: test.payloadBytes}
+		interval := p.computeInterval().Round(time.Millisecond)
+		if int(interval.Milliseconds()) != test.expectedMilliseconds {
+			t.Errorf("%+v: the interval is %s", test, interval)
 		}
 	}
 }
