@@ -62,7 +62,7 @@ func (c counters) addDiskCounters(directory string) {
 	}
 	disks, _ := kernel.ProcDiskstats()
 	for _, disk := range disks {
-		if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) != uint64(file.Dev) {
+		if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) != uint64(file.Dev) { //nolint:unconvert // Dev is an int32 on macOS.
 			continue
 		}
 		c["read_mib"], c["written_mib"] = float64(disk.ReadSectors)/sectorsPerMiB, float64(disk.WriteSectors)/sectorsPerMiB
