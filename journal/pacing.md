@@ -72,3 +72,23 @@ stays at 250 ms.
 | 80,000/s, 4 million receipts, 20 s, one run each: saved/s, p99, µs | 78,964, 307 ms, 321 | 78,676, 336 ms, 319 |
 
 So the lower latency at the peak costs about three otherwise idle cores. [disk-congestion.md](disk-congestion.md) has whole runs.
+
+## Small ledgers wait longer
+
+Half of all blocks belong to the 20 smallest ledgers, which have an eighth of the traffic, and few transfers wait for three of them. In a model of
+the peak with equal p99, an interval proportional to a ledger's traffic to the power of -0.1, -0.2, -0.3 and -0.4 needs 650, 601, 603 and 633 blocks per
+second, instead of 793. The power -0.2 is -0.25 of the payload, which a leader knows. It applies only on a busy shared machine, since it would
+otherwise add latency for nothing. The same change moved the range of a shortage from 32-15% idle time to 38-24%, because 32 cores rarely fall to 15%.
+
+Three alternating runs without IFMA, with 8 million receipts. The host became faster during the series, which overstates the gain: against the mean of
+its neighbors, a run saves 18 and 30 µs.
+
+| Load | Before: µs; p99 in ms | 38 to 80 ms, with 50 ms at 96 KiB |
+|---|---|---|
+| 30,000/s, 20 s | 611, 549, 518; 195, 190, 188 | 562, 503, 488; 197, 193, 193 |
+| 85,000/s, 40 s | 373, 317, 304; 5,636, 2,392, 811 | 335, 299, 350; 4,325, 647, 11,534 |
+
+The second row follows [the disk's slow periods](write-bandwidth.md), and shows no effect of the pacer. With IFMA and 2 to 5 cores of steal time, two pairs at the
+peak took 656 and 629 µs before, and 603 and 600 after.
+
+That leaves no margin below 200 ms, so we kept 30 to 70 ms, with 50 ms at 64 KiB. A model puts it 12 ms lower and 11 µs higher. It was not timed at the peak.

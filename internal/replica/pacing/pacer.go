@@ -32,8 +32,8 @@ const (
 	// proportional to the fourth root of the payload. It stays at BlockInterval for skewPayloadBytes.
 	unskewedIdleRatio = 0.8
 	skewedIdleRatio   = 0.6
-	skewPayloadBytes  = 96 << 10
-	minSkew, maxSkew  = 0.75, 1.6
+	skewPayloadBytes  = 64 << 10
+	minSkew, maxSkew  = 0.6, 1.4
 )
 
 // Config is what NewPacer needs.

@@ -77,8 +77,8 @@ func TestSmallLedgersWaitLongerOnlyOnABusyMachine(t *testing.T) {
 	}{
 		{1, 100, 50},
 		{unskewedIdleRatio, 1 << 20, 50},
-		{skewedIdleRatio, 100, 80},
-		{skewedIdleRatio, skewPayloadBytes / 4, 71},
+		{skewedIdleRatio, 100, 70},
+		{skewedIdleRatio, skewPayloadBytes / 2, 59},
 		{skewedIdleRatio, 2 * skewPayloadBytes, 42},
 	} {
 		config.GetIdleCPURatio = func() float64 { return test.idleRatio }
