@@ -56,3 +56,11 @@ With 128 MiB, checkpoints took 1.4% of the CPU time at the peak and page faults 
 
 A write now pauses for a congested disk for up to 15 s instead of 5, and down to 15% idle time instead of 25%. The old threshold was the
 idle ratio of a normal second at 60,000/s, so the pauses were unreliable where they mattered.
+
+## What remains
+
+With the compressed log, six runs of 40 s at 85,000/s with 8 million receipts wrote 6.5 to 6.8 KB per transfer, or 500 to 600 MiB/s. Normal seconds had a
+p99 of 550 to 780 ms, except in the first run on the new machine. **Only two runs stayed under 1 s**; the other four met a slow period of at least 8 s.
+
+Those periods still wrote 350 to 430 MiB/s. Compaction yields to a congested disk too, but did so only above 25% idle time, and they had 20 to 34%.
+It now uses 15% as well. The log alone needs an estimated 300 MiB/s at that rate, so there is no margin for a longer slow period.

@@ -2,8 +2,9 @@ package sharedmachine
 
 import "time"
 
-// shortageIdleRatio is the idle ratio of CPU time below which background work delays other replicas.
-const shortageIdleRatio = 0.25
+// shortageIdleRatio is the idle ratio of CPU time below which slow syncs do not indicate a congested disk.
+// A saturated machine has a fifth of its time idle while it waits for one (journal/write-bandwidth.md).
+const shortageIdleRatio = 0.15
 
 // NewShortageDetector returns a function that reports whether the machine is known to be
 // short of CPU time. One goroutine at a time may call it.
