@@ -10,7 +10,7 @@ import (
 
 // heapPolicy gives a busy replica more headroom than its live heap. The tables are outside
 // the Go heap, which can be so small that the collector would run every few blocks.
-var heapPolicy = heapsize.Policy{Interval: 5 * time.Second, MaxExtraBytes: 8 << 20}
+var heapPolicy = heapsize.Policy{Interval: 15 * time.Second, MaxExtraBytes: 8 << 20}
 
 // Tuner adapts the whole process to its load. Only the event loop calls it.
 // A nil Tuner stands for a dedicated machine, and changes nothing.
