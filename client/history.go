@@ -185,7 +185,8 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
 		firstIndex := len(history.events)
 		for lastHeight := uint64(0); lastHeight < height && len(history.events) < MaxHistoryEvents; {
-			page, err := c.queryHistoryPage(ctx, ledger, api.HistoryQuery{ReceiptIDs: chunk, FromHeight: lastHeight + 1, MinHeight: height})
+			query := api.HistoryQuery{ReceiptIDs: chunk, FromHeight: lastHeight + 1, MinHeight: height}
+			page, err := c.queryHistoryPage(ctx, ledger, query, selectHistoryPageTimeout(ctx))
 			if err != nil {
 				return ledgerHistory{}, err
 			}

@@ -26,6 +26,17 @@ const (
 	longerPageTimeout = 300 * time.Millisecond
 )
 
+// selectHistoryPageTimeout is for a ledger that has just answered. A page can then wait for the query budget that
+// earlier ones have used. A ledger that stops answering must still leave time for the others.
+func selectHistoryPageTimeout(ctx context.Context) time.Duration {
+	const maxTimeout = time.Minute
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return maxTimeout
+	}
+	return min(max(time.Until(deadline)/2, pageTimeout), maxTimeout)
+}
+
 // historyPage holds a ledger's events up to lastHeight, without a gap. If isPruned
 // is set, events before the first one may be missing.
 type historyPage struct {
@@ -107,8 +118,8 @@ func selectLongestPage(pages []*historyPage) (longest *historyPage) {
 
 // queryHistoryPage returns the longest page of events that two replicas share. Each
 // replica's archive can start at a height of its own, so all four answers can differ.
-func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, query api.HistoryQuery) (longest *historyPage, err error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, query api.HistoryQuery, maxDuration time.Duration) (longest *historyPage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxDuration)
 	defer cancel()
 	pages, timeout := map[uint8]*historyPage{}, time.Duration(math.MaxInt64)
 	timer := time.AfterFunc(timeout, cancel)

@@ -2,8 +2,10 @@ package client
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
@@ -136,5 +138,26 @@ func TestHistoryOfReceiptThatReturnsDuringTheCall(t *testing.T) {
 	requireNoError(t, err)
 	if len(history.Events) != len(controllers)-1 {
 		t.Fatalf("history has %d settlements, expected %d", len(history.Events), len(controllers)-1)
+	}
+}
+
+func TestHistoryWaitsForAThrottledLedger(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	waitForBudget := sync.OnceFunc(func() { time.Sleep(pageTimeout + time.Second) })
+	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte {
+		if query.Kind == api.QueryHeight {
+			return encodeQuery(archiveHeight)
+		}
+		if query.Kind != api.QueryHistory {
+			return nil
+		}
+		waitForBudget()
+		return encodeQuery(newArchive(1)(decodeQuery[api.HistoryQuery](t, query).FromHeight))
+	}})
+	history, err := network.client.GetHistory(newContext(t, 2*time.Minute), sourceLedger, receipt.ID{})
+	requireNoError(t, err)
+	if len(history.Events) != archiveHeight || !history.Unavailable.IsEmpty() {
+		t.Fatalf("the history has %d events and unavailable ledgers %v, expected %d events", len(history.Events), history.Unavailable, archiveHeight)
 	}
 }

@@ -48,7 +48,7 @@ func (c *Client) findIssuances(ctx context.Context, issuer label.LedgerID, query
 	if err != nil {
 		return nil, err
 	}
-	page, err := c.queryHistoryPage(ctx, issuer, query)
+	page, err := c.queryHistoryPage(ctx, issuer, query, pageTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -64,8 +64,6 @@ func (b *budget) chargeWork(class cost, work time.Duration) {
 type meter struct {
 	Store
 	work time.Duration
-	// frameNumber estimates which frame the last compact block was in.
-	frameNumber uint64
 }
 
 func (m *meter) addWork(count int, unitCost time.Duration) { m.work += time.Duration(count) * unitCost }
@@ -77,26 +75,25 @@ func (m *meter) takeWork() time.Duration {
 	return work
 }
 
-func (m *meter) addRead(height uint64, byteCount int) {
-	const typicalFrameBlocks = 32
+// addRead precedes the read, which puts its frame in the cache.
+func (m *meter) addRead(height uint64) {
 	m.work += blockReadCost
-	m.addWork(byteCount, blockByteCost)
-	frameNumber := 1 + height/typicalFrameBlocks
-	if frameNumber != m.frameNumber && m.IsCompact(height) {
-		m.frameNumber = frameNumber
+	if m.NeedsDecode(height) {
 		m.work += frameReadCost
 	}
 }
 
 func (m *meter) ReadArchivedBlock(height uint64) ([]byte, error) {
+	m.addRead(height)
 	block, err := m.Store.ReadArchivedBlock(height)
-	m.addRead(height, len(block))
+	m.addWork(len(block), blockByteCost)
 	return block, err
 }
 
 func (m *meter) ReadCommit(height uint64) (certified, events []byte, err error) {
+	m.addRead(height)
 	certified, events, err = m.Store.ReadCommit(height)
-	m.addRead(height, len(events))
+	m.addWork(len(events), blockByteCost)
 	return certified, events, err
 }
 

@@ -51,8 +51,8 @@ type Evidence interface {
 // Store is the archive.
 type Store interface {
 	archive.Store
-	// IsCompact reports whether reading the block at height decodes a whole frame of blocks.
-	IsCompact(height uint64) bool
+	// NeedsDecode reports whether reading the block at height decodes a whole frame of blocks.
+	NeedsDecode(height uint64) bool
 }
 
 // Config is what New needs.

@@ -25,7 +25,7 @@ type fakeReplica struct {
 }
 
 func (*fakeReplica) CanServeReads() bool                        { return true }
-func (*fakeReplica) IsCompact(uint64) bool                      { return false }
+func (*fakeReplica) NeedsDecode(uint64) bool                    { return false }
 func (*fakeReplica) CheckReady() error                          { return nil }
 func (*fakeReplica) HasUncommittedBlock() bool                  { return false }
 func (r *fakeReplica) LastVotedHeight() uint64                  { return r.votedHeight }

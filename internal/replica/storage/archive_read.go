@@ -42,18 +42,35 @@ func (s *Store) readArchivedEntry(view segmentView, height uint64, parts entryPa
 	if err != nil {
 		return storagetypes.Entry{}, err
 	}
-	for frames := codec.NewReader(table.fields[0]); frames.Len() > 0; {
-		lowestHeight, location := frames.ReadUint64(), readExtent(&frames)
-		if lowestHeight > height {
-			continue
-		}
+	location, isFound := findFrame(table, height)
+	if isFound {
 		entry, err := s.readFrameEntry(view, location, height, parts)
 		if err != nil || entry.Height == height {
 			return entry, err
 		}
-		break
 	}
 	return storagetypes.Entry{}, fmt.Errorf("%w: %s has no frame with height %d", ErrCorrupt, view.archiveName, height)
+}
+
+func findFrame(table record, height uint64) (location extent, isFound bool) {
+	for frames := codec.NewReader(table.fields[0]); frames.Len() > 0; {
+		lowestHeight, location := frames.ReadUint64(), readExtent(&frames)
+		if lowestHeight <= height {
+			return location, true
+		}
+	}
+	return extent{}, false
+}
+
+// NeedsDecode reports whether a read of the block at height would now decode a frame. It is concurrent.
+func (s *Store) NeedsDecode(height uint64) bool {
+	archived := s.findArchiveFile(height)
+	if archived == nil {
+		return false
+	}
+	table, _ := s.archiveCache.tables.Peek(archived)
+	location, isFound := findFrame(table, height)
+	return !isFound || !s.archiveCache.frames.hasFrame(frameKey{archived, location.offset})
 }
 
 // readFrameEntry returns the result of copyEntry for the frame at location.

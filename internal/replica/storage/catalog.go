@@ -113,9 +113,14 @@ func (s *Store) removeSegmentFiles(removed ...*segment) error {
 }
 
 // IsCompact reports whether an archive file has the block at height. It is concurrent.
-func (s *Store) IsCompact(height uint64) bool {
+func (s *Store) IsCompact(height uint64) bool { return s.findArchiveFile(height) != nil }
+
+func (s *Store) findArchiveFile(height uint64) *segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found := s.findSegment(height)
-	return found != nil && found.isArchived()
+	if found == nil || !found.isArchived() {
+		return nil
+	}
+	return found
 }

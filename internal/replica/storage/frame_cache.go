@@ -38,6 +38,12 @@ func newFrameCache() *frameCache {
 	return &frameCache{frames: frames}
 }
 
+func (c *frameCache) hasFrame(key frameKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.frames.Contains(key)
+}
+
 // findEntry returns the result of copyEntry for a cached frame.
 func (c *frameCache) findEntry(key frameKey, height uint64, parts entryParts) (entry storagetypes.Entry, isCached bool) {
 	c.mutex.Lock()

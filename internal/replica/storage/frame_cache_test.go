@@ -39,3 +39,14 @@ func TestArchivedEntriesOutliveTheReuseOfTheirFrames(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestOnlyAnUncachedArchivedBlockNeedsADecode(t *testing.T) {
+	store := openStore(t, createCompactableHistory(t).join(), eagerCompaction)
+	runTasks(store)
+	neededDecode := store.NeedsDecode(1)
+	requireHeights(t, store, 1, 1)
+	actual := [...]bool{neededDecode, store.NeedsDecode(1), store.NeedsDecode(compactableHeight)}
+	if actual != [...]bool{true, false, false} {
+		t.Errorf("NeedsDecode is %v before a read, after it and in the log, expected true only before it", actual)
+	}
+}
