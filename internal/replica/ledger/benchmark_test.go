@@ -15,6 +15,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -58,13 +59,21 @@ func readThreadTime(b *testing.B) time.Duration {
 // of each ledger and on the busiest one alone. Each block starts with cold private
 // caches. In a CPU profile, the measured samples have a label such as ledger=L0.
 // The figures of a basket count it as one transfer, and those of a merge include one.
+// Those of a cycle are for a merge, its three transfers and its split.
 func BenchmarkWorkload(b *testing.B) {
 	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, benchmarkRoundSize) })
 	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, benchmarkRoundSize) })
-	b.Run("baskets", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 10}, benchmarkRoundSize/4) })
+	for _, itemCount := range []int{10, 100, 500} {
+		mix := workloadMix{transferItemCount: itemCount}
+		b.Run(fmt.Sprint("baskets_of_", itemCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/itemCount) })
+	}
 	for _, inputCount := range []int{10, 20, 40} {
 		mix := workloadMix{transferItemCount: 1, mergePeriod: 1, mergeInputCount: inputCount}
 		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/5/inputCount) })
+	}
+	for _, inputCount := range []int{2, 5, 10, 16} {
+		mix := workloadMix{mergePeriod: 1, mergeInputCount: inputCount, hasStandardCycle: true}
+		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/standardMix.mergePeriod) })
 	}
 }
 
@@ -73,7 +82,8 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	defer runtime.UnlockOSThread()
 	w := newWorkload(b, slices.Repeat([]proof.Policies{{RequireConfirmed: !*isBenchmarkFast}}, *benchmarkLedgerCount))
 	w.mix, w.rulesVersion = mix, uint8(*benchmarkRulesVersion)
-	var outputBytes, messageCount int
+	var outputBytes, messageCount, indexKeyCount int
+	bytesByKind := map[message.Kind]int{}
 	var output bufferedOutput
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
@@ -94,7 +104,9 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 			busiestTime += elapsed
 		}
 		outputBytes, messageCount = outputBytes+len(output.data), messageCount+len(output.messages)
+		indexKeyCount += len(output.indexKeys)
 		for _, sent := range output.messages {
+			bytesByKind[message.Kind(sent.encoded[0])] += len(sent.encoded)
 			w.receiveMessage(id, sent.to, bytes.Clone(sent.encoded))
 		}
 	}
@@ -108,7 +120,8 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 		w.runRound(roundSize)
 	}
 	totalTime, busiestTime, prepareTime, evictionBuffer = 0, 0, 0, make([]byte, evictionBytes)
-	outputBytes, messageCount, w.requestBytes = 0, 0, 0
+	outputBytes, messageCount, indexKeyCount, w.requestBytes = 0, 0, 0, 0
+	clear(bytesByKind)
 	for b.Loop() {
 		w.runRound(roundSize)
 	}
@@ -118,6 +131,11 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	b.ReportMetric(float64(prepareTime)/float64(b.N*roundSize), "prepare-ns/transfer")
 	b.ReportMetric(float64(outputBytes+w.requestBytes)/float64(b.N*roundSize), "bytes/transfer")
 	b.ReportMetric(float64(messageCount)/float64(b.N*roundSize), "messages/transfer")
+	b.ReportMetric(float64(indexKeyCount)/float64(b.N*roundSize), "index-keys/transfer")
+	b.ReportMetric(float64(w.requestBytes)/float64(b.N*roundSize), "request-bytes/transfer")
+	for kind, size := range bytesByKind {
+		b.ReportMetric(float64(size)/float64(b.N*roundSize), kind.String()+"-bytes/transfer")
+	}
 	evictionBuffer = nil
 	w.checkFinalStates()
 }

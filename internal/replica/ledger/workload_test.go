@@ -57,6 +57,8 @@ type workloadMix struct {
 	transferItemCount         int
 	basketPeriod, mergePeriod int
 	mergeInputCount           int
+	// hasStandardCycle takes a merge's inputs from distinct ledgers that issued them, and splits at the controller.
+	hasStandardCycle bool
 }
 
 var standardMix = workloadMix{transferItemCount: 1, basketPeriod: 1000, mergePeriod: 200, mergeInputCount: 10}
@@ -132,6 +134,21 @@ func (w *workload) reserveAtSameSource(first, count int) []int {
 	return indexes
 }
 
+func (w *workload) reserveMergeInputs(roundCount int) (indexes []int) {
+	if !w.mix.hasStandardCycle {
+		return w.reserveReceipts(w.mix.mergeInputCount, roundCount)
+	}
+	var sources label.Set
+	for len(indexes) < w.mix.mergeInputCount {
+		index := w.random.IntN(len(w.states)/len(workloadKinds)) * len(workloadKinds)
+		if source := w.states[index].Controller; w.freeRounds[index] == 0 && !sources.Contains(source) {
+			sources.Add(source)
+			w.freeRounds[index], indexes = w.round+roundCount, append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (w *workload) drawOneIn(period int) bool { return period > 0 && w.random.IntN(period) == 0 }
 
 func (w *workload) getStates(indexes []int) (states []receipt.State) {
@@ -146,6 +163,9 @@ func (w *workload) submitOrder(items []receipt.Item, inputIndexes, outputIndexes
 	order := receipt.Order{Header: receipt.OrderHeader{Destination: w.drawLedger(), Deadline: w.now.Add(workloadLifetime)}, Items: items}
 	for order.Header.Destination == items[0].Inputs[0].Source {
 		order.Header.Destination = w.drawLedger()
+	}
+	if w.mix.hasStandardCycle && items[0].Type == receipt.Split {
+		order.Header.Destination = items[0].Inputs[0].Source
 	}
 	order.Header.Mode = order.DefaultMode()
 	orderID, request := signOrder(&order)
@@ -171,7 +191,10 @@ func (w *workload) submitSplit(indexes []int) {
 	merged := &w.states[indexes[0]]
 	quantities := make([]uint64, len(indexes)-1)
 	for index := range quantities {
-		quantities[index] = merged.Backing.Total()/uint64(len(indexes)) - 1
+		quantities[index] = merged.Backing.Total() / uint64(len(indexes))
+		if !w.mix.hasStandardCycle {
+			quantities[index]-- // Most outputs then have two issuers.
+		}
 	}
 	parts, err := merged.Backing.Divide(quantities)
 	w.requireNoError(err)
@@ -185,13 +208,15 @@ func (w *workload) submitSplit(indexes []int) {
 func (w *workload) submitOrders(transferCount int) {
 	const hotStride, splitAge = 50, 4 * settlementRounds
 	for range transferCount {
-		first := w.reserveReceipt(drawElement(w.random, hotStride, hotStride, hotStride, 1), settlementRounds)
-		w.submitTransfers(w.reserveAtSameSource(first, w.mix.transferItemCount)...)
+		if w.mix.transferItemCount > 0 {
+			first := w.reserveReceipt(drawElement(w.random, hotStride, hotStride, hotStride, 1), settlementRounds)
+			w.submitTransfers(w.reserveAtSameSource(first, w.mix.transferItemCount)...)
+		}
 		if w.drawOneIn(w.mix.basketPeriod) {
 			w.submitTransfers(w.reserveReceipts(basketItemCount, settlementRounds)...)
 		}
 		if w.drawOneIn(w.mix.mergePeriod) {
-			indexes := w.reserveReceipts(w.mix.mergeInputCount, splitAge+settlementRounds)
+			indexes := w.reserveMergeInputs(splitAge + settlementRounds)
 			w.submitOrder([]receipt.Item{receipt.NewMerge(w.getStates(indexes), w.drawOwner())}, indexes, indexes[:1])
 			w.merges = append(w.merges, workloadMerge{indexes, w.round})
 		}
