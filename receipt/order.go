@@ -107,9 +107,22 @@ func (o *Order) ComputeID(network NetworkID) OrderID {
 }
 
 func (o *Order) appendLeafHashes(leaves []merkle.Hash) []merkle.Hash {
+	if len(o.Items) == 1 {
+		return append(leaves, o.Items[0].computeLeafHash())
+	}
+	const itemsPerBatch = 16
+	var inputs [itemsPerBatch][]byte
+	storage := make([]byte, 0, itemsPerBatch*preimage.BufferSize)
 	leaves = slices.Grow(leaves, len(o.Items))
-	for index := range o.Items {
-		leaves = append(leaves, o.Items[index].computeLeafHash())
+	for first := 0; first < len(o.Items); first += itemsPerBatch {
+		buffer, count := storage, min(itemsPerBatch, len(o.Items)-first)
+		for index := range count {
+			start := len(buffer)
+			buffer = o.Items[first+index].AppendTo(append(buffer, preimage.ItemTag[1:]...))
+			inputs[index] = buffer[start:]
+		}
+		leaves = leaves[:len(leaves)+count]
+		hashing.Sum256Batch(leaves[len(leaves)-count:], preimage.ItemTag[0], inputs[:count])
 	}
 	return leaves
 }

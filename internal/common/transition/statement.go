@@ -22,7 +22,11 @@ type Statement struct {
 	Author label.LedgerID
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
+	// HashedIssuers, unless empty, limits the digests of Steps to the states with backing of one of these
+	// ledgers. The other digests are zero. It must be empty unless the message is an Export or Settle.
+	HashedIssuers label.Set
 
+	queue        DigestQueue
 	digests      []receipt.Digest
 	outputs      []receipt.State
 	encodedOrder []byte
@@ -74,7 +78,7 @@ func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.Ledger
 		s.buildSteps()
 	}
 	if !isTransfer || s.Steps[0].Err != nil {
-		HashStates(&s.Message)
+		s.queue.HashStates(&s.Message)
 		return false, s.finishParse(network, author, err)
 	}
 	return true, nil
@@ -131,17 +135,4 @@ func (s *Statement) validate() error {
 		}
 	}
 	return nil
-}
-
-// HashStates sets the zero Digest that decoding without hashing leaves in each input that has a state.
-func HashStates(decoded *message.Message) {
-	states := decoded.States
-	for _, input := range decoded.Order.Order.Inputs {
-		if len(states) > 0 && states[0].ID == input.ID {
-			if input.Digest == (receipt.Digest{}) {
-				input.Digest = states[0].Digest()
-			}
-			states = states[1:]
-		}
-	}
 }

@@ -109,3 +109,41 @@ func TestStatementsInvalidInThemselves(t *testing.T) {
 		t.Errorf("Return of the highest version: %v", step.Err)
 	}
 }
+
+// TestQueuedDigestsMatchSingleDigests covers baskets that end before, at and after a batch of hashes.
+func TestQueuedDigestsMatchSingleDigests(t *testing.T) {
+	const otherIssuer = messagetest.Issuer + 1
+	var states []receipt.State
+	var parsed transition.Statement
+	for number := range 40 {
+		states = append(states, messagetest.NewState(byte(number+1)))
+		if number%3 == 2 {
+			states[number].Backing = receipt.Backing{{Issuer: otherIssuer, Quantity: 1}}
+		}
+		sent := messagetest.NewMessage(message.KindSettle, states...)
+		for _, parsed.HashedIssuers = range []label.Set{{}, label.NewSet(otherIssuer)} {
+			isDeferred, err := parsed.ParseTransfer(messagetest.Network, messagetest.Destination, sent.AppendTo(nil))
+			if isDeferred {
+				continue
+			}
+			if err != nil || parsed.OrderID != sent.OrderID || len(parsed.Steps) != len(states) {
+				t.Fatalf("%d states: order ID is %v with %d steps and error %v, expected %v", len(states), parsed.OrderID, len(parsed.Steps), err, sent.OrderID)
+			}
+			for index, step := range parsed.Steps {
+				var expected [2]receipt.Digest
+				if parsed.HashedIssuers.IsEmpty() || states[index].Backing.Contains(otherIssuer) {
+					expected = [2]receipt.Digest{receipt.TransitDigest(states[index].Digest(), sent.OrderID, step.Position), step.Outputs[0].Digest()}
+				}
+				if actual := [2]receipt.Digest{step.Consumed[0], step.Produced[0]}; actual != expected {
+					t.Errorf("step %d of %d for issuers %v: digests are %v, expected %v", index, len(states), parsed.HashedIssuers, actual, expected)
+				}
+			}
+		}
+		// A part with one item hashes that item by itself.
+		part := (&receipt.ItemSelector{Order: &sent.Order.Order}).SelectItems([]int{number})
+		partID, err := part.ComputeID(messagetest.Network)
+		if err != nil || partID != sent.OrderID {
+			t.Errorf("item %d: order ID is %v with error %v, expected %v", number, partID, err, sent.OrderID)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package transition
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -36,9 +37,12 @@ type Step struct {
 // OrderID. Parse calls it; an author can call it on its own message instead.
 func (s *Statement) ComputeSteps() {
 	s.buildSteps()
+	clear(s.digests)
 	for index := range s.Steps {
-		s.hashInputs(&s.Steps[index])
+		s.queueTransits(&s.Steps[index])
 	}
+	s.queue.Flush()
+	s.hashReturnedDigests()
 	s.restoreStates()
 	if s.Kind != message.KindSettle && s.Kind != message.KindRestore {
 		return
@@ -46,25 +50,43 @@ func (s *Statement) ComputeSteps() {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		for outputIndex := range step.Outputs {
-			step.Produced[outputIndex] = step.Outputs[outputIndex].Digest()
+			if output := &step.Outputs[outputIndex]; s.needsDigests(output) {
+				s.queue.AddState(&step.Produced[outputIndex], output)
+			}
 		}
+	}
+	s.queue.Flush()
+}
+
+func (s *Statement) needsDigests(state *receipt.State) bool {
+	return s.HashedIssuers.IsEmpty() || slices.ContainsFunc(state.Backing, func(share receipt.Share) bool { return s.HashedIssuers.Contains(share.Issuer) })
+}
+
+// queueTransits queues the transit digests that step produces, in an Export, or otherwise consumes.
+func (s *Statement) queueTransits(step *Step) {
+	for index := range step.Consumed {
+		if !s.needsDigests(&step.States[index]) {
+			continue
+		}
+		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
+		stateDigest, transit := &step.Item.Inputs[position.Index].Digest, &step.Consumed[index]
+		if s.Kind == message.KindExport {
+			step.Consumed[index], transit = *stateDigest, &step.Produced[index]
+		}
+		s.queue.addTransit(transit, stateDigest, &s.OrderID, position)
 	}
 }
 
-// hashInputs computes the consumed digests of step, and the transit digest that it produces.
-func (s *Statement) hashInputs(step *Step) {
-	for index := range step.Consumed {
-		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
-		stateDigest := step.Item.Inputs[position.Index].Digest
-		switch transit := receipt.TransitDigest(stateDigest, s.OrderID, position); s.Kind {
-		case message.KindExport:
-			step.Consumed[index], step.Produced[index] = stateDigest, transit
+// hashReturnedDigests derives from each transit digest what a Return produces and a Restore consumes.
+func (s *Statement) hashReturnedDigests() {
+	for index := range s.Steps {
+		switch step := &s.Steps[index]; s.Kind {
 		case message.KindReturn:
-			step.Consumed[index], step.Produced[index] = transit, receipt.ReturnedDigest(transit)
+			step.Produced[0] = receipt.ReturnedDigest(step.Consumed[0])
 		case message.KindRestore:
-			step.Consumed[index] = receipt.ReturnedDigest(transit)
+			step.Consumed[0] = receipt.ReturnedDigest(step.Consumed[0])
 		default:
-			step.Consumed[index] = transit
+			return
 		}
 	}
 }

@@ -18,8 +18,8 @@ const (
 	minPendingLifetime = 2 * pendingSweepInterval
 	maxPendingAge      = 10 * time.Second
 	// A record is added only if its size, and its size times the record count, are within
-	// these limits. Together they keep the table, which cannot spill, under 256 MiB.
-	maxPendingOrderBytes = 128 << 10
+	// these limits. Together they keep the table, which cannot spill, under 300 MiB.
+	maxPendingOrderBytes = 512 << 10
 	maxPendingTableBytes = 32 << 20
 )
 

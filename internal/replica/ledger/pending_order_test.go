@@ -42,3 +42,34 @@ func TestPendingOrdersAreBounded(t *testing.T) {
 		}
 	}
 }
+
+// TestLargestBasketIsPendingAndObserved keeps a basket off the path that decodes and hashes its Export twice.
+func TestLargestBasketIsPendingAndObserved(t *testing.T) {
+	const liar, issuer, destination = 0, 1, 2
+	n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
+	order := receipt.Order{Header: receipt.OrderHeader{Destination: destination, Deadline: n.now.Add(time.Minute)}}
+	var states []receipt.State
+	var expected, observed []message.ReceiptVersion
+	for index := range uint64(receipt.MaxInputs) {
+		state := byzantine.InventState(liar, issuer, receipt.PublicKey{1}, index)
+		state.Version = index
+		states, order.Items = append(states, state), append(order.Items, receipt.NewTransfer(&state, receipt.PublicKey{2}))
+		expected = append(expected, message.ReceiptVersion{ID: state.ID, Version: state.Version})
+	}
+	_, request := signOrder(&order)
+	export := byzantine.ForgeStatement(message.KindExport, request, states, label.Set{}).Encoded
+	n.enqueueMessage(liar, sentMessage{to: destination, encoded: export, sendTime: n.now})
+	n.deliverMessages()
+	if pendingBytes := n.nodes[destination].CountPendingBytes(); pendingBytes < len(export) {
+		t.Errorf("%d bytes are pending, expected at least the Export's %d", pendingBytes, len(export))
+	}
+
+	batches := []ledger.PreparedBatch{{Sender: liar, Encoded: [][]byte{export}}}
+	n.nodes[destination].PrepareBatches(batches)
+	batches[0].VisitObservations(func(_ message.Kind, _ *receipt.OrderID, exported message.ReceiptVersion) {
+		observed = append(observed, exported)
+	})
+	if !slices.Equal(observed, expected) {
+		t.Errorf("observed exports are %v, expected %v", observed, expected)
+	}
+}

@@ -191,9 +191,11 @@ func (l *Ledger) prefetchArrivals(inputs []message.SettledInput) {
 // prefetchRegistry takes the digests of a statement, of which the last is a produced one.
 func (l *Ledger) prefetchRegistry(digests []receipt.Digest) {
 	for index := range digests {
-		if index < len(digests)-1 {
+		switch {
+		case digests[index] == receipt.Digest{}: // It belongs to another issuer.
+		case index < len(digests)-1:
 			l.registry.Prefetch(digests[index][:])
-		} else {
+		default:
 			l.registry.PrefetchAbsent(digests[index][:])
 			l.stepWaiters.prefetchKey(&digests[index])
 		}

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -144,6 +145,10 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch, verifie
 
 func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *PreparedBatch, encoded []byte) messageSummary {
 	m := &work.message
+	m.HashedIssuers = label.Set{}
+	if wire.PeekKind(encoded) == message.KindSettle { // Only the registry uses its digests.
+		m.HashedIssuers.Add(p.id)
+	}
 	isTransfer, err := m.ParseTransfer(p.genesis.Network, batch.Sender, encoded)
 	if err != nil {
 		return messageSummary{kind: m.Kind, isMalformed: true}
@@ -233,6 +238,10 @@ func (b *PreparedBatch) VisitObservations(visit func(kind message.Kind, orderID 
 			visit(message.KindSettle, orderID, message.ReceiptVersion{})
 		case summary.kind == message.KindReturn || (isExport && summary.hasOneState):
 			visit(summary.kind, orderID, message.ReceiptVersion{ID: summary.receiptID, Version: summary.version})
+		case isExport && summary.hasPlan:
+			for _, input := range b.arena.exports[summary.exportIndex].plan.inputs {
+				visit(message.KindExport, orderID, message.ReceiptVersion{ID: input.ID, Version: input.Version})
+			}
 		case isExport:
 			work := workspacePool.Get().(*workspace)
 			b.reloadStatement(index, &work.message.Statement)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -35,12 +37,20 @@ func canPrepareSettle(export *message.Message, author, issuer label.LedgerID) bo
 	return export.Kind == message.KindExport && destination != author && destination != issuer && !export.Order.HasItemType(receipt.Merge)
 }
 
-// outputPreparer holds the buffer of appendOutputs.
-type outputPreparer struct{ states []receipt.State }
+// outputPreparer holds the buffers of appendOutputs.
+type outputPreparer struct {
+	states []receipt.State
+	queue  transition.DigestQueue
+}
 
 // appendOutputs appends the outputs of export that carry the backing of issuer, or none if one of their items is invalid.
 func (p *outputPreparer) appendOutputs(outputs preparedOutputs, export *message.Message, steps []transition.Step, issuer label.LedgerID) preparedOutputs {
-	start := len(outputs)
+	start, outputCount := len(outputs), 0
+	for index := range steps {
+		outputCount += steps[index].Item.OutputCount()
+	}
+	outputs = slices.Grow(outputs, outputCount*len(preparedOutput{})) // The queue holds pointers into it.
+	defer p.queue.Flush()
 	for stepIndex := range steps {
 		step := &steps[stepIndex]
 		if !step.States[0].Backing.Contains(issuer) {
@@ -54,7 +64,8 @@ func (p *outputPreparer) appendOutputs(outputs preparedOutputs, export *message.
 		for index := range p.states {
 			state := &p.states[index]
 			if state.Backing.Contains(issuer) {
-				outputs = outputs.appendOutput(&step.Produced[0], new(state.Digest()), &state.ID)
+				outputs = outputs.appendOutput(&step.Produced[0], &receipt.Digest{}, &state.ID)
+				p.queue.AddState((*preparedOutput)(outputs[len(outputs)-len(preparedOutput{}):]).getDigest(), state)
 			}
 		}
 	}

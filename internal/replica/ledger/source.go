@@ -107,7 +107,7 @@ func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedReq
 		return
 	}
 	own := &l.export.ownStatement
-	own.Author, own.Message = l.id, *export
+	own.Author, own.Message, own.HashedIssuers = l.id, *export, label.NewSet(l.id)
 	own.ComputeSteps()
 	own.outputs = l.prepareOwnOutputs(export, own.Steps)
 	l.registerStatement(own)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
-	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -26,7 +25,7 @@ func collectIssuers(states []receipt.State) label.Set {
 func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, issuers label.Set, urgent bool) {
 	if len(statement.Order.Items) > 1 {
 		// The Merkle proofs of the parts cover the input digests, which decoding may have left zero.
-		transition.HashStates(statement)
+		l.outputPreparer.queue.HashStates(statement)
 		l.sendPartsToIssuers(*statement, receipt.ItemSelector{}, issuers, urgent)
 		return
 	}
