@@ -102,7 +102,7 @@ groups:
         annotations:
           summary: "The replicas of ledger {{ $labels.ledger }} have run different binaries for a day; finish the upgrade."
       - alert: TesseraRulesVersionBehind
-        expr: max by (ledger) (tessera_rules_version) < max by (ledger) (tessera_supported_rules_version)
+        expr: max by (ledger) (tessera_rules_version) < max by (ledger) (tessera_supported_rules_version) and max by (ledger) (tessera_height) > 0
         for: 1d
         labels: { severity: warning }
         annotations:

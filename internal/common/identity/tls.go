@@ -97,8 +97,8 @@ func VerifyClient(manifest *proof.Manifest, certificate *x509.Certificate, now t
 		return ed25519.Verify(key[:], certificate.RawTBSCertificate, certificate.Signature)
 	})
 	if client.Network != manifest.Network || keyIndex < 0 {
-		return Client{}, fmt.Errorf("%w: certificate %.80q was not issued by the authority of network %s",
-			ErrUnauthenticated, client.Name, manifest.Network)
+		return Client{}, fmt.Errorf("%w: certificate %.80q was not issued by the authority of network %s, or needs a later manifest than version %d",
+			ErrUnauthenticated, client.Name, manifest.Network, manifest.Version)
 	}
 	client.authorityKey = keys[keyIndex]
 	return client, client.CheckValidity(manifest, now)
