@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
 # Upgrades a devnet of an earlier release under load, as docs/upgrading.md says, and checks all that the release stored.
 # It needs jq and curl. After a failure it keeps its work directory.
-# Usage: [RATE=500] [LOAD_SECONDS=100] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
+# Usage: [RATE=500] [LOAD_SECONDS=120] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
 set -euo pipefail
 
 usage="usage: scripts/test_upgrade.sh OLD_BINARY NEW_BINARY"
 old_binary=$(realpath "${1:?$usage}")
 new_binary=$(realpath "${2:?$usage}")
 rate=${RATE:-500}
-load_seconds=${LOAD_SECONDS:-100}
+load_seconds=${LOAD_SECONDS:-120}
 wait_timeout_seconds=120
 faulty_ledger=3
+# Each combination of old and new replicas runs under load for this long.
+mixed_version_seconds=2
 work_directory=$(mktemp -d)
 cd "$work_directory"
 export TESSERA_DIR=$work_directory/profile
@@ -138,15 +140,15 @@ start_load "$old_binary" 2 20000 "$load_seconds"
 old_load_pid=$!
 start_load "$new_binary" 3 20000 "$load_seconds"
 new_load_pid=$!
-for replica in 0 1 2 3; do
-  for ledger in 0 1 2 3; do
+for ledger in 0 1 2 3; do
+  for replica in 0 1 2 3; do
     # Each ledger has one crash, at another stage of its upgrade.
     if ((replica == ledger)); then signal=KILL; else signal=TERM; fi
     stop_process $signal "$(get_replica_field $ledger $replica pid)"
     start_replica $ledger $replica
+    sleep $mixed_version_seconds
   done
-done
-for ledger in 0 1 2; do
+  ((ledger != faulty_ledger)) || continue
   wait_until has_latest_rules $ledger
   stop_process KILL "$(get_replica_field $ledger 3 pid)"
   start_replica $ledger 3
