@@ -49,6 +49,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeFlag("memory_shortage", "Whether the replica has no memory for more receipts of some issuer.", !sample.LimitedIssuers.IsEmpty())
 	output.writeFlag("recovering", "Whether the replica is recovering from a lost disk.", sample.Recovering)
 	output.writeFlag("copying_history", "Whether the replica is copying missing history from its peers.", sample.CopyingHistory)
+	output.writeFlag("indexing_history", "Whether history queries fail because the index is being rebuilt.", sample.isIndexIncomplete)
 	output.writeGauge("missing_height", "The highest block that the archive lacks, or 0.", float64(sample.MissingHeight))
 	output.write("build_info", "Always 1; the label is the binary's version.", prometheus.GaugeValue, 1, prometheus.Labels{"version": sample.BinaryVersion})
 	output.writeGauge("rules_version", "The version of the execution rules in effect.", float64(sample.RulesVersion))

@@ -71,7 +71,8 @@ func (s *server) serveStatus(response http.ResponseWriter, _ *http.Request) {
 type replicaSample struct {
 	replica.Status
 	replica.Statistics
-	archiveBytes int64
+	archiveBytes      int64
+	isIndexIncomplete bool
 }
 
 // sampleReplica asks the replica through the event loop, so that a replica that
@@ -85,7 +86,7 @@ func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
 	if loop.roundAge < blockedLoopTimeout {
 		result := make(chan replicaSample, 1)
 		s.loop.submit(func(clock.Reading) {
-			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes()}
+			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes(), s.store.IsIndexIncomplete()}
 		})
 		select {
 		case sample = <-result:

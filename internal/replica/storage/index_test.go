@@ -202,7 +202,11 @@ func TestSearchReportsALargeUnindexedArchive(t *testing.T) {
 			t.Errorf("a search of the last two blocks returned %v and %v", heights, err)
 		}
 	}
+	wasIncomplete := store.IsIndexIncomplete()
 	runAllTasks(store)
+	if !wasIncomplete || store.IsIndexIncomplete() {
+		t.Errorf("IsIndexIncomplete is %v before the rebuild and %v after it, expected true and false", wasIncomplete, store.IsIndexIncomplete())
+	}
 	heights, err := store.FindHeightsFrom(sharedIndexKey, 2, 3)
 	if err != nil || !slices.Equal(heights, []uint64{2, 3, 4}) {
 		t.Errorf("3 heights from 2 are %v, with error %v", heights, err)

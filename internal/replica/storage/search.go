@@ -104,18 +104,30 @@ func (s *Store) prepareRuns(query indexQuery) ([]runView, error) {
 func (s *Store) listRuns(query indexQuery) (views []runView, unindexedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, run := range s.index.runs[s.index.searchRuns(query.fromHeight):] {
+		if run.lastTime >= query.minTime {
+			views = append(views, runView{*run, run, s.getLowestHeight()})
+		}
+	}
+	return views, s.sumUnindexedBytes(query)
+}
+
+// sumUnindexedBytes stops once the sum exceeds Options.SearchBuildBytes. It requires the mutex.
+func (s *Store) sumUnindexedBytes(query indexQuery) (unindexedBytes int64) {
 	for unindexed := range s.iterateUnindexed(query) {
 		unindexedBytes += unindexed.estimateBytes()
 		if unindexedBytes > s.getSearchBuildBytes() {
 			break
 		}
 	}
-	for _, run := range s.index.runs[s.index.searchRuns(query.fromHeight):] {
-		if run.lastTime >= query.minTime {
-			views = append(views, runView{*run, run, s.getLowestHeight()})
-		}
-	}
-	return views, unindexedBytes
+	return unindexedBytes
+}
+
+// IsIndexIncomplete reports whether too many blocks lack an index for a search of the whole archive. It is concurrent.
+func (s *Store) IsIndexIncomplete() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sumUnindexedBytes(indexQuery{minTime: math.MinInt64}) > s.getSearchBuildBytes()
 }
 
 // getLowestHeight returns the first height of the archive, below any gap. It requires the mutex.
