@@ -65,10 +65,10 @@ func TestStepsCatchPlantedBugs(t *testing.T) {
 	selectGroup := func(name string) []string { return []string{".", "-run", "^TestSteps$/" + name} }
 	planted.Run(t, []planted.Bug{{
 		Name: "source_restores_after_deadline", File: "../../replica/ledger/source.go",
-		Old: "inputs := l.findOpenExport(orderID, destination)",
-		New: "inputs := l.findOpenExport(orderID, destination)\n" +
-			"if inputs != nil && l.block.Time > orderID.Deadline() && l.loadRecord(receipt.ID(inputs), &l.record) {\n" +
-			"l.record.isOutgoing = false; l.storeRecord(&l.record); inputs = inputs[:0] }",
+		Old: "export := l.findOpenExport(&orderID, destination)",
+		New: "export := l.findOpenExport(&orderID, destination)\n" +
+			"if export != nil && l.block.Time > orderID.Deadline() && l.loadRecord(receipt.ID(export.getInputs()), &l.record) {\n" +
+			"l.record.isOutgoing = false; l.storeRecord(&l.record); l.closeExport(orderID, export); return }",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*(is ACTIVE|not linearizable)",
 	}, {
 		Name: "source_drops_returned_input", File: "../../replica/ledger/source.go",
