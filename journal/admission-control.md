@@ -104,6 +104,7 @@ With 180,000/s on a larger disk, goodput was 63,719, 74,439 and 73,908/s, admitt
 10.6 s. The first run had most of its tail in the first 12 s: a window is enforced only once outcomes are late, and by then about 2 s of work is admitted.
 Later seconds had 1.1 to 2.4 s, with 3 to 7 cores idle and 360 to 515 MiB/s written, which is about where this host throttles. The slow recoveries coincide
 with the compaction of 3 to 6 GiB of log. A slow start would bound the beginning, but would shed every short burst; it was not built.
+Requiring two periods for the floor, and keeping a window enforced while it sheds half of its orders, gained nothing clear: 72,983 and 78,980/s, 3.34 and 3.24 s, 8.0 and 1.8 s.
 
 ## What `ErrOverloaded` promises
 

@@ -50,6 +50,9 @@ earlier timeout only the round monitor acts.
   follower, and the count is now fast rounds minus slow ones. That was not enough: on 32 cores, p99 after 3 s was 967, 205 and 369 ms.
 - Three rounds of just under 400 ms fall short of the 1.2 s, so it took four. A round that exceeds 300 ms and twice the follower's own
   stalls now counts for half of the period, if the ledger was busy before.
+- That cut the worst second from 2.2 to 1.5 s, but the target is still missed. With pauses and slow disks alternating 15 s apart, and 0.9 cores of steal,
+  p99 after 3 s was 565, 352 and 2,228 ms, and the second pause had a worst second of 2,359 ms. Untested suspects are the ping timeout's backoff, which
+  only time ends, and the allowance for own stalls below, which the previous slow leader carries for 10 s.
 
 Full-size runs had 1 to 9 view changes without a fault, on a host that throttles all writes. Their causes were not recorded. The simulator shows
 one way: if a shared stall begins after the followers' sync and before the leader's, the followers are idle and see a silent leader (3 view changes
