@@ -55,6 +55,18 @@ func readThreadTime(b *testing.B) time.Duration {
 	return time.Duration(now.Nano())
 }
 
+// classifyMessage returns the kind of a message and, for a statement, the type of its first item.
+func classifyMessage(b *testing.B, encoded []byte) string {
+	parsed, err := message.ParseMessage(encoded)
+	if err != nil {
+		b.Fatal(err)
+	}
+	if !parsed.Kind.IsStatement() {
+		return parsed.Kind.String()
+	}
+	return fmt.Sprintf("%v-%v", parsed.Kind, parsed.Order.Items[0].Type)
+}
+
 // BenchmarkWorkload measures the CPU time of execution per transfer, on one replica
 // of each ledger and on the busiest one alone. Each block starts with cold private
 // caches. In a CPU profile, the measured samples have a label such as ledger=L0.
@@ -83,7 +95,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	w := newWorkload(b, slices.Repeat([]proof.Policies{{RequireConfirmed: !*isBenchmarkFast}}, *benchmarkLedgerCount))
 	w.mix, w.rulesVersion = mix, uint8(*benchmarkRulesVersion)
 	var outputBytes, messageCount, indexKeyCount int
-	bytesByKind := map[message.Kind]int{}
+	bytesByKind := map[string]int{}
 	var output bufferedOutput
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
@@ -106,7 +118,9 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 		outputBytes, messageCount = outputBytes+len(output.data), messageCount+len(output.messages)
 		indexKeyCount += len(output.indexKeys)
 		for _, sent := range output.messages {
-			bytesByKind[message.Kind(sent.encoded[0])] += len(sent.encoded)
+			if mix.hasStandardCycle {
+				bytesByKind[classifyMessage(b, sent.encoded)] += len(sent.encoded)
+			}
 			w.receiveMessage(id, sent.to, bytes.Clone(sent.encoded))
 		}
 	}
@@ -134,7 +148,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	b.ReportMetric(float64(indexKeyCount)/float64(b.N*roundSize), "index-keys/transfer")
 	b.ReportMetric(float64(w.requestBytes)/float64(b.N*roundSize), "request-bytes/transfer")
 	for kind, size := range bytesByKind {
-		b.ReportMetric(float64(size)/float64(b.N*roundSize), kind.String()+"-bytes/transfer")
+		b.ReportMetric(float64(size)/float64(b.N*roundSize), kind+"-bytes/transfer")
 	}
 	evictionBuffer = nil
 	w.checkFinalStates()
