@@ -88,7 +88,7 @@ Two designs that need no new statement are unsound, by reasoning alone:
   destination could then return the input and spend the output, and no certified `Settle` would prove it.
 
 Baskets with several sources remain quadratic, because a `Return` needs the complete order. The ratio of a basket's receipt to a transfer was not measured
-again; these changes are too small to move it from 0.52 to a third.
+again; these changes are too small to move it from 0.52 to a third. [merges-and-baskets.md](merges-and-baskets.md) continues with both.
 
 ## Wrong guesses
 

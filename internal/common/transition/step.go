@@ -37,6 +37,9 @@ type Step struct {
 // OrderID. Parse calls it; an author can call it on its own message instead.
 func (s *Statement) ComputeSteps() {
 	s.buildSteps()
+	if len(s.Steps) == 0 { // Most messages are not statements.
+		return
+	}
 	clear(s.digests)
 	for index := range s.Steps {
 		s.queueTransits(&s.Steps[index])
