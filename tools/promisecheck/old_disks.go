@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -219,15 +220,37 @@ func (o *ledgerOperator) recoverStoppedLedger(oldCount int, lastHeight uint64) (
 	if err != nil || oldCount < proof.ReplicaCount {
 		return err
 	}
-	return o.visitReplicas(oldCount, func(replica replicaFiles) error { return o.restoreAndAdopt(replica, lastHeight) })
+	return o.adoptBackups(lastHeight)
 }
 
-func (o *ledgerOperator) restoreAndAdopt(replica replicaFiles, lastHeight uint64) error {
-	if err := o.backUpReplica(replica); err != nil {
+// adoptBackups gives each replica its own backup. Only a quorum must have synced
+// the block at lastHeight, so one replica may need a peer's backup instead.
+func (o *ledgerOperator) adoptBackups(lastHeight uint64) error {
+	var mutex sync.Mutex
+	var behind, adopted []replicaFiles
+	err := o.visitReplicas(proof.ReplicaCount, func(replica replicaFiles) error {
+		err := o.backUpReplica(replica)
+		if err == nil {
+			err = o.restoreAndAdopt(replica, replica, lastHeight)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil && strings.Contains(err.Error(), fmt.Sprintf("expected at least %d", lastHeight)) && len(behind) < proof.MaxFaultyReplicas {
+			behind = append(behind, replica)
+			return nil
+		}
+		adopted = append(adopted, replica)
+		return err
+	})
+	if err != nil || len(behind) == 0 {
 		return err
 	}
+	return o.restoreAndAdopt(behind[0], adopted[0], lastHeight)
+}
+
+func (o *ledgerOperator) restoreAndAdopt(replica, backedUp replicaFiles, lastHeight uint64) error {
 	return errors.Join(os.RemoveAll(replica.dataDirectory),
-		o.runOperatorCommand("replica", "restore", "--config", replica.configPath, "--input", replica.dataDirectory+backupSuffix),
+		o.runOperatorCommand("replica", "restore", "--config", replica.configPath, "--input", backedUp.dataDirectory+backupSuffix),
 		o.runOperatorCommand("replica", "adopt", "--config", replica.configPath, "--height", fmt.Sprint(lastHeight)))
 }
 
