@@ -40,7 +40,7 @@ func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (he
 	ctx, cancel := context.WithTimeout(ctx, quorumHeightTimeout)
 	defer cancel()
 	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
 		var claimedHeight uint64
 		if err := json.Unmarshal(answer, &claimedHeight); err != nil {
 			return err

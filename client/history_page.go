@@ -125,7 +125,9 @@ func (c *Client) queryHistoryPage(ctx context.Context, ledger label.LedgerID, qu
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
 	var pruned tracking.ReplicaSet
-	err = c.collectAnswers(ctx, ledger, api.QueryHistory, encodeQuery(query), proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
+	// A long page is slow at every replica, so asking the other two early would only double its cost.
+	nextDelay := maxDuration / (pageTimeout / nextReplicaDelay)
+	err = c.collectAnswers(ctx, ledger, api.QueryHistory, encodeQuery(query), proof.MaxFaultyReplicas+1, nextDelay, func(replicaIndex uint8, answer []byte) error {
 		page, err := parseHistoryPage(&query, answer)
 		if err != nil {
 			return err

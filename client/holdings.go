@@ -117,7 +117,7 @@ func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, quer
 	claims := map[bool]tracking.ReplicaSet{}
 	// The answers are usually equal, so each distinct one is decoded once.
 	claimOfAnswer := map[string]bool{}
-	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, func(replicaIndex uint8, answer []byte) (err error) {
+	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) (err error) {
 		claim, isDecoded := claimOfAnswer[string(answer)]
 		if !isDecoded {
 			ids, claim, err = appendListedIDs(ids, answer)

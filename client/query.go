@@ -43,14 +43,14 @@ func (c *Client) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind
 // answer, returns nil. It retries replicas that are unavailable until ctx ends,
 // and gives up once a quorum has failed for any other reason.
 func (c *Client) Query(ctx context.Context, ledger label.LedgerID, kind string, body []byte, accept func(answer []byte) error) error {
-	return c.collectAnswers(ctx, ledger, kind, body, 1, func(_ uint8, answer []byte) error { return accept(answer) })
+	return c.collectAnswers(ctx, ledger, kind, body, 1, nextReplicaDelay, func(_ uint8, answer []byte) error { return accept(answer) })
 }
 
 // QueryMatching returns an answer that f+1 replicas of ledger gave byte for
 // byte, and so at least one honest replica. It retries like Query.
 func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
 	answers := map[uint8][]byte{}
-	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
 		var agreeing tracking.ReplicaSet
 		for index, other := range answers {
@@ -77,8 +77,8 @@ type queryResponse struct {
 	err     error
 }
 
-// collectAnswers implements Query. It starts with initialCount replicas at once.
-func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind string, body []byte, initialCount int,
+// collectAnswers implements Query. It starts with initialCount replicas at once, and adds one after each nextDelay.
+func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind string, body []byte, initialCount int, nextDelay time.Duration,
 	accept func(replicaIndex uint8, answer []byte) error,
 ) error {
 	if err := c.checkLedger(ledger); err != nil {
@@ -89,14 +89,14 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 	s := c.getSession(ledger)
 	candidates, responses := s.rankReplicas(), make(chan queryResponse, proof.ReplicaCount)
 	var waiting []*stream
-	timer := time.NewTimer(nextReplicaDelay)
+	timer := time.NewTimer(nextDelay)
 	defer timer.Stop()
 	queryNextReplica := func() {
 		if len(candidates) > 0 {
 			replica := candidates[0]
 			candidates, waiting = candidates[1:], append(waiting, replica)
 			c.startQuery(ctx, replica.id, kind, body, func(body []byte, err error) { responses <- queryResponse{replica, body, err} })
-			timer.Reset(nextReplicaDelay)
+			timer.Reset(nextDelay)
 		}
 	}
 	for range initialCount {

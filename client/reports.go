@@ -140,7 +140,7 @@ func (c *Client) renewAllReports(ctx context.Context, suspects label.Set) <-chan
 func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
 	// The query only causes responses, each of which passes through handleFaultReport.
 	var answered tracking.ReplicaSet
-	err := s.client.collectAnswers(ctx, s.ledger, auditquery.QueryFaults, nil, proof.QuorumSize, func(replicaIndex uint8, _ []byte) error {
+	err := s.client.collectAnswers(ctx, s.ledger, auditquery.QueryFaults, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, _ []byte) error {
 		answered |= 1 << replicaIndex
 		if answered.Len() < proof.QuorumSize {
 			return errTooFewAnswers
