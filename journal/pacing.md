@@ -91,4 +91,5 @@ its neighbors, a run saves 18 and 30 µs.
 The second row follows [the disk's slow periods](write-bandwidth.md), and shows no effect of the pacer. With IFMA and 2 to 5 cores of steal time, two pairs at the
 peak took 656 and 629 µs before, and 603 and 600 after.
 
-That leaves no margin below 200 ms, so we kept 30 to 70 ms, with 50 ms at 64 KiB. A model puts it 12 ms lower and 11 µs higher. It was not timed at the peak.
+That leaves no margin below 200 ms, so we kept 30 to 70 ms, with 50 ms at 64 KiB. A model puts it 12 ms lower and 11 µs higher. It was not timed against the others.
+On another host, with up to 1.2 cores of steal time, six runs of 10 s had a p99 of 215, 195, 190, 205, 199 and 190 ms, at 573 to 646 µs.

@@ -64,3 +64,6 @@ p99 of 550 to 780 ms, except in the first run on the new machine. **Only two run
 
 Those periods still wrote 350 to 430 MiB/s. Compaction yields to a congested disk too, but did so only above 25% idle time, and they had 20 to 34%.
 It now uses 15% as well. The log alone needs an estimated 300 MiB/s at that rate, so there is no margin for a longer slow period.
+
+Three alternating pairs of 28 s at 80,000/s had a p99 of 4,194, 1,180 and 1,024 ms with 25%, and 885, 1,049 and 745 ms with 15%. CPU time was 391, 340 and 329 µs
+against 328, 333 and 322. The second group had less steal time and met no slow period, so this shows only that the change costs nothing. Its gain is unmeasured.
