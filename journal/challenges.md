@@ -78,6 +78,9 @@ With both fixed, the next run had no dispute but 302 challenges, and the machine
 replicas was a few blocks behind. If the ledger then stopped, the paths through those blocks looked like real gaps, and were searched at the full rate
 for the whole outage. A poll now counts only when all of its blocks are audited, and any lagging feed slows all searches.
 
+Dishonest seeds 1850 and 2255 then failed. An exporter had begun to answer "pruned" to a challenge that it could not verify, for the sake of expired
+auditors. So a lying replica that altered a signature ended a true challenge. The exporter now searches first, and stays silent if no arrival exists.
+
 ## Index collisions
 
 A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first

@@ -85,6 +85,7 @@ can export. A new altered record passes the weaker check and fails this one (run
 | `TestOneIssuerCannotFillAnotherLedgersMemory` | The announcements of a memory shortage are dropped. | An honest source now sheds before the quota applies, and a dishonest one would not. The assertions remain. |
 | `TestLaggingReplicaHaltsAtAFork`, `TestRestartedAuditorFindsIssuerDoubleSpend`, promisecheck's `archive_returns_adjacent_block` | Helpers were extracted, and the substitution moved. | Mechanical |
 
-The second reviewer changed one test, which nobody else has checked. Promisecheck's old-disk phase killed a ledger, and required each replica's own backup to
+The second reviewer changed one test. Promisecheck's old-disk phase killed a ledger, and required each replica's own backup to
 reach the height that all four had reported. A replica that commits a block without voting syncs it later, so `replica adopt` rightly refused one backup.
 One replica may now take a peer's backup, as the manual says. The height and the timing are the same, and a second refusal still fails the run.
+A third reader, who wrote neither change, accepted it, and also `checkRecoveryHasCause`, which makes the same test of the same replica at the same simulated time, after its step.

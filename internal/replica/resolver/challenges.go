@@ -21,6 +21,8 @@ const (
 	// A finished search is kept until searchLifetime after its start, or until there are maxCachedSearches.
 	searchLifetime    = 5 * time.Second
 	maxCachedSearches = 64
+	// maxSearchesPerReplica bounds the running searches that one replica has started.
+	maxSearchesPerReplica = 16
 	// After maxSearchDelay, a search that is still running counts as one that could not read the
 	// archive. Otherwise a busy disk or CPU would get an honest ledger disputed.
 	maxSearchDelay = ledger.ChallengeTimeout / 3
@@ -137,16 +139,13 @@ func (c *Challenges) handleChallenge(now clock.Instant, from proof.ReplicaID, en
 			startedCount++
 		}
 	}
-	err = received.Verify(c.Archive.Keyring, c.VerifyAuditor)
-	if startedCount == maxServedPerReplica {
-		err = fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
-	}
-	if err != nil {
-		// Silence would cause a dispute: a committed challenge outlasts its auditor's certificate.
+	if startedCount == maxSearchesPerReplica {
 		c.Host.SendToChallenges(from, c.signPrunedAnswer(received.Gap).AppendTo([]byte{messageAnswer}))
-		return err
+		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
 	}
-	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}})
+	// A committed challenge outlasts its auditor's certificate, so an invalid one needs an answer too.
+	isAuthorized := received.Verify(c.Archive.Keyring, c.VerifyAuditor) == nil
+	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}}, isAuthorized)
 	return nil
 }
 
@@ -162,7 +161,8 @@ func (c *Challenges) joinSearch(now clock.Instant, search *arrivalSearch, reques
 	}
 }
 
-func (c *Challenges) startSearch(search *arrivalSearch) {
+// startSearch answers without the arrival unless showsArrival is set, because only auditors may see its order.
+func (c *Challenges) startSearch(search *arrivalSearch, showsArrival bool) {
 	c.searches = append(c.searches, search)
 	var answer *challenge.Answer
 	c.Host.RunInBackground(func() { answer = c.FindAnswer(search.gap) }, func() {
@@ -170,6 +170,9 @@ func (c *Challenges) startSearch(search *arrivalSearch) {
 		search.requesters, search.response = nil, nil
 		if answer == nil {
 			return
+		}
+		if !showsArrival {
+			answer = c.signPrunedAnswer(search.gap)
 		}
 		search.response = answer.AppendTo([]byte{messageAnswer})
 		for _, requester := range requesters {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -67,6 +68,18 @@ func TestUnansweredChallenge(t *testing.T) {
 		i.scenario.expect(call.Event.Receipts[0].Label.DisputedBy == i.Dishonest, "outcome is %+v, expected a disputed receipt", call.Event)
 		ApplyToNodes(i.Replicas(firstHolder), (*Node).CutPower)
 		ApplyToNodes(i.Replicas(firstHolder), (*Node).Start)
+		i.expectDisputedBy(first, incidentLiar)
+	})
+	runIncident(t, "replica_alters_the_signature", proof.DefaultPolicies(), func(i incident) {
+		first, _, gap := i.forgeVersionGap()
+		i.AddRule(func(p *Packet) {
+			if isDetectionFrame(p, firstHolder) && p.From.ID.Index == 0 {
+				p.Frame = bytes.Clone(p.Frame)
+				p.Frame[len(p.Frame)-1] ^= 1
+			}
+		})
+		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
+		i.RunFor(ledger.ChallengeTimeout + time.Second)
 		i.expectDisputedBy(first, incidentLiar)
 	})
 	runIncident(t, "withheld_probe_replies", proof.DefaultPolicies(), func(i incident) {
