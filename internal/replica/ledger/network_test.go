@@ -129,7 +129,7 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
 	id := label.LedgerID(len(n.nodes))
 	created := newNode(id, genesis, memoryBytes)
-	created.recorded = maybeStartRecording(n.t.Name(), id, genesis)
+	created.recorded = maybeStartRecording(n.t.Name(), id, genesis, memoryBytes)
 	n.t.Cleanup(created.store.Close)
 	n.nodes = append(n.nodes, created)
 	if isHonest {

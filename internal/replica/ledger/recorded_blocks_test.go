@@ -30,6 +30,8 @@ type recordedLedger struct {
 	ID      label.LedgerID
 	Genesis []byte
 	Blocks  []recordedBlock
+	// MemoryBytes limits the grouped decisions, and so affects the results.
+	MemoryBytes int
 }
 
 type recordedBlock struct {
@@ -89,7 +91,7 @@ func replayLedger(t *testing.T, recorded *recordedLedger) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	target := newNode(recorded.ID, genesis, 0)
+	target := newNode(recorded.ID, genesis, recorded.MemoryBytes)
 	defer target.store.Close()
 	for index, block := range recorded.Blocks {
 		var batches []ledger.PreparedBatch
@@ -118,13 +120,13 @@ func (o *blockOutput) computeDigest() []byte {
 }
 
 // maybeStartRecording returns nil unless newRecordingName is set.
-func maybeStartRecording(testName string, id label.LedgerID, genesis *proof.Manifest) *recordedLedger {
+func maybeStartRecording(testName string, id label.LedgerID, genesis *proof.Manifest, memoryBytes int) *recordedLedger {
 	if *newRecordingName == "" {
 		return nil
 	}
 	recording.Lock()
 	defer recording.Unlock()
-	recorded := &recordedLedger{Name: testName, ID: id, Genesis: genesis.Encode()}
+	recorded := &recordedLedger{Name: testName, ID: id, Genesis: genesis.Encode(), MemoryBytes: memoryBytes}
 	recording.ledgers = append(recording.ledgers, recorded)
 	return recorded
 }

@@ -73,9 +73,13 @@ func TestUnansweredChallenge(t *testing.T) {
 	runIncident(t, "replica_alters_the_signature", proof.DefaultPolicies(), func(i incident) {
 		first, _, gap := i.forgeVersionGap()
 		i.AddRule(func(p *Packet) {
-			if isDetectionFrame(p, firstHolder) && p.From.ID.Index == 0 {
+			switch {
+			case !isDetectionFrame(p, firstHolder):
+			case p.From.ID.Index == 0:
 				p.Frame = bytes.Clone(p.Frame)
 				p.Frame[len(p.Frame)-1] ^= 1
+			default:
+				p.Delay += 500 * time.Millisecond
 			}
 		})
 		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
