@@ -72,14 +72,16 @@ func TestUnansweredChallenge(t *testing.T) {
 	})
 	runIncident(t, "replica_alters_the_signature", proof.DefaultPolicies(), func(i incident) {
 		first, _, gap := i.forgeVersionGap()
+		// Replica 0 sends an altered copy of each frame of replica 1, which arrives first.
 		i.AddRule(func(p *Packet) {
-			switch {
-			case !isDetectionFrame(p, firstHolder):
-			case p.From.ID.Index == 0:
-				p.Frame = bytes.Clone(p.Frame)
-				p.Frame[len(p.Frame)-1] ^= 1
-			default:
-				p.Delay += 500 * time.Millisecond
+			if !isDetectionFrame(p, firstHolder) || p.From.ID.Index == 0 {
+				return
+			}
+			p.Delay += 500 * time.Millisecond
+			if p.From.ID.Index == 1 {
+				altered := bytes.Clone(p.Frame)
+				altered[max(0, len(altered)-len(receipt.Signature{}))] ^= 1
+				i.SendFrame(i.Replicas(firstHolder)[0], p.To.ID, altered)
 			}
 		})
 		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
