@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
@@ -28,6 +29,10 @@ const (
 	laggingDelayPerMove = 500 * time.Millisecond
 	// While a feed is more than maxFeedLag behind, that delay applies to every path.
 	maxFeedLag = idlePollInterval + pollTimeout
+	// Whatever has broken the paths of honest ledgers must not load their replicas. So an investigation without
+	// a challenge delays the next one by unchallengedDelayPerMove for each move, up to maxUnchallengedDelay.
+	unchallengedDelayPerMove = 250 * time.Millisecond
+	maxUnchallengedDelay     = 10 * time.Second
 	// gapRetryDelay follows the start of an investigation that a ledger did not answer.
 	gapRetryDelay = 30 * time.Second
 	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
@@ -51,7 +56,11 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 		}
 		a.brokenPathCount.Inc()
 		investigations.Go(func() {
-			isFinished := a.investigateMoves(ctx, broken.id, firstMovesTimeout) || a.investigateMoves(ctx, broken.id, investigationTimeout)
+			isFinished, hasChallenged := a.investigateMoves(ctx, broken.id, firstMovesTimeout)
+			if !isFinished {
+				isFinished, hasChallenged = a.investigateMoves(ctx, broken.id, investigationTimeout)
+			}
+			schedule.updateNextTime(broken, hasChallenged, time.Now())
 			if isFinished {
 				paths.finishBrokenPath(broken, time.Now())
 			}
@@ -63,16 +72,32 @@ type gapSchedule struct {
 	nextExporter label.LedgerID
 	// nextLaggingTime is the earliest start for a path that a lagging feed may explain.
 	nextLaggingTime time.Time
+	// nextTime is the earliest start for any path, in Unix nanoseconds.
+	nextTime atomic.Int64
+}
+
+// updateNextTime is called at the start and at the end of the investigation of broken.
+func (s *gapSchedule) updateNextTime(broken brokenPath, hasChallenged bool, now time.Time) {
+	delay := min(time.Duration(broken.ceiling/2)*unchallengedDelayPerMove, maxUnchallengedDelay)
+	if hasChallenged {
+		delay = 0
+	}
+	s.nextTime.Store(now.Add(delay).UnixNano())
 }
 
 func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time.Time) (brokenPath, bool) {
-	allCaughtUpAt := int64(math.MaxInt64)
+	if now.UnixNano() < schedule.nextTime.Load() {
+		return brokenPath{}, false
+	}
+	allCaughtUpAt, isStarting := int64(math.MaxInt64), false
 	for ledger := range ledgers.All() {
 		allCaughtUpAt = min(allCaughtUpAt, a.caughtUpAt[ledger].Load())
+		// Feeds start at different times, and only the first stage of a backfill adds the moves that a late one has missed.
+		isStarting = isStarting || a.backfillDeadlines[ledger].Load() != 0 && a.finishedStageCounts[ledger].Load() == 0
 	}
 	// A ledger that is down also hides its arrivals from every search.
 	isLagging := func(broken brokenPath) bool {
-		return allCaughtUpAt <= broken.since.UnixNano() || now.Sub(time.Unix(0, allCaughtUpAt)) > maxFeedLag
+		return isStarting || allCaughtUpAt <= broken.since.UnixNano() || now.Sub(time.Unix(0, allCaughtUpAt)) > maxFeedLag
 	}
 	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 		age, since := now.Sub(broken.since), broken.since.UnixNano()
@@ -85,6 +110,7 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 		return taken, false
 	}
 	schedule.nextExporter = taken.exporter + 1
+	schedule.updateNextTime(taken, false, now)
 	if isLagging(taken) {
 		schedule.nextLaggingTime = now.Add(min(time.Duration(taken.ceiling/2)*laggingDelayPerMove, laggingFeedDelay))
 	}
@@ -92,16 +118,21 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 }
 
 // investigateMoves challenges each exporter of receipt id that cannot answer one of its gaps.
-// It reports false if it found none, and a ledger did not list its moves within timeout.
-func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout time.Duration) (isFinished bool) {
+// isFinished is false if it found none, and a ledger did not list its moves within timeout.
+func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout time.Duration) (isFinished, hasChallenged bool) {
 	var statements []proof.StatementProof
 	isFinished = a.collectStatements(ctx, timeout, auditquery.QueryMoves, id, func(statement proof.StatementProof) bool {
 		statements = append(statements, statement)
 		return true
 	})
+	gapLimit := maxCheckedGaps
+	if !isFinished && timeout < investigationTimeout {
+		// Each export of a ledger that has not listed its arrivals looks like a gap. The second attempt checks the others.
+		gapLimit = 1
+	}
 	var checkedCounts [label.MaxLedgers]int
 	for _, gap := range challenge.FindGaps(id, statements) {
-		if checkedCounts[gap.Exporter] == maxCheckedGaps {
+		if checkedCounts[gap.Exporter] >= gapLimit {
 			continue
 		}
 		answer, isReachable := a.requestAnswer(ctx, &gap.Gap)
@@ -120,9 +151,9 @@ func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout t
 		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them", "is_reachable", isReachable)
 		a.progress.addChallenge(gap.Exporter, id)
 		a.challenger.submitChallenge(ctx, gap)
-		isFinished = true
+		isFinished, hasChallenged = true, true
 	}
-	return isFinished
+	return isFinished, hasChallenged
 }
 
 // requestAnswer asks the exporter of gap before any ledger does, so that an honest one is not challenged.

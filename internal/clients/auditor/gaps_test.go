@@ -9,23 +9,32 @@ import (
 )
 
 // The paths name ledger 2 as their exporter, but any feed can hold their missing moves.
-func TestLaggingFeedSlowsInvestigations(t *testing.T) {
+func TestFalselyBrokenPathsSlowInvestigations(t *testing.T) {
 	const pathCount, version = 100, 20
 	const pollCount = int(time.Minute / gapInvestigationInterval)
 	const slowCount = int(time.Minute / (version * laggingDelayPerMove))
+	const unchallengedCount = int(time.Minute / (version * unchallengedDelayPerMove))
 	for name, test := range map[string]struct {
 		// Ledger 3 is current for the first currentPollCount polls.
 		currentPollCount, minCount, maxCount int
+		backfillDeadline, finishedStageCount int64
+		// Otherwise each investigation ends at once with a challenge.
+		isUnchallenged bool
 	}{
-		"no_lag":                     {pollCount, pathCount, pollCount},
-		"lag_before_the_paths_broke": {0, slowCount, slowCount},
-		"later_outage":               {1, slowCount, slowCount + int(maxFeedLag/gapInvestigationInterval) + 1},
+		"no_lag":                     {currentPollCount: pollCount, minCount: pathCount, maxCount: pollCount},
+		"lag_before_the_paths_broke": {minCount: slowCount, maxCount: slowCount},
+		"later_outage":               {currentPollCount: 1, minCount: slowCount, maxCount: slowCount + int(maxFeedLag/gapInvestigationInterval) + 1},
+		"first_backfill_stage":       {currentPollCount: pollCount, backfillDeadline: 1, minCount: slowCount, maxCount: slowCount},
+		"later_backfill_stage":       {currentPollCount: pollCount, backfillDeadline: 1, finishedStageCount: 1, minCount: pathCount, maxCount: pollCount},
+		"no_challenge":               {currentPollCount: pollCount, isUnchallenged: true, minCount: unchallengedCount, maxCount: unchallengedCount},
 	} {
 		a, start := &auditor{tracker: &tracker{paths: newPathTracker(1000)}}, time.Unix(1, 0)
 		for index := range byte(pathCount) {
 			a.tracker.paths.addMove(receipt.ID{index}, newMove(0, false, 0, 1), false, start)
 			a.tracker.paths.addMove(receipt.ID{index}, newMove(version, false, 2, 1), false, start)
 		}
+		a.backfillDeadlines[3].Store(test.backfillDeadline)
+		a.finishedStageCounts[3].Store(test.finishedStageCount)
 		var schedule gapSchedule
 		takenCount := 0
 		for pollIndex := range pollCount {
@@ -35,9 +44,12 @@ func TestLaggingFeedSlowsInvestigations(t *testing.T) {
 					a.caughtUpAt[ledger].Store(now.UnixNano())
 				}
 			}
-			_, found := a.takeDuePath(&schedule, label.NewRangeSet(testLedgerCount), now)
+			taken, found := a.takeDuePath(&schedule, label.NewRangeSet(testLedgerCount), now)
 			if found {
 				takenCount++
+			}
+			if found && !test.isUnchallenged {
+				schedule.updateNextTime(taken, true, now)
 			}
 		}
 		if takenCount < test.minCount || takenCount > test.maxCount {
