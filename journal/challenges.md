@@ -81,6 +81,21 @@ for the whole outage. A poll now counts only when all of its blocks are audited,
 Dishonest seeds 1850 and 2255 then failed. An exporter had begun to answer "pruned" to a challenge that it could not verify, for the sake of expired
 auditors. So a lying replica that altered a signature ended a true challenge. The exporter now searches first, and stays silent if no arrival exists.
 
+## Searches after a power loss
+
+Twelve machines lost power three times at 30,000/s, 70 s apart. The first backlog drained in 23 s, and the others did not. In profiles after another cut,
+searches for moves took 27 to 41% of the CPU of four replicas of the two busiest ledgers. Eight minutes later, on an idle network, the two auditors had
+investigated 986 paths without a challenge, and continued.
+
+The auditors had restarted too. A backfill that stalls is not awaited, so the other ledgers' old moves were joined without it, which broke most hot paths.
+No feed lagged, so nothing slowed the searches. They probably kept that backfill stalled, since they share its query budget. A ledger that did not list
+its moves within a second was also asked about eight gaps, twice.
+
+Paths now count as lagging until the first stage of every backfill ends. This was the third cause of false breaks, so there is also a bound that needs no cause:
+an investigation without a challenge delays the next by 0.25 s per move. That can delay a real challenge by 10 s or more for each exporter with false breaks.
+A first attempt with incomplete moves asks about one gap per exporter. The second still asks about eight, or a silent liar could answer one and hide the rest.
+`TestVersionGaps` took 16.0 s.
+
 ## Index collisions
 
 A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first

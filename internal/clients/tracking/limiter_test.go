@@ -24,9 +24,12 @@ type flow struct {
 	start, end time.Duration
 	// skipsQueue orders avoid the bottleneck, and isStuck ones never end.
 	skipsQueue, isStuck bool
+	// retryRate bounds the attempts per second with which shed orders are repeated.
+	retryRate int
 
-	shedCount int
-	latencies []time.Duration
+	shedCount, retryCount int
+	lastShedAt            time.Duration
+	latencies             []time.Duration
 }
 
 func (f *flow) getP99() time.Duration {
@@ -48,11 +51,14 @@ func (b bottleneck) runFlows(flows ...*flow) {
 	for now := time.Duration(0); now < 80*time.Second; now += modelStep {
 		var served []modelOrder
 		for _, f := range flows {
-			for count := 0; now >= f.start && now < f.end && count < f.rate/int(time.Second/modelStep); count++ {
+			retryCount := min(f.shedCount-f.retryCount, f.retryRate/int(time.Second/modelStep))
+			f.retryCount += retryCount
+			for count := 0; now >= f.start && now < f.end && count < retryCount+f.rate/int(time.Second/modelStep); count++ {
 				permit, _, isShed := f.limiter.AcquirePermit(startTime+now, f.route)
 				switch {
 				case isShed:
 					f.shedCount++
+					f.lastShedAt = now
 				case f.skipsQueue:
 					served = append(served, modelOrder{f, permit})
 				case !f.isStuck:
@@ -112,6 +118,27 @@ func TestYieldingKeepsGoodputAtLatencyThatLoadDoesNotCause(t *testing.T) {
 		if len(heavy.latencies) < modelCapacity*60*90/100 {
 			t.Errorf("latency %v: expected 90%% of the capacity", latency)
 		}
+	}
+}
+
+// At half of the capacity, a client without a limiter drains the backlog in the duration of the outage.
+func TestRetriedBacklogDrainsAfterOutage(t *testing.T) {
+	const outageStart, outageDuration = 5 * time.Second, 10 * time.Second
+	for _, latency := range []time.Duration{modelBlockTime, 700 * time.Millisecond} {
+		load := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 2, retryRate: 3 * modelCapacity, end: time.Minute}
+		bottleneck{latency: latency, stallStart: outageStart, stallEnd: outageStart + outageDuration}.runFlows(load)
+		drainDuration := load.lastShedAt - outageStart - outageDuration
+		if load.shedCount == 0 || drainDuration > outageDuration*13/10 {
+			t.Errorf("latency %v: drainDuration is %v with shedCount %d, expected shedding for at most 1.3 times %v", latency, drainDuration, load.shedCount, outageDuration)
+		}
+	}
+}
+
+func TestWindowStaysEnforcedWhileItShedsMostOrders(t *testing.T) {
+	heavy := &flow{limiter: NewLimiter(testQueueDelay), rate: 3 * modelCapacity, end: time.Minute}
+	bottleneck{latency: 900 * time.Millisecond}.runFlows(heavy)
+	if heavy.getP99() > 3300*time.Millisecond {
+		t.Errorf("p99 is %v including the start of the burst, expected at most 3.3s", heavy.getP99())
 	}
 }
 
