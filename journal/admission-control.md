@@ -90,7 +90,7 @@ In the queue model with a fixed latency of 0.8 s, goodput was 65%. Three signals
 
 - Falling throughput never triggered. Orders form convoys, and the window settles at 65% instead of shrinking further.
 - A mean latency above the permitted one gave 93%, but on a crowded machine a run then had a p99 of 2.8 s, probably because noise triggered it.
-- **Fewer than a tenth of the orders on time** in one period gives 94%. Two successive periods, meant to ignore the start of a burst, gave 90%.
+- **Fewer than a tenth of the orders on time**, in two successive periods, gives 90%. One period gave 94%, but the start of a burst can fill it.
 
 The model showed another fault. Orders that waited for a ledger that was down filled the windows of healthy routes as soon as those took 0.36 s:
 56,935 of 90,000 sustainable orders were shed. Orders older than 4 s now count only while the outcomes are late too.
@@ -106,20 +106,22 @@ Later seconds had 1.1 to 2.4 s, with 3 to 7 cores idle and 360 to 515 MiB/s writ
 with the compaction of 3 to 6 GiB of log. A slow start would bound the beginning, but would shed every short burst; it was not built.
 Requiring two periods for the floor, and keeping a window enforced while it sheds half of its orders, gained nothing clear: 72,983 and 78,980/s, 3.34 and 3.24 s, 8.0 and 1.8 s.
 
-The queue model decided between them. Two periods lowered the goodput at a fixed latency of 0.7 s from 96 to 90%, for 0.1 s of steady p99, and were
-reverted. The enforcement stays: at 0.9 s it lowers the p99 of a whole burst from 3.8 to 3.0 s.
+In the queue model with a fixed latency of 0.9 s, the enforcement lowers the p99 of a whole burst from 3.8 to 3.0 s. Two periods only cost goodput there,
+so we reverted them, and then restored them. Concurrent pairs on one core of a crowded machine had a p99 of 2.52 and 3.18 s with one period (4,980 and 4,085/s),
+against 2.36 and 2.20 s with two (4,505 and 4,042/s).
 
 ## Backlog after an outage
 
-After repeated power losses a backlog did not drain, and the SDK shed 16 million attempts. We blamed the limiter, wrongly: the busiest ledger
-committed 2.5 nearly full blocks a second on machines that were short of CPU, and [auditors' searches](challenges.md#searches-after-a-power-loss) took much of it.
+After repeated power losses a backlog did not drain, and the SDK shed 16 million attempts. We suspected the limiter, but the busiest ledger
+committed only 2.5 blocks a second, an estimated 80% full, on machines that were short of CPU. We then blamed [auditors' searches](challenges.md#searches-after-a-power-loss),
+but bounding those did not shorten the drain.
 On one crowded core, a client without a limiter drained in 39 and 55 s, against 45 and 47 s with one. That is within the noise.
 
 The limiter does slow a drain if the latency without a queue is long and round trips do not explain it. In the model, after 10 s of outage at half of the capacity:
 
 | Fixed latency, s | 0.1 | 0.5 | 0.7 | 0.9 | 1.1 | 1.4 |
 |---|---|---|---|---|---|---|
-| Seconds of shedding (10 is ideal) | 8.9 | 9.7 | 12.6 | 15.7 | 20 | 61 |
+| Seconds of shedding (10 is ideal) | 8.9 | 9.7 | 13.9 | 18.2 | 23.9 | 62 |
 
 A client on such a network needs a higher `MaxQueueDelay`.
 

@@ -96,6 +96,10 @@ an investigation without a challenge delays the next by 0.25 s per move. That ca
 A first attempt with incomplete moves asks about one gap per exporter. The second still asks about eight, or a silent liar could answer one and hide the rest.
 `TestVersionGaps` took 16.0 s.
 
+A local restart of all processes broke no path, until one ledger was also paused for 30 s. In one concurrent pair, the auditors then made 11 investigations
+instead of 73, and the idle replicas used 3.7 CPU seconds instead of 9.3. Both runs had challenges during the pause, 3 and 5, although no ledger lied.
+On the twelve machines, investigations fell to at most 23 a minute, but the second and third backlog still did not drain within 70 s.
+
 ## Index collisions
 
 A liar chooses receipt IDs, and so can fill the index key of one of its future heights. The search for an archived header read the first

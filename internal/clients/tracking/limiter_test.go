@@ -128,8 +128,8 @@ func TestRetriedBacklogDrainsAfterOutage(t *testing.T) {
 		load := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 2, retryRate: 3 * modelCapacity, end: time.Minute}
 		bottleneck{latency: latency, stallStart: outageStart, stallEnd: outageStart + outageDuration}.runFlows(load)
 		drainDuration := load.lastShedAt - outageStart - outageDuration
-		if load.shedCount == 0 || drainDuration > outageDuration*13/10 {
-			t.Errorf("latency %v: drainDuration is %v with shedCount %d, expected shedding for at most 1.3 times %v", latency, drainDuration, load.shedCount, outageDuration)
+		if load.shedCount == 0 || drainDuration > outageDuration*3/2 {
+			t.Errorf("latency %v: drainDuration is %v with shedCount %d, expected shedding for at most 1.5 times %v", latency, drainDuration, load.shedCount, outageDuration)
 		}
 	}
 }
@@ -139,6 +139,16 @@ func TestWindowStaysEnforcedWhileItShedsMostOrders(t *testing.T) {
 	bottleneck{latency: 900 * time.Millisecond}.runFlows(heavy)
 	if heavy.getP99() > 3300*time.Millisecond {
 		t.Errorf("p99 is %v including the start of the burst, expected at most 3.3s", heavy.getP99())
+	}
+}
+
+func TestOneIneffectivePeriodKeepsLatencyFloor(t *testing.T) {
+	w := &window{limits: &delayLimits{maxQueueDelay: testQueueDelay}}
+	for index, latency := range []time.Duration{2 * testQueueDelay, modelBlockTime, 2 * testQueueDelay, 2 * testQueueDelay} {
+		w.evaluateShedding(time.Duration(index+1)*evaluationPeriod, latency)
+		if (w.latencyFloor > 0) != (index == 3) {
+			t.Errorf("latencyFloor is %v after period %d, expected one only after two successive ineffective periods", w.latencyFloor, index)
+		}
 	}
 }
 

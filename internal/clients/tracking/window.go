@@ -22,7 +22,7 @@ const (
 	// A client far above the capacity thus yields to one that merely shares its queues.
 	maxYieldFraction      = 0.45
 	fullYieldShedFraction = 0.5
-	// Shedding is ineffective if, for evaluationPeriod, every order exceeds the permitted latency by this factor.
+	// Shedding is ineffective if, for a second evaluationPeriod, every order exceeds the permitted latency by this factor.
 	ineffectiveFactor = 1.4
 	evaluationPeriod  = 3 * time.Second
 	// If fewer than minTimelyFraction meet it, the window permits floorFactor times their mean, which then decays per period.
@@ -79,6 +79,8 @@ type evaluation struct {
 	start, minLatency time.Duration
 	// timelyCount counts those within the permitted latency.
 	timelyCount float64
+	// followsIneffective is set after one ineffective period, which the start of a burst or a stall can explain.
+	followsIneffective bool
 }
 
 func (w *window) advanceSlots(now time.Duration) {
@@ -163,17 +165,17 @@ func (w *window) evaluateShedding(now, latency time.Duration) {
 		current.timelyCount++
 	}
 	elapsed := now - current.start
-	switch {
-	case elapsed < evaluationPeriod:
+	if elapsed < evaluationPeriod {
 		return
-	case elapsed >= 2*evaluationPeriod:
-	case current.timelyCount < minTimelyFraction*current.outcomeCount:
+	}
+	isIneffective := elapsed < 2*evaluationPeriod && current.timelyCount < minTimelyFraction*current.outcomeCount
+	if isIneffective && current.followsIneffective {
 		w.latencyFloor = min(floorFactor*current.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
 		if current.minLatency.Seconds() > ineffectiveFactor*target {
 			w.baseLatency = current.minLatency
 		}
 	}
-	*current = evaluation{start: now, minLatency: latency}
+	*current = evaluation{start: now, minLatency: latency, followsIneffective: isIneffective}
 }
 
 func convertSeconds(seconds float64) time.Duration {
