@@ -92,3 +92,68 @@ Four questions need more than one machine:
 2. How does the highest rate grow over three cluster sizes, with the busiest ledgers on their own machines, and what stops it?
 3. Does p99 stay below 1 s across three sites, now that a transfer also waits for its issuer?
 4. Does a power loss at the peak lose nothing with the new storage format, and does the network restart without an operator?
+
+All processes ran unprivileged, on virtual machines with IFMA. Each load host generated its own trace, with its share of the receipts and the rate.
+[docs/performance.md](../docs/performance.md#several-machines) has the main figures.
+
+### Three sites
+
+| Run at `c43d681` | p50 per site, ms | p99 per site, ms | Seconds with p99 over 1 s, worst site |
+|---|---|---|---|
+| 1 | 336, 356, 385 | 844, 844, 672 | 4 |
+| 2 | 311, 344, 381 | 541, 598, 639 | 0 |
+| 3 | 324, 352, 381 | 606, 655, 705 | 0 |
+
+No run had a retry, a view change or a challenge. In the first, the set-up overran, and the sites started up to 26 s apart, so only 94 s had the full rate.
+
+### Power loss
+
+Nothing was lost and no auditor challenged a ledger, but recovery is slow. The cuts came 70 s apart. The times are from a cut until p99 stayed below 1 s.
+
+| Run | Ready after, s | Recovery, s | p99 of the run, s | Shed attempts |
+|---|---|---|---|---|
+| `4d54611`, 20 million receipts | 4 to 14 | 24; none; none | 45 | 16.1 million |
+| The same, with the auditors stopped after each restart | 5 to 11 | 27; 61; 32 | 20 | 9.8 million |
+| `b15ba93`, which paces the auditors | 5 to 22 | 33; none; none | 40 | 16.4 million |
+| `4d54611`, 1 million receipts, with a history | 3 to 5 | 10 | 4.5 | 0.4 million |
+
+The final read of the run with a history took 375 s, so we suspended our script's timeout to let it finish. We first blamed its history queries.
+A profile showed that 98% of a busy replica's time went to auditors' searches, which still ran eight minutes after the cut.
+[That is fixed](challenges.md#searches-after-a-power-loss): an auditor now began 0 to 23 investigations in the minute after a cut.
+
+After the second row we took the auditors for the cause of the backlog too. The third row refutes that. There the busiest ledger made 3 blocks a
+second, and its event loop was 66 to 90% busy on the slower machines, which each ran 14 replicas on 6 cores.
+
+### Three cluster sizes
+
+The sizes ran side by side at `5212619`, each time on a new network, with 2, 3 and 4 load hosts. The cells give the offered rate and the p99.
+
+| Round | 8 machines | 16 machines | 24 machines |
+|---|---|---|---|
+| 1 | 65,000: 606 ms | 100,000: 7.6 s | 130,000: 37 s, and 104,000/s saved |
+| 2 | 75,000: 836 ms | 80,000: a backlog of about 40 s | 90,000: 324 ms |
+| 3 | 75,000: 9.8 s | 90,000: a backlog of over 20 s | 102,000: 16 s |
+| 4 | 65,000: 1,343 ms | 90,000: 590 ms | 90,000: 672 ms |
+| 5 | 65,000: 573 ms | 90,000: 324 ms | 90,000: 6.4 s |
+| 6 | | 90,000: 688 ms | |
+
+Our script's timeout ended the two runs without a p99 before they had read their final state. In both, the busiest leader's machine had 0.5 to 0.9 cores
+of steal time. Its ledger made 5 blocks a second, and in round 2 the followers' loops were only a third busy. **They did not replace that leader.** From round 4
+on, we restarted that replica before the set-up, so that the next one led.
+
+We had expected the busiest ledger to stop near 150,000/s, from [runs over loopback](partial-checks.md#the-busiest-ledger). It stops between 90,000 and
+100,000/s, while no machine of the largest cluster uses more than half of its cores. At 130,000/s offered, it made 8 blocks a second, and its leader's
+event loop spent each second as follows, by a CPU profile of 15 s:
+
+| Step | ms |
+|---|---|
+| Execution, of which lookups in cold files take 75 | 405 |
+| Building and sending the proposal | 91 |
+| Checking signatures | 62 |
+| Commit | 59 |
+| Everything else, with admission | 44 |
+| Not on a CPU | 339 |
+
+Syncs took 0.4 ms each, so the last row is probably the wait for followers: the leader sends each block through a tunnel three times before they can check it.
+Overlapping blocks could recover at most that third, which gives about 145,000/s. Execution alone would stop at about 235,000/s, so 300,000/s also
+needs parallel execution. Neither is built. With 8 machines, the four that hold 39 ledgers are the limit, at 5 to 6 of their 8 cores.
