@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,6 +142,14 @@ func (d diskTest) adoptLedger(flags ...string) {
 	}
 }
 
+var markPattern = regexp.MustCompile(`ends at height (\d+) in view \d+, before its high-water mark at height (\d+)`)
+
+func (d diskTest) hasLoggedHigherMark(index uint8) bool {
+	log, err := os.ReadFile(d.network.LogPath(proof.ReplicaID{Index: index}))
+	requireNoError(d.t, err)
+	return slices.ContainsFunc(markPattern.FindAllStringSubmatch(string(log), -1), func(heights []string) bool { return heights[1] != heights[2] })
+}
+
 func (d diskTest) testFourOldDirectories() {
 	issued, transferred := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0)
 	d.killAndRun(`cp -a "$DATA" "$DATA.latest"`, allIndexes...)
@@ -149,10 +159,14 @@ func (d diskTest) testFourOldDirectories() {
 	}
 	d.requireNoSecondSale(issued)
 	requireContains(d.t, d.requireExitCode(1, "status").stdout, noQuorumCause)
-	log, err := os.ReadFile(d.network.LogPath(proof.ReplicaID{}))
-	requireNoError(d.t, err)
-	requireContains(d.t, string(log), "before its high-water mark")
-	requireContains(d.t, d.adoptReplica(1, 0, "--height", "0"), "before its high-water mark")
+	// Only a quorum must have voted for the transfer.
+	voters := slices.DeleteFunc(slices.Clone(allIndexes), func(index uint8) bool { return !d.hasLoggedHigherMark(index) })
+	if len(voters) < proof.QuorumSize {
+		d.t.Fatalf("replicas %v logged a high-water mark above their height, expected a quorum", voters)
+	}
+	for _, index := range voters {
+		requireContains(d.t, d.adoptReplica(1, index, "--height", "0"), "before its high-water mark")
+	}
 
 	d.killAndRun(`rm -r "$DATA"; mv "$DATA.latest" "$DATA"`, allIndexes...)
 	d.startAndWaitForCause("was copied", allIndexes...)

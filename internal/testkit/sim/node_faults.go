@@ -72,7 +72,7 @@ func (n *Node) SetClockOffset(offset time.Duration) {
 func (n *Node) StartDuplicate() *Node {
 	snapshot := n.snapshotVolumes()
 	duplicate := n.simulation.createNode(n.ID)
-	duplicate.Disk, duplicate.markDisk = snapshot.data, snapshot.mark
+	duplicate.Disk, duplicate.markDisk, duplicate.mayHaveDamagedFile = snapshot.data, snapshot.mark, n.mayHaveDamagedFile
 	duplicate.Signer, duplicate.keyProof, duplicate.Behavior = n.Signer, n.keyProof, n.Behavior
 	duplicate.duplicate, n.duplicate = n.duplicate, duplicate
 	for _, node := range [...]*Node{n, duplicate} {
