@@ -59,3 +59,16 @@ verifies certificates where the peer trusts its relayer.
 Without IFMA it passes at 45,330/s. The first of three searches stopped at 19,178/s, because its first trial had p99 1,051 ms, and
 reported a ratio of 4.0. That figure is wrong, and so probably was the earlier 21,051/s. The second search met 3 cores of steal
 and gave 1.06. The third gave 1.96. After these runs we made the search repeat a trial that fails before any has passed.
+
+## Trials under `require_confirmed`
+
+These are all trials behind [the ratio of 2.1 to 2.5](../docs/performance.md#against-cometbft), as the offered rate and, in parentheses, p99 in ms.
+Each row ran from left to right. The release's `devnet up` got `--require-confirmed` from a wrapper script given as `--binary`.
+
+| Run | `b3ceb6e` | CometBFT | `5b756df` |
+|---|---|---|---|
+| 1 | 55,000 (532) | 42,000 (2,096, failed); 42,000 (839) | 88,000 (918, failed); 88,000 (688) |
+| 2 | 59,950 (385); 65,645 (451) | 42,000 (870); 45,990 (1,409, failed) | 88,000 (664); 96,360 (680) |
+| 3 | 71,553 (414); 78,350 (496) | 42,000 (808); 45,990 (1,016, failed) | 105,032 (795, failed); 105,032 (696) |
+
+Tessera's two failed trials saved 76,996 and 98,536/s in their second halves, which is less than 95% of the offered rate.

@@ -66,14 +66,56 @@ lengthened its intervals. We lowered it to 32%, and did not repeat these runs.
 
 ## At full size, the short runs' gains were gone
 
-The first alternating series with 20 million receipts and all history kept is in [docs/performance.md](../docs/performance.md#cost). It shows no gain
+The first alternating series with 20 million receipts and all history kept ran at commit `14f8d88`. It shows no gain
 over `b3ceb6e` in rate or CPU time, and a worse tail at the peak in two of three pairs. Every earlier gain was measured in runs of 10 to 15 s with a tenth of
 the receipts, before the first compaction. Compaction then costs 55 to 70 µs, which is about what the shorter messages had saved.
 
-Two things are unexplained. p99 grows within a run, from 217 to 1,999 ms at 43,000/s, while only 22 of 32 cores are in use. And five of six
+| At 30,000 transfers/s for 60 s | `14f8d88` | Release | Target |
+|---|---|---|---|
+| Transfer p99, ms | 2,916; 713; 414 | 303; 328; 786 | 200: **missed** |
+| Read p99, ms | 770; 233; 111 | 77; 84; 188 | 50: **missed** |
+| Merge p99, ms | 3,015; 705; 430 | 283; 295; 803 | 1,000: **missed** once |
+| CPU per transfer, µs | 641; 632; 630 | 620; 588; 586 | 0.65 times the release: **missed** |
+| Written per transfer, KB | 10.8; 11.1; 10.8 | 17.4; 17.7; 17.4 | 10: **missed** |
+| History and its index per transfer, KB | 2.2; 2.4; 2.3 | 7.3; 7.3; 7.3 | 2: **missed** |
+| Memory, GiB | 36.6; 35.5; 35.7 | 31.1; 31.0; 32.1 | 48: met |
+
+The host took 1.9 cores from the first run of `14f8d88`. In all three, the timed minute also compacts the log of the 20 million issuances,
+which adds an unmeasured amount to each figure. Snapshot files grew by another 1.5 KB per transfer, of which only tombstones are permanent.
+
+**No rate above the peak held p99 <= 1 s for two minutes at full size**, so the target of 100,000/s was missed. Each row is one run, and
+the release's were shorter because of the disk's size.
+
+| Version | Offered/s | Seconds | Saved/s | p99, ms | CPU per transfer, µs |
+|---|---|---|---|---|---|
+| `14f8d88` | 60,000 | 120 | 51,297 | 28,312 | 422 |
+| `14f8d88` | 47,000 | 120 | 47,099 | 3,015 | 464 |
+| `14f8d88` | 43,000 | 120 | 43,533 | 1,655 | 499 |
+| Release | 48,000 | 55 | 46,364 | 6,095 | 454 |
+| Release | 42,000 | 68 | 42,106 | 983 | 502 |
+| Release | 42,000 | 68 | 42,450 | 532 | 512 |
+
+Two things were unexplained. p99 grows within a run, from 217 to 1,999 ms at 43,000/s, while only 22 of 32 cores are in use. And five of six
 scenarios had 1 to 9 view changes without an injected fault, where the release had none. Candidates, none of them tested:
 
 - The disk. It was seen to fall to 430 MiB/s ([disk-congestion.md](disk-congestion.md)), 43,000/s writes 440 MB/s, and compaction reads the log again
   and does not pause for a congested disk. Record `/sys/block/*/stat`, and repeat one run on tmpfs.
 - Lookups in cold files on the serial thread, and their merges, which both grow with the run.
 - The leader monitor, which may take such a stall for a silent leader. The counters of its two suspicions would show it.
+
+## The second full-size series
+
+[The performance page](../docs/performance.md#cost) has the results of `59dda68`. We expected 65,000/s to hold for 120 s. 60,000/s passed, and 70,000/s failed twice.
+Each cell below covers five rows of `measure -timeline`, about 10 s: the worst row's p99 and, in parentheses, the mean time of a disk write, both in ms.
+
+| Offered/s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 70,000 | 606 (0) | 639 (0) | 606 (0) | 1,294 (5) | 1,884 (0) | 606 (0) | 926 (7) | 2,556 (1) | 623 (0) | 868 (5) | 2,081 (3) |
+| 60,000 | 393 (0) | 356 (0) | 426 (0) | 422 (0) | 446 (0) | 795 (2) | 745 (1) | 414 (0) | 418 (0) | 1,032 (6) | 492 (0) |
+| 70,000 | 541 (0) | 565 (1) | 532 (0) | 614 (1) | 1,933 (9) | 1,163 (0) | 827 (2) | 2,163 (7) | 3,211 (1) | 614 (0) | 844 (7) |
+| Release, 43,000 | 672 (1) | 459 (1) | 598 (4) | 1,769 (5) | 291 (1) | 549 (4) | 1,573 (8) | 4,391 (11) | 623 (4) | 852 (7) | 1,835 (6) |
+| Release, 38,000 | 252 (1) | 295 (2) | 475 (4) | 422 (1) | 252 (1) | 324 (3) | 647 (4) | 270 (1) | 299 (3) | 795 (6) | 1,016 (3) |
+| Release, 43,000 | 442 (2) | 762 (3) | 238 (1) | 418 (4) | 737 (5) | 520 (2) | 541 (5) | 1,540 (15) | 1,638 (6) | 479 (3) | 557 (7) |
+
+At 70,000/s, slow writes recur about every 30 s. Only 5 of the 20 rows with a p99 over 1 s had writes over 4 ms themselves. The others probably hold the
+delayed orders and the 1.2 million retries of each run. We did not determine whether the host or the replicas' own checkpoints start these periods.
