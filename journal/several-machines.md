@@ -124,6 +124,10 @@ A profile showed that 98% of a busy replica's time went to auditors' searches, w
 After the second row we took the auditors for the cause of the backlog too. The third row refutes that. There the busiest ledger made 3 blocks a
 second, and its event loop was 66 to 90% busy on the slower machines, which each ran 14 replicas on 6 cores.
 
+We also took this for a regression, because the release had recovered in 14 to 21 s. That was under `fast` and on other machines. So we ran both versions once,
+with two cuts each, on one new set of machines. The release, with `require_confirmed` and 128 MiB of retention, recovered in 26 and 34 s, and `b15ba93` in
+18 and 29 s. The time seems to follow the busiest ledger's spare capacity, which the first set lacked. We did not establish why later cuts take longer.
+
 ### Three cluster sizes
 
 The sizes ran side by side at `5212619`, each time on a new network, with 2, 3 and 4 load hosts. The cells give the offered rate and the p99.
