@@ -89,3 +89,21 @@ The second reviewer changed one test. Promisecheck's old-disk phase killed a led
 reach the height that all four had reported. A replica that commits a block without voting syncs it later, so `replica adopt` rightly refused one backup.
 One replica may now take a peer's backup, as the manual says. The height and the timing are the same, and a second refusal still fails the run.
 A third reader, who wrote neither change, accepted it, and also `checkRecoveryHasCause`, which makes the same test of the same replica at the same simulated time, after its step.
+
+## The two changes of 9872a4d
+
+A fourth reviewer, who wrote neither the tests nor the system, judged these.
+
+**`TestOldDisks/four_old_directories`: the old test was wrong, and its replacement was weaker in one respect.** The old test required replica 0 to refuse
+`replica adopt --height 0`. Under load, that replica once had not voted for the transfer. Its old directory then reached its mark, and was adopted.
+
+That is safe. Such a directory holds everything that its replica signed, and the three voters' marks still refuse theirs, so no quorum forms. In a temporary test,
+replica 0 was down during the transfer, and a copy of its directory was adopted at height 1. The other three adoptions were refused, and a second sale got no answer for 12 s (run).
+
+The replacement checked three or four refusals instead of one, but took the voters from the replicas' own logs. With a planted bug that freezes the mark of replica 0,
+the old test failed and the replacement passed (run). The reviewer added that every signer of the transfer's certificate must refuse. That implies the quorum, and fails with the bug (run).
+Nobody else has reviewed this addition.
+
+**The simulator's `StartDuplicate`: as strict.** It now copies `mayHaveDamagedFile` with the disk. Without the change, seed 212 of `TestCheckpointSeeds` fails when
+the duplicate of replica 1/0 rejects the file that the simulator had damaged 0.6 s earlier (run). That is the required behavior. The flag excuses only `ErrDamagedFile`,
+and only on a disk with injected damage. The seed, the schedule and the other checks are the same.

@@ -102,13 +102,14 @@ func (d diskTest) startAndWaitForCause(cause string, indexes ...uint8) {
 	}
 }
 
-// copyAndTransfer runs copyScript between the issue of a receipt and its transfer.
-func (d diskTest) copyAndTransfer(copyScript string, destination label.LedgerID, laggingIndexes ...uint8) (issued, transferred receipt.State) {
+// copyAndTransfer runs copyScript between the issue of a receipt and its transfer. signers have certified the transfer.
+func (d diskTest) copyAndTransfer(copyScript string, destination label.LedgerID, laggingIndexes ...uint8) (issued, transferred receipt.State, signers proof.SignerSet) {
 	issued = d.issueReceipt(0)
 	d.killAndRun(copyScript, allIndexes...)
 	requireNoError(d.t, d.network.Start(newContext(d.t)))
 	d.applyToReplicas(d.network.KillReplica, 0, laggingIndexes...)
-	return issued, d.transferReceipt(issued, destination).State
+	outcome := d.requireSaved(d.signTransfer(issued, destination))
+	return issued, outcome.Receipts[0].State, outcome.Proof().Certified.Certificate.Signers
 }
 
 func (d diskTest) requireNoSecondSale(state receipt.State) {
@@ -151,7 +152,7 @@ func (d diskTest) hasLoggedHigherMark(index uint8) bool {
 }
 
 func (d diskTest) testFourOldDirectories() {
-	issued, transferred := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0)
+	issued, transferred, signers := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0)
 	d.killAndRun(`cp -a "$DATA" "$DATA.latest"`, allIndexes...)
 	for _, script := range []string{`cp -r "$DATA.old/." "$DATA"`, `rm -r "$DATA"; cp -a "$DATA.old" "$DATA"`, `rm -r "$DATA"; mv "$DATA.old" "$DATA"`} {
 		d.killAndRun(script, allIndexes...)
@@ -159,13 +160,13 @@ func (d diskTest) testFourOldDirectories() {
 	}
 	d.requireNoSecondSale(issued)
 	requireContains(d.t, d.requireExitCode(1, "status").stdout, noQuorumCause)
-	// Only a quorum must have voted for the transfer.
-	voters := slices.DeleteFunc(slices.Clone(allIndexes), func(index uint8) bool { return !d.hasLoggedHigherMark(index) })
-	if len(voters) < proof.QuorumSize {
-		d.t.Fatalf("replicas %v logged a high-water mark above their height, expected a quorum", voters)
-	}
-	for _, index := range voters {
-		requireContains(d.t, d.adoptReplica(1, index, "--height", "0"), "before its high-water mark")
+	// The replica that is not in the transfer's certificate may not have voted.
+	for _, index := range allIndexes {
+		if d.hasLoggedHigherMark(index) {
+			requireContains(d.t, d.adoptReplica(1, index, "--height", "0"), "before its high-water mark")
+		} else if signers.Contains(index) {
+			d.t.Fatalf("replica %d signed the transfer, but logged no high-water mark above its height", index)
+		}
 	}
 
 	d.killAndRun(`rm -r "$DATA"; mv "$DATA.latest" "$DATA"`, allIndexes...)
@@ -175,7 +176,7 @@ func (d diskTest) testFourOldDirectories() {
 }
 
 func (d diskTest) testTwoOldAndOneLagging() {
-	issued, transferred := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0, 2)
+	issued, transferred, _ := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0, 2)
 	d.killAndRun(`rm -r "$DATA.old"`, 2, 3)
 	d.killAndRun(`cp -a "$DATA.old/." "$DATA"; rm -r "$DATA.old"`, 0, 1)
 	d.applyToReplicas(d.network.StartReplica, 0, 2)
@@ -193,7 +194,7 @@ func (d diskTest) testTwoOldAndOneLagging() {
 }
 
 func (d diskTest) testOldMarksAndIsolation() {
-	issued, transferred := d.copyAndTransfer(`for path in "$DATA" "$MARK"; do cp -a "$path" "$path.old"; done`, 1)
+	issued, transferred, _ := d.copyAndTransfer(`for path in "$DATA" "$MARK"; do cp -a "$path" "$path.old"; done`, 1)
 	d.applyToReplicas(d.network.KillReplica, 1, allIndexes...)
 	d.killAndRun(`for path in "$DATA" "$MARK"; do mv "$path" "$path.latest"; mv "$path.old" "$path"; done`, allIndexes...)
 	d.startAndWaitForCause(noQuorumCause, allIndexes...)
