@@ -96,6 +96,41 @@ Four questions need more than one machine:
 All processes ran unprivileged, on virtual machines with IFMA. Each load host generated its own trace, with its share of the receipts and the rate.
 [docs/performance.md](../docs/performance.md#several-machines) has the main figures.
 
+### One hour
+
+The busiest ledger had four machines to itself, without `shared_machine`, and with its archive on a second volume. The run was at `c43d681`.
+
+| Minutes | Median and worst of each second's p99, ms | Replicas' CPU, µs | Written, KB | Replicas' memory, GiB | Steal, cores |
+|---|---|---|---|---|---|
+| 0 to 10 | 375, 844 | 585 | 9.4 | 42.8 | 3.9 |
+| 10 to 20 | 233, 705 | 624 | 9.7 | 43.4 | 4.4 |
+| 20 to 30 | 236, 479 | 637 | 9.8 | 44.2 | 3.7 |
+| 30 to 40 | 236, 573 | 633 | 10.0 | 44.6 | 3.0 |
+| 40 to 50 | 225, 389 | 610 | 10.0 | 44.8 | 2.0 |
+| 50 to 60 | 231, 541 | 620 | 9.9 | 44.9 | 1.7 |
+
+The second row is the fairer baseline for latency. The second ledger's leader ran on a machine with much steal time, and its followers replaced it
+only after 592 s. That and the killed leader were the only view changes. No auditor lagged by more than 3.9 s, or investigated a path.
+An auditor's memory had not stopped growing at 5.5 GiB.
+
+At the end the replicas held 224 GB of archive, 22 GB of index and 33 GB of snapshot files, counting the wiped replica like a peer. The fullest
+disk had 9.5 GiB left, so four groups would have been enough.
+
+Five receipts moved over three ledgers each in the first minute. Their 20 outcomes and five histories, with 10 endorsements, were identical at each
+later check. These are the medians of five commands under load, in ms. We did not time a feed page.
+
+| Minute | `history` | `order status` | `holdings` |
+|---|---|---|---|
+| 5 | 531 | 222 | 1,322 |
+| 28 | 390 | 202 | 662 |
+| 50 | 357 | 213 | 543 |
+| 56 | 429 | 201 | 798 |
+| 59 | 457 | 222 | 1,266 |
+
+The killed leader needed 4.8 s to load a snapshot of 2.5 GB and replay its log, and 5.5 s more to catch up. The wiped replica installed a snapshot in 24 s.
+It then copied about 50 blocks a second, only 2.5 times the rate at which they had been written, and hardly more once the load had ended.
+**We did not see that copy finish;** it would have taken about 22 minutes. At that rate, a day of peak history takes ten hours without a backup.
+
 ### Three sites
 
 | Run at `c43d681` | p50 per site, ms | p99 per site, ms | Seconds with p99 over 1 s, worst site |
