@@ -105,7 +105,8 @@ scenarios had 1 to 9 view changes without an injected fault, where the release h
 
 ## The second full-size series
 
-[The performance page](../docs/performance.md#cost) has the results of `59dda68`. We expected 65,000/s to hold for 120 s. 60,000/s passed, and 70,000/s failed twice.
+[The performance page](../docs/performance.md#cost) has the results of `59dda68` and, marked "later", of `fa0a683`. We expected 65,000/s to hold for 120 s.
+It failed, and 60,000/s passed only twice in three runs.
 Each cell below covers five rows of `measure -timeline`, about 10 s: the worst row's p99 and, in parentheses, the mean time of a disk write, both in ms.
 
 | Offered/s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
@@ -113,6 +114,9 @@ Each cell below covers five rows of `measure -timeline`, about 10 s: the worst r
 | 70,000 | 606 (0) | 639 (0) | 606 (0) | 1,294 (5) | 1,884 (0) | 606 (0) | 926 (7) | 2,556 (1) | 623 (0) | 868 (5) | 2,081 (3) |
 | 60,000 | 393 (0) | 356 (0) | 426 (0) | 422 (0) | 446 (0) | 795 (2) | 745 (1) | 414 (0) | 418 (0) | 1,032 (6) | 492 (0) |
 | 70,000 | 541 (0) | 565 (1) | 532 (0) | 614 (1) | 1,933 (9) | 1,163 (0) | 827 (2) | 2,163 (7) | 3,211 (1) | 614 (0) | 844 (7) |
+| Later, 60,000 | 967 (8) | 1,671 (12) | 5,702 (1) | 487 (0) | 401 (0) | 1,524 (7) | 1,819 (0) | 418 (0) | 492 (0) | 532 (1) | 541 (0) |
+| Later, 60,000 | 893 (9) | 1,229 (9) | 1,065 (1) | 426 (0) | 414 (1) | 1,130 (8) | 573 (0) | 430 (0) | 582 (1) | 1,278 (4) | 442 (0) |
+| Later, 65,000 | 1,040 (9) | 999 (11) | 2,982 (17) | 9,699 (3) | 2,327 (0) | 770 (5) | 1,622 (11) | 1,360 (1) | 524 (0) | 504 (1) | 983 (3) |
 | Release, 43,000 | 672 (1) | 459 (1) | 598 (4) | 1,769 (5) | 291 (1) | 549 (4) | 1,573 (8) | 4,391 (11) | 623 (4) | 852 (7) | 1,835 (6) |
 | Release, 38,000 | 252 (1) | 295 (2) | 475 (4) | 422 (1) | 252 (1) | 324 (3) | 647 (4) | 270 (1) | 299 (3) | 795 (6) | 1,016 (3) |
 | Release, 43,000 | 442 (2) | 762 (3) | 238 (1) | 418 (4) | 737 (5) | 520 (2) | 541 (5) | 1,540 (15) | 1,638 (6) | 479 (3) | 557 (7) |
