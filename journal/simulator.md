@@ -67,3 +67,6 @@ passes in 0.2 s when replayed at that commit. The simulator now runs the search 
 
 At `03dd559`, 100,000 seeds passed with all 72 counters reached, and so did 100,000 with dishonest ledgers. Each set ran as four processes
 of 25,000 seeds. At `7c51735`, 3,000 slow-link and 3,000 large-block seeds passed, and every planted simulator and consensus bug was caught.
+
+With the replica code of `5212619`, 53,750 honest and 53,750 dishonest seeds passed before the time ran out, at about 45 seeds/s on 8 cores.
+They ran in batches of 250, so no batch required every counter. One of 500 checkpoint seeds failed, because a duplicate process did not inherit the simulator's record of injected damage.
