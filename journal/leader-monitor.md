@@ -61,3 +61,5 @@ for 2 stalls). Longer timeouts would miss the target for a silent leader, and pa
 every timeout and failed the consensus scripts.
 
 Three overloads of 60 s on that host then had 0, 0 and 2 view changes, none from the monitor. The two came from the view timer, for an unknown cause.
+
+The allowance also delays the censorship timeout, so the planted bug `no_follower_quota` survived its backlog of 7.7 s. A second case, with links of half the speed, catches it.

@@ -44,7 +44,9 @@ func TestBacklogs(t *testing.T) {
 		s.expectDrain(20*time.Second, 1, s.submitBaskets(40))
 	})
 	runWithLeader(t, "flooded_followers", 1, 0, runFloodedFollowers)
-	runWithLeader(t, "honest_leader/requests", 1, 0, runRequestBacklog)
+	runWithLeader(t, "honest_leader/requests", 1, 0, func(s scenario) { runRequestBacklog(s, linkBytesPerSecond) })
+	// This backlog outlasts the censorship timeout, with its allowance for the followers' own slow syncs.
+	runWithLeader(t, "honest_leader/requests_on_slow_links", 1, 0, func(s scenario) { runRequestBacklog(s, linkBytesPerSecond/2) })
 	runWithLeader(t, "honest_leader/channels", 4, 0, func(s scenario) {
 		remove := s.Partition(s.Replicas(issuer)...)
 		isDrained := s.submitBaskets(30)
@@ -176,8 +178,8 @@ func runFloodedFollowers(s scenario) {
 }
 
 // runRequestBacklog gives each follower requests that reach the leader behind its own backlog.
-func runRequestBacklog(s scenario) {
-	s.LimitBandwidth(linkBytesPerSecond, matchAll)
+func runRequestBacklog(s scenario, bytesPerSecond int) {
+	s.LimitBandwidth(bytesPerSecond, matchAll)
 	ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = time.Second / 2 })
 	s.submitPadding(24<<20, s.Nodes[0])
 	s.RunFor(time.Second)
