@@ -255,11 +255,6 @@ Not fixed:
 - After an order's deadline, a replica that is copying history still answers "not covered". With another replica down, that can give `ErrPruned`.
 - By reading: a lying replica can renew a snapshot lease without end, which stops its peers' compaction.
 
-## Left as limits
-
-A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
-ledger from starting. The other limits are in `docs/guarantees.md`.
-
 ### Two more full-size runs, both failed
 
 The run at `eb68060` was cut off after 380 s, in its final phase. Before that it had 70 violations of `no_dispute`. Auditors had challenged ledger 3 while its four
@@ -270,3 +265,82 @@ The run at `fd64274`, with that change, was worse. The last disk was replaced af
 was stopped at 9. The auditors had logged 922 challenges, all of honest ledgers, and 254,527 orders had met an unresponsive destination. Whether
 any ledger was disputed is unknown, because no rule was evaluated and the logs were not kept. It resembles finding 24, in which the auditors' searches
 sustain the overload that causes them; a ledger that never recovered would fit too. In both runs the disk briefly fell to the 2 GiB at which replicas shed orders.
+
+## The final runs
+
+A sixth checker, who wrote none of the system, made the last two of these runs. All had one machine with 32 cores, IFMA, 63 GiB of memory and 23 GiB of disk, and ran unprivileged:
+
+```sh
+promisecheck -ledgers 40 -seconds 45 -schedule peak.jsonl -seed 5201 -rate 200 -receipts 20000 -workers 32 \
+  -peak-rate 30000 -peak-receipts 1000000 -consumed-ids 2000000 -overload-rate 80000 -policy-changes -old-disks -compaction -keep
+```
+
+| Commit | Settings | Result |
+|---|---|---|
+| `2bbb9f7` | default | **Failed** `no_dispute` 68 times; see [the cause](challenges.md#honest-ledgers-were-disputed-at-full-size). Its time limit then cut it off, so its other 43,036 violations come from an incomplete record. |
+| `e2a6a76` | default | **Failed**: no dispute, but over 300 challenges, and the machine ran [out of memory](memory.md). No rule was evaluated. |
+| `6fc3311` | `GOGC=50` | Passed. An auditor challenged ledger 3 once, while it was stopped for the copy of its disks. |
+| `9872a4d` | default | Passed in 7 min 39 s. |
+| `9872a4d` | `-seed 5202 -require-confirmed=false` | Passed in 8 min 1 s. |
+
+These were the only two runs at `9872a4d`, and neither was cut off. The three passing runs had no violation in either checker, and no failed operation in any load.
+
+| | `6fc3311`, `GOGC=50` | `9872a4d`, default | `9872a4d`, seed 5202 |
+|---|---|---|---|
+| Recorded calls | 113,750 | 111,730 | 124,075 |
+| Challenges in the auditors' logs | 1 | 0 | 0 |
+| Disputes in the replicas' logs | 0 | 0 | 0 |
+| Peak load: transfers/s, of 30,000 offered | 18,865 over 205 s | 18,607 over 216 s | 19,952 over 246 s |
+| Peak load: p50 and p99 | 442 ms, 25.4 s | 475 ms, 26.5 s | 447 ms, 23.1 s |
+| Burst: transfers saved and dropped | 456,017; 400,479 | 413,805; 515,955 | 549,777; 443,878 |
+| Replicas' peak resident memory before the burst, GiB | 29.8 | 34.3 | 37.5 |
+| Least available memory, sampled every 10 s, GiB | 12.5 | 9.9 | 10.1 |
+| Least free disk space, GiB | 5.4 | 6.7 | 4.8 |
+
+Each of the 26 rules was checked this often:
+
+| Rule | `6fc3311`, `GOGC=50` | `9872a4d`, default | `9872a4d`, seed 5202 |
+|---|---|---|---|
+| `atomicity` | 58,395 | 53,653 | 57,293 |
+| `bounded_label` | 107,731 | 111,365 | 120,599 |
+| `compaction` | 19,521 | 16,741 | 18,287 |
+| `complete_label` | 244,346 | 256,020 | 282,411 |
+| `feed` | 64,166 | 59,694 | 63,696 |
+| `final_outcome` | 56,873 | 55,658 | 61,301 |
+| `fresh_read` | 231,002 | 221,351 | 236,230 |
+| `history` | 290,064 | 269,188 | 334,049 |
+| `idempotency` | 6,379 | 6,446 | 7,108 |
+| `interface` | 112,814 | 110,785 | 123,034 |
+| `isolation` | 10 | 15 | 10 |
+| `listing` | 453,385 | 505,015 | 545,426 |
+| `no_dispute` | 108,951 | 112,600 | 121,987 |
+| `old_disk` | 7 | 7 | 7 |
+| `order_terms` | 11,291 | 9,690 | 6,872 |
+| `overload` | 122 | 104 | 99 |
+| `policy` | 7,722 | 8,106 | 9,387 |
+| `progress` | 173,807 | 168,626 | 182,272 |
+| `reconcile` | 1,678 | 1,880 | 1,678 |
+| `retention` | 16,679 | 16,267 | 17,902 |
+| `retirement` | 24 | 24 | 24 |
+| `search` | 737 | 676 | 820 |
+| `single_control` | 378,986 | 366,487 | 397,323 |
+| `taint` | 107,887 | 111,536 | 120,790 |
+| `unique_warrant` | 513 | 499 | 491 |
+| `unverified` | 24 | 26 | 20 |
+
+At `9872a4d`, every logged error came from the injected log damage or the full disk. In the default run, 31 retries of the peak load were refused as `input_not_active` or
+`input_mismatch`, and succeeded later. The generator allows that, because a source may export an attempt that its destination has refused. That load has no record, so the cause is unconfirmed.
+
+What these runs do not show:
+
+- A sustained 30,000/s. The averages include the kill of all 160 replicas, the burst, the stopped ledgers and the drain of the backlog.
+- A network of 20 million receipts or of real age. It had 1.8 million receipts, and ledger 0 was aged by 2 million consumed IDs.
+- A dishonest ledger. Three replicas lied, but `-double-spend` and `-policy-changes` exclude each other.
+- One policy throughout. `-require-confirmed` sets only the initial policy, which then changes every few seconds.
+- The two outages, the final reads and the retirement under the peak load, which ends before them.
+- That honest ledgers are never challenged. An auditor still challenges an unreachable exporter.
+
+## Left as limits
+
+A ledger that starts with clocks far ahead and reaches no other ledger still commits that time: waiting would keep a network's first
+ledger from starting. The other limits are in `docs/guarantees.md`.
