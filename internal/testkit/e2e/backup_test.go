@@ -29,7 +29,7 @@ func TestBackupOfAReplicaThatPrunes(t *testing.T) {
 	waitForPruning := sync.OnceFunc(func() {
 		growLog(4)
 		waitUntil(t, func() error {
-			issuer.issueReceipt(0)
+			issuer.issueReceipts(0, 1000) // Pruning needs a snapshot, which four segments need not make due.
 			if _, err := os.Stat(filepath.Join(config.DataDirectory, firstSegmentName)); err == nil {
 				return fmt.Errorf("%s is not pruned", firstSegmentName)
 			}
