@@ -107,3 +107,6 @@ Nobody else has reviewed this addition.
 **The simulator's `StartDuplicate`: as strict.** It now copies `mayHaveDamagedFile` with the disk. Without the change, seed 212 of `TestCheckpointSeeds` fails when
 the duplicate of replica 1/0 rejects the file that the simulator had damaged 0.6 s earlier (run). That is the required behavior. The flag excuses only `ErrDamagedFile`,
 and only on a disk with injected damage. The seed, the schedule and the other checks are the same.
+
+`TestBackupOfAReplicaThatPrunes` failed once without a snapshot in its log. The checkpoint interval now follows the state's size, so its four segments need not
+make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. Nobody else has checked this change.
