@@ -128,11 +128,7 @@ func hashGap(gap *challenge.Gap) []byte {
 
 // getAnswerDeadline returns 0 for a gap without a recent answer.
 func (l *Ledger) getAnswerDeadline(gapHash []byte) receipt.Timestamp {
-	value, found := l.answeredGaps.Get(gapHash)
-	if !found {
-		return 0
-	}
-	return receipt.Timestamp(binary.BigEndian.Uint64(value))
+	return receipt.Timestamp(getUint64(l.answeredGaps, gapHash))
 }
 
 func (l *Ledger) maybeDeleteAnsweredGap(gapHash []byte) {
