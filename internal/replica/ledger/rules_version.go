@@ -12,10 +12,11 @@ import (
 const (
 	// rulesWithProbes disputes a step only after a Probe or a timeout.
 	rulesWithProbes uint8 = 1
-	// rulesVersion2 has the changes that docs/protocol.md lists under "Rules versions".
+	// rulesVersion2 and rulesVersion3 have the changes that docs/protocol.md lists under "Rules versions".
 	rulesVersion2 uint8 = 2
+	rulesVersion3 uint8 = 3
 	// LatestRulesVersion is the highest version that this package can execute.
-	LatestRulesVersion = rulesVersion2
+	LatestRulesVersion = rulesVersion3
 )
 
 // ErrUnknownRulesVersion matches the error for a block or snapshot of a later release.
