@@ -23,7 +23,7 @@ var (
 		"cmd/tessera-chaos tools examples experiments bench internal/testkit/e2e internal/testkit/archivetest",
 		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/looptest internal/testkit/messagetest",
 		"internal/testkit/sim",
-		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/lintrules",
+		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/lintrules",
 	}
 	ioLayers = []string{
 		"cmd/tessera",
