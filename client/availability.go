@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -123,7 +123,7 @@ func (s *session) pollReadiness() bool {
 // claimsReadiness counts an overloaded replica as ready: Submit retries overload.
 func claimsReadiness(response queryResponse) bool {
 	var status api.StatusResult
-	err := json.Unmarshal(response.body, &status)
+	err := boundedjson.Unmarshal(response.body, &status)
 	return err == nil && status.Ready || errors.Is(response.err, ErrOverloaded)
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -193,7 +193,7 @@ func (c *Client) verifyAccusations(ctx context.Context, ledger label.LedgerID, r
 func (c *Client) FetchAccusation(ctx context.Context, ledger, accused label.LedgerID) (accusation proof.Accusation, committedAt receipt.Timestamp, err error) {
 	err = c.Query(ctx, ledger, auditquery.QueryFault, encodeQuery(accused), func(answer []byte) error {
 		var fault auditquery.Fault
-		if err := json.Unmarshal(answer, &fault); err != nil {
+		if err := boundedjson.Unmarshal(answer, &fault); err != nil {
 			return err
 		}
 		parsed, err := proof.ParseAccusation(fault.Kind, fault.Payload)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -180,7 +180,7 @@ func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.Le
 		return FeedPage{}, err
 	}
 	var result api.EventsResult
-	if err := json.Unmarshal(answer, &result); err != nil {
+	if err := boundedjson.Unmarshal(answer, &result); err != nil {
 		return FeedPage{}, fmt.Errorf("events of ledger %d: %w", ledger, err)
 	}
 	events, err := appendEvents(nil, ledger, result.Events)

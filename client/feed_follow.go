@@ -3,13 +3,13 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/following"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -104,7 +104,7 @@ type activitySource struct{ *Client }
 func (s activitySource) QueryActivity(ctx context.Context, replica proof.ReplicaID, query *api.ActivityQuery) (result api.ActivityResult, isLost bool, err error) {
 	answer, err := s.QueryReplica(ctx, replica, api.QueryActivity, query.Encode())
 	if err == nil {
-		err = json.Unmarshal(answer, &result)
+		err = boundedjson.Unmarshal(answer, &result)
 	}
 	return result, errors.Is(err, ErrNotFound), err
 }

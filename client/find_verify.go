@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -96,7 +96,7 @@ func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answere
 	for range cap(responses) {
 		var isRegistered bool
 		response := <-responses
-		if json.Unmarshal(response.value, &isRegistered) == nil && isRegistered {
+		if boundedjson.Unmarshal(response.value, &isRegistered) == nil && isRegistered {
 			return true
 		}
 	}

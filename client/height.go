@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -42,7 +42,7 @@ func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (he
 	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
 	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
 		var claimedHeight uint64
-		if err := json.Unmarshal(answer, &claimedHeight); err != nil {
+		if err := boundedjson.Unmarshal(answer, &claimedHeight); err != nil {
 			return err
 		}
 		if _, hasAnswered := firstHeights[replicaIndex]; !hasAnswered {

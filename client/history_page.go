@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -64,7 +64,7 @@ func selectEventsUpTo(events []api.ArchivedEvent, lastHeight uint64) []api.Archi
 // query.MinHeight, which the other replicas may not have committed.
 func parseHistoryPage(query *api.HistoryQuery, answer []byte) (*historyPage, error) {
 	var result api.EventsResult
-	if err := json.Unmarshal(answer, &result); err != nil {
+	if err := boundedjson.Unmarshal(answer, &result); err != nil {
 		return nil, err
 	}
 	if count := len(result.Events); result.NextHeight != 0 &&

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -147,7 +147,7 @@ func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, quer
 func appendListedIDs(ids []receipt.ID, answer []byte) (_ []receipt.ID, isLastRange bool, err error) {
 	const idSize = len(receipt.ID{})
 	var result api.HoldingsResult
-	if err := json.Unmarshal(answer, &result); err != nil {
+	if err := boundedjson.Unmarshal(answer, &result); err != nil {
 		return ids, false, err
 	}
 	size := len(result.ReceiptIDs)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -53,7 +54,7 @@ func encodeFile(file any) ([]byte, error) {
 
 // decodeFile accepts the byte-order mark that some editors add.
 func decodeFile(encoded []byte, file any) error {
-	return json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), file)
+	return boundedjson.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), file)
 }
 
 // ParseOrderFile decodes a file from an untrusted party, offline. It checks that

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -84,7 +84,7 @@ func (c *Client) queryPolicy(ctx context.Context, replica proof.ReplicaID) (poli
 		return c.Manifest().Ledgers[replica.Ledger].GenesisPolicy(), nil
 	}
 	if err == nil {
-		err = json.Unmarshal(body, &policy)
+		err = boundedjson.Unmarshal(body, &policy)
 	}
 	return policy, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -221,7 +222,7 @@ func (s *session) completeQuery(replica *stream, tag uint64, body []byte, err er
 func queryMatchingJSON[T any](ctx context.Context, c *Client, ledger label.LedgerID, kind string, body []byte) (result T, err error) {
 	answer, err := c.QueryMatching(ctx, ledger, kind, body)
 	if err == nil {
-		err = json.Unmarshal(answer, &result)
+		err = boundedjson.Unmarshal(answer, &result)
 	}
 	return result, err
 }

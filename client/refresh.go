@@ -1,10 +1,10 @@
 package client
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -38,7 +38,7 @@ func (s *session) maybeRefresh() {
 // verifies them, and whatever fails is ignored: other replicas are asked too.
 func (c *Client) learnKeys(answer []byte) {
 	var result api.KeysResult
-	if err := json.Unmarshal(answer, &result); err != nil {
+	if err := boundedjson.Unmarshal(answer, &result); err != nil {
 		return
 	}
 	manifest, err := proof.ParseManifest(result.Manifest)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
@@ -171,7 +172,7 @@ func (s Set) MarshalJSON() ([]byte, error) { return json.Marshal(s.Members()) }
 // UnmarshalJSON decodes an array of ledger numbers.
 func (s *Set) UnmarshalJSON(data []byte) error {
 	var members []uint
-	if err := json.Unmarshal(data, &members); err != nil {
+	if err := boundedjson.Unmarshal(data, &members); err != nil {
 		return err
 	}
 	*s = Set{}

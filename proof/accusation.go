@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -77,5 +78,5 @@ func encodeJSON(value any) []byte {
 
 // decodeJSON accepts the byte-order mark that some editors add.
 func decodeJSON(contents []byte, value any) error {
-	return json.Unmarshal(bytes.TrimPrefix(contents, []byte("\ufeff")), value)
+	return boundedjson.Unmarshal(bytes.TrimPrefix(contents, []byte("\ufeff")), value)
 }

@@ -122,6 +122,9 @@ type Manifest struct {
 // ParseManifest decodes a manifest file and validates its fields. It does not
 // check the signature: see Manifest.Verify.
 func ParseManifest(encoded []byte) (*Manifest, error) {
+	if len(encoded) > message.MaxPayloadSize {
+		return nil, fmt.Errorf("%w: it has %d bytes, limit is %d", ErrInvalidManifest, len(encoded), message.MaxPayloadSize)
+	}
 	manifest := new(Manifest)
 	if err := decodeJSON(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidManifest, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -88,7 +89,7 @@ func compareManifest(ctx context.Context, connection *client.Client, expected *p
 	var actual *proof.Manifest
 	err := connection.Query(ctx, ledger, api.QueryKeys, body, func(answer []byte) (err error) {
 		var result api.KeysResult
-		if err := json.Unmarshal(answer, &result); err != nil {
+		if err := boundedjson.Unmarshal(answer, &result); err != nil {
 			return err
 		}
 		keyring, err := proof.ParseKeyring(result.Manifest)

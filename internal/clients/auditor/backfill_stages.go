@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -36,7 +37,7 @@ func (b *backfill) findStageHeight(ctx context.Context, stage int64) (height uin
 	defer cancel()
 	body, _ := json.Marshal(receipt.NewTimestamp(b.startTime.Add(-computeStageAge(stage)))) // A Timestamp always marshals.
 	answer, err := b.client.QueryMatching(ctx, b.ledger, auditquery.QueryHeightBefore, body)
-	if err != nil || json.Unmarshal(answer, &height) != nil {
+	if err != nil || boundedjson.Unmarshal(answer, &height) != nil {
 		return 0
 	}
 	return height

@@ -5,7 +5,6 @@ package health
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -201,7 +201,7 @@ func queryReplica[Result any](ctx context.Context, connection *client.Client, re
 	defer cancel()
 	answer, err := connection.QueryReplica(ctx, replica, kind, nil)
 	if err == nil {
-		err = json.Unmarshal(answer, &result)
+		err = boundedjson.Unmarshal(answer, &result)
 	}
 	return result, err
 }

@@ -3,7 +3,6 @@ package incident
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -73,7 +73,7 @@ func fetchIncidents(ctx context.Context, c *client.Client, ledger label.LedgerID
 		return nil, err
 	}
 	var faulty label.Set
-	if err := json.Unmarshal(answer, &faulty); err != nil {
+	if err := boundedjson.Unmarshal(answer, &faulty); err != nil {
 		return nil, err
 	}
 	for accused := range faulty.Intersect(label.NewRangeSet(c.Keyring().LedgerCount())).All() {

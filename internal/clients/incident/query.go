@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -63,7 +64,7 @@ func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, 
 func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (result T, err error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err == nil {
-		err = json.Unmarshal(answer, &result)
+		err = boundedjson.Unmarshal(answer, &result)
 	}
 	return result, err
 }

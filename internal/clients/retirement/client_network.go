@@ -3,13 +3,13 @@ package retirement
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -62,7 +62,7 @@ func (n ClientNetwork) listFirstHeights(ctx context.Context, ledger label.Ledger
 		answer, err := n.Client.QueryReplica(queryContext, proof.ReplicaID{Ledger: ledger, Index: index}, reclaim.QueryFirstHeight, nil)
 		cancel()
 		var height uint64
-		err = cmp.Or(err, json.Unmarshal(answer, &height))
+		err = cmp.Or(err, boundedjson.Unmarshal(answer, &height))
 		if err == nil {
 			heights = append(heights, height)
 		}

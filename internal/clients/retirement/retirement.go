@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -169,7 +170,7 @@ func queryLedger[T any](ctx context.Context, network Network, ledger label.Ledge
 	}
 	answer, err := network.QueryMatching(ctx, ledger, kind, body)
 	if err == nil {
-		err = json.Unmarshal(answer, &result)
+		err = boundedjson.Unmarshal(answer, &result)
 	}
 	return result, err
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -94,7 +95,7 @@ func (r *Record) EncodeProofQuery() []byte {
 func (r *Record) VerifyProof(keyring *proof.Keyring, answer []byte) error {
 	var supplied Proof
 	var proven []Statement
-	err := json.Unmarshal(answer, &supplied)
+	err := boundedjson.Unmarshal(answer, &supplied)
 	if err == nil {
 		proven, err = supplied.listProvenStatements(keyring)
 	}

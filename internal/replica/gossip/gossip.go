@@ -221,15 +221,16 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 // explains which part of it was ignored.
 func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []byte) error {
 	n.setTime(now)
+	n.syncWithKeyring()
+	peer := n.findPeer(from)
+	if peer == nil {
+		return nil
+	}
 	received, err := parseSummary(encoded)
 	if err != nil {
 		return err
 	}
 	err = n.learnKeys(received)
-	peer := n.findPeer(from)
-	if peer == nil {
-		return err
-	}
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
 	peer.hasAnswered = peer.hasAnswered || received.acknowledged >= n.startVersion && received.acknowledged <= n.version
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs

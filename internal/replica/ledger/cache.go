@@ -38,7 +38,7 @@ func (l *Ledger) refreshCache() {
 	if encoded := l.getSetting(settingManifest); encoded == nil {
 		l.setManifest(l.genesis, nil)
 	} else if !bytes.Equal(encoded, l.encodedManifest) {
-		manifest, err := proof.ParseManifest(encoded)
+		manifest, err := parseCertifiedManifest(encoded)
 		checkStoredValue("manifest", err)
 		l.setManifest(manifest, encoded)
 	}

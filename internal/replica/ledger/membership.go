@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
@@ -21,6 +23,15 @@ func (l *Ledger) KeyEpoch() uint32 {
 		return binary.BigEndian.Uint32(value)
 	}
 	return 0
+}
+
+// parseCertifiedManifest is proof.ParseManifest without its memory limit, which the blocks of earlier releases may exceed.
+func parseCertifiedManifest(encoded []byte) (*proof.Manifest, error) {
+	manifest := new(proof.Manifest)
+	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), manifest); err != nil {
+		return nil, err
+	}
+	return manifest, manifest.Validate()
 }
 
 func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) {

@@ -13,8 +13,12 @@ import (
 func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 	switch body.Kind {
 	case message.RequestUpdateManifest:
+		if !verify {
+			body.manifest, err = parseCertifiedManifest(body.Payload)
+			return err
+		}
 		body.manifest, err = proof.ParseManifest(body.Payload)
-		if err != nil || !verify {
+		if err != nil {
 			return err
 		}
 		if !p.genesis.HasSameHolder(body.manifest, proof.AuthorityHolder) {

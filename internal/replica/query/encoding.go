@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -37,7 +38,7 @@ func decodeJSON[T any](handle func(*Service, request, T) (response, error)) hand
 }
 
 func (q request) parseBody(parameters any) error {
-	err := json.Unmarshal(q.body, parameters)
+	err := boundedjson.Unmarshal(q.body, parameters)
 	if err != nil {
 		return newError(api.ErrorCode_INVALID, "query body: %w", err)
 	}

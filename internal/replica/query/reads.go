@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ func (s *Service) HandleRead(to session.Reply, ids []byte) {
 	if idCount > maxSmallReadReceipts {
 		class |= costScan
 	}
+	ids = bytes.Clone(ids) // A waiting job must not retain the batch around ids.
 	s.submitJob(job{Reply: to, class: class, size: len(ids), serve: func() time.Duration {
 		s.serveRead(to, ids)
 		return readCost + time.Duration(idCount)*receiptCost

@@ -3,6 +3,7 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -97,13 +98,18 @@ type request struct {
 	meter  *meter
 }
 
-// HandleQuery responds to a query exactly once, now or later. It keeps body.
+// HandleQuery responds to a query exactly once, now or later.
 func (s *Service) HandleQuery(to session.Reply, kind string, body []byte) {
 	definition, found := definitions[kind]
 	if !found {
 		to.SendError(api.ErrorCode_INVALID, fmt.Errorf("query kind %.64q is unknown", kind))
 		return
 	}
+	if maxBytes := getMaxBodyBytes(kind); len(body) > maxBytes {
+		to.SendError(api.ErrorCode_INVALID, fmt.Errorf("query body has %d bytes, limit is %d", len(body), maxBytes))
+		return
+	}
+	body = bytes.Clone(body) // A waiting job is charged for body, and must not retain the batch around it.
 	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), serve: func() time.Duration {
 		q := request{client: to.Session.Client(), body: body, meter: &meter{Store: s.config.Store, work: queryCost}}
 		q.meter.addWork(len(body), bodyByteCost)

@@ -4,6 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 // role is what a client must prove to run a query.
@@ -85,4 +86,16 @@ var definitions = map[string]definition{
 	reclaim.QueryRecords:     {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
 	reclaim.QueryStates:      {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
 	reclaim.QueryProof:       {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},
+}
+
+// getMaxBodyBytes bounds the time in which the event loop decodes a query of kind.
+func getMaxBodyBytes(kind string) int {
+	switch {
+	case definitions[kind].role == roleOperator:
+		return message.MaxPayloadSize
+	case kind == api.QueryActivity:
+		return 512 << 10
+	default:
+		return 64 << 10
+	}
 }
