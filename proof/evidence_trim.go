@@ -1,6 +1,11 @@
 package proof
 
-import "github.com/tevora-clearing/tessera/internal/common/codec"
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/message"
+)
 
 // EncodeAccusation returns the request payload for accusation. It omits the key changes and
 // hash links that verification does not need: anyone can add them, and every ledger would
@@ -18,6 +23,17 @@ func EncodeAccusation(accusation Accusation) []byte {
 		trimmed.Fork.trimLinks()
 	}
 	return trimmed.AppendTo(nil)
+}
+
+// CheckAccusationLimits returns an error if no request can carry accusation. A dishonest
+// ledger chooses the size of the evidence against it, so a valid one can fail this.
+func CheckAccusationLimits(accusation Accusation) error {
+	payload := EncodeAccusation(accusation)
+	if len(payload) > message.MaxPayloadSize {
+		return fmt.Errorf("the %s accusation has %d bytes, limit is %d", accusation.KindName(), len(payload), message.MaxPayloadSize)
+	}
+	_, err := ParseAccusation(accusation.RequestKind(), payload)
+	return err
 }
 
 // trimEpochChain returns the changes in chain that lead from epoch 0 to the epoch of header.

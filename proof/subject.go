@@ -45,13 +45,19 @@ func (s Subject) IsDecidedBy(statement *message.Message) bool {
 }
 
 // FindConflict returns the evidence that statement forms with one of others, or nil.
-func FindConflict(keyring *Keyring, statement *StatementProof, others []StatementProof) *Evidence {
+// It prefers evidence that passes CheckAccusationLimits.
+func FindConflict(keyring *Keyring, statement *StatementProof, others []StatementProof) (oversized *Evidence) {
 	for index := range others {
-		if other := &others[index]; other.Author() == statement.Author() && !bytes.Equal(other.Message, statement.Message) {
-			if evidence := FindEvidence(keyring, *other, *statement); evidence != nil {
+		other := &others[index]
+		if other.Author() != statement.Author() || bytes.Equal(other.Message, statement.Message) {
+			continue
+		}
+		if evidence := FindEvidence(keyring, *other, *statement); evidence != nil {
+			if CheckAccusationLimits(evidence) == nil {
 				return evidence
 			}
+			oversized = evidence
 		}
 	}
-	return nil
+	return oversized
 }

@@ -28,6 +28,10 @@ const (
 	QueryDecisions = "audit/decisions"
 	// QueryMoves takes a receipt.ID. The answer is a proof.Relay of its latest received Exports and Returns.
 	QueryMoves = "audit/moves"
+	// QueryMovePage takes a MoveScan. The answer is a Page of the encoded proof.StatementProof of each such move.
+	QueryMovePage = "audit/move-page"
+	// QueryEpochChain takes a label.LedgerID. The answer is the epoch chain that the replica knows of that ledger.
+	QueryEpochChain = "audit/epoch-chain"
 	// QueryAnswer takes a challenge.Gap of the ledger. The answer is an encoded challenge.Answer, or empty.
 	QueryAnswer = "audit/answer"
 	// QueryReceipts takes a ReceiptScan. The answer is a Page of encoded message.ReceiptView values.
@@ -78,12 +82,20 @@ type ReceiptScan struct {
 	Ledger *label.LedgerID `json:"ledger,omitempty"`
 }
 
+// MoveScan selects the received Exports and Returns of a receipt, latest block first.
+type MoveScan struct {
+	Receipt receipt.ID `json:"receipt"`
+	// Height and Cursor are 0 at first, and then those of the last Page.
+	Height uint64 `json:"height"`
+	Cursor uint64 `json:"cursor"`
+}
+
 // Page is a part of a list.
 type Page struct {
 	// Height is the replica's committed height. For QueryEvents it is at most the
-	// end of the range, so that the answers of honest replicas are equal.
+	// end of the range, so that the answers of honest replicas are equal. For QueryMovePage it is the next block.
 	Height uint64
-	// Cursor continues a ReceiptScan unless IsLast.
+	// Cursor continues a ReceiptScan or MoveScan unless IsLast.
 	Cursor uint64
 	IsLast bool
 	Items  [][]byte

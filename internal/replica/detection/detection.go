@@ -3,12 +3,12 @@
 package detection
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -121,8 +121,11 @@ type Detector struct {
 	// faulty is the committed set. accusations holds verified evidence against other ledgers.
 	faulty      label.Set
 	accusations map[label.LedgerID]proof.Accusation
-	// refusedForwards holds, by accused ledger, the senders whose forwarded accusation is invalid.
-	refusedForwards map[label.LedgerID]label.Set
+	// discarded holds the ledgers whose oversized evidence is logged.
+	discarded label.Set
+	// refusedForwards holds the forwarded accusations that are invalid under manifestVersion.
+	refusedForwards map[forwardID]bool
+	manifestVersion uint64
 	submittedAt     clock.Instant
 }
 
@@ -130,7 +133,7 @@ type Detector struct {
 func New(loop *eventloop.Loop, config Config) *Detector {
 	d := &Detector{
 		loop: loop, config: config, faulty: config.Ledger.FaultyLedgers(), quotas: map[label.LedgerID]deliveryQuota{},
-		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[label.LedgerID]label.Set{},
+		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[forwardID]bool{},
 		archive: newResolverArchive(config.Keyring, config.Store),
 	}
 	d.learnRetirements()
@@ -170,8 +173,8 @@ func (d *Detector) FindDecisions(subject proof.Subject, maxBlocks int) []proof.S
 }
 
 // FindMoves is resolver.Archive.FindMoves. It is safe on any thread.
-func (d *Detector) FindMoves(id receipt.ID, maxBlocks int) ([]proof.StatementProof, error) {
-	return d.archive.FindMoves(id, maxBlocks)
+func (d *Detector) FindMoves(scan auditquery.MoveScan) (auditquery.Page, error) {
+	return d.archive.FindMoves(scan)
 }
 
 // FindAnswer returns the encoded answer to a challenge of gap, or nil. It is safe on any thread.
@@ -247,38 +250,6 @@ func (d *Detector) learnRetirements() {
 	}
 }
 
-func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {
-	refused := d.refusedForwards[fault.Accused]
-	if d.isAccused(fault.Accused) || refused.Contains(sender) {
-		return true
-	}
-	accusation, err := proof.ParseAccusation(fault.Kind, slices.Clone(fault.Payload))
-	if err == nil {
-		_, err = accusation.VerifyAndDescribe(d.config.Keyring)
-	}
-	if err == nil && accusation.Accused() == fault.Accused {
-		d.submitAccusation(accusation)
-		return true
-	}
-	refused.Add(sender)
-	d.refusedForwards[fault.Accused] = refused
-	d.loop.Logger().Warn("refused a forwarded accusation", "sender", sender, "accused", fault.Accused, "error", err)
-	return true
-}
-
-func (d *Detector) isAccused(id label.LedgerID) bool {
-	return d.faulty.Contains(id) || d.accusations[id] != nil
-}
-
-func (d *Detector) submitAccusation(accusation proof.Accusation) {
-	accused := accusation.Accused()
-	if !d.isAccused(accused) {
-		d.loop.Logger().Warn("submitting evidence", "accused", accused, "kind", accusation.KindName())
-		d.accusations[accused] = accusation
-		d.config.SubmitPayload(accusation.RequestKind(), proof.EncodeAccusation(accusation))
-	}
-}
-
 // Advance sends and submits what is due, and returns when to call it again.
 func (d *Detector) Advance() clock.Instant {
 	next := d.gossip.Advance(d.loop.Reading())
@@ -294,9 +265,7 @@ func (d *Detector) Advance() clock.Instant {
 	d.logKeyConflicts()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))
-	for _, accused := range slices.Sorted(maps.Keys(d.accusations)) {
-		d.config.SubmitPayload(d.accusations[accused].RequestKind(), proof.EncodeAccusation(d.accusations[accused]))
-	}
+	d.resubmitAccusations()
 	manifest := d.config.Keyring.Manifest()
 	if manifest.Version > d.config.Ledger.Manifest().Version {
 		d.config.SubmitPayload(message.RequestUpdateManifest, manifest.Encode())

@@ -61,6 +61,9 @@ func (l *Ledger) handleAnnouncement(received *preparedMessage) {
 	default:
 		l.setInformedPeers(l.informedPeers.Subtract(sender))
 	}
+	if previousVersion < rulesVersion3 {
+		l.repeatFaults(label.NewSet(received.Author))
+	}
 	if received.RulesVersion > previousVersion {
 		l.sendSealed(l.retired, label.NewSet(received.Author))
 	}

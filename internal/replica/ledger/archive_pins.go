@@ -26,7 +26,9 @@ func (l *Ledger) OldestNeededHeight() uint64 {
 		return true
 	})
 	l.invalidStatements.Scan(0, func(_, value []byte) bool {
-		oldest = min(oldest, binary.BigEndian.Uint64(value))
+		if l.isFinalInvalidStatement(value) {
+			oldest = min(oldest, decodeInvalidStatementHeight(value))
+		}
 		return true
 	})
 	return oldest

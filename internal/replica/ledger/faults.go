@@ -11,6 +11,15 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+const (
+	// An accusation that cannot be verified yet is kept if it has at most smallForwardBytes, as each
+	// declaration does, or while its sender's stored accusations stay within forwardQuotaBytes.
+	smallForwardBytes = 16 << 10
+	forwardQuotaBytes = 2 * message.MaxPayloadSize
+	// refusedFaultKind marks a forwarded accusation that was not kept, so that its sender causes no second verification.
+	refusedFaultKind message.RequestKind = 0
+)
+
 // FaultyLedgers returns the ledgers against which this ledger has committed
 // evidence or the authority's declaration.
 func (l *Ledger) FaultyLedgers() label.Set {
@@ -57,31 +66,77 @@ func (l *Ledger) forwardFault(fault *Fault, receivers label.Set) {
 	}
 }
 
-// handleFault keeps the first accusation of a ledger by each sender. A replica then
-// submits the payload as a request.
-func (l *Ledger) handleFault(forwarded *preparedMessage) {
-	key := []byte{byte(forwarded.Accused), byte(forwarded.Author)}
-	if !l.knownLedgers.Subtract(l.faulty).Contains(forwarded.Accused) || hasKey(l.forwardedFaults, key) {
-		return
+// repeatFaults forwards every committed accusation again to those of peers that, like this ledger, have
+// rules version 3. Earlier rules drop one that overtakes the manifest under which it verifies.
+func (l *Ledger) repeatFaults(peers label.Set) {
+	for peer := range peers.All() {
+		if l.rulesVersion < rulesVersion3 || !l.hasAnnouncedRules(peer, rulesVersion3) {
+			continue
+		}
+		for accused := range l.faulty.All() {
+			fault, _ := l.FindFault(accused)
+			l.forwardFault(&fault, label.NewSet(peer))
+		}
 	}
-	payload := forwarded.Payload
-	if l.rulesVersion >= rulesVersion2 {
-		payload = l.extractVerifiedPayload(forwarded)
-	}
-	l.forwardedFaults.Put(key, append(appendTime([]byte{byte(forwarded.FaultKind)}, l.block.Time), payload...))
 }
 
-// extractVerifiedPayload returns the part of a Fault's payload that proves its accusation,
-// or nil. The result is deterministic, because an accusation verifies from the manifest alone.
-func (l *Ledger) extractVerifiedPayload(forwarded *preparedMessage) []byte {
+// handleFault keeps the first accusation of a ledger by each sender. A replica then
+// submits the payload as a request, once it verifies under the replica's manifest.
+func (l *Ledger) handleFault(forwarded *preparedMessage) {
+	key := []byte{byte(forwarded.Accused), byte(forwarded.Author)}
+	isAdmissible := l.rulesVersion >= rulesVersion3 || l.knownLedgers.Contains(forwarded.Accused)
+	if !isAdmissible || l.faulty.Contains(forwarded.Accused) || l.hasFinalForward(key) {
+		return
+	}
+	kind, payload := forwarded.FaultKind, forwarded.Payload
+	if l.rulesVersion >= rulesVersion2 {
+		payload = l.extractUsablePayload(forwarded)
+	}
+	if l.rulesVersion >= rulesVersion3 && payload == nil {
+		kind = refusedFaultKind
+	}
+	l.forwardedFaults.Put(key, append(appendTime([]byte{byte(kind)}, l.block.Time), payload...))
+}
+
+// hasFinalForward reports whether key has a record, other than one whose payload earlier rules have dropped.
+func (l *Ledger) hasFinalForward(key []byte) bool {
+	value, found := l.forwardedFaults.Get(key)
+	if !found || l.rulesVersion < rulesVersion3 {
+		return found
+	}
+	stored := decodeFault(key, value)
+	return len(stored.Payload) > 0 || stored.Kind == refusedFaultKind
+}
+
+// extractUsablePayload returns the part of a Fault's payload that proves its accusation, now or possibly under
+// a later manifest, or nil. The result is deterministic, because an accusation verifies from the manifest alone.
+func (l *Ledger) extractUsablePayload(forwarded *preparedMessage) []byte {
 	accusation, err := proof.ParseAccusation(forwarded.FaultKind, forwarded.Payload)
 	if err != nil || accusation.Accused() != forwarded.Accused {
 		return nil
 	}
+	payload := proof.EncodeAccusation(accusation)
+	// A later manifest can admit the accused ledger, or replace the authority's key.
+	dependsOnManifest := forwarded.FaultKind == message.RequestDeclareFaulty || !l.knownLedgers.Contains(forwarded.Accused)
+	if l.rulesVersion >= rulesVersion3 && dependsOnManifest && l.hasForwardQuota(forwarded.Author, len(payload)) {
+		return payload
+	}
 	if _, err := accusation.VerifyAndDescribe(proof.NewKeyring(l.manifest, l.verifier)); err != nil {
 		return nil
 	}
-	return proof.EncodeAccusation(accusation)
+	return payload
+}
+
+// hasForwardQuota reports whether sender may store an unverified payload of size bytes.
+func (l *Ledger) hasForwardQuota(sender label.LedgerID, size int) bool {
+	if size <= smallForwardBytes {
+		return true
+	}
+	for accused := range label.MaxLedgers {
+		value, _ := l.forwardedFaults.Get([]byte{byte(accused), byte(sender)})
+		size += len(value)
+	}
+	return size <= forwardQuotaBytes
 }
 
 // Fault is an accusation: the kind and payload of an Evidence or DeclareFaulty request.
@@ -111,21 +166,8 @@ func (l *Ledger) FindFault(accused label.LedgerID) (Fault, bool) {
 }
 
 // ScanForwardedFaults visits the accusations that other ledgers have
-// forwarded against ledgers that are not yet faulty here. The fault of a sender
-// and an accused ledger never changes. Its Payload may not verify, and is valid only during the call.
+// forwarded against ledgers that are not yet faulty here. The fault of a sender and an accused
+// ledger changes only with its Time. Its Payload may not verify, and is valid only during the call.
 func (l *Ledger) ScanForwardedFaults(visit func(sender label.LedgerID, fault Fault) bool) {
 	l.forwardedFaults.Scan(0, func(key, value []byte) bool { return visit(label.LedgerID(key[1]), decodeFault(key, value)) })
-}
-
-func (l *Ledger) recordInvalidStatement(author label.LedgerID) {
-	if key := []byte{byte(author)}; !l.faulty.Contains(author) && !hasKey(l.invalidStatements, key) {
-		l.invalidStatements.Put(key, binary.BigEndian.AppendUint64(nil, l.block.Height))
-	}
-}
-
-// ScanInvalidStatements visits each ledger that has sent a statement that is
-// invalid in itself and is not yet faulty, with the height of this ledger's
-// block that received the first one. That block has the evidence.
-func (l *Ledger) ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool) {
-	l.invalidStatements.Scan(0, func(key, value []byte) bool { return visit(label.LedgerID(key[0]), binary.BigEndian.Uint64(value)) })
 }

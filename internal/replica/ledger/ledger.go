@@ -147,7 +147,7 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 			switch summary := batch.getSummary(index); {
 			case summary.isMalformed:
 				if summary.kind.IsStatement() {
-					l.recordInvalidStatement(batch.Sender)
+					l.recordInvalidStatement(batch.Sender, len(batch.Encoded[index]))
 				}
 			case summary.needsDecoding():
 				l.handleMessage(l.reloadMessage(batch, index), batch.SenderHeight)
@@ -215,7 +215,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 	for index := range received.Steps {
 		if received.Steps[index].Err != nil {
-			l.recordInvalidStatement(received.Author)
+			l.recordInvalidStatement(received.Author, len(received.encoded))
 		}
 	}
 	// The registry goes first, so that the other roles see this ledger's own confirmations.

@@ -71,6 +71,7 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 		l.settings.Put([]byte{settingRulesVersion}, []byte{version})
 		if l.block.Height > 1 {
 			l.sendAnnouncements(l.knownLedgers)
+			l.repeatFaults(l.knownLedgers)
 		}
 	}
 }

@@ -2,20 +2,19 @@ package query
 
 import (
 	"encoding/json"
+	"math"
 	"math/big"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// maxDecisionBlocks bounds the blocks that one query reads. A liar that moves a receipt
-// through this ledger more often than that hides its first Export from auditors.
-const maxDecisionBlocks = 1 << 16
 
 func (s *Service) handleFaults(request) (response, error) {
 	return newJSONResponse(s.config.Evidence.FaultyLedgers()), nil
@@ -40,7 +39,7 @@ func (s *Service) handleTotals(request) (response, error) {
 func (s *Service) handleDecisions(q request, subject proof.Subject) (response, error) {
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
-		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, maxDecisionBlocks)}
+		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, math.MaxInt)}
 		return relay.AppendTo(nil), nil
 	}}, nil
 }
@@ -59,11 +58,25 @@ func (s *Service) handleSettlements(q request, orders []receipt.OrderID) (respon
 }
 
 func (s *Service) handleMoves(q request, id receipt.ID) (response, error) {
+	return s.newMovesResponse(q, auditquery.MoveScan{Receipt: id}, func(page *auditquery.Page) []byte {
+		return append(codec.AppendCount(nil, len(page.Items)), slices.Concat(page.Items...)...)
+	}), nil
+}
+
+func (s *Service) handleMovePage(q request, scan auditquery.MoveScan) (response, error) {
+	return s.newMovesResponse(q, scan, (*auditquery.Page).Encode), nil
+}
+
+func (s *Service) newMovesResponse(q request, scan auditquery.MoveScan, encodePage func(*auditquery.Page) []byte) response {
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
-		statements, err := s.config.Evidence.FindMoves(id, maxDecisionBlocks)
-		return (&proof.Relay{Statements: statements}).AppendTo(nil), classifyArchiveError(err)
-	}}, nil
+		page, err := s.config.Evidence.FindMoves(scan)
+		return encodePage(&page), classifyArchiveError(err)
+	}}
+}
+
+func (s *Service) handleEpochChain(_ request, ledger label.LedgerID) (response, error) {
+	return response{build: func() ([]byte, error) { return s.config.Keyring.EncodeEpochChain(ledger), nil }}, nil
 }
 
 func (s *Service) handleAnswer(q request, gap challenge.Gap) (response, error) {

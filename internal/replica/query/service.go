@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
@@ -45,7 +46,7 @@ type Channels interface {
 type Evidence interface {
 	FaultyLedgers() label.Set
 	FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof
-	FindMoves(id receipt.ID, maxBlocks int) ([]proof.StatementProof, error)
+	FindMoves(scan auditquery.MoveScan) (auditquery.Page, error)
 	FindAnswer(gap challenge.Gap) []byte
 }
 

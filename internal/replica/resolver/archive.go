@@ -2,21 +2,15 @@ package resolver
 
 import (
 	"bytes"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
-)
-
-const (
-	// MaxSearchBlocks bounds the blocks that one search reads.
-	MaxSearchBlocks = 2048
-	// maxResultsPerAuthor bounds a search's results without letting one author displace another's.
-	maxResultsPerAuthor = 8
 )
 
 // Archive finds the statements that a ledger has received. It is safe for
@@ -35,64 +29,96 @@ type Archive struct {
 	RestoreProof func(height uint64, delivery *proof.Delivery, readDeliveries func(height uint64) ([]*proof.Delivery, error)) (*proof.Delivery, error)
 }
 
-// search collects the proofs of the distinct messages that it accepts.
+// archivedMessage is a received or relayed message. Building its proof can read several blocks.
+type archivedMessage struct {
+	author     label.LedgerID
+	encoded    []byte
+	buildProof func() (proof.StatementProof, error)
+}
+
+// isSmallerThan is true if other is nil.
+func (m *archivedMessage) isSmallerThan(other *archivedMessage) bool {
+	return other == nil || len(m.encoded) < len(other.encoded)
+}
+
+// listProof returns the proof of m as one element, or none if m is nil or its proof is unreadable.
+func (m *archivedMessage) listProof() []proof.StatementProof {
+	if m == nil {
+		return nil
+	}
+	statement, err := m.buildProof()
+	if err != nil {
+		return nil
+	}
+	return []proof.StatementProof{statement}
+}
+
+// search iterates over archived messages. It has no limit, because their authors choose which come first.
 type search struct {
-	// substring is contained in every message to accept. It avoids decoding the others.
-	substring []byte
-	accept    func(author label.LedgerID, encoded []byte) bool
-	results   []proof.StatementProof
-	// authorLimit bounds the results of one author.
-	authorLimit     int
+	Archive
+	// substring is contained in every message to visit. It avoids decoding the others.
+	substring       []byte
 	hasSkippedBlock bool
 }
 
-func (s *search) isNewResult(author label.LedgerID, encoded []byte) bool {
-	if !bytes.Contains(encoded, s.substring) || len(s.results) == proof.MaxRelayStatements {
-		return false
+func (a Archive) newSearch(substring []byte) *search {
+	return &search{Archive: a, substring: substring}
+}
+
+// scanMessages skips a block that is pruned or unreadable. The ledger's other
+// replicas search their own copies.
+func (s *search) scanMessages(height uint64) iter.Seq[archivedMessage] {
+	return func(yield func(archivedMessage) bool) {
+		deliveries, relayed, err := s.ReadBlock(height)
+		if err != nil {
+			s.hasSkippedBlock = true
+			return
+		}
+		for _, delivery := range deliveries {
+			if !s.scanDelivery(height, delivery, yield) {
+				return
+			}
+		}
+		for _, statement := range relayed {
+			getProof := func() (proof.StatementProof, error) { return statement, nil }
+			if bytes.Contains(statement.Message, s.substring) && !yield(archivedMessage{statement.Author(), statement.Message, getProof}) {
+				return
+			}
+		}
 	}
-	authorCount := 0
-	for index := range s.results {
-		if result := &s.results[index]; result.Author() == author {
-			authorCount++
-			if authorCount == s.authorLimit || bytes.Equal(result.Message, encoded) {
+}
+
+func (s *search) scanDelivery(height uint64, delivery *proof.Delivery, yield func(archivedMessage) bool) (isComplete bool) {
+	for batchIndex, batch := range delivery.Batches {
+		for index, encoded := range batch.Messages {
+			if !bytes.Contains(encoded, s.substring) {
+				continue
+			}
+			buildProof := func() (proof.StatementProof, error) {
+				restored, err := s.RestoreProof(height, delivery, s.readDeliveries)
+				if err != nil {
+					return proof.StatementProof{}, err
+				}
+				return restored.ProveMessage(batchIndex, index), nil
+			}
+			if !yield(archivedMessage{delivery.Sender(), encoded, buildProof}) {
 				return false
 			}
 		}
 	}
-	return s.accept(author, encoded)
+	return true
 }
 
-// searchBlock skips a block that is pruned or unreadable. The ledger's other
-// replicas search their own copies.
-func (a Archive) searchBlock(s *search, height uint64) {
-	deliveries, relayed, err := a.ReadBlock(height)
-	if err != nil {
-		s.hasSkippedBlock = true
-		return
-	}
-	for _, delivery := range deliveries {
-		a.searchDelivery(s, height, delivery)
-	}
-	for _, statement := range relayed {
-		if s.isNewResult(statement.Author(), statement.Message) {
-			s.results = append(s.results, statement)
-		}
-	}
-}
-
-func (a Archive) searchDelivery(s *search, height uint64, delivery *proof.Delivery) {
-	for batchIndex, batch := range delivery.Batches {
-		for index, encoded := range batch.Messages {
-			if !s.isNewResult(delivery.Sender(), encoded) {
-				continue
+// scanStatements iterates over the well-formed messages of the blocks at heights. It reuses the Statement.
+func (s *search) scanStatements(heights ...uint64) iter.Seq2[archivedMessage, *transition.Statement] {
+	return func(yield func(archivedMessage, *transition.Statement) bool) {
+		var statement transition.Statement
+		for _, height := range heights {
+			for archived := range s.scanMessages(height) {
+				if statement.Parse(s.Keyring.Network(), archived.author, archived.encoded) == nil && !yield(archived, &statement) {
+					return
+				}
 			}
-			var err error
-			delivery, err = a.RestoreProof(height, delivery, a.readDeliveries)
-			if err != nil {
-				s.hasSkippedBlock = true
-				return
-			}
-			s.results = append(s.results, delivery.ProveMessage(batchIndex, index))
 		}
 	}
 }
@@ -102,57 +128,29 @@ func (a Archive) readDeliveries(height uint64) ([]*proof.Delivery, error) {
 	return deliveries, err
 }
 
-func (a Archive) newStatementSearch(substring []byte, authorLimit int, accept func(*transition.Statement) bool) *search {
-	var statement transition.Statement
-	return &search{substring: substring, authorLimit: authorLimit, accept: func(author label.LedgerID, encoded []byte) bool {
-		return statement.Parse(a.Keyring.Network(), author, encoded) == nil && accept(&statement)
-	}}
-}
-
-// findStatements searches the latest blockLimit blocks under indexKey.
-func (a Archive) findStatements(indexKey uint64, substring []byte, blockLimit int, accept func(*transition.Statement) bool) []proof.StatementProof {
-	heights, err := a.FindHeights(indexKey)
-	if err != nil {
-		return nil
-	}
-	s := a.newStatementSearch(substring, maxResultsPerAuthor, accept)
+func sortLatestFirst(heights []uint64) []uint64 {
 	slices.Sort(heights)
-	for _, height := range heights[max(0, len(heights)-blockLimit):] {
-		a.searchBlock(s, height)
-	}
-	return s.results
+	slices.Reverse(heights)
+	return slices.Compact(heights)
 }
 
-// FindDecisions returns the statements that decide subject in the latest
-// blockLimit blocks that concern it: one per author, kind and order.
-func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.StatementProof {
-	substring := subject.Receipt[:]
-	if subject.IsOrder() {
-		// An order ID starts with the deadline, which a statement's order header also has.
-		substring = subject.Order[:8]
-	}
-	type decision struct {
-		author label.LedgerID
-		kind   message.Kind
-		order  receipt.OrderID
-	}
-	found := map[decision]bool{}
-	return a.findStatements(subject.IndexKey(), substring, blockLimit, func(statement *transition.Statement) bool {
-		key := decision{statement.Author, statement.Kind, statement.OrderID}
-		if found[key] || !subject.IsDecidedBy(&statement.Message) {
-			return false
-		}
-		found[key] = true
-		return true
-	})
+// listLatestHeights returns the latest blockLimit blocks under indexKey, or none if the index is unreadable.
+func (a Archive) listLatestHeights(indexKey uint64, blockLimit int) []uint64 {
+	heights, _ := a.FindHeights(indexKey)
+	heights = sortLatestFirst(heights)
+	return heights[:min(len(heights), blockLimit)]
 }
 
-// findProducer returns the statement that request asks for, if it carries the backing of issuer.
+// findProducer returns the smallest statement that request asks for, if it carries the backing of issuer.
 func (a Archive) findProducer(request *proofRequest, issuer label.LedgerID) []proof.StatementProof {
-	return a.findStatements(indexkey.ForOrder(request.order), request.receipt[:], label.MaxLedgers, func(statement *transition.Statement) bool {
+	var smallest *archivedMessage
+	for archived, statement := range a.newSearch(request.receipt[:]).scanStatements(a.listLatestHeights(indexkey.ForOrder(request.order), math.MaxInt)...) {
 		step := findProducingStep(statement, request.digest)
-		return step != nil && step.States[0].Backing.Contains(issuer)
-	})
+		if step != nil && step.States[0].Backing.Contains(issuer) && archived.isSmallerThan(smallest) {
+			smallest = &archived
+		}
+	}
+	return smallest.listProof()
 }
 
 func findProducingStep(statement *transition.Statement, digest receipt.Digest) *transition.Step {
@@ -164,14 +162,16 @@ func findProducingStep(statement *transition.Statement, digest receipt.Digest) *
 	return nil
 }
 
-// findInvalidStatement returns the evidence against accused in the block at height, or nil.
+// findInvalidStatement returns the smallest evidence against accused in the block at height, or nil.
 func (a Archive) findInvalidStatement(accused label.LedgerID, height uint64) *proof.Evidence {
-	s := search{authorLimit: maxResultsPerAuthor, accept: func(author label.LedgerID, encoded []byte) bool {
-		return author == accused && proof.CheckStatement(a.Keyring, author, encoded) != nil
-	}}
-	a.searchBlock(&s, height)
-	if len(s.results) == 0 {
-		return nil
+	var smallest *archivedMessage
+	for archived := range a.newSearch(nil).scanMessages(height) {
+		if archived.author == accused && archived.isSmallerThan(smallest) && proof.CheckStatement(a.Keyring, accused, archived.encoded) != nil {
+			smallest = &archived
+		}
 	}
-	return proof.FindEvidence(a.Keyring, s.results[0])
+	if statements := smallest.listProof(); len(statements) > 0 {
+		return proof.FindEvidence(a.Keyring, statements...)
+	}
+	return nil
 }

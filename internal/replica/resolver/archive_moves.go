@@ -3,6 +3,7 @@ package resolver
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
@@ -11,40 +12,75 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxMovesPerAuthor keeps a receipt that alternates between two ledgers from displacing a third one's Export.
-const maxMovesPerAuthor = 64
+// maxMovePageBlocks bounds the blocks that one page of moves reads.
+const maxMovePageBlocks = 1024
 
-// FindMoves returns the latest Exports and Returns of receipt id, from up to blockLimit blocks.
-func (a Archive) FindMoves(id receipt.ID, blockLimit int) ([]proof.StatementProof, error) {
-	heights, err := a.FindHeights(indexkey.ForReceipt(id))
+// FindMoves returns one page of the Exports and Returns of a receipt, latest block first.
+func (a Archive) FindMoves(scan auditquery.MoveScan) (page auditquery.Page, err error) {
+	heights, err := a.FindHeights(indexkey.ForReceipt(scan.Receipt))
 	if err != nil {
-		return nil, err
+		return page, err
 	}
-	s := a.newStatementSearch(id[:], maxMovesPerAuthor, func(statement *transition.Statement) bool {
-		return (statement.Kind == message.KindExport || statement.Kind == message.KindReturn) && challenge.FindState(statement, id) != nil
-	})
-	slices.Sort(heights)
-	for _, height := range slices.Backward(heights[max(0, len(heights)-blockLimit):]) {
-		if len(s.results) == proof.MaxRelayStatements {
-			break
+	heights = sortLatestFirst(slices.DeleteFunc(heights, func(height uint64) bool { return scan.Height != 0 && height > scan.Height }))
+	s, size := a.newSearch(scan.Receipt[:]), 0
+	for blockCount, height := range heights {
+		page.Height, page.Cursor = height, 0
+		if blockCount == maxMovePageBlocks {
+			return page, nil
 		}
-		a.searchBlock(s, height)
+		for archived, statement := range s.scanStatements(height) {
+			if len(page.Items) == proof.MaxRelayStatements || size >= auditquery.PageBytes {
+				return page, nil
+			}
+			page.Cursor++
+			isMove := (statement.Kind == message.KindExport || statement.Kind == message.KindReturn) && challenge.FindState(statement, scan.Receipt) != nil
+			if !isMove || height == scan.Height && page.Cursor <= scan.Cursor {
+				continue
+			}
+			if proven, err := archived.buildProof(); err == nil {
+				item := proven.AppendTo(nil)
+				page.Items, size = append(page.Items, item), size+len(item)
+			}
+		}
 	}
-	return s.results, nil
+	page.IsLast = true
+	return page, nil
 }
 
-// findArrival returns the arrival of gap, or else whether the archive has every block that could hold it.
+// findArrival returns an arrival of gap, or else whether the archive has every block that could hold one.
+// An arrival's author chose its size and its proof, so one that other ledgers reject ends no search.
 func (a Archive) findArrival(gap *challenge.Gap) (arrival *proof.StatementProof, isCovered bool) {
+	// The arrival settled after the first export, but its Export may have waited here since before that.
+	earliestTime := max(gap.FirstTime, 0).Add(-transition.DecisionHorizon)
 	// Pruning shrinks the archive during the search, and recovery extends it.
-	wasCovered := a.CoversSince(gap.FirstTime)
-	heights, err := a.FindHeightsSince(indexkey.ForReceipt(gap.Receipt), int64(gap.FirstTime))
-	s := a.newStatementSearch(gap.Receipt[:], 1, gap.IsArrival)
-	slices.Sort(heights)
-	for _, height := range heights {
-		a.searchBlock(s, height)
-		if len(s.results) > 0 {
-			return &s.results[0], true
+	isCovered = a.CoversSince(earliestTime)
+	s, searchedHeights := a.newSearch(gap.Receipt[:]), map[uint64]bool{}
+	for _, minTime := range []receipt.Timestamp{gap.FirstTime, earliestTime} {
+		heights, err := a.FindHeightsSince(indexkey.ForReceipt(gap.Receipt), int64(minTime))
+		heights, isCovered = slices.DeleteFunc(heights, func(height uint64) bool { return searchedHeights[height] }), isCovered && err == nil
+		slices.Sort(heights)
+		for archived, statement := range s.scanStatements(heights...) {
+			if !gap.IsArrival(statement) {
+				continue
+			}
+			proven, err := archived.buildProof()
+			if err != nil {
+				isCovered = false
+				continue
+			}
+			arrival = &proven
+			if a.isAcceptedAnswer(&challenge.Answer{Gap: *gap, Arrival: arrival}) {
+				return arrival, true
+			}
+		}
+		for _, height := range heights {
+			searchedHeights[height] = true
 		}
 	}
-	return nil, err == nil && !s.hasSkippedBlock && wasCovered && a.CoversSince(gap.FirstTime)
+	return arrival, isCovered && !s.hasSkippedBlock && a.CoversSince(earliestTime)
+}
+
+// isAcceptedAnswer reports whether other ledgers accept answer as a request.
+func (a Archive) isAcceptedAnswer(answer *challenge.Answer) bool {
+	return len(answer.AppendTo(nil)) <= message.MaxPayloadSize && answer.Verify(a.Keyring) == nil
 }

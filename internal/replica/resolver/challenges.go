@@ -64,9 +64,15 @@ type arrivalSearch struct {
 	gap       challenge.Gap
 	startedAt clock.Instant
 	// requesters wait for the result. The first one started the search. It is empty afterwards.
-	requesters []proof.ReplicaID
-	// response is nil if the gap has no answer.
-	response []byte
+	requesters []requester
+	// excuse is nil if the gap has no answer. shownAnswer, unless nil, replaces it for an authorized requester.
+	excuse, shownAnswer []byte
+}
+
+type requester struct {
+	id proof.ReplicaID
+	// isAuthorized means that an auditor signed its challenge. Nobody else may see the arrival's order.
+	isAuthorized bool
 }
 
 // Advance sends the committed challenges to their exporters, if that is due. It returns when to call it again.
@@ -129,71 +135,80 @@ func (c *Challenges) handleChallenge(now clock.Instant, from proof.ReplicaID, en
 	c.searches = slices.DeleteFunc(c.searches, func(search *arrivalSearch) bool {
 		return len(search.requesters) == 0 && (isFull || now.Sub(search.startedAt) > searchLifetime)
 	})
-	startedCount := 0
+	// A committed challenge outlasts its auditor's certificate, so an invalid one needs an answer too.
+	sender, startedCount := requester{from, received.Verify(c.Archive.Keyring, c.VerifyAuditor) == nil}, 0
 	for _, search := range c.searches {
 		if search.gap.Equal(&received.Gap) {
-			c.joinSearch(now, search, from)
+			c.joinSearch(now, search, sender)
 			return nil
 		}
-		if slices.Index(search.requesters, from) == 0 {
+		if len(search.requesters) > 0 && search.requesters[0].id == from {
 			startedCount++
 		}
 	}
 	if startedCount == maxSearchesPerReplica {
-		c.Host.SendToChallenges(from, c.signPrunedAnswer(received.Gap).AppendTo([]byte{messageAnswer}))
+		c.Host.SendToChallenges(from, c.encodeExcuse(received.Gap))
 		return fmt.Errorf("replica %s has %d running searches, which is the limit", from, startedCount)
 	}
-	// A committed challenge outlasts its auditor's certificate, so an invalid one needs an answer too.
-	isAuthorized := received.Verify(c.Archive.Keyring, c.VerifyAuditor) == nil
-	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []proof.ReplicaID{from}}, isAuthorized)
+	c.startSearch(&arrivalSearch{gap: received.Gap, startedAt: now, requesters: []requester{sender}})
 	return nil
 }
 
-func (c *Challenges) joinSearch(now clock.Instant, search *arrivalSearch, requester proof.ReplicaID) {
+func (c *Challenges) joinSearch(now clock.Instant, search *arrivalSearch, sender requester) {
 	isRunning := len(search.requesters) > 0
-	if isRunning && search.response == nil && now.Sub(search.startedAt) >= maxSearchDelay {
-		search.response = c.signPrunedAnswer(search.gap).AppendTo([]byte{messageAnswer})
+	if isRunning && search.excuse == nil && now.Sub(search.startedAt) >= maxSearchDelay {
+		search.excuse = c.encodeExcuse(search.gap)
 	}
-	if search.response != nil {
-		c.Host.SendToChallenges(requester, search.response)
-	} else if len(search.requesters) > 0 && !slices.Contains(search.requesters, requester) {
-		search.requesters = append(search.requesters, requester)
+	if isRunning && !slices.Contains(search.requesters, sender) {
+		search.requesters = append(search.requesters, sender)
+	}
+	c.maybeSendAnswer(search, sender)
+}
+
+func (c *Challenges) maybeSendAnswer(search *arrivalSearch, to requester) {
+	if to.isAuthorized && search.shownAnswer != nil {
+		c.Host.SendToChallenges(to.id, search.shownAnswer)
+	} else if search.excuse != nil {
+		c.Host.SendToChallenges(to.id, search.excuse)
 	}
 }
 
-// startSearch answers without the arrival unless showsArrival is set, because only auditors may see its order.
-func (c *Challenges) startSearch(search *arrivalSearch, showsArrival bool) {
+func (c *Challenges) startSearch(search *arrivalSearch) {
 	c.searches = append(c.searches, search)
-	var answer *challenge.Answer
-	c.Host.RunInBackground(func() { answer = c.FindAnswer(search.gap) }, func() {
-		requesters := search.requesters
-		search.requesters, search.response = nil, nil
+	var excuse, shownAnswer []byte
+	c.Host.RunInBackground(func() {
+		answer := c.FindAnswer(search.gap)
 		if answer == nil {
 			return
 		}
-		if !showsArrival {
-			answer = c.signPrunedAnswer(search.gap)
+		// The excuse also replaces an arrival that its author has made unacceptable.
+		excuse = c.encodeExcuse(search.gap)
+		if answer.Arrival != nil && c.Archive.isAcceptedAnswer(answer) {
+			shownAnswer = answer.AppendTo([]byte{messageAnswer})
 		}
-		search.response = answer.AppendTo([]byte{messageAnswer})
-		for _, requester := range requesters {
-			c.Host.SendToChallenges(requester, search.response)
+	}, func() {
+		requesters := search.requesters
+		search.requesters, search.excuse, search.shownAnswer = nil, excuse, shownAnswer
+		for _, waiting := range requesters {
+			c.maybeSendAnswer(search, waiting)
 		}
 	})
 }
 
-// FindAnswer searches the archive for the answer to a gap of this ledger. It returns nil
-// only if the ledger has exported a state that it did not hold. It is safe on any thread.
+// FindAnswer searches the archive for the answer to a gap of this ledger. It returns nil only if the ledger
+// has exported a state that it did not hold. The answer can exceed a request. It is safe on any thread.
 func (c *Challenges) FindAnswer(gap challenge.Gap) *challenge.Answer {
-	arrival, isCovered := c.Archive.findArrival(&gap)
-	if arrival == nil && isCovered {
+	switch arrival, isCovered := c.Archive.findArrival(&gap); {
+	case arrival != nil:
+		return &challenge.Answer{Gap: gap, Arrival: arrival}
+	case isCovered:
 		return nil
 	}
-	answer := &challenge.Answer{Gap: gap, Arrival: arrival}
-	// The arrival's author chose its size and its proof, and must not be able to make the answer unacceptable.
-	if arrival == nil || len(answer.AppendTo(nil)) > message.MaxPayloadSize || answer.Verify(c.Archive.Keyring) != nil {
-		return c.signPrunedAnswer(gap)
-	}
-	return answer
+	return c.signPrunedAnswer(gap)
+}
+
+func (c *Challenges) encodeExcuse(gap challenge.Gap) []byte {
+	return c.signPrunedAnswer(gap).AppendTo([]byte{messageAnswer})
 }
 
 func (c *Challenges) signPrunedAnswer(gap challenge.Gap) *challenge.Answer {

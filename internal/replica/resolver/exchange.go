@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
@@ -148,7 +149,8 @@ func (r *Resolver) handleProducer(open *openRequest, producer *proof.StatementPr
 		if evidence := proof.FindEvidence(keyring, *producer); evidence != nil {
 			return evidence
 		}
-		others = append(others, archive.FindDecisions(getSubject(statement.Kind, &open.step), computeBlockLimit(open.attempt))...)
+		decision, _ := auditquery.ExtractDecision(statement, getSubject(statement.Kind, &open.step))
+		others = append(others, archive.findClassDecisions(decision.Class, computeBlockLimit(open.attempt))...)
 		return proof.FindConflict(keyring, producer, others)
 	})
 	return nil

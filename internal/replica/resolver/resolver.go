@@ -6,6 +6,7 @@ package resolver
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -90,6 +91,12 @@ type attempts struct {
 	nextTime clock.Instant
 }
 
+// invalidSearch says when the block at height is searched again.
+type invalidSearch struct {
+	height   uint64
+	nextTime clock.Instant
+}
+
 // Resolver is one replica's resolver. It is not safe for concurrent use.
 type Resolver struct {
 	id      proof.ReplicaID
@@ -106,9 +113,9 @@ type Resolver struct {
 	budgetTime clock.Instant
 	// lastExamined orders the authors, so that one with many parked steps starves no other.
 	lastExamined map[label.LedgerID]clock.Instant
-	// nextInvalidSearch limits the searches for an author's invalid statement.
-	nextInvalidSearch map[label.LedgerID]clock.Instant
-	searchCount       int
+	// invalidSearches limits the searches for an author's invalid statement.
+	invalidSearches map[label.LedgerID]invalidSearch
+	searchCount     int
 	exchange
 	throttle
 }
@@ -117,7 +124,7 @@ type Resolver struct {
 func New(id proof.ReplicaID, archive Archive, host Host, options Options) *Resolver {
 	return &Resolver{
 		id: id, archive: archive, host: host, options: options, throttle: newThrottle(), attempts: map[ledger.StepKey]attempts{},
-		lastExamined: map[label.LedgerID]clock.Instant{}, nextInvalidSearch: map[label.LedgerID]clock.Instant{},
+		lastExamined: map[label.LedgerID]clock.Instant{}, invalidSearches: map[label.LedgerID]invalidSearch{},
 	}
 }
 
@@ -134,8 +141,8 @@ func (r *Resolver) Advance(now clock.Instant, blockTime receipt.Timestamp, regis
 	r.lastScan, r.nextScan, r.isBacklogged = now, clock.Never, r.host.IsBacklogged()
 	registry.ScanInvalidStatements(func(author label.LedgerID, height uint64) bool {
 		r.scheduleScan(idleScanInterval)
-		if !r.host.IsAccused(author) && now >= r.nextInvalidSearch[author] {
-			r.nextInvalidSearch[author] = now.Add(retryDelay << maxBackoffDoublings)
+		if previous := r.invalidSearches[author]; !r.host.IsAccused(author) && (height != previous.height || now >= previous.nextTime) {
+			r.invalidSearches[author] = invalidSearch{height, now.Add(retryDelay << maxBackoffDoublings)}
 			r.searchForEvidence(examination{}, func(archive Archive) *proof.Evidence { return archive.findInvalidStatement(author, height) })
 		}
 		return true
@@ -265,8 +272,12 @@ func computeLookupCost(kind message.Kind) int {
 }
 
 // computeBlockLimit starts small: most conflicts are recent, and a busy receipt is in hundreds of blocks.
+// It ends without a limit, because a liar can put any number of blocks under an index key.
 func computeBlockLimit(attempt int) int {
-	return min(MaxSearchBlocks, 8<<(2*min(attempt, maxBackoffDoublings)))
+	if attempt > maxBackoffDoublings {
+		return math.MaxInt
+	}
+	return 8 << (2 * attempt)
 }
 
 func (r *Resolver) examineStep(step ledger.ParkedStep, isUrgent bool) {
@@ -278,16 +289,7 @@ func (r *Resolver) examineStep(step ledger.ParkedStep, isUrgent bool) {
 	current := examination{step, attempt, isUrgent}
 	if !r.host.IsAccused(step.Author) && step.Kind != message.KindRestore {
 		r.searchForEvidence(current, func(archive Archive) *proof.Evidence {
-			decisions := archive.FindDecisions(getSubject(step.Kind, &step), computeBlockLimit(attempt))
-			for index := range decisions {
-				if decisions[index].Author() != step.Author {
-					continue
-				}
-				if evidence := proof.FindConflict(r.archive.Keyring, &decisions[index], decisions[:index]); evidence != nil {
-					return evidence
-				}
-			}
-			return nil
+			return archive.findStepConflict(&step, computeBlockLimit(attempt))
 		})
 	}
 	// An Export consumes what its own author produced. An honest author has sent

@@ -81,7 +81,9 @@ func (r *testReplica) SendToResolver(to proof.ReplicaID, encoded []byte) {
 }
 
 func (r *testReplica) SubmitAccusation(accusation proof.Accusation) {
-	r.network.accusations = append(r.network.accusations, accusation)
+	if len(proof.EncodeAccusation(accusation)) <= message.MaxPayloadSize {
+		r.network.accusations = append(r.network.accusations, accusation)
+	}
 }
 
 func (r *testReplica) IsAccused(id label.LedgerID) bool {
