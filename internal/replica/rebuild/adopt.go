@@ -25,7 +25,7 @@ type Adoption struct {
 }
 
 // AdoptDisk declares a copied or restored data directory to be its replica's latest.
-// It refuses one that ends before options.MinHeight or its high-water mark. The replica
+// It refuses one that ends before options.MinHeight, its archive or its high-water mark. The replica
 // completes the check with its peers and the other ledgers when it starts.
 func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption, err error) {
 	opened, err := openDisk(disk, identity)
@@ -33,7 +33,7 @@ func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption,
 		return Adoption{}, err
 	}
 	defer func() { err = errors.Join(err, opened.close()) }()
-	state, mark, err := opened.planAdoption(options.MinHeight)
+	state, mark, err := opened.planAdoption(max(options.MinHeight, opened.archivedHeight))
 	if err != nil {
 		return Adoption{}, fmt.Errorf("%s: %w", disk.Name, err)
 	}

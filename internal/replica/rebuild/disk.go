@@ -25,6 +25,8 @@ type openedDisk struct {
 	summary consensus.Disk
 	// mark is the one found by openDisk.
 	mark consensus.Mark
+	// archivedHeight is above the log's height if the archive volume has outlived the data volume.
+	archivedHeight uint64
 }
 
 func openDisk(disk Disk, identity string) (*openedDisk, error) {
@@ -48,6 +50,10 @@ func (d *openedDisk) loadFiles(identity string) (err error) {
 	if err != nil {
 		return err
 	}
+	d.archivedHeight, err = storage.ReadArchivedHeight(d.Directory)
+	if err != nil {
+		return err
+	}
 	d.summary, err = consensus.ReadDisk(d.store, d.store.CommittedHeight())
 	return err
 }
@@ -58,14 +64,20 @@ func (d *openedDisk) syncState(state consensus.State) error {
 	return d.store.Sync()
 }
 
-// replaceData makes the data directory an exact copy of that of source.
-func (d *openedDisk) replaceData(source *openedDisk, reportBytes func(count int)) error {
+// replaceData gives the data directory the state of source, and the history of all disks.
+func (d *openedDisk) replaceData(source *openedDisk, disks []*openedDisk, reportBytes func(count int)) error {
 	err := d.store.Close()
 	d.store, d.summary = nil, source.summary
 	if err != nil {
 		return err
 	}
-	return source.store.CloneTo(d.Directory, reportBytes)
+	var peers []storage.FS
+	for _, disk := range disks {
+		if disk != d && disk != source {
+			peers = append(peers, disk.Directory)
+		}
+	}
+	return source.store.CloneTo(d.Directory, reportBytes, peers...)
 }
 
 func (d *openedDisk) close() (err error) {

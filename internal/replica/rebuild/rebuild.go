@@ -42,7 +42,7 @@ func RecreateReplicas(intact, lost [2]Disk, identity string, reportBytes func(co
 		}
 	}
 	for _, disk := range disks[2:] {
-		if err := disk.replaceData(source, reportBytes); err != nil {
+		if err := disk.replaceData(source, disks, reportBytes); err != nil {
 			return Result{}, fmt.Errorf("copy %s to %s: %w", source.Name, disk.Name, err)
 		}
 	}
@@ -75,7 +75,7 @@ func planRebuild(intact, lost [2]*openedDisk) (source *openedDisk, state consens
 		if consensus.CheckDisk(disk.summary, disk.marks) == nil {
 			return nil, state, fmt.Errorf("%s: %w: its data directory is intact", disk.Name, ErrNotLost)
 		}
-		if height := max(disk.summary.CommittedHeight, disk.mark.CommittedHeight); height > sourceHeight {
+		if height := max(disk.summary.CommittedHeight, disk.mark.CommittedHeight, disk.archivedHeight); height > sourceHeight {
 			return nil, state, fmt.Errorf("%s: %w: it has committed height %d, but the intact directories end at height %d; keep it",
 				disk.Name, ErrNotLost, height, sourceHeight)
 		}

@@ -158,6 +158,14 @@ func (s *Store) rollOverSegment(firstHeight uint64, entries ...storagetypes.Entr
 	if err := s.Sync(); err != nil {
 		return err
 	}
+	if err := s.startNextSegment(firstHeight, entries...); err != nil {
+		return err
+	}
+	return s.markSynced()
+}
+
+// startNextSegment is startSegment with the uncommitted blocks of the active segment, which must be synced.
+func (s *Store) startNextSegment(firstHeight uint64, entries ...storagetypes.Entry) error {
 	var blocks []record
 	for _, height := range slices.Sorted(maps.Keys(s.pendingBlocks)) {
 		if height >= firstHeight+uint64(len(entries)) {
@@ -168,10 +176,7 @@ func (s *Store) rollOverSegment(firstHeight uint64, entries ...storagetypes.Entr
 			blocks = append(blocks, block)
 		}
 	}
-	if err := s.startSegment(firstHeight, blocks, entries...); err != nil {
-		return err
-	}
-	return s.markSynced()
+	return s.startSegment(firstHeight, blocks, entries...)
 }
 
 // startSegment atomically creates a segment that is sufficient for a restart,

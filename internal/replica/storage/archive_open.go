@@ -13,15 +13,15 @@ func (s *Store) loadArchiveFiles(names []string) error {
 	if len(s.deferredArchives) == 0 {
 		return nil
 	}
-	if err := s.checkArchiveIdentity(s.deferredArchives[len(s.deferredArchives)-1].archiveName); err != nil {
+	if err := checkArchiveIdentity(s.volumes, s.deferredArchives[len(s.deferredArchives)-1].archiveName, s.options.Identity); err != nil {
 		return err
 	}
 	return s.attachArchiveFiles()
 }
 
 // checkArchiveIdentity leaves a damaged header to the scrub.
-func (s *Store) checkArchiveIdentity(name string) error {
-	data, err := readFileRange(s.volumes, name, 0, 0, pageBytes)
+func checkArchiveIdentity(directory FS, name, expected string) error {
+	data, err := readFileRange(directory, name, 0, 0, pageBytes)
 	if err != nil {
 		return err
 	}
@@ -29,10 +29,20 @@ func (s *Store) checkArchiveIdentity(name string) error {
 	if isDamage(err) {
 		return nil
 	}
-	if len(identity) > 0 && s.options.Identity != "" && string(identity) != s.options.Identity {
-		return fmt.Errorf("%w: the identity of %s is %q, expected %q", ErrIdentity, name, identity, s.options.Identity)
+	if len(identity) > 0 && expected != "" && string(identity) != expected {
+		return fmt.Errorf("%w: the identity of %s is %q, expected %q", ErrIdentity, name, identity, expected)
 	}
 	return err
+}
+
+// ReadArchivedHeight returns the last height of the archive files in directory, or 0.
+// The ledger has committed that height, even if the log ends below it.
+func ReadArchivedHeight(directory FS) (height uint64, err error) {
+	names, err := directory.List()
+	for _, archived := range parseArchiveNames(names) {
+		height = max(height, archived.endHeight()-1)
+	}
+	return height, err
 }
 
 // findReplayStart returns the first height of the segments that a restart replays. It requires the mutex.
@@ -69,23 +79,26 @@ func (s *Store) mergeAttachableArchives() (redundant []*segment) {
 	for _, archived := range s.deferredArchives[:count] {
 		archived.limitCommits(replayStart)
 	}
-	candidates := slices.Concat(s.deferredArchives[:count], s.closedSegments)
-	slices.SortStableFunc(candidates, func(first, second *segment) int {
-		return cmp.Or(cmp.Compare(first.firstHeight, second.firstHeight), cmp.Compare(second.commitCount, first.commitCount))
-	})
-	var kept []*segment
-	for _, candidate := range candidates {
-		if len(kept) > 0 {
-			previous := kept[len(kept)-1]
-			if candidate.endHeight() <= previous.endHeight() {
-				redundant = append(redundant, candidate)
-				continue
-			}
-			previous.limitCommits(candidate.firstHeight)
-		}
-		kept = append(kept, candidate)
+	kept, redundant := splitCoveredSegments(slices.Concat(s.deferredArchives[:count], s.closedSegments))
+	for index := 1; index < len(kept); index++ {
+		kept[index-1].limitCommits(kept[index].firstHeight)
 	}
 	s.deferredArchives, s.catalog = s.deferredArchives[count:], catalog{}
 	s.insertSegments(kept...)
 	return redundant
+}
+
+// splitCoveredSegments sorts candidates, and separates those whose heights are all in another one.
+func splitCoveredSegments(candidates []*segment) (kept, covered []*segment) {
+	slices.SortStableFunc(candidates, func(first, second *segment) int {
+		return cmp.Or(cmp.Compare(first.firstHeight, second.firstHeight), cmp.Compare(second.commitCount, first.commitCount))
+	})
+	for _, candidate := range candidates {
+		if len(kept) > 0 && candidate.endHeight() <= kept[len(kept)-1].endHeight() {
+			covered = append(covered, candidate)
+		} else {
+			kept = append(kept, candidate)
+		}
+	}
+	return kept, covered
 }

@@ -13,8 +13,8 @@ import (
 
 // verifyArchiveFile reports whether every byte of an archive file is intact. It reads one
 // frame at a time, because a read of the whole file would delay the syncs of the log.
-func (s *Store) verifyArchiveFile(archived *segment) (isIntact bool, err error) {
-	file, err := s.volumes.Open(archived.archiveName, ModeDirect)
+func verifyArchiveFile(directory FS, archived *segment) (isIntact bool, err error) {
+	file, err := directory.Open(archived.archiveName, ModeDirect)
 	if err != nil {
 		return false, err
 	}

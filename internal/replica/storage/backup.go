@@ -1,110 +1,129 @@
 package storage
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 )
 
-const (
-	// backupFileName holds a backup's Summary. It is written last.
-	backupFileName = "BACKUP"
-	backupMagic    = "TSRB"
-	copyBlockBytes = 4 << 20
-)
-
-// ErrNotBackup reports a directory that Backup has not completed.
-var ErrNotBackup = errors.New("directory is not a complete backup")
-
-// Summary describes a copy of a data directory that was read back and verified.
-type Summary struct {
-	Identity string `json:"identity"`
-	// FirstHeight is where the archive starts, and Height where it ends.
-	FirstHeight    uint64 `json:"first_height"`
-	Height         uint64 `json:"height"`
-	SnapshotHeight uint64 `json:"snapshot_height"`
-}
-
-// backupRecord is the content of the file backupFileName.
-type backupRecord struct {
-	Summary
-	// IsUpdating means that the backup may hold later heights than Summary says.
-	IsUpdating bool `json:"is_updating,omitempty"`
-}
-
-// Backup copies a data directory, whose replica may be running, to an empty target, or adds what
-// is new to an earlier backup. The copy is marked for recovery, so a replica that starts on it
-// never trusts its votes, however it got there. reportBytes gets each increment copied.
-func Backup(source, target FS, reportBytes func(count int)) (Summary, error) {
-	previous, err := readBackupRecord(target)
-	if err == nil {
-		return updateBackup(source, target, previous.Summary, reportBytes)
-	}
-	var summary Summary
-	err = writeCopy(target, false, func() error { return copyAllFiles(source, target, reportBytes) }, func(copied Summary) error {
-		summary = copied
-		return writeBackupRecord(target, backupRecord{Summary: summary})
-	})
-	return summary, err
-}
-
-func writeBackupRecord(backup FS, record backupRecord) error {
-	body, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return replaceFile(backup, backupFileName, encodeEnvelope(backupMagic, body))
-}
-
-func readBackupRecord(backup FS) (record backupRecord, err error) {
-	data, err := readFile(backup, backupFileName, 0)
-	if err != nil {
-		return record, fmt.Errorf("%w: %w", ErrNotBackup, err)
-	}
-	data, err = parseEnvelope(backupFileName, backupMagic, data)
-	if err == nil {
-		err = json.Unmarshal(data, &record)
-	}
-	return record, err
-}
-
-// Restore copies a backup of the ledger named identity to an empty data
-// directory. The replica then starts as recovering.
-func Restore(backup, target FS, identity string, reportBytes func(count int)) (Summary, error) {
-	record, err := readBackupRecord(backup)
-	expected := record.Summary
-	if err != nil {
-		return expected, err
-	}
-	if expected.Identity != identity {
-		return expected, fmt.Errorf("%w: the backup's identity is %q, expected %q", ErrIdentity, expected.Identity, identity)
-	}
-	var summary Summary
-	err = writeCopy(target, false, func() error { return copyAllFiles(backup, target, reportBytes) }, func(copied Summary) error {
-		summary = copied
-		if copied != expected && (!record.IsUpdating || copied.Height < expected.Height) {
-			return fmt.Errorf("%w: the backup holds %+v, expected %+v", ErrCorrupt, copied, expected)
-		}
-		return nil
-	})
-	return summary, err
-}
-
-// CloneTo replaces the contents of target by an exact copy, state included. If
-// it is interrupted, target is left marked for recovery.
-func (s *Store) CloneTo(target FS, reportBytes func(count int)) error {
-	if err := s.Sync(); err != nil {
-		return err
-	}
-	return writeCopy(target, true, func() error { return copyAllFiles(s.volumes, target, reportBytes) }, func(Summary) error {
-		scan, err := scanSegmentFile(target, s.active.firstHeight)
+// Backup copies a data directory, whose replica may be running, to an empty target. If target is an
+// earlier backup, it copies the files that are new, or damaged there. Until it has verified the result it
+// changes nothing, and the backup can be restored after an interruption at any point. The copy is marked
+// for recovery, so a replica that starts on it never trusts its votes. reportBytes gets each increment copied.
+func Backup(source, target FS, reportBytes func(count int)) (summary Summary, err error) {
+	err = runCopy(target, "", reportBytes, func(c *directoryCopy) (err error) {
+		previous, err := c.loadPreviousBackup()
 		if err != nil {
 			return err
 		}
-		if scan.segment.salt != s.active.salt || scan.segment.sizeBytes != s.output.writtenBytes {
-			return fmt.Errorf("%w: the copy of %s is valid up to offset %d, expected %d",
-				ErrCorrupt, s.active.logName(), scan.segment.sizeBytes, s.output.writtenBytes)
+		pinned, err := pinDirectory(source)
+		if err != nil {
+			return err
 		}
-		return errors.Join(target.Remove(recoveryFileName), target.SyncDirectory())
+		next, err := c.stageBackup(pinned, previous)
+		if err := errors.Join(err, pinned.closeFiles()); err != nil {
+			return err
+		}
+		summary = next.Summary
+		return c.commitBackup(previous, next)
 	})
+	return summary, err
+}
+
+// loadPreviousBackup keeps the intact segments and archive files. It returns the zero record for an empty target.
+func (c *directoryCopy) loadPreviousBackup() (backupRecord, error) {
+	if !slices.Contains(c.existingNames, backupFileName) {
+		return backupRecord{}, checkEmpty(c.existingNames)
+	}
+	previous, err := readBackupRecord(c.target)
+	c.identity = previous.Identity
+	for index := 0; index < len(previous.Files) && err == nil; index++ {
+		err = c.keepIntactFile(previous.Files[index].Name)
+	}
+	return previous, err
+}
+
+// stageBackup returns the record of a verified backup that has every block of pinned and of previous.
+func (c *directoryCopy) stageBackup(pinned *pinnedDirectory, previous backupRecord) (next backupRecord, err error) {
+	if previous.formatVersion == 0 {
+		previous.Identity, c.identity = pinned.last.identity, pinned.last.identity
+	} else if err := checkContinuation(pinned, c.target, previous); err != nil {
+		return next, err
+	}
+	earlierFiles := c.files.listBlockFiles()
+	if err := c.stagePinnedFiles(pinned); err != nil {
+		return next, fmt.Errorf("copy the replica's files: %w", err)
+	}
+	next.Summary, err = previous.checkFiles(c.files)
+	if err != nil {
+		return next, fmt.Errorf("neither the replica nor the backup has an intact copy: %w", err)
+	}
+	c.files.dropCoveredFiles(next.SnapshotHeight)
+	next.Files, next.formatVersion = describeFiles(c.files.listBlockFiles()), max(previous.formatVersion, pinned.last.formatVersion)
+	return next, c.checkReplacements(earlierFiles)
+}
+
+// stagePinnedFiles copies the newest blocks first, so that pruning by a running replica shortens the history but leaves no gap.
+func (c *directoryCopy) stagePinnedFiles(pinned *pinnedDirectory) error {
+	var expectedFiles []fileRecord
+	stageFiles := func(records []fileRecord) error {
+		for _, expected := range slices.Backward(records) {
+			exists, err := c.stagePinnedFile(pinned, expected)
+			if err != nil {
+				return err
+			}
+			if exists {
+				expectedFiles = append(expectedFiles, expected)
+			}
+		}
+		return nil
+	}
+	if err := stageFiles(pinned.records); err != nil {
+		return err
+	}
+	// A segment that has disappeared meanwhile is in an archive file by now, unless it was pruned.
+	names, err := pinned.List()
+	if err != nil {
+		return err
+	}
+	if err := stageFiles(describeFiles(parseArchiveNames(names))); err != nil {
+		return err
+	}
+	return c.files.checkRecords(expectedFiles)
+}
+
+// stagePinnedFile copies a file unless the target has all of it. It reports false if the replica has removed the file.
+func (c *directoryCopy) stagePinnedFile(pinned *pinnedDirectory, expected fileRecord) (exists bool, err error) {
+	if err := c.keepIntactFile(expected.Name); err != nil {
+		return false, err
+	}
+	kept, isKept := c.files[expected.Name]
+	if isKept && (kept.blocks == nil || kept.blocks.endHeight() >= expected.EndHeight && !kept.blocks.isShorterThan(expected)) {
+		return true, nil
+	}
+	input, err := pinned.Open(expected.Name, ModeDirect)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, c.stageOpenFile(input, expected.Name)
+}
+
+func (c *directoryCopy) commitBackup(previous, next backupRecord) error {
+	// The record of an earlier release lists no files, so the new ones would count as its own.
+	if previous.formatVersion > 0 {
+		if err := writeBackupRecord(c.target, previous); err != nil {
+			return err
+		}
+	}
+	if err := c.publishFiles(); err != nil {
+		return err
+	}
+	if err := writeBackupRecord(c.target, next); err != nil {
+		return err
+	}
+	return c.removeSupersededFiles()
 }

@@ -255,10 +255,10 @@ func TestArchiveVolumeOutlivesTheDataVolume(t *testing.T) {
 
 func TestBackupDuringACompactionIsComplete(t *testing.T) {
 	original := createCompactableHistory(t)
-	for copyCount := range 6 {
+	for copyCount := range len(listCopiedFiles(t, original.data)) {
 		t.Run(fmt.Sprint(copyCount), func(t *testing.T) {
 			volumes, backup, restored := original.clone(), memfs.New(1), testVolumes{memfs.New(1), memfs.New(1)}
-			store, remainingCount := openStore(t, volumes.join(), eagerCompaction), copyCount*3
+			store, remainingCount := openStore(t, volumes.join(), eagerCompaction), copyCount
 			_, err := storage.Backup(volumes.join(), backup, func(int) {
 				if remainingCount == 0 {
 					runTasks(store)

@@ -3,42 +3,49 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 )
 
-// writeCopy locks target, marks it for recovery, fills it by copyFiles, verifies
-// it and calls finish. After an error it removes the partial copy.
-func writeCopy(target FS, replace bool, copyFiles func() error, finish func(Summary) error) (err error) {
-	s, names, err := lockStore(target, Options{})
+const copyBlockBytes = 4 << 20
+
+// directoryCopy adds files to a locked directory for a backup, a restore or a rebuild. Each is
+// written and verified under a temporary name, so the directory is unchanged until publishFiles.
+type directoryCopy struct {
+	target      FS
+	identity    string
+	reportBytes func(count int)
+	// existingNames are the sorted content files that target had before.
+	existingNames []string
+	// files are those that target will have: existing ones, and those in isStaged.
+	files    fileSet
+	isStaged map[string]bool
+}
+
+// runCopy locks target and calls write. It removes the files that write has not published.
+func runCopy(target FS, identity string, reportBytes func(int), write func(*directoryCopy) error) (err error) {
+	lock, err := target.Lock()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.closeFiles()) }()
-	names = selectContentFiles(names)
-	if len(names) > 0 && !replace {
-		return fmt.Errorf("%w: it contains %s", ErrExists, names[0])
-	}
-	if err := writeRecoveryFile(target, "the directory was restored from a copy"); err != nil {
-		return err
-	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, removeContentFiles(target))
-		}
-	}()
-	if err := removeContentFiles(target); err != nil {
-		return err
-	}
-	if err := copyFiles(); err != nil {
-		return err
-	}
-	summary, err := s.loadAndVerify()
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	names, err := target.List()
 	if err != nil {
 		return err
 	}
-	return finish(summary)
+	if err := removeTemporaryFiles(target, names); err != nil {
+		return err
+	}
+	err = write(&directoryCopy{target, identity, reportBytes, slices.DeleteFunc(selectContentFiles(names), isTemporaryName), fileSet{}, map[string]bool{}})
+	names, listErr := target.List()
+	return errors.Join(err, listErr, removeTemporaryFiles(target, names))
+}
+
+func isTemporaryName(name string) bool { return strings.HasSuffix(name, temporarySuffix) }
+
+func removeTemporaryFiles(directory FS, names []string) error {
+	return removeFiles(directory, selectContentFiles(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isTemporaryName(name) }))...)
 }
 
 // selectContentFiles keeps the names that a copy creates, so that no other file
@@ -59,50 +66,75 @@ func selectContentFiles(names []string) []string {
 	})
 }
 
-func removeContentFiles(directory FS) error {
-	names, err := directory.List()
-	runNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isRunName(name) })
-	return errors.Join(err, removeFiles(directory, append(runNames, selectContentFiles(names)...)...), directory.SyncDirectory())
+// checkEmpty refuses a target that has one of names.
+func checkEmpty(names []string) error {
+	if len(names) > 0 {
+		return fmt.Errorf("%w: it contains %s", ErrExists, names[0])
+	}
+	return nil
 }
 
-func copyAllFiles(source, target FS, reportBytes func(int)) error {
-	return copyDirectory(source, target, func(string) bool { return false }, reportBytes)
+// stagedFS opens each file under its temporary name.
+type stagedFS struct{ FS }
+
+func (s stagedFS) Open(name string, mode OpenMode) (File, error) {
+	return s.FS.Open(name+temporarySuffix, mode)
 }
 
-// copyDirectory copies the latest snapshot, the log and the archive. It copies the newest files
-// first, so that pruning by a running replica shortens the history but leaves no gap.
-func copyDirectory(source, target FS, isSkipped func(name string) bool, reportBytes func(int)) (err error) {
-	pinned, err := pinDirectory(source)
+// keepIntactFile adds the target's own file to c.files, unless it is missing or damaged.
+func (c *directoryCopy) keepIntactFile(name string) error {
+	if _, isKept := c.files[name]; isKept {
+		return nil
+	}
+	file, err := verifyFile(c.target, name, c.identity)
+	if err == nil {
+		c.files[name] = file
+	}
+	return ignoreDamage(err)
+}
+
+func (c *directoryCopy) keepIntactArchiveFiles() error {
+	for _, archived := range parseArchiveNames(c.existingNames) {
+		if err := c.keepIntactFile(archived.archiveName); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *directoryCopy) stageFile(source FS, name string) error {
+	input, err := source.Open(name, ModeDirect)
+	if isDamage(err) {
+		return wrapAsCorrupt(err)
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, pinned.closeFiles()) }()
-	if err := pinned.copyFiles(slices.DeleteFunc(slices.Clone(pinned.names), isSkipped), target, reportBytes); err != nil {
-		return err
-	}
-	// A segment that has disappeared meanwhile is in an archive file by now, unless it was pruned.
-	names, err := source.List()
-	if err != nil {
-		return err
-	}
-	var archiveNames []string
-	for _, archived := range slices.Backward(parseArchiveNames(names)) {
-		archiveNames = append(archiveNames, archived.archiveName)
-	}
-	return pinned.copyFiles(slices.DeleteFunc(archiveNames, isSkipped), target, reportBytes)
+	return c.stageOpenFile(input, name)
 }
 
-// copyFiles skips the files that no longer exist.
-func (p *pinnedDirectory) copyFiles(names []string, target FS, reportBytes func(int)) error {
-	for _, name := range names {
-		file, err := p.takeFile(name)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err == nil {
-			err = errors.Join(copyFile(file, target, name, reportBytes), file.Close())
-		}
-		if err != nil {
+// stageOpenFile copies and closes input, and verifies the copy.
+func (c *directoryCopy) stageOpenFile(input File, name string) (err error) {
+	staged := stagedFS{c.target}
+	if err := errors.Join(copyFile(input, staged, name, c.reportBytes), input.Close()); err != nil {
+		return err
+	}
+	c.isStaged[name] = true
+	c.files[name], err = verifyFile(staged, name, c.identity)
+	return err
+}
+
+// stageSnapshot copies the snapshot at height, unless that is 0, with its data files.
+func (c *directoryCopy) stageSnapshot(source FS, height uint64) error {
+	if height == 0 {
+		return nil
+	}
+	snapshotName := formatFileName(height, snapshotSuffix)
+	if err := c.stageFile(source, snapshotName); err != nil {
+		return err
+	}
+	for _, name := range c.files[snapshotName].dataFileNames {
+		if err := c.stageFile(source, name); err != nil {
 			return err
 		}
 	}
@@ -114,7 +146,7 @@ func copyFile(file File, target FS, name string, reportBytes func(int)) (err err
 	if err != nil {
 		return err
 	}
-	output, err := createAppender(target, name+temporarySuffix)
+	output, err := createAppender(target, name)
 	if err != nil {
 		return err
 	}
@@ -130,29 +162,51 @@ func copyFile(file File, target FS, name string, reportBytes func(int)) (err err
 	if err := output.file.Truncate(output.size()); err != nil {
 		return err
 	}
-	return output.publishFile(target, name+temporarySuffix, name)
+	return output.file.Sync()
 }
 
-// loadAndVerify opens a locked directory, and checks the snapshot's hashes and
-// every record of the archive's gap-free suffix.
-func (s *Store) loadAndVerify() (summary Summary, err error) {
-	names, err := s.volumes.List()
+// publishFiles marks the target for recovery, and gives the staged files among c.files their
+// final names. It first removes the indexes, which might describe other files.
+func (c *directoryCopy) publishFiles() error {
+	names, err := c.target.List()
 	if err != nil {
-		return summary, err
+		return err
 	}
-	if err := s.loadDirectory(names); err != nil {
-		return summary, err
+	indexNames := slices.DeleteFunc(names, func(name string) bool {
+		return !isRunName(name) && len(parseFileHeights([]string{name}, indexSuffix)) == 0
+	})
+	if err := removeFiles(c.target, indexNames...); err != nil {
+		return err
 	}
-	summary = Summary{Identity: s.Identity(), Height: s.CommittedHeight(), SnapshotHeight: s.snapshotHeight}
-	summary.FirstHeight, _ = s.FirstHeight()
-	for height := min(summary.FirstHeight, s.snapshotHeight+1); height <= summary.Height && err == nil; height++ {
-		_, err = s.ReadEntry(height)
+	if err := writeRecoveryFile(c.target, "the directory was restored from a copy"); err != nil {
+		return err
 	}
-	if errors.Is(err, ErrPruned) {
-		return summary, fmt.Errorf("%w: the log does not continue the snapshot: %w", ErrCorrupt, err)
+	for _, name := range slices.Sorted(maps.Keys(c.isStaged)) {
+		if _, isNeeded := c.files[name]; isNeeded {
+			if err := c.target.Rename(name+temporarySuffix, name); err != nil {
+				return err
+			}
+		}
 	}
-	if err != nil || s.snapshotHeight == 0 {
-		return summary, err
-	}
-	return summary, s.verifyLatestSnapshot()
+	return c.target.SyncDirectory()
+}
+
+// removeSupersededFiles removes the earlier files that are not in c.files, except those with a block that c.files lacks.
+func (c *directoryCopy) removeSupersededFiles() error {
+	heights := collectHeights(c.files.listBlockFiles())
+	names := slices.DeleteFunc(slices.Clone(c.existingNames), func(name string) bool {
+		if _, isNeeded := c.files[name]; isNeeded || name == backupFileName {
+			return true
+		}
+		blocks := parseArchiveName(name)
+		for _, height := range parseFileHeights([]string{name}, segmentSuffix) {
+			scan, err := scanSegmentFile(c.target, height)
+			if err != nil {
+				return true
+			}
+			blocks = scan.segment
+		}
+		return blocks != nil && !heights.containsRange(blocks.getHeights())
+	})
+	return errors.Join(removeFiles(c.target, names...), c.target.SyncDirectory())
 }

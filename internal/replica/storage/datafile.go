@@ -97,23 +97,28 @@ func (f *dataFile) useReader(read func(*chunkFileReader) error) error {
 	return read(f.reader)
 }
 
-func (f *dataFile) openReader() error {
-	name, access := f.getName(), f.description.Access
-	file, err := f.set.directory.Open(name, selectOpenMode(access))
+func (f *dataFile) openReader() (err error) {
+	f.reader, err = openDataFile(f.set.directory, f.getName(), selectOpenMode(f.description.Access))
+	return err
+}
+
+// openDataFile checks the file's description against the hash in its name.
+func openDataFile(directory FS, name string, mode OpenMode) (*chunkFileReader, error) {
+	file, err := directory.Open(name, mode)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stored := &storagetypes.FileDescription{}
-	reader := newChunkFileReader(file, name, &stored.ChunkList, access == storagetypes.AccessSequential)
+	reader := newChunkFileReader(file, name, &stored.ChunkList, false)
 	err = reader.readDescription(dataMagic, stored.Decode)
-	if err == nil && stored.ComputeHash() != f.hash {
+	if hash, _ := parseDataFileName(name); err == nil && stored.ComputeHash() != hash {
 		err = fmt.Errorf("%w: %s has the contents of another file", ErrCorrupt, name)
 	}
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	f.reader = reader
-	return nil
+	reader.isCompressed = stored.Access == storagetypes.AccessSequential
+	return reader, nil
 }
 
 func (f *dataFile) closeReader() {

@@ -13,7 +13,8 @@ import (
 )
 
 // FormatVersion is the version of the files that this package writes. It reads earlier ones too.
-const FormatVersion = 2
+// It also rises with the execution rules, so that a release refuses blocks that it cannot execute.
+const FormatVersion = 3
 
 // Errors of a Store, for errors.Is.
 var (
@@ -99,7 +100,11 @@ func stripChecksum(data []byte) (body []byte, valid bool) {
 // encodeEnvelope returns what every file starts with: magic, version, body
 // length, body and checksum. This layout is the same in all versions.
 func encodeEnvelope(magic string, body []byte) []byte {
-	buffer := binary.BigEndian.AppendUint32([]byte(magic), FormatVersion)
+	return encodeVersionedEnvelope(magic, FormatVersion, body)
+}
+
+func encodeVersionedEnvelope(magic string, version uint32, body []byte) []byte {
+	buffer := binary.BigEndian.AppendUint32([]byte(magic), version)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(body)))
 	return appendChecksum(append(buffer, body...), 0)
 }
@@ -110,7 +115,7 @@ func parseEnvelope(name, magic string, data []byte) ([]byte, error) {
 	if len(data) >= envelopeBytes && string(data[:len(magic)]) == magic {
 		size := min(envelopeBytes+int(binary.BigEndian.Uint32(data[8:])), len(data))
 		if envelope, valid := stripChecksum(data[:size]); valid {
-			if version := binary.BigEndian.Uint32(data[4:]); version == 0 || version > FormatVersion {
+			if version := parseEnvelopeVersion(data); version == 0 || version > FormatVersion {
 				return nil, fmt.Errorf("%w: %s has version %d, expected 1 to %d", ErrVersion, name, version, FormatVersion)
 			}
 			return envelope[envelopePrefixBytes:], nil
@@ -118,6 +123,9 @@ func parseEnvelope(name, magic string, data []byte) ([]byte, error) {
 	}
 	return nil, fmt.Errorf("%w: %s has an invalid header", ErrCorrupt, name)
 }
+
+// parseEnvelopeVersion requires data to start with a valid envelope.
+func parseEnvelopeVersion(data []byte) uint32 { return binary.BigEndian.Uint32(data[4:]) }
 
 // wrapAsCorrupt makes err match ErrCorrupt.
 func wrapAsCorrupt(err error) error {

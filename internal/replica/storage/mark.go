@@ -15,6 +15,8 @@ const (
 	AnchorFileName = "ANCHOR"
 	anchorMagic    = "TSRA"
 	markMagic      = "TSRM"
+	// markFormatVersion does not follow FormatVersion, because the mark outlives a return to an earlier release.
+	markFormatVersion = 2
 	// markFileBytes is one sector, so that a power loss cannot tear a write.
 	markFileBytes = 512
 )
@@ -123,7 +125,7 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 }
 
 func (m *MarkFile) writeFile() error {
-	envelope := encodeEnvelope(markMagic, codec.AppendBytes(codec.AppendBytes(nil, []byte(m.fileIdentity)), m.mark))
+	envelope := encodeVersionedEnvelope(markMagic, markFormatVersion, codec.AppendBytes(codec.AppendBytes(nil, []byte(m.fileIdentity)), m.mark))
 	if len(envelope) > markFileBytes {
 		return fmt.Errorf("%s has %d bytes, limit is %d", m.location.Name, len(envelope), markFileBytes)
 	}

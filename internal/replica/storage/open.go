@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 )
 
 // recoveryFileName exists while the consensus state in the log must not be used.
@@ -28,21 +27,23 @@ func Open(directory FS, options Options) (*Store, error) {
 }
 
 func (s *Store) loadDirectory(names []string) (err error) {
-	temporaryNames := selectContentFiles(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return !strings.HasSuffix(name, temporarySuffix)
-	}))
-	if err := removeFiles(s.volumes, temporaryNames...); err != nil {
+	heights := parseFileHeights(names, segmentSuffix)
+	// Both reads refuse a later format, so they precede every change.
+	position, err := readPositionFile(s.directory)
+	if err != nil {
+		return err
+	}
+	last, err := s.scanLastSegment(heights)
+	if err != nil {
+		return err
+	}
+	if err := removeTemporaryFiles(s.volumes, names); err != nil {
 		return err
 	}
 	s.positionFile, err = s.directory.Open(positionFileName, ModeWrite)
 	if err != nil {
 		return err
 	}
-	position, err := readPosition(s.positionFile)
-	if err != nil {
-		return err
-	}
-	heights := parseFileHeights(names, segmentSuffix)
 	// Only a closed segment has an index. Any other would be stale later.
 	for _, height := range parseFileHeights(names, indexSuffix) {
 		if index, found := slices.BinarySearch(heights, height); !found || index == len(heights)-1 {
@@ -65,7 +66,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 		cause, _ := parseEnvelope(recoveryFileName, recoveryMagic, data)
 		s.damage = cmp.Or(string(cause), "the directory is marked for recovery")
 	}
-	if err := s.loadSegments(heights, position); err != nil {
+	if err := s.loadSegments(heights, last, position); err != nil {
 		return err
 	}
 	if err := s.loadArchiveFiles(names); err != nil {
@@ -84,17 +85,25 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	return s.SyncIdle()
 }
 
-func (s *Store) loadSegments(heights []uint64, position syncedPosition) error {
+// scanLastSegment returns nil if there is no segment.
+func (s *Store) scanLastSegment(heights []uint64) (scan *segmentScan, err error) {
 	if len(heights) == 0 {
-		return s.startSegment(1, nil)
+		return scan, nil
 	}
-	scan, err := scanSegmentFile(s.directory, heights[len(heights)-1])
+	scan, err = scanSegmentFile(s.directory, heights[len(heights)-1])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.options.Identity = cmp.Or(s.options.Identity, scan.identity)
 	if scan.identity != "" && scan.identity != s.options.Identity {
-		return fmt.Errorf("%w: identity is %q, expected %q", ErrIdentity, scan.identity, s.options.Identity)
+		return nil, fmt.Errorf("%w: identity is %q, expected %q", ErrIdentity, scan.identity, s.options.Identity)
+	}
+	return scan, nil
+}
+
+func (s *Store) loadSegments(heights []uint64, scan *segmentScan, position syncedPosition) error {
+	if len(heights) == 0 {
+		return s.startSegment(1, nil)
 	}
 	s.active = scan.segment
 	if err := s.checkPosition(position, scan); err != nil {
@@ -127,7 +136,11 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 	if err != nil {
 		return err
 	}
-	return file.Sync()
+	if err := file.Sync(); err != nil || scan.formatVersion == FormatVersion {
+		return err
+	}
+	// Earlier releases check only the version of the last segment, and take newer records for damage.
+	return s.startNextSegment(s.active.endHeight())
 }
 
 // loadClosedSegments loads the segments at all heights but the last. It verifies
@@ -150,6 +163,13 @@ func (s *Store) loadClosedSegments(heights []uint64) error {
 }
 
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+
+func ignoreDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}
 
 // loadClosedSegment reads the records of a segment only if isRecent is set or it has no valid index.
 func loadClosedSegment(directory FS, firstHeight, nextHeight uint64, isRecent bool) (closed *segment, isIntact bool, err error) {

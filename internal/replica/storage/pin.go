@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -16,127 +18,129 @@ const maxPinAttempts = 16
 // pinnedDirectory holds open the files that a restart needs: the latest snapshot, its data files and
 // the segments from its height on. They stay readable if a running replica removes them.
 type pinnedDirectory struct {
-	source FS
-	// names are the files to copy: the segments and indexes by descending height, and the snapshot.
+	FS
+	// names is the listing that the open files belong to.
 	names []string
 	files map[string]File
+	// records describe the snapshot, its data files, and all segments by ascending height.
+	records []fileRecord
+	last    *segmentScan
 }
 
-func pinDirectory(source FS) (*pinnedDirectory, error) {
+// pinnedFile stays open until closeFiles.
+type pinnedFile struct{ File }
+
+func (pinnedFile) Close() error { return nil }
+
+func (p *pinnedDirectory) Open(name string, mode OpenMode) (File, error) {
+	if file, isPinned := p.files[name]; isPinned {
+		return pinnedFile{file}, nil
+	}
+	return p.FS.Open(name, mode)
+}
+
+func pinDirectory(source FS) (_ *pinnedDirectory, err error) {
+	// The position is read first, so that it is not ahead of the log of a running replica.
+	position, err := readPositionFile(source)
+	if err != nil {
+		return nil, err
+	}
 	for range maxPinAttempts {
-		pinned := &pinnedDirectory{source: source, files: map[string]File{}}
-		isConsistent, err := pinned.openFiles()
-		if isConsistent && err == nil {
+		pinned := &pinnedDirectory{FS: source, files: map[string]File{}}
+		err = pinned.openFiles()
+		if err == nil {
+			err = pinned.describeLog(position)
+		}
+		if err == nil {
 			return pinned, nil
 		}
-		if err := errors.Join(err, pinned.closeFiles()); err != nil {
-			return nil, err
+		err = errors.Join(err, pinned.closeFiles())
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 	}
-	return nil, fmt.Errorf("the source directory changed during each of %d attempts to open its files; try again", maxPinAttempts)
+	return nil, err
 }
 
-// openFiles reports false if the replica has replaced its snapshot or pruned a needed segment meanwhile.
-func (p *pinnedDirectory) openFiles() (isConsistent bool, err error) {
-	listed, err := p.source.List()
+// openFiles fails with fs.ErrNotExist if the replica has replaced its snapshot or pruned a needed segment meanwhile.
+func (p *pinnedDirectory) openFiles() (err error) {
+	p.names, err = p.List()
 	if err != nil {
-		return false, err
+		return err
 	}
-	neededNames := p.selectNames(listed)
-	if len(neededNames) == 0 {
-		return false, fmt.Errorf("the source directory has no log segment: %w", fs.ErrNotExist)
-	}
-	err = p.openNamedFiles(neededNames)
-	if err == nil {
-		err = p.openDataFiles(listed)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	// A listing is not atomic, so it may have missed both a new snapshot and the segments pruned after it.
-	relisted, err := p.source.List()
-	return findSnapshotHeight(relisted) == findSnapshotHeight(listed), err
-}
-
-func (p *pinnedDirectory) openNamedFiles(names []string) error {
-	for _, name := range names {
-		file, err := p.source.Open(name, ModeDirect)
-		if err != nil {
+	snapshotHeight := findSnapshotHeight(p.names)
+	for _, height := range slices.Backward(parseFileHeights(p.names, segmentSuffix)) {
+		if err := p.pinFile(formatFileName(height, segmentSuffix)); err != nil {
 			return err
 		}
+		if height <= snapshotHeight {
+			break
+		}
+	}
+	if len(p.files) == 0 {
+		return fmt.Errorf("the source directory has no log segment: %w", fs.ErrNotExist)
+	}
+	if err := p.pinSnapshot(snapshotHeight); err != nil {
+		return err
+	}
+	// A listing is not atomic, so it may have missed both a new snapshot and the segments pruned after it.
+	relisted, err := p.List()
+	if err == nil && findSnapshotHeight(relisted) != snapshotHeight {
+		return fmt.Errorf("the snapshot at height %d was replaced; try again: %w", snapshotHeight, fs.ErrNotExist)
+	}
+	return err
+}
+
+func (p *pinnedDirectory) pinFile(name string) error {
+	file, err := p.FS.Open(name, ModeDirect)
+	if err == nil {
 		p.files[name] = file
+	}
+	return err
+}
+
+func (p *pinnedDirectory) pinSnapshot(height uint64) error {
+	if height == 0 {
+		return nil
+	}
+	snapshotName := formatFileName(height, snapshotSuffix)
+	if err := p.pinFile(snapshotName); err != nil {
+		return err
+	}
+	reader, err := openSnapshotFile(p, height)
+	if err != nil {
+		return err
+	}
+	p.records = append(p.records, fileRecord{Name: snapshotName})
+	for _, name := range listDataFileNames(reader.snapshot) {
+		if !slices.Contains(p.names, name) && slices.Contains(p.names, strings.TrimSuffix(name, dataSuffix)+damagedSuffix) {
+			return fmt.Errorf("%w: %s; let the replica repair it first", storagetypes.ErrDamagedFile, name)
+		}
+		if err := p.pinFile(name); err != nil {
+			return err
+		}
+		p.records = append(p.records, fileRecord{Name: name})
 	}
 	return nil
 }
 
-// openDataFiles adds the files of the latest snapshot to names.
-func (p *pinnedDirectory) openDataFiles(listed []string) error {
-	height := findSnapshotHeight(listed)
-	if height == 0 {
-		return nil
-	}
-	reader, err := openSnapshotFile(p.source, height)
+func (p *pinnedDirectory) describeLog(position syncedPosition) error {
+	segments, err := describeSegments(p, p.names, position)
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, description := range reader.snapshot.Files {
-		hash := description.ComputeHash()
-		name := formatDataFileName(hash, dataSuffix)
-		if !slices.Contains(listed, name) && slices.Contains(listed, formatDataFileName(hash, damagedSuffix)) {
-			err = fmt.Errorf("%w: %s; let the replica repair it first", storagetypes.ErrDamagedFile, name)
-		}
-		names = append(names, name)
+	p.records = append(p.records, segments...)
+	expected := segments[len(segments)-1]
+	p.last, err = scanSegmentFile(p, expected.FirstHeight)
+	if err == nil && p.last.segment.isShorterThan(expected) {
+		return fmt.Errorf("%w: the replica's log is damaged or missing after offset %d of %s", ErrCorrupt, p.last.segment.sizeBytes, expected.Name)
 	}
-	slices.Sort(names)
-	names = slices.Compact(names)
-	p.names = append(p.names, names...)
-	if err == nil {
-		err = p.openNamedFiles(names)
-	}
-	return errors.Join(err, reader.Close())
-}
-
-// selectNames sets names, and returns those that a restart needs.
-func (p *pinnedDirectory) selectNames(listed []string) (neededNames []string) {
-	snapshotHeight, isNeeded := findSnapshotHeight(listed), true
-	for _, height := range slices.Backward(parseFileHeights(listed, segmentSuffix)) {
-		logName, indexName := formatFileName(height, segmentSuffix), formatFileName(height, indexSuffix)
-		p.names = append(p.names, logName)
-		// An index that is written later may describe more than was copied.
-		if _, isListed := slices.BinarySearch(listed, indexName); isListed {
-			p.names = append(p.names, indexName)
-		}
-		if isNeeded {
-			neededNames = append(neededNames, logName)
-		}
-		isNeeded = height > snapshotHeight
-	}
-	if snapshotHeight > 0 && len(neededNames) > 0 {
-		name := formatFileName(snapshotHeight, snapshotSuffix)
-		p.names, neededNames = append(p.names, name), append(neededNames, name)
-	}
-	return neededNames
-}
-
-// takeFile returns an open file, which the caller closes.
-func (p *pinnedDirectory) takeFile(name string) (File, error) {
-	file, isPinned := p.files[name]
-	if !isPinned {
-		return p.source.Open(name, ModeDirect)
-	}
-	delete(p.files, name)
-	return file, nil
+	return err
 }
 
 func (p *pinnedDirectory) closeFiles() (err error) {
-	for _, name := range p.names {
-		if file, isPinned := p.files[name]; isPinned {
-			err = errors.Join(err, file.Close())
-		}
+	for _, name := range slices.Sorted(maps.Keys(p.files)) {
+		err = errors.Join(err, p.files[name].Close())
 	}
 	return err
 }

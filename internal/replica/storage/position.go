@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -36,14 +37,17 @@ func (s *Store) writePosition(offset int64) error {
 	return err
 }
 
-// readPosition returns the first valid copy.
-func readPosition(file File) (position syncedPosition, err error) {
-	data, err := readRange(file, 0, pageBytes)
+// readPositionFile returns the first valid copy.
+func readPositionFile(directory FS) (position syncedPosition, err error) {
+	data, err := readFileRange(directory, positionFileName, 0, 0, pageBytes)
 	for _, offset := range [...]int{positionCopyOffset, 0} {
 		if offset >= len(data) {
 			continue // Earlier versions write only the first copy.
 		}
 		body, copyErr := parseEnvelope(positionFileName, positionMagic, data[offset:])
+		if errors.Is(copyErr, ErrVersion) {
+			return position, copyErr
+		}
 		if copyErr != nil {
 			position.hasDamagedCopy = true
 			continue
@@ -52,7 +56,7 @@ func readPosition(file File) (position syncedPosition, err error) {
 		position.firstHeight, position.salt, position.offset = reader.ReadUint64(), reader.ReadUint64(), int64(reader.ReadUint64())
 		position.hasValidCopy = true
 	}
-	return position, err
+	return position, ignoreDamage(err)
 }
 
 // checkPosition discards the state if the position is lost. Open syncs a position

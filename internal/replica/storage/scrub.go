@@ -61,7 +61,7 @@ func (s *Store) scrubSegment(closed *segment) error {
 
 func (s *Store) verifySegment(closed *segment) (isIntact bool, err error) {
 	if closed.isArchived() {
-		return s.verifyArchiveFile(closed)
+		return verifyArchiveFile(s.volumes, closed)
 	}
 	scan, err := scanSegmentFile(s.directory, closed.firstHeight)
 	return err == nil && scan.segment.commitCount >= closed.commitCount, err

@@ -88,6 +88,7 @@ func publishSegment(directory FS, created *segment, output *appender) error {
 type segmentScan struct {
 	segment       *segment
 	identity      string
+	formatVersion uint32
 	state         []byte
 	pendingBlocks map[uint64]extent
 	// damaged reports that the file itself proves that damage follows the prefix.
@@ -118,7 +119,7 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 	if reader.Finish() == nil && headerHeight == firstHeight {
 		scanned.salt, scanned.sizeBytes, scan.identity = salt, int64(envelopeBytes+len(header)), string(identity)
 		scan.damaged = !scan.applyRecords(data) || provesDamage(data, int(scanned.sizeBytes), salt)
-		scan.state = bytes.Clone(scan.state)
+		scan.state, scan.formatVersion = bytes.Clone(scan.state), parseEnvelopeVersion(data)
 	}
 	scan.invalidBytes = len(bytes.TrimRight(data[scanned.sizeBytes:], "\x00"))
 	return scan, nil

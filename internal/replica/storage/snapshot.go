@@ -133,24 +133,6 @@ func (s *Store) loadLatestSnapshot(names []string) error {
 	return errors.Join(reader.Close(), s.removeOldSnapshots(height))
 }
 
-// verifyLatestSnapshot reads every chunk. No other goroutine may be using the Store.
-func (s *Store) verifyLatestSnapshot() error {
-	reader, err := openSnapshotFile(s.directory, s.snapshotHeight)
-	if err != nil {
-		return err
-	}
-	verifyChunks := func(chunks *storagetypes.ChunkList, readChunk func(int) ([]byte, error)) {
-		for index := 0; index < len(chunks.ChunkHashes) && err == nil; index++ {
-			_, err = readChunk(index)
-		}
-	}
-	verifyChunks(reader.chunks, reader.ReadChunk)
-	for _, file := range s.dataFiles.latestFiles {
-		verifyChunks(&file.Description().ChunkList, file.ReadChunk)
-	}
-	return errors.Join(err, reader.Close())
-}
-
 // removeOldSnapshots records a durable snapshot and keeps only the latest.
 func (s *Store) removeOldSnapshots(durableHeight uint64) error {
 	s.mutex.Lock()

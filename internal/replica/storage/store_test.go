@@ -58,7 +58,7 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 	requireNoError(t, createStore(t, directory, smallSegments).Close())
 	file, err := directory.Open(listFiles(t, directory, ".log")[0], storage.ModeWrite)
 	requireNoError(t, err)
-	header := []byte("TSRL\x00\x00\x00\x03\x00\x00\x00\x00")
+	header := append(binary.BigEndian.AppendUint32([]byte("TSRL"), storage.FormatVersion+1), 0, 0, 0, 0)
 	_, err = file.WriteAt(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, crc32.MakeTable(crc32.Castagnoli))), 0)
 	requireNoError(t, err)
 	_, err = storage.Open(directory, smallSegments)

@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Restore copies a backup of the ledger named identity to a data directory that is empty except for
+// archive files of that ledger, which it keeps. The replica then starts as recovering.
+func Restore(backup, target FS, identity string, reportBytes func(count int)) (summary Summary, err error) {
+	record, err := readBackupRecord(backup)
+	if err != nil {
+		return summary, err
+	}
+	if record.Identity != identity {
+		return summary, fmt.Errorf("%w: the backup's identity is %q, expected %q", ErrIdentity, record.Identity, identity)
+	}
+	err = runCopy(target, identity, reportBytes, func(c *directoryCopy) (err error) {
+		if err := c.stageRestore(backup, record); err != nil {
+			return err
+		}
+		summary, err = record.checkFiles(c.files)
+		if err != nil {
+			return err
+		}
+		if err := c.publishFiles(); err != nil {
+			return errors.Join(err, removeFiles(target, slices.DeleteFunc(c.files.listNames(), isArchiveName)...))
+		}
+		return c.removeSupersededFiles()
+	})
+	return summary, err
+}
+
+func (c *directoryCopy) stageRestore(backup FS, record backupRecord) (err error) {
+	if err := checkEmpty(slices.DeleteFunc(slices.Clone(c.existingNames), isArchiveName)); err != nil {
+		return err
+	}
+	if err := c.keepIntactArchiveFiles(); err != nil {
+		return err
+	}
+	keptHeights := collectHeights(c.files.listBlockFiles())
+	for _, file := range record.Files {
+		if isArchiveName(file.Name) && keptHeights.containsRange(file.heightRange) {
+			_, err = verifyFile(backup, file.Name, c.identity)
+		} else {
+			err = c.stageFile(backup, file.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.stageSnapshot(backup, record.SnapshotHeight)
+}
