@@ -17,15 +17,18 @@ func (l *Ledger) ListAwaitedLedgers(encoded []byte) (awaited label.Set) {
 	}
 	l.refreshCache()
 	order := &request.Order
-	var sample [1]record
+	var sample []record
 	index, stride := 0, 1+order.InputCount()/(maxSampledInputs+1)
-	for _, input := range order.Inputs {
-		isLoaded := index%stride == 0 && input.Source == l.id && l.loadActiveInput(input, &sample[0]) == message.ReasonNone
+	for position, input := range order.Inputs {
+		var loaded record
+		isLoaded := index%stride == 0 && input.Source == l.id && l.loadActiveInput(input, &loaded) == message.ReasonNone
 		if isLoaded {
-			awaited = awaited.Union(l.collectAwaitedIssuers(&order.Header, sample[:]))
+			loaded.outgoing.position = position
+			sample = append(sample, loaded)
 		}
 		index++
 	}
+	awaited = l.collectAwaitedIssuers(order, sample)
 	awaited.Add(order.Header.Destination)
 	return awaited
 }

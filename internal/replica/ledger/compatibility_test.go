@@ -78,3 +78,17 @@ func TestScheduleResultsMatchReleasedRules(t *testing.T) {
 	}
 	results.requireDigest(t, "5ffaa0a1970e50fde2c09a9889e5760ae14b902be9e50936dcce4564eddb8c95")
 }
+
+func TestScheduleResultsMatchRulesVersion2(t *testing.T) {
+	results := resultHash{sha256.New()}
+	for seed := range uint64(60) {
+		s := newScheduleWithPolicy(t, seed, 2, 2)
+		s.onBlock = results.addBlock
+		for range scheduleStepCount {
+			s.runStep()
+			s.maybeChangePolicy()
+		}
+		s.deliverMessages()
+	}
+	results.requireDigest(t, "5fa15c2acbe61a2613a9dff2dcf59f9f880a94e5cb50aa746bc65a89c6503c9f")
+}

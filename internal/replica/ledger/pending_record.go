@@ -82,7 +82,7 @@ func (p *pendingOrder) decodePlan() *settlementPlan {
 		input, transit := plan.extendInputs()
 		transit.digest = receipt.Digest(reader.ReadFixed(digestSize))
 		reader.Advance(transit.issuers.DecodeAt(reader.Position()))
-		transit.variant = receipt.Variant(reader.ReadUint32())
+		transit.variant, transit.changesOwner = receipt.Variant(reader.ReadUint32()), false
 		input.FirstOutput, input.OutputCount, input.Version = int(reader.ReadUvarint()), int(reader.ReadUvarint()), reader.ReadUvarint()
 		reader.ReadInto(input.OwnerPrefix[:])
 		input.ID, input.Source, input.SourceHeight = receipt.ID(reader.ReadFixed(idSize)), plan.groups[0].source, sourceHeight

@@ -21,7 +21,7 @@ func (l *Ledger) Policy() message.Policy {
 func (l *Ledger) hasChangedPolicy() bool { return l.announced[l.id].policy.Version > 0 }
 
 // needsConfirmation reports whether an order's destination waits for all issuers
-// of an input from source. Another ledger's policy can be out of date here, so it
+// of an input from source, except for needsLocalConfirmation. Another ledger's policy can be out of date here, so it
 // selects only urgency and early rejection; the destination enforces its own.
 func (l *Ledger) needsConfirmation(mode receipt.Mode, source, destination label.LedgerID) bool {
 	return mode == receipt.ModeConfirmed || (source != destination && l.announced[destination].policy.RequiresConfirmation(source))

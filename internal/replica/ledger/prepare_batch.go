@@ -48,6 +48,7 @@ type batchArena struct {
 type messageSummary struct {
 	kind                     message.Kind
 	isMalformed, hasOneState bool
+	hasSeveralIssuers        bool
 	// The roles of this ledger that the message is for.
 	isForSource, isForDestination, isForIssuer bool
 	// isSingleTransfer marks an Export or Settle of one transfer, if its step and signature are valid.
@@ -156,7 +157,7 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	p.assignRoles(m, encoded)
 	p.addExportSignatures(&work.signatures, m, len(arena.summaries))
 	summary := messageSummary{
-		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id),
+		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id), hasSeveralIssuers: m.issuers.Len() > 1,
 		isForSource: m.Kind == message.KindSettleNotice || (m.Kind == message.KindSettle && countInputs(&m.Order.Order, p.id) > 0),
 		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID, source: m.Source, inputCount: uint16(m.InputCount),
 	}

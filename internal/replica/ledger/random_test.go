@@ -51,11 +51,11 @@ func TestRandomSchedules(t *testing.T) {
 }
 
 // TestRandomSchedulesUnderRequireConfirmed starts all ledgers with that policy. With an odd seed
-// they start on rules version 1, and each upgrades at a random step, while orders are open.
+// they start on rules version 1 or 2, and each upgrades at a random step, while orders are open.
 func TestRandomSchedulesUnderRequireConfirmed(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScheduleWithPolicy(t, seed, ledger.LatestRulesVersion-uint8(seed%2), 1)
+			s := newScheduleWithPolicy(t, seed, []uint8{ledger.LatestRulesVersion, 1, ledger.LatestRulesVersion, 2}[seed%4], 1)
 			for range scheduleStepCount {
 				s.runStep()
 				if s.drawOneIn(10) {

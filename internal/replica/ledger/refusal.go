@@ -35,15 +35,30 @@ func (l *Ledger) findRefusal(reason message.Reason, waiting *waitingOrder) refus
 	return l.checkAwaitedIssuers(waiting.missingIssuers.Subtract(waiting.exported))
 }
 
-// collectAwaitedIssuers returns the issuers whose Confirm the destination needs for inputs, which are this source's.
-func (l *Ledger) collectAwaitedIssuers(header *receipt.OrderHeader, inputs []record) (awaited label.Set) {
-	if !l.needsConfirmation(header.Mode, l.id, header.Destination) {
+// collectAwaitedIssuers returns the issuers whose Confirm the destination needs for inputs, which are
+// this source's and have their positions in order.
+func (l *Ledger) collectAwaitedIssuers(order *receipt.Order, inputs []record) (awaited label.Set) {
+	header := &order.Header
+	if header.Destination != l.id {
+		if l.needsConfirmation(header.Mode, l.id, header.Destination) {
+			return collectRecordIssuers(inputs, func(*record) bool { return true })
+		}
 		return awaited
 	}
-	for index := range inputs {
-		if header.Destination != l.id || !inputs[index].isConfirmed() {
-			awaited = awaited.Union(inputs[index].state.Backing.Issuers())
+	isSold := func(input *record) bool {
+		return changesOwner(&order.Items[input.outgoing.position.Item], &input.state.Owner)
+	}
+	soldIssuers := collectRecordIssuers(inputs, isSold)
+	return collectRecordIssuers(inputs, func(input *record) bool {
+		return l.needsLocalConfirmation(header.Mode, localInput{input.isConfirmed(), isSold(input)}, soldIssuers)
+	})
+}
+
+func collectRecordIssuers(records []record, isSelected func(*record) bool) (issuers label.Set) {
+	for index := range records {
+		if isSelected(&records[index]) {
+			issuers = issuers.Union(records[index].state.Backing.Issuers())
 		}
 	}
-	return awaited
+	return issuers
 }

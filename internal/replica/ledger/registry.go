@@ -88,14 +88,15 @@ func (l *Ledger) selectStep(statement *preparedMessage, source *transition.Step)
 		}
 	}
 	step.kind, step.author, step.holder, step.orderID = statement.Kind, statement.Author, source.Holder, statement.OrderID
-	l.setStepContext(header.Mode)
+	l.setStepContext(header.Mode, statement.issuers.Len() > 1 || !statement.Order.IsComplete())
 	return true
 }
 
 // setStepContext sets the fields of l.step that depend on this ledger's state.
-func (l *Ledger) setStepContext(mode receipt.Mode) {
+func (l *Ledger) setStepContext(mode receipt.Mode, hasOtherIssuers bool) {
 	step := &l.step
-	step.isAwaited = step.kind == message.KindExport && l.needsConfirmation(mode, step.author, step.holder)
+	step.isAwaited = step.kind == message.KindExport &&
+		(l.needsConfirmation(mode, step.author, step.holder) || step.author == step.holder && l.mayAwaitLocalSale(step.holder, hasOtherIssuers))
 	step.height, step.receivedAt, step.sentAt = l.block.Height, l.block.Time, l.channelStates[step.author].clock
 }
 

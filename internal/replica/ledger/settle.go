@@ -83,6 +83,7 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}
 	l.collectConfirmedGroups(s, waiting.confirmedBy)
+	soldIssuers := s.collectSoldIssuers()
 	for index := range s.inputs {
 		input, transit := &s.inputs[index], &s.transits[index]
 		pendingIssuers := transit.issuers.Subtract(s.confirmedBySource[input.Source])
@@ -92,13 +93,18 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		if !pendingIssuers.IsEmpty() {
 			pendingIssuers = pendingIssuers.Subtract(l.getEarlyConfirms(makeEarlyConfirmKey(&s.orderID, &transit.digest)))
 		}
-		if input.Source == l.id && l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed() {
-			pendingIssuers = label.Set{}
+		isAwaited := l.needsConfirmation(s.mode, input.Source, l.id)
+		if input.Source == l.id {
+			isConfirmed := l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed()
+			isAwaited = l.needsLocalConfirmation(s.mode, localInput{isConfirmed, transit.changesOwner}, soldIssuers)
+			if isConfirmed && !isAwaited {
+				pendingIssuers = label.Set{}
+			}
 		}
 		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
 			waiting.addMissingIssuers(label.NewSet(l.id))
 		}
-		if s.hasSecondarySlot || l.needsConfirmation(s.mode, input.Source, l.id) {
+		if s.hasSecondarySlot || isAwaited {
 			waiting.addMissingIssuers(pendingIssuers)
 		}
 		// Only an item with one input can settle unconfirmed.

@@ -36,10 +36,22 @@ type inputTransit struct {
 	issuers label.Set
 	// variant is that of the input at the destination.
 	variant receipt.Variant
+	// changesOwner is false in the plan of a pending order, which has no local input.
+	changesOwner bool
 }
 
 func (p *planLists) reset() {
 	p.inputs, p.transits, p.outputs, p.groups = p.inputs[:0], p.transits[:0], p.outputs[:0], p.groups[:0]
+}
+
+// collectSoldIssuers returns the issuers of the inputs that change their owner.
+func (p *planLists) collectSoldIssuers() (issuers label.Set) {
+	for index := range p.transits {
+		if transit := &p.transits[index]; transit.changesOwner {
+			issuers = issuers.Union(transit.issuers)
+		}
+	}
+	return issuers
 }
 
 // settlementPlanner holds the buffers of planSettlement.
@@ -144,6 +156,7 @@ func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutp
 	copy(input.OwnerPrefix[:], state.Owner[:])
 	transit.digest = export.Steps[stateIndex].Produced[0]
 	transit.issuers = state.Backing.Issuers()
+	transit.changesOwner = changesOwner(export.Steps[stateIndex].Item, &state.Owner)
 	transit.variant = state.ComputeVariant(export.Order.Header.Destination)
 }
 

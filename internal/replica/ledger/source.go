@@ -40,7 +40,8 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 		l.rejectOrder(orderID, order, refusal{reason: reason})
 		return
 	}
-	if cause := l.checkAwaitedIssuers(l.collectAwaitedIssuers(&order.Header, l.export.records)); cause.reason != message.ReasonNone {
+	awaitedIssuers := l.collectAwaitedIssuers(order, l.export.records)
+	if cause := l.checkAwaitedIssuers(awaitedIssuers); cause.reason != message.ReasonNone {
 		l.rejectOrder(orderID, order, cause)
 		return
 	}
@@ -65,7 +66,8 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 		l.registerOwnExport(export, prepared)
 		issuers.Remove(l.id)
 	}
-	isAwaited := l.needsConfirmation(order.Header.Mode, l.id, destination)
+	isAwaited := l.needsConfirmation(order.Header.Mode, l.id, destination) || !awaitedIssuers.IsEmpty() ||
+		destination == l.id && l.mayAwaitLocalSale(l.id, len(states) < order.InputCount())
 	if prepared.selector != nil {
 		l.sendPartsToIssuers(*export, *prepared.selector, issuers, isAwaited)
 	} else {

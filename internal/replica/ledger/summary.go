@@ -62,7 +62,7 @@ func (l *Ledger) registerSingleTransfer(author label.LedgerID, orderID receipt.O
 	consumed := &step.consumed[0]
 	consumed.digest, consumed.state.ID, consumed.state.Version, consumed.source = digests[0], summary.receiptID, summary.version, summary.source
 	step.produced, step.receiptIDs = append(step.produced[:0], digests[1]), append(step.receiptIDs[:0], summary.receiptID)
-	l.setStepContext(summary.mode)
+	l.setStepContext(summary.mode, summary.hasSeveralIssuers)
 	isPrepared := l.maybePrepareSettle(step, step.consumed, outputs)
 	if !isPrepared {
 		l.registerStep()
