@@ -23,7 +23,7 @@ func (s *Store) loadArchiveFiles(names []string) error {
 func checkArchiveIdentity(directory FS, name, expected string) error {
 	data, err := readFileRange(directory, name, 0, 0, pageBytes)
 	if err != nil {
-		return err
+		return ignoreDamage(err)
 	}
 	identity, err := parseEnvelope(name, archiveMagic, data)
 	if isDamage(err) {

@@ -48,7 +48,7 @@ func verifyArchiveFile(directory FS, archived *segment) (isIntact bool, err erro
 func (s *Store) repairArchiveFile(damaged *segment) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	entries, err := s.salvageArchiveFile(damaged)
+	entries, isReadable, err := s.salvageArchiveFile(damaged)
 	if err != nil {
 		return err
 	}
@@ -59,24 +59,27 @@ func (s *Store) repairArchiveFile(damaged *segment) error {
 	s.replaceClosedSegments([]*segment{damaged}, copies...)
 	s.logger.Error("an archive file is damaged; its intact blocks are kept",
 		"file", damaged.archiveName, "missing_block_count", damaged.commitCount-countCommits(copies))
+	if !isReadable {
+		return s.quarantineFile(damaged.archiveName)
+	}
 	return s.removeSegmentFiles(damaged)
 }
 
 // salvageArchiveFile returns the entries of the intact frames in ascending order. A missing file has none.
-func (s *Store) salvageArchiveFile(damaged *segment) (entries []storagetypes.Entry, err error) {
-	data, err := readFile(s.volumes, damaged.archiveName, ModeDirect)
+func (s *Store) salvageArchiveFile(damaged *segment) (entries []storagetypes.Entry, isReadable bool, err error) {
+	data, isReadable, err := readAvailablePages(s.volumes, damaged.archiveName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, false, err
 	}
 	for offset := findNextRecord(data, 0, damaged); offset >= 0; {
 		frame, location, _ := parseRecord(data[offset:], damaged.salt, uint32(offset))
 		decoded, err := compaction.DecodeFrame(frame.fields[0])
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		entries = append(entries, decoded...)
 		offset = findNextRecord(data, int(location.end()), damaged)
 	}
 	slices.SortFunc(entries, func(first, second storagetypes.Entry) int { return cmp.Compare(first.Height, second.Height) })
-	return entries, nil
+	return entries, isReadable, nil
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 )
 
+// mediaErrors report a bad sector, or a checksum or structure that the file system found invalid.
+var mediaErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
+
 // bypassPageCache only saves CPU time, so a file system may refuse it.
 func bypassPageCache(file *os.File) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)

@@ -2,7 +2,12 @@
 
 package storage
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
+
+var mediaErrors = []error{syscall.EIO, syscall.EBADMSG}
 
 func bypassPageCache(*os.File) {}
 

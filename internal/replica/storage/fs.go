@@ -81,6 +81,9 @@ func (b *readBuffer) readRange(file File, offset int64, size int) ([]byte, error
 // readInto returns the part of buffer that the file fills from offset on.
 func readInto(file File, offset int64, buffer []byte) ([]byte, error) {
 	count, err := file.ReadAt(buffer, offset)
+	if isUnreadable(err) {
+		return nil, wrapAsCorrupt(err)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

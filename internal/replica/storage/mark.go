@@ -59,7 +59,7 @@ func OpenMark(data FS, location MarkLocation) (*MarkFile, error) {
 func (m *MarkFile) loadMark() error {
 	content, readErr := readRange(m.file, 0, markFileBytes)
 	names, listErr := m.data.List()
-	if err := errors.Join(readErr, listErr); err != nil {
+	if err := errors.Join(ignoreDamage(readErr), listErr); err != nil {
 		return err
 	}
 	body, err := parseEnvelope(m.location.Name, markMagic, content)

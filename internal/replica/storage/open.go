@@ -60,7 +60,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 	}
 	if slices.Contains(names, recoveryFileName) {
 		data, err := readFile(s.directory, recoveryFileName, 0)
-		if err != nil {
+		if ignoreDamage(err) != nil {
 			return err
 		}
 		cause, _ := parseEnvelope(recoveryFileName, recoveryMagic, data)
@@ -162,7 +162,9 @@ func (s *Store) loadClosedSegments(heights []uint64) error {
 	return nil
 }
 
-func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || isUnreadable(err)
+}
 
 func ignoreDamage(err error) error {
 	if isDamage(err) {

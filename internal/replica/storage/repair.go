@@ -28,7 +28,7 @@ func (s *Store) replaceActiveSegment(position syncedPosition) error {
 	if damaged.sizeBytes == 0 && position.firstHeight == damaged.firstHeight {
 		damaged.salt = position.salt // The header, which has the salt, is damaged.
 	}
-	runs, err := salvageSegment(s.directory, damaged)
+	runs, isReadable, err := salvageSegment(s.directory, damaged)
 	if err != nil {
 		return err
 	}
@@ -48,6 +48,11 @@ func (s *Store) replaceActiveSegment(position syncedPosition) error {
 		}
 		cause := fmt.Sprintf("synced data after offset %d of %s is damaged or missing", damaged.sizeBytes, damaged.logName())
 		if err := s.discardState(cause); err != nil {
+			return err
+		}
+	}
+	if !isReadable && nextHeight == damaged.firstHeight {
+		if err := s.quarantineFile(damaged.logName()); err != nil {
 			return err
 		}
 	}
@@ -91,13 +96,18 @@ func (s *Store) repairSegment(damaged *segment, endHeight uint64) error {
 
 // copyIntactEntries returns ascending new segments.
 func (s *Store) copyIntactEntries(damaged *segment, firstHeight, endHeight uint64) ([]*segment, error) {
-	runs, err := salvageSegment(s.directory, damaged)
+	runs, isReadable, err := salvageSegment(s.directory, damaged)
 	if err != nil {
 		return nil, err
 	}
 	// A copy may get the damaged segment's name, and must not inherit its index.
 	if err := errors.Join(removeFiles(s.directory, damaged.indexName()), s.directory.SyncDirectory()); err != nil {
 		return nil, err
+	}
+	if !isReadable && firstHeight == damaged.firstHeight {
+		if err := s.quarantineFile(damaged.logName()); err != nil {
+			return nil, err
+		}
 	}
 	var entries []storagetypes.Entry
 	for _, run := range runs {

@@ -29,19 +29,18 @@ type recordRun struct {
 }
 
 // salvageSegment returns the runs of a damaged segment in file order. A missing file has none.
-func salvageSegment(directory FS, damaged *segment) ([]recordRun, error) {
-	data, err := readFile(directory, damaged.logName(), ModeDirect)
+func salvageSegment(directory FS, damaged *segment) (runs []recordRun, isReadable bool, err error) {
+	data, isReadable, err := readAvailablePages(directory, damaged.logName())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, false, err
 	}
-	var runs []recordRun
 	for offset := findNextRecord(data, 0, damaged); offset >= 0; {
 		run := readRecordRun(data, offset, damaged.salt)
 		run.precedesDamage = provesDamage(data, run.endOffset, damaged.salt)
 		runs = append(runs, run)
 		offset = findNextRecord(data, run.endOffset, damaged)
 	}
-	return runs, nil
+	return runs, isReadable, nil
 }
 
 // findNextRecord returns the offset of the first valid block, commit or frame from offset on, or -1.

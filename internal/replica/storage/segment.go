@@ -100,11 +100,15 @@ type segmentScan struct {
 }
 
 func scanSegmentFile(directory FS, firstHeight uint64) (*segmentScan, error) {
-	data, err := readFile(directory, formatFileName(firstHeight, segmentSuffix), ModeDirect)
+	data, isComplete, err := readAvailablePages(directory, formatFileName(firstHeight, segmentSuffix))
 	if err != nil {
 		return nil, err
 	}
-	return scanSegment(data, firstHeight)
+	scan, err := scanSegment(data, firstHeight)
+	if err == nil && !isComplete {
+		scan.damaged = true
+	}
+	return scan, err
 }
 
 func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {

@@ -159,7 +159,11 @@ func (s *Store) SnapshotHeight() uint64 {
 // so that a download need not fetch them. No other goroutine may be using the Store.
 func (s *Store) DiscardSnapshot() error {
 	name := formatFileName(s.snapshotHeight, snapshotSuffix)
+	_, err := verifySnapshotFile(s.directory, s.snapshotHeight)
 	s.snapshotHeight, s.dataFiles.latestHeight = 0, 0
 	s.dataFiles.setLatestFiles(0, nil)
+	if err == nil || isUnreadable(err) {
+		return s.quarantineFile(name)
+	}
 	return removeFiles(s.directory, name)
 }

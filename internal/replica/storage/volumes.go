@@ -47,8 +47,10 @@ func (v volumesFS) List() ([]string, error) {
 }
 
 func (v volumesFS) Rename(oldName, newName string) error {
-	if isOnArchiveVolume(newName) {
-		return renameDurably(v.archive, oldName, newName)
+	if isOnArchiveVolume(oldName) {
+		if err := renameDurably(v.archive, oldName, newName); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return v.data.Rename(oldName, newName)
 }
