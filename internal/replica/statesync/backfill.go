@@ -134,8 +134,8 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 			return clock.Never
 		case !b.isCompact && round.lackingPeers.Len() >= attestationQuorum:
 			b.round, b.isCompact = nil, true
-		case now < round.startTime.Add(b.timeout):
-			return round.startTime.Add(b.timeout)
+		case now < b.computeDeadline():
+			return b.computeDeadline()
 		default:
 			b.handleTimeout()
 		}
@@ -156,6 +156,14 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	return now.Add(b.timeout)
 }
 
+// computeDeadline allows more time for a fragmented response.
+func (b *backfill) computeDeadline() clock.Instant {
+	if b.findExchange(b.source, b.selectKind(KindEntries)).incoming.fragmentCount > 0 {
+		return b.round.startTime.Add(maxRequestTimeout)
+	}
+	return b.round.startTime.Add(b.timeout)
+}
+
 func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
 	b.isCompact, b.lastHeight = b.isCompact && height <= b.lastHeight, height
 	b.round = &backfillRound{height: height, count: count, startTime: now}
@@ -164,7 +172,7 @@ func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
 		if peer == b.source {
 			request.Kind = b.selectKind(KindEntriesRequest)
 		}
-		b.host.Send(peer, request)
+		b.sendRequest(peer, request)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	// stallTimeout ends a download that has had no chunk for this long and that
 	// only possible liars still offer.
 	stallTimeout = 30 * time.Second
+	// abandonTimeout ends any download without progress, once a later snapshot is attested.
+	abandonTimeout = 2 * stallTimeout
 )
 
 // fetcher selects a snapshot from the peers' offers and downloads it.
@@ -87,7 +89,8 @@ func (f *fetcher) advanceFetch(now clock.Instant, minHeight, replayableHeight ui
 
 func (f *fetcher) isObsolete(now clock.Instant, d *download, obsoleteHeight uint64, isTargetUseful bool) bool {
 	if !d.isRepair() {
-		return d.target.Height <= obsoleteHeight || f.isUnavailable(now, d)
+		isSuperseded := isTargetUseful && f.selectTarget().Height > d.target.Height && now >= d.progressTime.Add(abandonTimeout)
+		return d.target.Height <= obsoleteHeight || isSuperseded || f.isUnavailable(now, d)
 	}
 	// Peers that have a later snapshot may have removed the file.
 	damaged := f.store.ListDamagedFiles()
@@ -117,7 +120,7 @@ func (f *fetcher) pollPeers() {
 		d.pollCount++
 		if d.pollCount&(d.pollCount-1) == 0 || d.pollCount%16 == 0 {
 			for peer := range f.iteratePeers {
-				f.host.Send(peer, &Message{Kind: KindDescriptionRequest, Height: height})
+				f.sendRequest(peer, &Message{Kind: KindDescriptionRequest, Height: height})
 			}
 		}
 	}

@@ -40,8 +40,8 @@ func (s *Syncer) advanceForkCheck(now clock.Instant) (isFinished bool) {
 	check.header, check.retryTime, check.responders = certified.Header, now.Add(minRequestTimeout), 0
 	check.requestCount++
 	for peer := range s.iteratePeers {
-		s.host.Send(peer, &Message{Kind: KindEntriesRequest, Height: entry.Height, Count: 1})
-		s.host.Send(peer, &Message{Kind: KindCompactEntriesRequest, Height: entry.Height, Count: 1})
+		s.sendRequest(peer, &Message{Kind: KindEntriesRequest, Height: entry.Height, Count: 1})
+		s.sendRequest(peer, &Message{Kind: KindCompactEntriesRequest, Height: entry.Height, Count: 1})
 	}
 	return false
 }

@@ -39,7 +39,12 @@ const (
 	KindCompactDigestsRequest
 	KindCompactDigests
 
-	lastKind = KindCompactDigests
+	// KindFragmentRequest asks for fragment Index of a response that exceeds a frame.
+	// Height is the kind of that response, and Digests has the hash of its encoding.
+	KindFragmentRequest
+	KindFragment // Height, Digests, Index, Count, Data
+
+	lastKind = KindFragment
 )
 
 // Limits of a Message.
@@ -66,6 +71,16 @@ type Message struct {
 	Snapshot     *storagetypes.Snapshot
 	Entries      []storagetypes.Entry
 	Digests      [][32]byte
+}
+
+func (m *Message) countEntryBytes() (sizeBytes int) {
+	if m.Snapshot != nil {
+		sizeBytes = m.Snapshot.Entry.SizeBytes()
+	}
+	for index := range m.Entries {
+		sizeBytes += m.Entries[index].SizeBytes()
+	}
+	return sizeBytes
 }
 
 // AppendTo appends the canonical encoding.

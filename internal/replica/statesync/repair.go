@@ -48,7 +48,7 @@ func (s *Syncer) AdvanceRepair(now clock.Instant, height, maxLagBlocks uint64) (
 func (s *Syncer) requestRepairEntry(now clock.Instant, height uint64, timeout time.Duration) {
 	s.repair = entryRepair{height: height, requestTime: now, timeout: timeout}
 	for peer := range s.iteratePeers {
-		s.host.Send(peer, &Message{Kind: KindEntriesRequest, Height: height, Count: 1})
+		s.sendRequest(peer, &Message{Kind: KindEntriesRequest, Height: height, Count: 1})
 	}
 }
 

@@ -50,7 +50,7 @@ func (s *session) retainLeases(heights ...uint64) {
 }
 
 func (s *Syncer) expireLeases(now clock.Instant) clock.Instant {
-	next, leasedHeight := clock.Never, uint64(math.MaxUint64)
+	next, leasedHeight := s.advanceFragments(now), uint64(math.MaxUint64)
 	for index := range s.sessions {
 		if peer := &s.sessions[index]; now >= peer.expiryTime {
 			peer.retainLeases()
@@ -76,9 +76,16 @@ func (s *Syncer) handleRequest(now clock.Instant, from uint8, request *Message) 
 	peer.readCount++
 	reader := peer.findReader(request.Height)
 	var response *Message
-	s.host.RunInBackground(func() { response = s.readResponse(request, reader) }, func(clock.Instant) {
+	var large *largeResponse
+	s.host.RunInBackground(func() {
+		response = s.readResponse(request, reader)
+		large = encodeLargeResponse(response)
+	}, func(now clock.Instant) {
 		peer.readCount--
-		if response != nil {
+		if large != nil {
+			s.findExchange(from, response.Kind).outgoing = *large
+			s.sendFragment(now, from, response.Kind, 0)
+		} else if response != nil {
 			s.host.Send(from, response)
 		}
 	})

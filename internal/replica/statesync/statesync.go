@@ -67,6 +67,7 @@ type Syncer struct {
 	err      error
 
 	sessions  [proof.ReplicaCount]session
+	exchanges [proof.ReplicaCount][len(fragmentedKinds)]fragmentExchange
 	fetcher   fetcher
 	backfill  backfill
 	repair    entryRepair
@@ -102,6 +103,10 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 	case KindCompactEntries, KindCompactDigests:
 		s.backfill.handleResponse(from, message)
 		s.handleForkCheckResponse(from, message)
+	case KindFragmentRequest:
+		s.handleFragmentRequest(now, from, message)
+	case KindFragment:
+		s.handleFragment(now, from, message)
 	default:
 		s.handleRequest(now, from, message)
 	}
