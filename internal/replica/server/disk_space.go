@@ -30,20 +30,14 @@ func (c Config) measureArchiveFreeBytes() int64 {
 	return freeBytes
 }
 
-// checkDiskSpace returns an error if one of directories is down to its reserve. It
+// checkDiskSpace returns an error if directory is down to its reserve. It
 // skips a directory that it cannot measure, whose first write reports any fault.
-func checkDiskSpace(stateBytes int64, directories ...string) error {
-	for _, directory := range directories {
-		freeBytes, totalBytes, err := measureDiskSpace(directory)
-		if err != nil {
-			continue
-		}
-		err = checkDiskReserve(stateBytes, freeBytes, totalBytes)
-		if err != nil {
-			return err
-		}
+func checkDiskSpace(stateBytes int64, directory string) (shortage error) {
+	freeBytes, totalBytes, err := measureDiskSpace(directory)
+	if err == nil {
+		shortage = checkDiskReserve(stateBytes, freeBytes, totalBytes)
 	}
-	return nil
+	return shortage
 }
 
 func checkDiskReserve(stateBytes, freeBytes, totalBytes int64) error {

@@ -177,9 +177,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
 	replicaConfig.Options.Detection.ReceiptMemoryBytes = computeReceiptMemoryBytes()
-	replicaConfig.CheckStorage = func(stateBytes int64) error {
-		return checkDiskSpace(stateBytes, config.DataDirectory, config.ArchiveDirectory)
-	}
+	replicaConfig.CheckStorage = newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory()).pollShortage
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock())
