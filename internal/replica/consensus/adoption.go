@@ -53,6 +53,10 @@ func PlanAdoption(log Log, store MarkStore, committed proof.CertifiedHeader, min
 		return State{}, Mark{}, fmt.Errorf("the data directory ends at height %d, expected at least %d", mark.VotedHeight(), minHeight)
 	}
 	mark.IsAdopted = true
+	// A rebuild keeps every certified block, but not a lock that only the lost replicas had.
+	if disk.State.RebuildView > previous.View && mark.VotedHeight() >= previous.CommittedHeight {
+		return disk.State, mark, nil
+	}
 	return disk.State, mark, disk.checkReaches(previous)
 }
 

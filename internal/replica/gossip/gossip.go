@@ -85,6 +85,7 @@ type Node struct {
 	searchedLedgers label.Set
 	// lastTrustedTime is the last result of RenewConfirmedTime.
 	lastTrustedTime receipt.Timestamp
+	adoption        adoptionPolls
 	readiness
 }
 
@@ -160,7 +161,7 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 // certificate of this ledger since the start. No timeout removes one.
 func (n *Node) ListUnansweredLedgers() (ledgers label.Set) {
 	for _, peer := range n.peers {
-		if peer.id.Ledger != n.id.Ledger && !peer.hasAnswered {
+		if peer.id.Ledger != n.id.Ledger && !peer.hasAnswered && n.adoption.responders[peer.id.Ledger].Len() < proof.QuorumSize {
 			ledgers.Add(peer.id.Ledger)
 		}
 	}
@@ -224,7 +225,7 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 	n.syncWithKeyring()
 	peer := n.findPeer(from)
 	if peer == nil {
-		return nil
+		return n.handleAdoptionMessage(from, encoded)
 	}
 	received, err := parseSummary(encoded)
 	if err != nil {
@@ -232,7 +233,7 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 	}
 	err = n.learnKeys(received)
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
-	peer.hasAnswered = peer.hasAnswered || received.acknowledged >= n.startVersion && received.acknowledged <= n.version
+	peer.hasAnswered = peer.hasAnswered || n.isAnswer(received)
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
 	peer.acknowledged = received.acknowledged
 	if received.isPoll || received.acknowledged > n.version {
