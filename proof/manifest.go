@@ -43,6 +43,9 @@ const keyChangesFormatVersion = 2
 // ErrInvalidManifest matches every manifest validation error.
 var ErrInvalidManifest = errors.New("invalid manifest")
 
+// ErrRevocationUndone matches the error for an update whose only defect is that it lacks a revoked client key.
+var ErrRevocationUndone = fmt.Errorf("%w: the update undoes a revocation", ErrInvalidManifest)
+
 // ErrUnknownLedger reports a ledger that the manifest does not list.
 var ErrUnknownLedger = errors.New("unknown ledger")
 
@@ -242,7 +245,7 @@ func checkDistinctKeys(keys ReplicaKeys) error {
 // CheckUpdate reports whether next may replace m. An update can admit ledgers,
 // rename operators, move replicas, revoke clients and add key changes. It cannot otherwise change a
 // ledger's keys or policies, so the authority can never act for a ledger.
-// CheckUpdate does not check the signature of next.
+// It cannot undo a revocation. CheckUpdate does not check the signature of next.
 func (m *Manifest) CheckUpdate(next *Manifest) error {
 	switch {
 	case next.Network != m.Network:
@@ -260,6 +263,15 @@ func (m *Manifest) CheckUpdate(next *Manifest) error {
 		before, after := &m.Ledgers[index], &next.Ledgers[index]
 		if !m.HasSameHolder(next, KeyHolder(index)) || before.Policies != after.Policies || before.GenesisKeys() != after.GenesisKeys() {
 			return fmt.Errorf("%w: the update changes the keys or policies of ledger %d", ErrInvalidManifest, index)
+		}
+	}
+	isRevoked := make(map[receipt.PublicKey]bool, len(next.RevokedClients))
+	for _, key := range next.RevokedClients {
+		isRevoked[key] = true
+	}
+	for _, key := range m.RevokedClients {
+		if !isRevoked[key] {
+			return fmt.Errorf("%w: revoked_clients lacks %s of version %d", ErrRevocationUndone, key, m.Version)
 		}
 	}
 	return nil

@@ -7,13 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -37,10 +40,15 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 	results := make([]publication, len(ledgers))
 	var submissions sync.WaitGroup
 	var hasConflict atomic.Bool
+	checkErrors := checkPredecessors(ctx, s, manifest, ledgers)
 	for index, ledger := range ledgers {
 		submissions.Go(func() {
 			results[index] = publication{Ledger: ledger, Adopted: true}
-			if err := submitManifest(ctx, s.client, manifest, ledger); err != nil {
+			err := checkErrors[index]
+			if err == nil {
+				err = submitManifest(ctx, s.client, manifest, ledger)
+			}
+			if err != nil {
 				results[index].Adopted, results[index].Cause = false, err.Error()
 				if errors.Is(err, errManifestConflict) {
 					hasConflict.Store(true)
@@ -85,27 +93,63 @@ func submitManifest(ctx context.Context, connection *client.Client, manifest *pr
 
 // compareManifest returns errManifestConflict unless the current manifest of ledger is expected.
 func compareManifest(ctx context.Context, connection *client.Client, expected *proof.Manifest, ledger label.LedgerID) error {
-	body, _ := json.Marshal(api.KeysQuery{}) // A KeysQuery always marshals.
-	var actual *proof.Manifest
-	err := connection.Query(ctx, ledger, api.QueryKeys, body, func(answer []byte) (err error) {
-		var result api.KeysResult
-		if err := boundedjson.Unmarshal(answer, &result); err != nil {
-			return err
-		}
-		keyring, err := proof.ParseKeyring(result.Manifest)
-		if err != nil {
-			return err
-		}
-		actual = keyring.Manifest()
-		if actual.Network != expected.Network || !actual.HasSameHolder(expected, proof.AuthorityHolder) || actual.Version < expected.Version {
-			return fmt.Errorf("%w: a replica lacks manifest version %d", client.ErrUnavailable, expected.Version)
-		}
-		return nil
-	})
+	actual, err := fetchManifest(ctx, connection, ledger)
+	if err == nil && actual.Version < expected.Version {
+		return fmt.Errorf("%w: a replica lacks manifest version %d", client.ErrUnavailable, expected.Version)
+	}
 	if err == nil && actual.Digest() != expected.Digest() {
 		return fmt.Errorf("%w, of version %d", errManifestConflict, actual.Version)
 	}
 	return err
+}
+
+// fetchManifest returns a manifest that an honest replica of ledger has.
+func fetchManifest(ctx context.Context, connection *client.Client, ledger label.LedgerID) (*proof.Manifest, error) {
+	// The query asks for no epoch and no retirement, so that the answers match. It always marshals.
+	body, _ := json.Marshal(api.KeysQuery{Epoch: proof.MaxEpochs, Retired: label.NewRangeSet(label.MaxLedgers)})
+	answer, err := connection.QueryMatching(ctx, ledger, api.QueryKeys, body)
+	var result api.KeysResult
+	if err == nil {
+		err = boundedjson.Unmarshal(answer, &result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return proof.ParseManifest(result.Manifest)
+}
+
+// checkPredecessors returns, for each of ledgers, why manifest must not be sent there. A higher version
+// does not show that manifest has the changes of a published one: the profile may be from a backup.
+// One conflict applies to all ledgers, because they pass a manifest on.
+func checkPredecessors(ctx context.Context, s *session, manifest *proof.Manifest, ledgers []label.LedgerID) []error {
+	ctx, cancel := listing.WithHalfTimeout(ctx)
+	defer cancel()
+	checkErrors := make([]error, len(ledgers))
+	var checks sync.WaitGroup
+	for index, ledger := range ledgers {
+		checks.Go(func() { checkErrors[index] = checkPredecessor(ctx, s, manifest, ledger) })
+	}
+	checks.Wait()
+	for _, err := range checkErrors {
+		if errors.Is(err, errManifestConflict) {
+			return slices.Repeat([]error{err}, len(ledgers))
+		}
+	}
+	return checkErrors
+}
+
+func checkPredecessor(ctx context.Context, s *session, manifest *proof.Manifest, ledger label.LedgerID) error {
+	published, err := fetchManifest(ctx, s.client, ledger)
+	if err != nil {
+		return err
+	}
+	if published.Version < manifest.Version {
+		manifest, err = identity.ReadManifestFile(s.profile.GetManifestVersionPath(published.Version))
+	}
+	if err != nil || manifest.Digest() != published.Digest() {
+		return errors.Join(fmt.Errorf("%w, of version %d", errManifestConflict, published.Version), err)
+	}
+	return nil
 }
 
 func getDefaultDeadline() receipt.Timestamp {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -40,7 +42,12 @@ func (a application) DecodeAhead(blocks []*consensus.Block, commitNext func() bo
 	eventloop.RunPipeline(a.loop, len(blocks),
 		func(index int) *execution.Inputs { return a.engine.PreparePayload(blocks[index].Payload) },
 		func(inputs *execution.Inputs) bool {
-			blocks[nextIndex].Decoded = inputs
+			// The inputs of a partial check must stay, since they list the signatures that it has skipped.
+			if blocks[nextIndex].Decoded == nil {
+				blocks[nextIndex].Decoded = inputs
+			} else {
+				inputs.Release()
+			}
 			nextIndex++
 			return commitNext()
 		})
@@ -85,6 +92,10 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	block.Decoded = nil
 	progress.HasBacklog = a.monitor.HasBacklog()
 	return progress
+}
+
+func (a application) CreditProgress(quotaAllowance time.Duration) {
+	a.pool.CreditProgress(quotaAllowance)
 }
 
 func (a application) OldestPendingTime() (since clock.Instant, found bool) {

@@ -6,7 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 )
 
-// HandleClientRequests records the entries of batch, and keeps batch.
+// HandleClientRequests records the entries of batch.
 func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client, batch *api.RequestBatch) {
 	r.loop.SetTime(now)
 	if r.loop.Err() != nil {

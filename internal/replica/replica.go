@@ -74,6 +74,7 @@ type Replica struct {
 	ledgerTimerDueAt                 clock.Instant
 	committedAt, sweepAt, idleSyncAt clock.Instant
 	view                             uint64
+	comparedManifests                manifestPair
 	// counters holds those that no component counts.
 	counters Counters
 }
@@ -226,13 +227,7 @@ func (r *Replica) checkStorage() error {
 func (r *Replica) adoptState() {
 	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.Ledger().NextTimer(), clock.Never
 	r.updateLedgerTimer()
-	manifest := r.engine.Ledger().Manifest()
-	if manifest.Version > r.config.Keyring.Manifest().Version {
-		err := r.config.Keyring.UpdateManifest(manifest)
-		if err != nil {
-			r.loop.Logger().Error("the committed manifest conflicts with the local one", "error", err)
-		}
-	}
+	r.adoptManifest()
 	if r.engine.CommittedHeight() > 0 {
 		certified := r.engine.Committed()
 		r.endpoint.HandleCommit(r.loop.Now(), &certified)

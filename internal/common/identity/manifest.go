@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,11 @@ func (p Profile) InstallManifest(next *proof.Manifest) error {
 	return p.runWithManifestLock(func() error { return p.replaceManifest(next) })
 }
 
+// GetManifestVersionPath returns where the profile keeps the given version of the manifest.
+func (p Profile) GetManifestVersionPath(version uint64) string {
+	return filepath.Join(p.Directory, "manifests", fmt.Sprintf("%d.json", version))
+}
+
 // SaveLearnedManifest installs a manifest from the network, unless another process has
 // installed that version or a later one. It leaves the authority's profile alone,
 // whose manifest can hold a change that is not published yet.
@@ -99,8 +105,11 @@ func (p Profile) replaceManifest(next *proof.Manifest) error {
 	if err := next.Verify(signature.NewVerifier()); err != nil {
 		return err
 	}
-	if err := WriteManifestFile(filepath.Join(p.Directory, "manifests", fmt.Sprintf("%d.json", next.Version)), next); err != nil {
-		return err
+	// current is saved again, because a user may have copied it over a manifest of the same version.
+	for _, manifest := range []*proof.Manifest{cmp.Or(current, next), next} {
+		if err := WriteManifestFile(p.GetManifestVersionPath(manifest.Version), manifest); err != nil {
+			return err
+		}
 	}
 	return WriteManifestFile(p.ManifestPath(), next)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	maxQueuedDeliveries = 1024
 	queuedProofBytes    = 1 << 20
+	// maxDecodedDeliveryBytes bounds the one delivery that a queue accepts whatever its limit.
+	maxDecodedDeliveryBytes = 2 * proof.MaxDeliveryBytes
 )
 
 // forwardWindowBytes bounds the deliveries that a follower forwards ahead of their
@@ -48,9 +50,19 @@ type queue struct {
 	directSenders proof.SignerSet
 }
 
+// measureDelivery returns the memory of a decoded delivery. An empty message takes one byte to encode.
+func measureDelivery(delivery *proof.Delivery) int {
+	const sliceHeaderBytes = 24
+	size := len(delivery.Encoded)
+	for index := range delivery.Batches {
+		size += sliceHeaderBytes * len(delivery.Batches[index].Messages)
+	}
+	return size
+}
+
 func (q *queue) addUsage(e *entry, sign int) {
 	q.usage[e.source].count += sign
-	q.usage[e.source].bytes += sign * len(e.Encoded)
+	q.usage[e.source].bytes += sign * measureDelivery(e.Delivery)
 }
 
 // insertEntry adds added, and then drops the latest batches of its source while
@@ -112,6 +124,9 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	id, isForwarded := delivery.Sender(), from.Ledger == e.config.ID.Ledger
 	if !e.config.State.isAddressedHere(delivery) || (from.Ledger != id && !isForwarded) {
 		return fmt.Errorf("%w: replica %s sent a delivery from ledger %d to ledger %d", ErrMisaddressed, from, id, delivery.Receiver)
+	}
+	if size := measureDelivery(delivery); size > maxDecodedDeliveryBytes {
+		return fmt.Errorf("the delivery of replica %s decodes to %d bytes, limit is %d", from, size, maxDecodedDeliveryBytes)
 	}
 	peer := e.getPeer(id)
 	if len(delivery.Batches) > 0 && delivery.EndSequence() <= peer.receivedCount {

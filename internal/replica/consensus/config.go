@@ -74,6 +74,8 @@ type Application interface {
 	// CommitBlock makes the last ExecuteBlock final and appends the commit to
 	// the Log. It adds a key epoch that the block starts to the Keyring.
 	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
+	// CreditProgress follows CommitBlock, with the time that each committed quota excuses for the rest of a backlog.
+	CreditProgress(quotaAllowance time.Duration)
 	// OldestPendingTime returns when the oldest uncommitted input arrived or
 	// the ledger's timer became due. It is called on every Tick.
 	OldestPendingTime() (since clock.Instant, found bool)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
@@ -181,6 +182,8 @@ func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHe
 	a.onCommit(block, certified)
 	return Progress{QuotaCount: float64(pendingCount - len(a.pending)), HasBacklog: len(a.pending) >= backlogInputCount}
 }
+
+func (*listApplication) CreditProgress(time.Duration) {}
 
 func (a *listApplication) OldestPendingTime() (clock.Instant, bool) {
 	if len(a.pending) == 0 {

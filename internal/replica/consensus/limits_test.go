@@ -44,3 +44,20 @@ func TestProposalFloodUsesBoundedMemory(t *testing.T) {
 		t.Error("the flooded replica did not commit the leader's block")
 	}
 }
+
+// An executed block makes queries wait, and one follower's timeout changes no view.
+func TestAbandonedProposalIsRevertedAtTheTimeout(t *testing.T) {
+	c := newCluster(t)
+	c.runFor(0, deliverAll)
+	c.nodes[0].isLiar = true
+	follower := c.nodes[1].core
+	c.nodes[0].Send(1, EncodeFrame(0, &Proposal{Block: &Block{Height: 1, Parent: follower.committedHash, Time: c.nodes[0].readClock().Wall}}))
+	c.runFor(0, deliverAll)
+	if follower.executed == nil {
+		t.Fatalf("the follower did not execute the proposal: %v", follower.rejection)
+	}
+	c.runFor(3*time.Second, deliverAll)
+	if follower.executed != nil || follower.View() != 0 {
+		t.Errorf("the executed block is %v in view %d, expected none in view 0", follower.executed, follower.View())
+	}
+}

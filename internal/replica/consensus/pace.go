@@ -49,13 +49,14 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 	if t.elapsed >= p.backoffEnd {
 		p.backoffCount = 0
 	}
+	allowance := blockAllowance + estimateTransferTime(min(len(block.Payload), maxAllowedPayloadBytes)) + workMultiple*t.workTime
+	c.application.CreditProgress(allowance << p.backoffCount)
 	switch {
 	case !p.hasBacklog || !progress.HasBacklog:
 		p.excess = 0
 	case c.isBehind():
 		// The block may predate the backlog. The excess stays, since a leader can leave a follower behind.
 	default:
-		allowance := blockAllowance + estimateTransferTime(min(len(block.Payload), maxAllowedPayloadBytes)) + workMultiple*t.workTime
 		p.excess = max(p.excess+interval-time.Duration(float64(allowance<<p.backoffCount)*progress.QuotaCount), 0)
 		p.backoffEnd = t.elapsed + paceBackoffDuration
 	}

@@ -212,9 +212,10 @@ func (c *Core) prepareBlock(block *Block) {
 	c.executeIfSmall(block)
 }
 
-// executeIfSmall leaves a large block to acceptLock.
+// executeIfSmall leaves a large block to acceptLock. After a timeout it waits for the
+// lock too, since no second timeout would revert a block that the leader abandons.
 func (c *Core) executeIfSmall(block *Block) {
-	if !c.isLarge(block) {
+	if !c.isLarge(block) && !c.hasTimedOut() {
 		c.executeBlock(block)
 	}
 }

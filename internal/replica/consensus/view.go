@@ -79,10 +79,10 @@ func (c *Core) findTimeoutCause() *uint64 {
 	case isOverdue:
 		c.timers.backoffCount++
 		return &c.counters.ProgressTimeouts
-	case c.timers.elapsed >= c.getCensorshipDeadline():
-		return &c.counters.CensorshipTimeouts
-	case c.pace.excess >= c.getCensorshipTimeout():
-		c.pace.backoffCount = min(c.pace.backoffCount+1, maxPaceBackoffCount)
+	case c.timers.elapsed >= c.getCensorshipDeadline() || c.pace.excess >= c.getCensorshipTimeout():
+		if c.pace.excess > 0 {
+			c.pace.backoffCount = min(c.pace.backoffCount+1, maxPaceBackoffCount)
+		}
 		return &c.counters.CensorshipTimeouts
 	}
 	return nil
@@ -93,6 +93,14 @@ func (c *Core) requestView(view uint64, cause *uint64) {
 	c.state.RequestedView = view
 	c.syncState()
 	c.broadcastStatus()
+	c.revertUnlockedBlock()
+}
+
+// revertUnlockedBlock undoes a block that nobody need propose again, because it would keep reads waiting.
+func (c *Core) revertUnlockedBlock() {
+	if c.lock == nil {
+		c.RevertExecution()
+	}
 }
 
 func (c *Core) enterView(view uint64) {
@@ -103,8 +111,5 @@ func (c *Core) enterView(view uint64) {
 	c.monitor.heardAt, c.monitor.slowTime = c.timers.elapsed, 0
 	c.maybeBeginSlowStart()
 	c.startRound()
-	if c.lock == nil {
-		// Nobody need propose this block again, and it would keep reads waiting.
-		c.RevertExecution()
-	}
+	c.revertUnlockedBlock()
 }

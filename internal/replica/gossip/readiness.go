@@ -106,18 +106,23 @@ func (n *Node) isClockTrusted() bool {
 // this replica's only peer in each other ledger may be the faulty one.
 func (n *Node) recordReplicaTime(index uint8, received *summary) {
 	if !received.isClockTrusted || received.time < n.wallTime.Add(-maxClockLead) {
+		n.replicaAgreedUntil[index] = 0
 		return
 	}
 	n.replicaAgreedUntil[index] = n.now.Add(clockSampleRounds * n.options.Interval)
+	if n.isConfirmedByReplicas() && !n.isClockAhead() {
+		n.isClockSuspect = false
+	}
+}
+
+func (n *Node) isConfirmedByReplicas() bool {
 	agreedCount := 0
 	for _, validUntil := range n.replicaAgreedUntil {
 		if n.now < validUntil {
 			agreedCount++
 		}
 	}
-	if agreedCount > proof.MaxFaultyReplicas && !n.isClockAhead() {
-		n.isClockSuspect = false
-	}
+	return agreedCount > proof.MaxFaultyReplicas
 }
 
 // needsPoll renews an agreement two rounds before it ends, so that a ledger
@@ -136,12 +141,16 @@ func (n *Node) needsPoll(peer *peer) bool {
 // hear of its later certificates before it signs a different block.
 func (n *Node) CheckReady(now clock.Reading) error {
 	n.setTime(now)
+	// Each foreign time is one replica's claim. An outvoted one still keeps this replica from
+	// confirming its peers, so that four wrong clocks do not confirm each other.
+	isOutvoted := n.isClockAhead() && n.isConfirmedByReplicas()
 	switch {
 	case len(n.chains) == 1:
-	case n.isClockAhead():
+	case n.isClockAhead() && !isOutvoted:
 		return fmt.Errorf("%w: by %v, limit is %v", ErrClockAhead, n.clockLead.Round(time.Second), maxClockLead)
 	case n.now < n.pollEnd && !n.silentLedgers.IsEmpty():
 		return fmt.Errorf("%w: %v have not sent their latest certificate of this ledger", ErrWaitingForLedgers, n.silentLedgers)
+	case isOutvoted:
 	case n.isClockSuspect || n.now < n.pollEnd && n.now >= n.agreedUntil:
 		return fmt.Errorf("%w: none has confirmed that this clock is at most %v ahead; if it is right, run 'tessera replica confirm-clock'",
 			ErrWaitingForLedgers, maxClockLead)

@@ -46,3 +46,22 @@ func TestSlowStartStillWaitsForOtherLedgers(t *testing.T) {
 		t.Fatalf("error is %v, expected %v", err, ErrWaitingForLedgers)
 	}
 }
+
+func TestOwnReplicasOutvoteOneForeignClock(t *testing.T) {
+	for behindCount, expectedReady := range map[int]bool{1: true, proof.ReplicaCount: false} {
+		network := newTestNetwork(t)
+		for index := range uint8(proof.ReplicaCount) {
+			network.silent = append(network.silent, proof.ReplicaID{Ledger: 2, Index: index})
+		}
+		for _, foreign := range network.getLedger(1)[:behindCount] {
+			foreign.clockOffset = -time.Hour
+			foreign.setTime(foreign.getTime())
+			foreign.sendSummary(foreign.findPeer(proof.ReplicaID{Index: foreign.id.Index}), false, nil)
+		}
+		network.runFor(10 * time.Second)
+		replica := network.replicas[0]
+		if err := replica.CheckReady(replica.getTime()); (err == nil) != expectedReady {
+			t.Errorf("with %d foreign clocks behind, CheckReady returned %v, expected ready to be %t", behindCount, err, expectedReady)
+		}
+	}
+}

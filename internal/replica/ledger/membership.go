@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
@@ -34,12 +35,21 @@ func parseCertifiedManifest(encoded []byte) (*proof.Manifest, error) {
 	return manifest, manifest.Validate()
 }
 
+// CheckManifestUpdate is proof.Manifest.CheckUpdate of the adopted manifest, under the rules in effect.
+func (l *Ledger) CheckManifestUpdate(next *proof.Manifest) error {
+	err := l.Manifest().CheckUpdate(next)
+	if l.rulesVersion < rulesVersion3 && errors.Is(err, proof.ErrRevocationUndone) {
+		return nil
+	}
+	return err
+}
+
 func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) {
 	if request.manifest.Version <= l.manifest.Version {
 		l.rejectRequest(id, message.ReasonStaleVersion)
 		return
 	}
-	if l.manifest.CheckUpdate(request.manifest) != nil {
+	if l.CheckManifestUpdate(request.manifest) != nil {
 		l.rejectRequest(id, message.ReasonInvalidManifest)
 		return
 	}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Arrivals are verified in the background, without waiting for the next
@@ -19,7 +21,17 @@ const (
 	backgroundBatchBytes = 256 << 10
 )
 
-// HandleSubmit records an encoded request, and keeps it. The response is its outcome or an error.
+const (
+	// maxBatchBytesPerSender bounds how long one sender's signatures delay the requests of the others.
+	maxBatchBytesPerSender = 512 << 10
+	// Past these amounts of invalid requests, a certificate's requests are shed unverified.
+	invalidBytesPerSecond = 64 << 10
+	invalidBurstBytes     = 1 << 20
+)
+
+var errTooManyInvalid = errors.New("this certificate has sent too many invalid requests")
+
+// HandleSubmit records an encoded request. The response is its outcome or an error.
 func (p *Pool) HandleSubmit(to session.Reply, encoded []byte) {
 	code, err := p.checkLoad(to.Session, encoded)
 	if err != nil {
@@ -32,9 +44,14 @@ func (p *Pool) HandleSubmit(to session.Reply, encoded []byte) {
 func (p *Pool) enqueueArrival(entry arrival) {
 	isReserved := entry.ReserveMemory(measureRequest(entry.encoded))
 	if isReserved {
-		entry.arrivedAt = p.loop.Now()
-		p.arrivals = append(p.arrivals, entry)
+		p.appendArrival(entry)
 	}
+}
+
+// appendArrival copies the request, which would otherwise retain a batch that nobody is charged for.
+func (p *Pool) appendArrival(entry arrival) {
+	entry.encoded, entry.arrivedAt = bytes.Clone(entry.encoded), p.loop.Now()
+	p.arrivals = append(p.arrivals, entry)
 }
 
 // NextAdmissionTime returns when AdmitArrivals is due. The leader normally
@@ -72,8 +89,8 @@ func (p *Pool) AdmitArrivals() {
 	if len(p.arrivals) == 0 || p.isVerifying {
 		return
 	}
-	encoded := make([][]byte, len(p.arrivals))
-	for index := range p.arrivals {
+	encoded := make([][]byte, p.selectBatch())
+	for index := range encoded {
 		encoded[index] = p.arrivals[index].encoded
 	}
 	if !p.hasBackgroundBatch() {
@@ -88,6 +105,33 @@ func (p *Pool) AdmitArrivals() {
 			p.admitVerified(requests)
 		}
 	})
+}
+
+// selectBatch moves the arrivals of the next batch to the front, and returns their number. Each sender's keep their order.
+func (p *Pool) selectBatch() int {
+	var deferred []arrival
+	type sender struct {
+		certificate receipt.PublicKey
+		isForwarded bool
+		forwarder   uint8
+	}
+	batchBytes := map[sender]int{}
+	p.arrivals = slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
+		switch key := (sender{entry.Session.Client().Key, entry.isForwarded, entry.forwarder}); {
+		case !entry.Session.IsReplica() && p.invalidBudget.isExhausted(key.certificate, p.loop.Now()):
+			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
+			entry.SendError(api.ErrorCode_OVERLOADED, errTooManyInvalid)
+		case batchBytes[key] >= maxBatchBytesPerSender:
+			deferred = append(deferred, entry)
+		default:
+			batchBytes[key] += len(entry.encoded)
+			return false
+		}
+		return true
+	})
+	batchSize := len(p.arrivals)
+	p.arrivals = append(p.arrivals, deferred...)
+	return batchSize
 }
 
 // ReverifyProofs returns the requests that have a proof to the arrivals, for a new view. A key change, a revocation or
@@ -118,20 +162,20 @@ func (p *Pool) admitVerified(requests []ledger.PreparedRequest) {
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
 			continue
 		}
-		pooled[index] = pooledRequest{PreparedRequest: requests[index], pendingSince: entry.arrivedAt, session: entry.Session}
+		pooled[index] = pooledRequest{PreparedRequest: requests[index], pendingSince: entry.arrivedAt, timerStart: clock.Never, session: entry.Session}
 		p.queue = append(p.queue, &pooled[index])
 		p.byID[requests[index].ID] = &pooled[index]
 	}
 	p.recordForwards(arrivals, requests)
 	p.arrivals = slices.Delete(p.arrivals, 0, len(arrivals))
 	p.forwardRequests()
+	p.updateTimers()
 }
 
 // admitRequest arranges the response to entry, and reports whether request needs a block.
 func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) bool {
 	if request.Err != nil {
-		p.invalidCount++
-		entry.SendError(api.ErrorCode_INVALID, request.Err)
+		p.refuseInvalid(entry, request.Err)
 		return false
 	}
 	needsBlock := false
@@ -151,8 +195,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 		// The follower's clock may differ. A block that drops the request stops its timer.
 		needsBlock = p.config.Consensus.IsLeader()
 	case !errors.Is(err, ledger.ErrDeadlinePassed):
-		p.invalidCount++
-		entry.SendError(api.ErrorCode_INVALID, err)
+		p.refuseInvalid(entry, err)
 		return false
 	}
 	if entry.Session.IsOpen() {
@@ -160,6 +203,12 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 		p.config.AddWatch(entry.Reply, request.ID)
 	}
 	return needsBlock && p.byID[request.ID] == nil
+}
+
+func (p *Pool) refuseInvalid(entry *arrival, cause error) {
+	p.invalidCount++
+	p.invalidBudget.chargeBytes(entry.Session.Client().Key, p.loop.Now(), len(entry.encoded))
+	entry.SendError(api.ErrorCode_INVALID, cause)
 }
 
 func (p *Pool) checkRequest(request *ledger.PreparedRequest) error {

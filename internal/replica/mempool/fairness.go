@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/proof"
@@ -107,7 +109,7 @@ func (request *pooledRequest) isOfLightClient() bool {
 
 // HasBacklog reports whether a follower holds more requests than it may forward.
 func (p *Pool) HasBacklog() bool {
-	return !p.config.Consensus.IsLeader() && len(p.getForwardWindow()) < len(p.queue)
+	return !p.config.Consensus.IsLeader() && slices.ContainsFunc(p.queue, p.needsForward)
 }
 
 // CountCommittedQuotas returns how many quotas of this replica's forwarded requests MarkCommitted has marked.

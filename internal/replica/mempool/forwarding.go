@@ -13,7 +13,7 @@ import (
 // Forwarded requests share a connection with the follower's prepares and votes.
 // Without these limits they delay those, which causes a view change and more forwards.
 const (
-	// forwardWindowBytes bounds the requests that are forwarded and not yet committed.
+	// forwardWindowBytes bounds the quota cost of the requests that are forwarded and not yet committed.
 	forwardWindowBytes = 512 << 10
 	// repeatBytes of them are forwarded again after repeatInterval, in case a frame was lost.
 	repeatBytes    = 64 << 10
@@ -41,31 +41,48 @@ func (request *pooledRequest) getSize() int { return len(request.Encoded) }
 // getForwardWindow returns the pending requests that this replica has forwarded, in that order.
 func (p *Pool) getForwardWindow() []*pooledRequest { return p.forwarded[p.loop.ID().Index] }
 
+// getSendWindow returns the part of the forward window that the link to the leader takes.
+func (p *Pool) getSendWindow() []*pooledRequest {
+	return selectPrefix(p.getForwardWindow(), p.config.Consensus.CongestionWindow(), (*pooledRequest).getSize)
+}
+
 func (p *Pool) addForwarded(forwarder uint8, request *pooledRequest) {
 	request.forwarders |= 1 << forwarder
 	p.forwarded[forwarder] = append(p.forwarded[forwarder], request)
 }
 
-// fillWindow adds the oldest requests to the window of forwarder. Light clients get
-// up to half of the free space, or a flood at the followers would help a censor.
+func (p *Pool) needsForward(request *pooledRequest) bool {
+	return request.isOwn() && !request.forwarders.Contains(p.loop.ID().Index)
+}
+
+// fillWindow adds the oldest requests to the window of forwarder, after the replica's own, such as evidence.
+// Light clients get up to half of the free space, or a flood at the followers would help a censor.
 func (p *Pool) fillWindow(forwarder uint8) {
 	freeBytes := forwardWindowBytes
 	for _, request := range p.forwarded[forwarder] {
-		freeBytes -= request.getSize()
+		freeBytes -= request.computeQuotaCost()
 	}
 	tryAdd := func(request *pooledRequest, reservedBytes int) bool {
-		if count := len(p.forwarded[forwarder]); !request.forwarders.Contains(forwarder) {
-			if count == blockdata.MaxRequests || count > 0 && request.getSize() > freeBytes-reservedBytes {
+		if p.needsForward(request) {
+			if len(p.forwarded[forwarder]) > 0 && request.computeQuotaCost() > freeBytes-reservedBytes {
 				return false
 			}
-			freeBytes -= request.getSize()
+			freeBytes -= request.computeQuotaCost()
 			p.addForwarded(forwarder, request)
 		}
 		return true
 	}
-	// The oldest request comes first, so that smaller ones cannot starve it.
-	first := slices.IndexFunc(p.queue, func(request *pooledRequest) bool { return !request.forwarders.Contains(forwarder) })
-	if first < 0 || !tryAdd(p.queue[first], 0) {
+	first := slices.IndexFunc(p.queue, p.needsForward)
+	if first < 0 {
+		return
+	}
+	for _, request := range p.queue[first:] {
+		if request.session == p.replicaSessions[forwarder] && !tryAdd(request, 0) {
+			return
+		}
+	}
+	// The oldest request comes next, so that smaller ones cannot starve it.
+	if !tryAdd(p.queue[first], 0) {
 		return
 	}
 	reservedBytes := freeBytes / 2
@@ -87,12 +104,7 @@ func (p *Pool) forwardRequests() {
 		return
 	}
 	p.fillWindow(p.loop.ID().Index)
-	window := selectPrefix(p.getForwardWindow(), p.config.Consensus.CongestionWindow(), (*pooledRequest).getSize)
-	for _, request := range selectQuota(window) {
-		if !request.isTimed {
-			request.isTimed, request.pendingSince = true, p.loop.Now()
-		}
-	}
+	window := p.getSendWindow()
 	if first := slices.IndexFunc(window, func(request *pooledRequest) bool { return request.forwardedAt == 0 }); first >= 0 {
 		p.sendToLeader(window[first:])
 	}
@@ -104,6 +116,7 @@ func (p *Pool) RestartForwards() {
 		request.forwardedAt = 0
 	}
 	p.forwardRequests()
+	p.updateTimers()
 }
 
 func (p *Pool) maybeRepeatForwards() {
@@ -130,33 +143,38 @@ func (p *Pool) sendToLeader(requests []*pooledRequest) {
 	p.loop.SendToPeer(p.config.Consensus.Leader(), blockdata.AppendList([]byte{p.config.FrameKind}, encoded))
 }
 
-// HandleForwardedRequests records the requests that the follower at index from has sent, and keeps body.
+// HandleForwardedRequests records the requests that the follower at index from has sent.
 func (p *Pool) HandleForwardedRequests(from uint8, body []byte) {
 	reader := codec.NewReader(body)
 	requests := blockdata.ReadList(&reader, "request", blockdata.MaxRequests)
 	if reader.Finish() != nil {
 		return
 	}
-	entry := arrival{Reply: session.Reply{Session: p.replicaSessions[from]}, arrivedAt: p.loop.Now(), isForwarded: true, forwarder: from}
+	entry := arrival{Reply: session.Reply{Session: p.replicaSessions[from]}, isForwarded: true, forwarder: from}
 	for _, entry.encoded = range requests {
 		if entry.Session.PendingBytes() >= forwardReserveBytes {
 			p.enqueueArrival(entry)
 			continue
 		}
 		entry.Session.ChargeMemory(measureRequest(entry.encoded))
-		p.arrivals = append(p.arrivals, entry)
+		p.appendArrival(entry)
 	}
 }
 
-// recordForwards notes which of the admitted arrivals a follower is timing.
+// recordForwards notes which of the admitted arrivals this replica or another follower is timing.
 func (p *Pool) recordForwards(arrivals []arrival, requests []ledger.PreparedRequest) {
 	for index := range arrivals {
-		entry := &arrivals[index]
-		if !entry.isForwarded {
-			continue
-		}
-		if request := p.byID[requests[index].ID]; request != nil && !request.forwarders.Contains(entry.forwarder) {
-			p.addForwarded(entry.forwarder, request)
+		switch entry, request := &arrivals[index], p.byID[requests[index].ID]; {
+		case request == nil:
+		case entry.isForwarded:
+			if !request.forwarders.Contains(entry.forwarder) {
+				p.addForwarded(entry.forwarder, request)
+			}
+		case !request.isOwn():
+			// Another replica's copy may have come first, and must not decide the request's priority.
+			entry.Session.ChargeMemory(measureRequest(request.Encoded))
+			request.session.ChargeMemory(-measureRequest(request.Encoded))
+			request.session, request.timerStart = entry.Session, p.loop.Now()
 		}
 	}
 }

@@ -79,9 +79,11 @@ type arrival struct {
 // pooledRequest is a verified request that waits for a block.
 type pooledRequest struct {
 	ledger.PreparedRequest
-	// pendingSince is when the request arrived or, on a follower, entered
-	// the quota that the leader must put into a block, which sets isTimed.
+	// pendingSince is when the request arrived.
 	pendingSince clock.Instant
+	// timerStart begins a follower's censorship timeout, and is clock.Never unless isOwn. It is
+	// final once the request is in the quota that the leader must put into a block, which sets isTimed.
+	timerStart clock.Instant
 	// forwardedAt is when the request last went to the current leader, or 0.
 	forwardedAt clock.Instant
 	// session is charged for the request.
@@ -92,6 +94,10 @@ type pooledRequest struct {
 	forwarders                       proof.SignerSet
 	isTimed, isSelected, isCommitted bool
 }
+
+// isOwn reports whether the request is from a client or from this replica. A follower forwards and
+// times no others, or a lying replica could queue its requests ahead of those that it wants censored.
+func (request *pooledRequest) isOwn() bool { return request.timerStart != clock.Never }
 
 // Pool holds the pending requests of one replica. It is not safe for concurrent use.
 type Pool struct {
@@ -114,11 +120,20 @@ type Pool struct {
 	committedAt    clock.Instant
 	large          largeRequestLimit
 	invalidCount   uint64
+	// oldestTimerStart is the least timerStart of queue, on a follower.
+	oldestTimerStart clock.Instant
+	// committedQuotaCount is CountCommittedQuotas of the last block.
+	committedQuotaCount float64
+	// invalidBudget limits the requests that fail verification, and reserveBudget those that use up the disk reserve.
+	invalidBudget, reserveBudget byteBudget
 }
 
 // New returns an empty Pool.
 func New(loop *eventloop.Loop, config Config) *Pool {
 	p := &Pool{loop: loop, config: config, byID: map[receipt.OrderID]*pooledRequest{}, congestedPeers: config.FindCongestedPeers()}
+	p.oldestTimerStart = clock.Never
+	p.invalidBudget = newByteBudget(invalidBytesPerSecond, invalidBurstBytes)
+	p.reserveBudget = newByteBudget(reserveBytesPerSecond, reserveBurstBytes)
 	for index := range p.replicaSessions {
 		p.replicaSessions[index] = config.Sessions.NewReplicaSession()
 	}
@@ -137,19 +152,6 @@ func (p *Pool) Len() int { return len(p.arrivals) + len(p.queue) }
 // InvalidCount returns how many requests were refused as invalid.
 func (p *Pool) InvalidCount() uint64 { return p.invalidCount }
 
-// OldestPendingTime returns since when the leader has had a request to propose, or clock.Never.
-func (p *Pool) OldestPendingTime() clock.Instant {
-	window := p.getForwardWindow()
-	switch {
-	case len(window) > 0:
-		return window[0].pendingSince
-	case len(p.queue) > 0:
-		return p.queue[0].pendingSince
-	default:
-		return clock.Never
-	}
-}
-
 func measureRequest(encoded []byte) int { return len(encoded) + session.EntryOverheadBytes }
 
 // MarkCommitted marks the pool's requests among those of a block, for RemoveCommitted.
@@ -164,8 +166,9 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 	}
 }
 
-// RemoveCommitted drops the marked requests after their block's commit.
+// RemoveCommitted drops the marked requests after their block's commit. CreditProgress must follow.
 func (p *Pool) RemoveCommitted() {
+	p.committedQuotaCount = p.CountCommittedQuotas()
 	p.updateBacklogLimits()
 	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
 }
@@ -176,6 +179,7 @@ func (p *Pool) RemoveDecided() {
 	p.adoptState(func(request *pooledRequest) bool {
 		return errors.Is(p.checkRequest(&request.PreparedRequest), ledger.ErrAlreadyDecided)
 	})
+	p.updateTimers()
 }
 
 func (p *Pool) adoptState(isObsolete func(*pooledRequest) bool) {
@@ -203,4 +207,5 @@ func (p *Pool) Sweep() {
 	blockTime := p.config.Engine.NextBlockTime()
 	p.removeRequests(func(request *pooledRequest) bool { return request.ID.Deadline() < blockTime })
 	p.maybeRepeatForwards()
+	p.updateTimers()
 }

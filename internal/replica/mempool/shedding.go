@@ -16,6 +16,12 @@ const (
 	targetQueueDelay = 750 * time.Millisecond
 	// exemptPendingBytes is how much a certificate may have pending and never be shed for a backlog.
 	exemptPendingBytes = 8 << 10
+	// These bound what one participant's requests write during a shortage of storage. Each is charged
+	// blockOverheadBytes, and reserveExpansion times its size for its events.
+	reserveBytesPerSecond = 1 << 10
+	reserveBurstBytes     = 1 << 20
+	blockOverheadBytes    = 4 << 10
+	reserveExpansion      = 16
 )
 
 var (
@@ -32,14 +38,17 @@ type backlogLimit struct {
 
 // checkLoad returns why a client's request is shed. It runs before the request is verified.
 func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode, error) {
-	if sender.IsReplica() || !isSheddable(encoded) {
+	if sender.IsReplica() || len(encoded) == 0 {
+		return 0, nil
+	}
+	code, err := p.config.CheckStorage()
+	if err != nil && !p.tryUseReserve(sender.Client(), encoded) {
+		return code, err
+	}
+	if !isSheddable(encoded) {
 		return 0, nil
 	}
 	if message.RequestKind(encoded[0]) != message.RequestRead {
-		code, err := p.config.CheckStorage()
-		if err != nil {
-			return code, err
-		}
 		err = p.config.CheckMemory(encoded)
 		if err != nil {
 			return api.ErrorCode_OVERLOADED, err
@@ -55,6 +64,20 @@ func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode
 	}
 	limit.allowance--
 	return 0, nil
+}
+
+// tryUseReserve reports whether a request may be logged despite a shortage of storage, and charges a participant for it.
+func (p *Pool) tryUseReserve(client session.Client, encoded []byte) bool {
+	switch kind := message.RequestKind(encoded[0]); {
+	case kind == message.RequestOrder || kind == message.RequestIssue:
+		return false
+	case kind != message.RequestRead && client.CanSeeLedger(p.loop.ID().Ledger):
+		return true
+	case p.reserveBudget.isExhausted(client.Key, p.loop.Now()):
+		return false
+	}
+	p.reserveBudget.chargeBytes(client.Key, p.loop.Now(), blockOverheadBytes+reserveExpansion*len(encoded))
+	return true
 }
 
 // isSheddable is false for the requests that report faults and administer the ledger.
@@ -75,7 +98,7 @@ func (p *Pool) updateBacklogLimits() {
 		class := classifyRequest(request.Encoded)
 		if request.isCommitted {
 			committedCounts[class]++
-		} else {
+		} else if request.isOwn() || p.config.Consensus.IsLeader() {
 			oldest[class] = min(oldest[class], request.pendingSince)
 		}
 	}

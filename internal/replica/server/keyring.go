@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -57,8 +58,17 @@ func (f *keyringFile) checkForChange() bool {
 	return f.revision != previous
 }
 
-func (f *keyringFile) save() error {
-	contents := keyringContents{Manifest: f.keyring.Manifest()}
+// maybeResolveConflict saves the committed manifest for the next start, if cause is a conflict with it.
+func (f *keyringFile) maybeResolveConflict(cause error) error {
+	conflict, isConflict := errors.AsType[*replica.ManifestConflictError](cause)
+	if !isConflict {
+		return nil
+	}
+	return f.save(conflict.Committed)
+}
+
+func (f *keyringFile) save(manifest *proof.Manifest) error {
+	contents := keyringContents{Manifest: manifest}
 	for ledger := range contents.Manifest.Ledgers {
 		if chain := f.keyring.EncodeEpochChain(label.LedgerID(ledger)); len(chain) > 0 {
 			contents.EpochChains = append(contents.EpochChains, chain)

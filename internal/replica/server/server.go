@@ -115,11 +115,17 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 	offheap.AdviseHugeHeap(hugeHeapBytes)
 
 	err := runOnce(ctx, config, dependencies)
-	// A read of a damaged data file invalidates the state in memory. A start repairs the file.
-	for restartCount := 0; restartCount < maxDamageRestarts && errors.Is(err, storagetypes.ErrDamagedFile) && ctx.Err() == nil; restartCount++ {
+	for restartCount := 0; restartCount < maxDamageRestarts && needsRestart(err) && ctx.Err() == nil; restartCount++ {
 		err = runOnce(ctx, config, dependencies)
 	}
 	return err
+}
+
+// needsRestart reports whether err has invalidated only the state in memory. A start
+// repairs a damaged data file, and loads the manifest that has won a conflict.
+func needsRestart(err error) bool {
+	_, isConflict := errors.AsType[*replica.ManifestConflictError](err)
+	return isConflict || errors.Is(err, storagetypes.ErrDamagedFile)
 }
 
 // maxDamageRestarts ends a replica whose disk keeps failing.
@@ -128,6 +134,10 @@ const maxDamageRestarts = 16
 func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err error) {
 	dependencies = dependencies.applyDefaults(config)
 	self, genesis, err := config.loadIdentity()
+	if err != nil {
+		return err
+	}
+	installedManifest, err := config.loadInstalledManifest(genesis)
 	if err != nil {
 		return err
 	}
@@ -160,6 +170,11 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	if err := s.keyringFile.load(); err != nil {
 		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
 	}
+	// The learned manifest comes first: the profile can be too old to know that the signer of manifest_file is revoked.
+	if err := self.Keyring.UpdateManifest(installedManifest); err != nil {
+		s.logger.Error("ignoring manifest_file, which conflicts with the network's manifest", "path", config.ManifestFile, "error", err)
+	}
+	defer func() { err = errors.Join(err, s.keyringFile.maybeResolveConflict(err)) }()
 	closeListeners, err := s.startListeners(config)
 	if err != nil {
 		return err
@@ -214,7 +229,7 @@ func (s *server) advance(now clock.Reading) (clock.Instant, error) {
 		keyring := s.identity.Keyring
 		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
 		s.streams.endRevokedStreams(keyring.Manifest(), now.Wall.Time())
-		err = cmp.Or(err, s.keyringFile.save())
+		err = cmp.Or(err, s.keyringFile.save(keyring.Manifest()))
 	}
 	return next, err
 }

@@ -97,15 +97,21 @@ func (c Config) loadIdentity() (self *identity.Replica, genesis *proof.Manifest,
 	if err := loadKeyProof(self.Keyring, c.KeyFile+identity.KeyProofSuffix); err != nil {
 		return nil, nil, err
 	}
+	return self, genesis, nil
+}
+
+// loadInstalledManifest returns the later of genesis and manifest_file.
+func (c Config) loadInstalledManifest(genesis *proof.Manifest) (*proof.Manifest, error) {
 	if c.ManifestFile == "" {
-		return self, genesis, nil
+		return genesis, nil
 	}
+	keyring := proof.NewKeyring(genesis, nil)
 	latest, err := identity.ReadManifestFile(c.ManifestFile)
 	if err == nil {
-		err = self.Keyring.UpdateManifest(latest)
+		err = keyring.UpdateManifest(latest)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("manifest_file: %w", err)
+		return nil, fmt.Errorf("manifest_file: %w", err)
 	}
-	return self, genesis, nil
+	return keyring.Manifest(), nil
 }

@@ -40,6 +40,8 @@ const (
 	Pad
 	// Crawl proposes only the inputs that followers would otherwise time out on.
 	Crawl
+	// Decoy, with Censor, fills the followers' pools with requests that expire one by one.
+	Decoy
 
 	// AllBehaviors omits Silent, which would hide the others, and the variants of Censor.
 	AllBehaviors = Silent - 1
@@ -47,7 +49,7 @@ const (
 
 var behaviorNames = []string{
 	"equivocate", "hide-locks", "censor", "withhold", "stale-reads", "false-outcomes", "false-snapshots", "corrupt", "silent",
-	"pad", "crawl",
+	"pad", "crawl", "decoy",
 }
 
 // ParseBehavior parses a comma-separated list of behavior names, or "all".

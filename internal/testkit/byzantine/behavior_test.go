@@ -6,7 +6,7 @@ import (
 )
 
 func TestParseBehavior(t *testing.T) {
-	for expected := Equivocate; expected <= AllBehaviors|Silent|Pad|Crawl; expected++ {
+	for expected := Equivocate; expected <= AllBehaviors|Silent|Pad|Crawl|Decoy; expected++ {
 		if parsed, err := ParseBehavior(expected.String()); parsed != expected || err != nil {
 			t.Fatalf("ParseBehavior(%q) = %q, %v", expected, parsed, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -32,14 +33,15 @@ type Replica struct {
 	now      clock.Reading
 
 	// withheldKinds is a bit set of message kinds for each replica index.
-	withheldKinds  [proof.ReplicaCount]uint32
-	withheldUntil  clock.Instant
-	replayedFrame  []byte
-	nextEmptyBlock clock.Instant
-	lastEmptyBlock clock.Instant
-	variant        variant
-	reads          staleReads
-	crawler        crawler
+	withheldKinds     [proof.ReplicaCount]uint32
+	withheldUntil     clock.Instant
+	replayedFrame     []byte
+	nextEmptyBlock    clock.Instant
+	lastEmptyBlock    clock.Instant
+	variant           variant
+	reads             staleReads
+	crawler           crawler
+	lastDecoyDeadline receipt.Timestamp
 }
 
 // NewReplica is replica.New for a replica with the given behavior.
@@ -77,6 +79,9 @@ func (r *Replica) Advance(now clock.Reading) (clock.Instant, error) {
 		r.nextEmptyBlock = now.Monotonic.Add(emptyBlockInterval)
 		if r.behavior.has(Pad) {
 			r.submitPadding()
+		}
+		if r.behavior.has(Decoy) {
+			r.sendDecoys()
 		}
 		r.maybeReleaseFrames()
 		request := &consensus.NonceRequest{Origin: (r.config.ID.Index + 1) % proof.ReplicaCount}

@@ -26,7 +26,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"certificate_not_verified", randomSeeds, "../../replica/consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},
 		{"no_censorship_timer", randomSeeds, "../../replica/consensus/timers.go",
 			"c.timers.oldestStart, c.timers.viewStart", "c.timers.oldestStart, c.timers.viewStart, c.timers.lastCommit"},
-		{"no_follower_quota", "TestBacklogs/honest_leader/requests", "../../replica/mempool/forwarding.go", "if !entry.isForwarded {", "if true {"},
+		{"no_follower_quota", "TestBacklogs/honest_leader/requests", "../../replica/mempool/forwarding.go", "case entry.isForwarded:", "case false:"},
 		{"no_silence_monitor", "TestSilentLeaderIsReplaced", "../../replica/consensus/view.go", "\tc.monitorSilence()\n", "c.monitor.expectsBlock = false\n"},
 		{"slow_leader_stays", "TestThreeHealthyReplicas", "../../replica/consensus/leader_monitor.go", "m.slowTime == limit", "false"},
 		{"slow_watcher_stays", "TestThreeHealthyReplicas", "../../clients/tracking/machine.go", "m.maybeSampleWatch(t)", ""},

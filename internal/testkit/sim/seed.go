@@ -122,6 +122,9 @@ func drawOptions(seed uint64) Options {
 	for ledger := range label.NewRangeSet(options.LedgerCount).All() {
 		options.Policies = append(options.Policies, proof.Policies{ManualEndorsement: random.IntN(4) == 0, RequireConfirmed: random.IntN(6) == 0})
 		behavior := 1 + byzantine.Behavior(random.UintN(uint(byzantine.AllBehaviors)))
+		if behavior&byzantine.Censor != 0 && seed%4 == 3 {
+			behavior |= byzantine.Decoy
+		}
 		if random.IntN(20) == 0 {
 			behavior = byzantine.Silent
 		}

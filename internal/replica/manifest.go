@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// ManifestConflictError halts a replica whose keyring has a manifest that cannot follow the one that
+// its ledger has committed. A keyring cannot return to an earlier version, so the host must replace it.
+type ManifestConflictError struct {
+	Committed *proof.Manifest
+	cause     error
+}
+
+func (e *ManifestConflictError) Error() string {
+	return fmt.Sprintf("the local manifest conflicts with committed version %d: %v", e.Committed.Version, e.cause)
+}
+
+// manifestPair is the manifest of the committed state and that of the keyring.
+type manifestPair struct{ committed, local *proof.Manifest }
+
+// adoptManifest requires the later of the two manifests to be an update of the earlier one.
+func (r *Replica) adoptManifest() {
+	state := r.engine.Ledger()
+	pair := manifestPair{state.Manifest(), r.config.Keyring.Manifest()}
+	if pair == r.comparedManifests {
+		return
+	}
+	r.comparedManifests = pair
+	switch {
+	case pair.committed.Version > pair.local.Version:
+		if err := r.config.Keyring.UpdateManifest(pair.committed); err != nil {
+			r.loop.Logger().Error("the committed manifest conflicts with the local one", "error", err)
+		}
+	case pair.committed.Digest() != pair.local.Digest():
+		if err := state.CheckManifestUpdate(pair.local); err != nil {
+			r.loop.Halt(&ManifestConflictError{pair.committed, err})
+		}
+	}
+}
