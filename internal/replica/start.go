@@ -130,6 +130,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	})
 	r.upgrader = upgrade.New(r.loop, upgrade.Config{
 		Ledger: state, Pool: r.pool, Store: r.store, GetCommittedHeight: r.engine.CommittedHeight, IsLeader: core.IsLeader, FramePrefix: announcementPrefix,
+		RequestViewChange: core.RequestViewChange,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Keyring: config.Keyring, Signer: config.Signer,

@@ -193,6 +193,13 @@ func (c *Core) HandOver() (hasSuccessor bool) {
 	return hasSuccessor
 }
 
+// RequestViewChange times out on a leader that the Application expects a block from.
+func (c *Core) RequestViewChange() {
+	if c.canSign() && !c.hasTimedOut() && !c.isBehind() {
+		c.requestView(c.state.View+1, &c.counters.CensorshipTimeouts)
+	}
+}
+
 // Tick takes every step that the recorded messages and the time allow. An
 // error is final: the Core sends and commits nothing afterwards.
 func (c *Core) Tick(now clock.Reading) error {

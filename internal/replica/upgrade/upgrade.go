@@ -16,6 +16,9 @@ import (
 // blockRequestLifetime is the lifetime of the request that causes the block of an upgrade.
 const blockRequestLifetime = 30 * time.Second
 
+// leaderTimeout is how long a follower waits for the block of an upgrade that is due.
+const leaderTimeout = 10 * time.Second
+
 // Ledger is the state that an upgrade changes.
 type Ledger interface {
 	RulesVersion() uint8
@@ -36,17 +39,19 @@ type Config struct {
 	Store              archive.Store
 	GetCommittedHeight func() uint64
 	IsLeader           func() bool
+	// RequestViewChange makes this replica time out.
+	RequestViewChange func()
 	// FramePrefix precedes the version in an announcement.
 	FramePrefix []byte
 }
 
 // Upgrader runs the upgrades of one replica. It is not safe for concurrent use.
 type Upgrader struct {
-	loop       *eventloop.Loop
-	config     Config
-	support    rulesSupport
-	migrator   warrantMigrator
-	advancedAt clock.Instant
+	loop                              *eventloop.Loop
+	config                            Config
+	support                           rulesSupport
+	migrator                          warrantMigrator
+	advancedAt, viewChangeRequestedAt clock.Instant
 }
 
 // New returns the Upgrader of a replica that starts now.
@@ -97,5 +102,16 @@ func (u *Upgrader) Advance() {
 	if u.config.IsLeader() && u.support.isDue(now) {
 		// An idle ledger would otherwise commit no block that raises the version.
 		u.config.Pool.RequestBlock(blockRequestLifetime)
+	}
+	u.maybeReplaceLeader(now)
+}
+
+// maybeReplaceLeader times out on a leader that lacks the rules or withholds them. It waits for upgradeTimeout
+// even if all four support them, because a liar may have withheld its announcement from the leader.
+func (u *Upgrader) maybeReplaceLeader(now clock.Instant) {
+	dueAt := max(u.support.quorumAt.Add(upgradeTimeout), u.viewChangeRequestedAt)
+	if !u.config.IsLeader() && u.support.isDue(now) && now.Sub(dueAt) >= leaderTimeout {
+		u.viewChangeRequestedAt = now
+		u.config.RequestViewChange()
 	}
 }
