@@ -76,7 +76,7 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func getPebble(store *Store) *pebble.DB { return store.backend.(*server).db }
+func getPebble(store *Store) *pebble.DB { return store.attempt.backend.(*server).db }
 
 // insertPriorKeys spreads bindings over the range of rand.Text. They arrive in order, which needs no compaction.
 func insertPriorKeys(b *testing.B, db *pebble.DB) {

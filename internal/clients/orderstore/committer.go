@@ -2,10 +2,14 @@ package orderstore
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 type entry struct{ key, value []byte }
@@ -24,6 +28,23 @@ type committer struct {
 	nextGroup *writeGroup
 	// committing is held by the first caller of a group.
 	committing sync.Mutex
+	marker     vfs.File
+	lastNumber uint64
+	// startedAt is nil unless a commit is in progress.
+	startedAt atomic.Pointer[time.Time]
+	// failure is permanent, because the entries of a failed commit may be visible without being durable.
+	failure atomic.Pointer[error]
+}
+
+// checkProgress returns an error if a commit has failed or is stalled.
+func (c *committer) checkProgress() error {
+	if failure := c.failure.Load(); failure != nil {
+		return fmt.Errorf("a write has failed; check the disk, and restart the gateway: %w", *failure)
+	}
+	if startedAt := c.startedAt.Load(); startedAt != nil && time.Since(*startedAt) > maxWriteStall {
+		return fmt.Errorf("writes have been blocked for over %v; check the disk", maxWriteStall)
+	}
+	return nil
 }
 
 // commitEntries writes entries atomically, and returns once they are synced.
@@ -51,11 +72,25 @@ func (c *committer) commitNextGroup(db *pebble.DB) error {
 	entries := c.nextGroup.entries
 	c.nextGroup = nil
 	c.mutex.Unlock()
+	if err := c.checkProgress(); err != nil {
+		return err
+	}
+	c.startedAt.Store(new(time.Now()))
+	defer c.startedAt.Store(nil)
 	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
 	batch := db.NewBatch()
 	defer batch.Close()
 	for _, written := range entries {
 		_ = batch.Set(written.key, written.value, nil) // Only an indexed batch can fail.
 	}
-	return batch.Commit(pebble.Sync)
+	c.lastNumber++
+	_ = batch.Merge([]byte{prefixCommitSummary}, (&commitSummary{count: 1, lastNumber: c.lastNumber}).encodeValue(), nil)
+	err := batch.Commit(pebble.Sync)
+	if err == nil { // The syncs cannot overlap: after a power loss, the marker must not be ahead of the database.
+		err = writeMarker(c.marker, c.lastNumber)
+	}
+	if err != nil {
+		c.failure.Store(&err)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package orderstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -26,8 +27,10 @@ import (
 //	prefixKey, idempotency key            order ID, fingerprint
 //	prefixOrder, order ID, suffixRequest  request
 //	prefixOrder, order ID, suffixOutcome  outcome
+//	prefixCommitSummary                   commitSummary
 const (
 	prefixOrder, prefixKey       = 1, 2
+	prefixCommitSummary          = 3
 	suffixRequest, suffixOutcome = 'r', 's'
 	bindingBytes                 = len(receipt.OrderID{}) + len(receipt.Digest{})
 	// maxLiteralKeyBytes of a key are stored as they are, so that consecutive trade numbers share blocks.
@@ -43,8 +46,6 @@ const (
 	// keyLockCount is far above the number of writes that wait for one sync.
 	keyLockCount     = 1 << 16
 	deleteBatchBytes = 1 << 20
-	// maxWriteStall is how long Pebble may block writes, as on a full disk, before further commands fail.
-	maxWriteStall = 10 * time.Second
 )
 
 type commandKind uint8
@@ -56,6 +57,7 @@ const (
 	commandCompareAndSwap
 	commandSaveOrder
 	commandDeleteBefore
+	commandCheckHealth
 )
 
 // Command holds the arguments of a method of Store. It is exported for net/rpc.
@@ -73,9 +75,7 @@ type database struct {
 	// usage is held for reading by each command, because Pebble panics once it is closed.
 	usage    sync.RWMutex
 	isClosed atomic.Bool
-	// stalledAt is nil unless Pebble blocks writes.
-	stalledAt atomic.Pointer[time.Time]
-	keyLocks  [keyLockCount]keyLock
+	keyLocks [keyLockCount]keyLock
 }
 
 // keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
@@ -85,22 +85,38 @@ type keyLock struct {
 	unboundKey []byte
 }
 
-// errorLogger omits Pebble's routine messages. A failed log write still ends the process.
-type errorLogger struct{ pebble.Logger }
+// openDatabase may block for as long as background writes fail, as on a full disk. It passes their errors to reportError.
+func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) (_ *database, err error) {
+	d, options := &database{}, newOptions(fileSystem, reportError)
+	d.committer.lastNumber, err = verifyDatabase(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	d.committer.marker, err = replaceMarker(fileSystem, directory, d.committer.lastNumber)
+	if err != nil {
+		return nil, err
+	}
+	d.db, err = pebble.Open(directory, options)
+	if err != nil {
+		return nil, errors.Join(err, d.committer.marker.Close())
+	}
+	// Tables of the store's first release have no commit numbers. A manifest that loses them also loses this later one.
+	err = errors.Join(d.committer.commitEntries(d.db, nil), d.db.Flush())
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
 
-func (errorLogger) Infof(string, ...any) {}
-
-func openDatabase(fileSystem vfs.FS, directory string) (_ *database, err error) {
-	d := &database{}
+func newOptions(fileSystem vfs.FS, reportError func(error)) *pebble.Options {
+	logger := &errorLogger{Logger: pebble.DefaultLogger}
 	options := &pebble.Options{
-		FS: fileSystem, Logger: errorLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatWALSyncChunks,
-		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
+		FS: fileSystem, Logger: logger, Merger: commitSummaryMerger,
+		FormatMajorVersion: pebble.FormatTableFormatV6, // It adds a checksum to the footer of a table.
+		CacheSize:          cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
-		EventListener: &pebble.EventListener{
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.stalledAt.Store(new(time.Now())) },
-			WriteStallEnd:   func() { d.stalledAt.Store(nil) },
-		},
+		EventListener:              newEventListener(logger, reportError),
 	}
 	// A file of orders usually keeps the size that its first compaction gave it, and start time and memory grow with the file count.
 	options.Experimental.SpanPolicyFunc = separateOrdersFromKeys
@@ -108,14 +124,16 @@ func openDatabase(fileSystem vfs.FS, directory string) (_ *database, err error) 
 		options.TargetFileSizes[index] = fileBytes
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
-	d.db, err = pebble.Open(directory, options)
-	return d, err
+	return options
 }
 
 // separateOrdersFromKeys ends each file after its last order, so that compactions of keys rewrite no orders.
+// The commit summary has its own file, because every flush changes it.
 func separateOrdersFromKeys(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
 	if bytes.Compare(startKey, []byte{prefixKey}) < 0 {
 		endKey = []byte{prefixKey}
+	} else if startKey[0] == prefixKey {
+		endKey = []byte{prefixCommitSummary}
 	}
 	return pebble.SpanPolicy{}, endKey, nil
 }
@@ -124,7 +142,7 @@ func (d *database) Close() error {
 	d.isClosed.Store(true)
 	d.usage.Lock()
 	defer d.usage.Unlock()
-	return d.db.Close()
+	return errors.Join(d.db.Close(), d.committer.marker.Close())
 }
 
 func (d *database) executeCommand(ctx context.Context, command *Command) (Record, error) {
@@ -133,9 +151,8 @@ func (d *database) executeCommand(ctx context.Context, command *Command) (Record
 	if d.isClosed.Load() {
 		return Record{}, errClosed
 	}
-	stalledAt := d.stalledAt.Load()
-	if stalledAt != nil && time.Since(*stalledAt) > maxWriteStall {
-		return Record{}, fmt.Errorf("writes have been blocked for over %v; check the disk", maxWriteStall)
+	if err := cmp.Or(ctx.Err(), d.committer.checkProgress()); err != nil {
+		return Record{}, err
 	}
 	switch command.Kind {
 	case commandFindByKey, commandCompareAndSwap:
@@ -144,10 +161,12 @@ func (d *database) executeCommand(ctx context.Context, command *Command) (Record
 		return d.readOrder(command.OrderID)
 	case commandSaveOrder:
 		return Record{}, d.writeRecord(nil, &command.Record)
+	case commandCheckHealth:
+		return Record{}, d.committer.commitEntries(d.db, nil)
 	case commandDeleteBefore:
 		return Record{}, d.deleteBefore(ctx, command.Cutoff)
 	}
-	return Record{}, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandDeleteBefore)
+	return Record{}, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandCheckHealth)
 }
 
 func (d *database) executeKeyCommand(command *Command) (current Record, err error) {
@@ -188,8 +207,8 @@ func encodeOrderKey(id receipt.OrderID, suffix byte) []byte {
 }
 
 // readValue returns nil for a missing key.
-func (d *database) readValue(key []byte) ([]byte, error) {
-	value, closer, err := d.db.Get(key)
+func readValue(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
@@ -201,7 +220,7 @@ func (d *database) readValue(key []byte) ([]byte, error) {
 }
 
 func (d *database) readBinding(key []byte) (Record, error) {
-	binding, err := d.readValue(key)
+	binding, err := readValue(d.db, key)
 	if binding == nil {
 		return Record{}, err
 	}
@@ -218,11 +237,11 @@ func (d *database) readBinding(key []byte) (Record, error) {
 }
 
 func (d *database) readOrder(id receipt.OrderID) (Record, error) {
-	request, err := d.readValue(encodeOrderKey(id, suffixRequest))
+	request, err := readValue(d.db, encodeOrderKey(id, suffixRequest))
 	if request == nil {
 		return Record{}, err
 	}
-	outcome, err := d.readValue(encodeOrderKey(id, suffixOutcome))
+	outcome, err := readValue(d.db, encodeOrderKey(id, suffixOutcome))
 	return Record{OrderID: id, Request: request, Outcome: outcome}, err
 }
 

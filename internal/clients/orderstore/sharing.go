@@ -17,7 +17,7 @@ import (
 
 const (
 	// The names carry the format version of the records and of the commands.
-	databaseName, socketName = "database-v1", "socket-v1"
+	databaseName, socketName = "database-v1", "socket-v2"
 	// maxSocketPathBytes fits sockaddr_un on Linux and on macOS.
 	maxSocketPathBytes = 103
 )
@@ -45,8 +45,8 @@ type server struct {
 }
 
 // startServer releases lock if it fails.
-func startServer(directory string, lock *flock.Flock) (backend, error) {
-	opened, err := openDatabase(vfs.Default, filepath.Join(directory, databaseName))
+func startServer(fileSystem vfs.FS, directory string, lock *flock.Flock, reportError func(error)) (backend, error) {
+	opened, err := openDatabase(fileSystem, filepath.Join(directory, databaseName), reportError)
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}

@@ -8,13 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -22,6 +21,8 @@ const (
 	// takeoverTimeout is how long a failing command is repeated. It covers the start of the next lock holder.
 	takeoverTimeout = 5 * time.Second
 	retryInterval   = 50 * time.Millisecond
+	// closeTimeout lets a process exit while its disk is stalled.
+	closeTimeout = 8 * time.Second
 )
 
 // ErrUnavailable matches every error of a Store. A write that fails may have taken effect.
@@ -30,6 +31,7 @@ var ErrUnavailable = errors.New("the order store is unavailable")
 var (
 	errClosed       = errors.New("it is closed")
 	errDisconnected = errors.New("the process that holds its lock does not answer")
+	errCloseTimeout = fmt.Errorf("the order store did not close in %v; check the disk", closeTimeout)
 )
 
 // Record is what the store has of one request. The zero value means none.
@@ -52,14 +54,15 @@ type backend interface {
 
 // Store is safe for concurrent use. Every write is synced before it returns, and concurrent writes share syncs.
 type Store struct {
-	directory string
-	mutex     sync.Mutex
-	backend   backend
-	isClosed  bool
+	directory  string
+	fileSystem vfs.FS
+	mutex      sync.Mutex
+	attempt    *openAttempt
+	isClosed   bool
 }
 
 // New returns the store in directory, which is created and opened at the first use.
-func New(directory string) *Store { return &Store{directory: directory} }
+func New(directory string) *Store { return &Store{directory: directory, fileSystem: vfs.Default} }
 
 // FindByKey returns the record that key is bound to. That binding is durable.
 func (s *Store) FindByKey(ctx context.Context, key string) (Record, error) {
@@ -89,71 +92,68 @@ func (s *Store) DeleteBefore(ctx context.Context, cutoff time.Time) error {
 	return err
 }
 
-// CheckHealth returns an error unless the database answers.
+// CheckHealth returns an error unless the database can sync a write.
 func (s *Store) CheckHealth(ctx context.Context) error {
-	_, err := s.FindByOrder(ctx, receipt.OrderID{})
+	_, err := s.executeCommand(ctx, &Command{Kind: commandCheckHealth})
 	return err
 }
 
-// Close waits for the commands in progress, and releases the directory.
+// Close waits up to closeTimeout for the commands in progress, and releases the directory.
 func (s *Store) Close() error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := s.backend
-	s.backend, s.isClosed = nil, true
-	if current == nil {
+	attempt := s.attempt
+	s.attempt, s.isClosed = nil, true
+	s.mutex.Unlock()
+	if attempt == nil {
 		return nil
 	}
-	return current.Close()
+	ctx, cancel := context.WithTimeoutCause(context.Background(), closeTimeout, errCloseTimeout)
+	defer cancel()
+	_, err := timing.AwaitCall(ctx, func() (struct{}, error) { return struct{}{}, attempt.closeBackend() })
+	return err
 }
 
+// executeCommand returns when ctx ends, even if the disk or the lock holder is stalled.
 func (s *Store) executeCommand(ctx context.Context, command *Command) (Record, error) {
+	result, err := timing.AwaitCall(ctx, func() (Record, error) { return s.retryCommand(ctx, command) })
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return result, nil
+}
+
+func (s *Store) retryCommand(ctx context.Context, command *Command) (result Record, _ error) {
 	for startedAt := time.Now(); ; time.Sleep(retryInterval) {
-		var record Record
-		current, err := s.openBackend()
-		if err == nil {
-			record, err = current.executeCommand(ctx, command)
+		attempt := s.getAttempt()
+		if attempt == nil {
+			return result, errClosed
 		}
+		current, err := attempt.waitForBackend(ctx)
 		if err == nil {
-			return record, nil
+			result, err = current.executeCommand(ctx, command)
 		}
 		if !errors.Is(err, errDisconnected) || ctx.Err() != nil || time.Since(startedAt) > takeoverTimeout {
-			return Record{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return result, err
 		}
-		s.dropBackend(current)
+		s.dropAttempt(attempt)
 	}
 }
 
-func (s *Store) openBackend() (backend, error) {
+// getAttempt returns the current attempt to open the directory, or starts one. It returns nil once s is closed.
+func (s *Store) getAttempt() *openAttempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed {
-		return nil, errClosed
+	if !s.isClosed && (s.attempt == nil || s.attempt.isRetryDue()) {
+		s.attempt = startOpenAttempt(s.fileSystem, s.directory)
 	}
-	if s.backend != nil {
-		return s.backend, nil
-	}
-	err := durable.CreateDirectory(s.directory)
-	if err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(s.directory, "lock"))
-	isLocked, err := lock.TryLock()
-	switch {
-	case err != nil:
-	case isLocked:
-		s.backend, err = startServer(s.directory, lock)
-	default:
-		s.backend, err = dialServer(s.directory)
-	}
-	return s.backend, err
+	return s.attempt
 }
 
-func (s *Store) dropBackend(failed backend) {
+func (s *Store) dropAttempt(disconnected *openAttempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if failed != nil && s.backend == failed {
-		_ = failed.Close() // The connection has failed already.
-		s.backend = nil
+	if s.attempt == disconnected {
+		_ = disconnected.closeBackend() // The connection has failed already.
+		s.attempt = nil
 	}
 }

@@ -102,7 +102,7 @@ func TestDeleteBeforeKeepsLaterRecords(t *testing.T) {
 // A reader sends the request that it finds, so whatever it can see must survive a power loss.
 func TestVisibleBindingSurvivesPowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
-	running, err := openDatabase(fileSystem, "store")
+	running, err := openDatabase(fileSystem, "store", func(error) {})
 	checkError(t, err)
 	defer running.Close()
 	var writers sync.WaitGroup
@@ -120,7 +120,7 @@ func TestVisibleBindingSurvivesPowerLoss(t *testing.T) {
 			visible, err = running.executeCommand(t.Context(), find)
 		}
 		checkError(t, err)
-		restarted, err := openDatabase(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store")
+		restarted, err := openDatabase(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", func(error) {})
 		checkError(t, err)
 		recovered, err := restarted.executeCommand(t.Context(), find)
 		if err != nil || !bytes.Equal(recovered.Request, visible.Request) {
