@@ -39,7 +39,7 @@ type Options struct {
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
-	return receipt.NewTimestamp(time.Now().Add(cmp.Or(o.Lifetime, DefaultLifetime)))
+	return reserveBuildTime().Add(cmp.Or(o.Lifetime, DefaultLifetime))
 }
 
 // BuildOrder returns the unsigned atomic order of items, whose inputs are states.

@@ -126,7 +126,7 @@ func (e *Endorser) endorseAll(ctx context.Context, idsByController map[label.Led
 }
 
 func (e *Endorser) endorseChunk(ctx context.Context, controller label.LedgerID, ids []receipt.ID) (result Result) {
-	operator, err := e.FindOperator(controller)
+	_, err := e.FindOperator(controller)
 	for attempt := 1; err == nil && len(ids) > 0; attempt++ {
 		if attempt > 1 {
 			timing.Sleep(ctx, retryDelay)
@@ -136,7 +136,7 @@ func (e *Endorser) endorseChunk(ctx context.Context, controller label.LedgerID, 
 		if err != nil {
 			break
 		}
-		retryable := e.submitRequest(ctx, controller, operator, found, &result)
+		retryable := e.submitRequest(ctx, controller, found, &result)
 		if attempt == maxAttempts {
 			result.Failures = append(result.Failures, retryable...)
 			return result
@@ -153,7 +153,7 @@ func (e *Endorser) endorseChunk(ctx context.Context, controller label.LedgerID, 
 }
 
 // submitRequest adds each of found to result, or returns it for another attempt.
-func (e *Endorser) submitRequest(ctx context.Context, controller label.LedgerID, operator client.Signer, found []client.Receipt, result *Result) []Failure {
+func (e *Endorser) submitRequest(ctx context.Context, controller label.LedgerID, found []client.Receipt, result *Result) []Failure {
 	var retryable Result
 	var ids, keys []receipt.ID
 	for _, record := range found {
@@ -167,6 +167,11 @@ func (e *Endorser) submitRequest(ctx context.Context, controller label.LedgerID,
 		}
 	}
 	if len(ids) == 0 {
+		return retryable.Failures
+	}
+	operator, err := e.FindOperator(controller) // The permission to sign can have ended during the search.
+	if err != nil {
+		result.addFailures(client.Refused, err.Error(), ids...)
 		return retryable.Failures
 	}
 	request := e.Client.BuildEndorse(controller, keys, e.Options)

@@ -6,7 +6,9 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 
@@ -31,6 +33,20 @@ type TokenLimits struct {
 	// Keys, unless empty, are the only keys that the token signs with, lists and follows.
 	Keys       []receipt.PublicKey `json:"keys,omitempty"`
 	IsReadOnly bool                `json:"read_only"`
+	// path is the file of a token that can be revoked.
+	path string
+}
+
+// checkRevocation is due whenever a request acts, because it may have waited for minutes since its authentication.
+func (l *TokenLimits) checkRevocation() error {
+	if l.path == "" {
+		return nil
+	}
+	_, err := os.Stat(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errUnauthorized
+	}
+	return err
 }
 
 func (l *TokenLimits) checkPermissions(required permissions) error {
@@ -65,6 +81,7 @@ func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
 	current.tokenName, current.limits = limited.Name, limited.TokenLimits
 	if len(limited.Keys) > 0 {
 		current.wallet = g.wallet.RestrictSigners(limited.Keys...)
+		current.wallet.AuthorizeSigning = current.limits.checkRevocation
 	}
 	return current, err
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -15,6 +16,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -56,6 +58,8 @@ type batchCall struct {
 	tradeTimeout time.Duration
 	trades       []*tradefile.Trade
 	locator      chainLocator
+	// reusedKeys is the set of the trades that have ended with errKeyReused.
+	reusedKeys sync.Map
 }
 
 // parseBatch rejects a malformed file as a whole, because an unreadable line could be a link in any chain.
@@ -74,7 +78,9 @@ func (g *gateway) parseBatch(request *http.Request) (any, error) {
 	}
 	batch.body, batch.wallet = nil, batch.wallet.FreezeOwners()
 	batch.locator.fallback, batch.wallet.Locator = g.wallet.Locator, &batch.locator
-	return batch, tradefile.LinkTrades(batch.trades, batch.wallet.ParseOwner)
+	ctx := context.WithoutCancel(request.Context()) // The timeout applies to each trade.
+	findOutputs := func(trade *tradefile.Trade) ([]receipt.ID, error) { return batch.findStoredOutputs(ctx, trade) }
+	return batch, tradefile.LinkTrades(batch.trades, batch.wallet.ParseOwner, findOutputs)
 }
 
 // streamResponse settles the trades. If the client disconnects or its token is revoked, no further trade starts.
@@ -85,8 +91,7 @@ func (b *batchCall) streamResponse(response http.ResponseWriter, request *http.R
 	controller, buffered := http.NewResponseController(response), bufio.NewWriterSize(response, batchBufferBytes)
 	flush := func() {
 		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout)) // If it fails, so do the writes.
-		_, tokenError := b.gateway.authenticateRequest(request)
-		err := errors.Join(tokenError, buffered.Flush(), controller.Flush())
+		err := errors.Join(b.limits.checkRevocation(), buffered.Flush(), controller.Flush())
 		if err != nil {
 			cancel(err)
 		}
@@ -122,6 +127,9 @@ func (b *batchCall) runJob(ctx context.Context, job batchJob) batchCompletion {
 	if errors.Is(err, errDependencyFailed) {
 		result.Status = outcomeSkipped
 	}
+	if errors.Is(err, errKeyReused) {
+		b.reusedKeys.Store(job.trade, nil)
+	}
 	for index := range outcome.Receipts {
 		job.trade.Outputs = append(job.trade.Outputs, outcome.Receipts[index].State.ID)
 	}
@@ -137,12 +145,11 @@ func (b *batchCall) settleTrade(ctx context.Context, job batchJob) (client.Outco
 	}
 	ctx, cancel := context.WithTimeout(ctx, b.tradeTimeout)
 	defer cancel()
-	fingerprint, err := hashOperation("/v1/"+job.trade.Op, job.trade.Operation)
+	operation, err := b.newKeyedOperation(job)
 	if err != nil {
 		return client.Outcome{}, false, err
 	}
 	isBuilt := false
-	operation := &keyedOperation{header: job.trade.ID, fingerprint: fingerprint, limits: &b.limits, renewsExpired: true}
 	operation.build = func() (*client.Request, error) {
 		isBuilt = true
 		return b.buildRequest(ctx, job)
@@ -168,5 +175,5 @@ func (b *batchCall) buildRequest(ctx context.Context, job batchJob) (*client.Req
 	if err != nil {
 		return nil, err
 	}
-	return buildRoutableRequest(ctx, b.wallet, operation)
+	return b.buildRoutableRequest(ctx, operation)
 }

@@ -74,7 +74,7 @@ func (s *batchSchedule) stopWorkers() { close(s.jobs) }
 func (s *batchSchedule) completeJob(completion batchCompletion) {
 	s.runningCount--
 	for _, dependent := range completion.trade.Dependents {
-		if completion.status != client.Saved.String() {
+		if completion.status != client.Saved.String() || completion.failed != nil {
 			s.failedDependencies[dependent] = cmp.Or(completion.failed, completion.trade)
 		}
 		dependent.DependencyCount--

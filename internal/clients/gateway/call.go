@@ -63,7 +63,7 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	reader := countingReader{source: http.MaxBytesReader(response, request.Body, bodyLimit), bufferedBytes: &g.bufferedBytes}
 	defer reader.releaseBytes()
 	current.body, err = reader.readAll()
-	if err != nil {
+	if err := cmp.Or(current.limits.checkRevocation(), err); err != nil {
 		return nil, err
 	}
 	slots := g.selectSlots(request, target)
@@ -76,6 +76,9 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
 	result, err := g.runHandler(target.handle, request.WithContext(ctx))
+	if target.required&mayWrite == 0 { // A write checks before it sends an order, and then reports its outcome.
+		err = cmp.Or(current.limits.checkRevocation(), err)
+	}
 	batch, isBatch := result.(*batchCall)
 	if isBatch && err == nil {
 		batch.streamResponse(response, request)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -29,13 +31,16 @@ func (d version1Directory) getPath(key string) string {
 }
 
 // findRecord returns the Fingerprint and Request of an Idempotency-Key header, or fs.ErrNotExist.
-func (d version1Directory) findRecord(header string) (orderstore.Record, error) {
+func (d version1Directory) findRecord(ctx context.Context, header string) (orderstore.Record, error) {
 	_, err := os.Stat(string(d))
 	if err != nil {
 		return orderstore.Record{}, err
 	}
 	for _, key := range listKeySpellings(header) {
-		record, err := readVersion1File(d.getPath(key))
+		record, err := timing.AwaitCall(ctx, func() (orderstore.Record, error) { return readVersion1File(d.getPath(key)) })
+		if ctx.Err() != nil {
+			return record, fmt.Errorf("%w: %w", orderstore.ErrUnavailable, ctx.Err())
+		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			return record, err
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -96,7 +97,7 @@ func (g *gateway) verifyEvidence(request *http.Request) (any, error) {
 
 func (g *gateway) submitEvidence(request *http.Request) (any, error) {
 	verified, err := g.readEvidenceFile(request)
-	if err != nil {
+	if err := cmp.Or(getCall(request).limits.checkRevocation(), err); err != nil {
 		return nil, err
 	}
 	return incident.SubmitAccusation(request.Context(), g.client, verified.Accusation)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -23,7 +24,7 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 			if err != nil {
 				return nil, err
 			}
-			return buildRoutableRequest(ctx, current.wallet, operation)
+			return current.buildRoutableRequest(ctx, operation)
 		}
 		keys := request.Header.Values("Idempotency-Key")
 		if len(keys) == 0 {
@@ -45,13 +46,14 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 	}
 }
 
-func buildRoutableRequest(ctx context.Context, w *wallet.Wallet, operation wallet.Operation) (*client.Request, error) {
-	signed, err := operation.BuildRequest(ctx, w)
+func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operation) (*client.Request, error) {
+	signed, err := operation.BuildRequest(ctx, c.wallet)
 	if err != nil {
 		return nil, err
 	}
 	// A key that is bound to an unsent order would make a later retry REFUSED as expired.
-	return signed, w.Client.CheckRoute(ctx, signed)
+	err = c.wallet.Client.CheckRoute(ctx, signed)
+	return signed, cmp.Or(c.limits.checkRevocation(), err)
 }
 
 func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any, error) {
@@ -88,10 +90,7 @@ func (g *gateway) getOutcome(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	stored, outcome, err := g.settler.findOutcome(ctx, id)
-	if stored == nil {
-		outcome, err = g.client.GetOutcome(ctx, id)
-	}
+	outcome, err := g.settler.getOutcome(ctx, id)
 	return g.describeOutcome(ctx, &outcome), err
 }
 
@@ -121,7 +120,7 @@ func (g *gateway) submitOrder(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := wallet.CheckSignatures(order); err != nil {
+	if err := cmp.Or(getCall(request).limits.checkRevocation(), wallet.CheckSignatures(order)); err != nil {
 		return nil, err
 	}
 	return g.submitSigned(request.Context(), order)

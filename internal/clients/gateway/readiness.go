@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -45,6 +47,8 @@ func (g *gateway) findUnreadyCause() string {
 	defer cancel()
 	err := g.settler.store.CheckHealth(ctx)
 	switch {
+	case errors.Is(err, orderstore.ErrDamaged):
+		return "the order store is damaged"
 	case err != nil:
 		return "the order store is unavailable"
 	case time.Now().After(g.client.CertificateExpiry()):

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // warrantSearchTimeout keeps a ledger that is down from delaying a search for long.
@@ -21,6 +22,9 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 	found, err := g.wallet.FindReceipts(request.Context(), getLedgerParameter(request), request.PathValue("id"))
 	if err != nil {
 		return nil, err
+	}
+	if getCall(request).limits.checkKeys(found[0].State.Owner) != nil {
+		found[0].OrderID = receipt.OrderID{} // An order ID gives access to the whole order.
 	}
 	result := display.NewFoundReceipt(&found[0])
 	result.Warrant = g.wallet.LookUpWarrant(request.Context(), &found[0].ReceiptView)

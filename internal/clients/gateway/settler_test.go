@@ -64,33 +64,28 @@ func TestIdempotencyKeyBindsOneRequest(t *testing.T) {
 	}
 }
 
-func TestOnlyUnreportedExpiryIsRenewed(t *testing.T) {
+// Two gateways can build equal requests in one microsecond.
+func TestTwoKeysNeverShareOneRequest(t *testing.T) {
 	s := newTestSettler(t)
-	for name, test := range map[string]struct {
-		reason                          message.Reason
-		inputVersion                    uint64
-		isSingle, isReported, isRenewed bool
-	}{
-		"batch":          {reason: message.ReasonExpired, isRenewed: true},
-		"single request": {reason: message.ReasonExpired, isSingle: true},
-		"reported":       {reason: message.ReasonExpired, isReported: true},
-		"changed input":  {reason: message.ReasonExpired, inputVersion: 2},
-		"other reason":   {reason: message.ReasonTainted},
-	} {
-		first, retry := newTestOperation(s, name, name, 0), newTestOperation(s, name, name+" again", test.inputVersion)
-		retry.renewsExpired = !test.isSingle
-		original, firstError := s.bindKey(t.Context(), first)
-		bound, retryError := s.bindKey(t.Context(), retry)
-		requireNoError(t, errors.Join(firstError, retryError))
-		refusal := &client.Outcome{Status: client.Refused, Reason: test.reason}
-		if test.isReported {
-			requireNoError(t, s.recordRefusal(t.Context(), first, original, refusal))
-		}
-		requireNoError(t, s.recordRefusal(t.Context(), retry, bound, refusal))
-		if (bound.request.ID != original.request.ID) != test.isRenewed || (bound.record.Outcome == nil) != test.isRenewed {
-			t.Errorf("%s: record is %+v after %v, expected isRenewed %t", name, bound.record, original.request.ID, test.isRenewed)
-		}
+	var keysByOrder sync.Map
+	var calls sync.WaitGroup
+	for index := range 8 {
+		calls.Go(func() {
+			key, reference := strconv.Itoa(index), ""
+			operation := newFailingOperation(key, receipt.Digest{1})
+			operation.build = func() (*client.Request, error) {
+				reference += "x"
+				return newTestOperation(s, key, reference, 1).build()
+			}
+			bound, err := s.bindKey(t.Context(), operation)
+			if err != nil {
+				t.Error(err)
+			} else if other, isShared := keysByOrder.LoadOrStore(bound.request.ID, key); isShared {
+				t.Errorf("keys %s and %s share request %v", key, other, bound.request.ID)
+			}
+		})
 	}
+	calls.Wait()
 }
 
 // The fixture is this request in format version 1. A new field in

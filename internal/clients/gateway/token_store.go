@@ -23,7 +23,6 @@ import (
 type LimitedToken struct {
 	Name string `json:"name"`
 	TokenLimits
-	path string
 }
 
 // TokenStore holds the limited tokens of a profile, each in a file that is named by
@@ -103,7 +102,7 @@ func (s TokenStore) findToken(digest receipt.Digest) (LimitedToken, error) {
 
 // readTokenFile is strict, because a misspelled limit would permit everything.
 func readTokenFile(path string) (LimitedToken, error) {
-	token := LimitedToken{path: path}
+	token := LimitedToken{TokenLimits: TokenLimits{path: path}}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return token, err

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -19,7 +21,7 @@ func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
 	var file json.RawMessage
 	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, orderstore.ErrUnavailable):
 	case stored != nil:
 		file, err = g.client.EncodeTradeProof(stored, &outcome)
 	default:

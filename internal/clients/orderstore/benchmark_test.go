@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 var (
@@ -41,7 +40,7 @@ func BenchmarkTrades(b *testing.B) {
 					_, _ = rand.Read(values) // It never fails.
 					record.Request = values[:requestBytes]
 					_, findError := store.FindByKey(b.Context(), key)
-					swapRecord(b, store, key, receipt.OrderID{}, record)
+					bindRecord(b, store, key, record)
 					saveError := store.SaveOrder(b.Context(), Record{OrderID: record.OrderID, Outcome: values[requestBytes:]})
 					if findError != nil || saveError != nil {
 						b.Error(findError, saveError)
@@ -86,7 +85,7 @@ func insertPriorKeys(b *testing.B, db *pebble.DB) {
 		_, _ = rand.Read(random) // It never fails.
 		binary.BigEndian.PutUint64(random, math.MaxUint64 / *priorKeyCount * index)
 		_ = batch.Set(encodeIdempotencyKey(encoding.EncodeToString(random[:16])), random[16:], nil) // Only an indexed batch can fail.
-		if batch.Len() >= deleteBatchBytes {
+		if batch.Len() >= 1<<20 {
 			checkError(b, batch.Commit(pebble.NoSync))
 			batch.Reset()
 		}

@@ -8,13 +8,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // writeTestStore returns a closed store that has records in tables and in its log.
@@ -24,7 +23,7 @@ func writeTestStore(t *testing.T) (directory string, records map[string]Record) 
 		store := newTestStore(t, directory)
 		for range 5 {
 			key := fmt.Sprint("key-", len(records))
-			records[key] = swapRecord(t, store, key, receipt.OrderID{}, newRecord(time.Now()))
+			records[key] = bindRecord(t, store, key, newRecord(time.Now()))
 		}
 		checkError(t, store.Close())
 	}
@@ -65,8 +64,8 @@ func expectRecordsOrErrors(t *testing.T, files map[string][]byte, records map[st
 	openError := store.CheckHealth(t.Context())
 	for key, expected := range records {
 		actual, err := store.FindByKey(t.Context(), key)
-		if err == nil && actual.OrderID != expected.OrderID {
-			t.Errorf("%s has order %v, expected %v or an error", key, actual.OrderID, expected.OrderID)
+		if err == nil && !reflect.DeepEqual(actual, []Record{expected}) {
+			t.Errorf("%s has the records %v, expected order %v or an error", key, actual, expected.OrderID)
 		}
 	}
 	checkError(t, store.Close())

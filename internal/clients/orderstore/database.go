@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,7 +22,7 @@ import (
 // values arrive almost in key order, and compactions seldom rewrite old ones. Orders sort
 // first, so that a new file with both kinds of entry does not span the old orders.
 //
-//	prefixKey, idempotency key            order ID, fingerprint
+//	prefixKey, idempotency key            order ID and fingerprint of each binding
 //	prefixOrder, order ID, suffixRequest  request
 //	prefixOrder, order ID, suffixOutcome  outcome
 //	prefixCommitSummary                   commitSummary
@@ -44,8 +42,7 @@ const (
 	// minSyncInterval lets a sync cover more writes on a fast disk.
 	minSyncInterval = time.Millisecond
 	// keyLockCount is far above the number of writes that wait for one sync.
-	keyLockCount     = 1 << 16
-	deleteBatchBytes = 1 << 20
+	keyLockCount = 1 << 16
 )
 
 type commandKind uint8
@@ -54,8 +51,9 @@ type commandKind uint8
 const (
 	commandFindByKey commandKind = iota + 1
 	commandFindByOrder
-	commandCompareAndSwap
+	commandBindKey
 	commandSaveOrder
+	commandSaveFirstOutcome
 	commandDeleteBefore
 	commandCheckHealth
 )
@@ -73,16 +71,10 @@ type database struct {
 	db        *pebble.DB
 	committer committer
 	// usage is held for reading by each command, because Pebble panics once it is closed.
-	usage    sync.RWMutex
-	isClosed atomic.Bool
-	keyLocks [keyLockCount]keyLock
-}
-
-// keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
-type keyLock struct {
-	sync.Mutex
-	// unboundKey is the key of the last command if that found no binding. It saves the second search of a new key.
-	unboundKey []byte
+	usage      sync.RWMutex
+	isClosed   atomic.Bool
+	keyLocks   [keyLockCount]keyLock
+	orderLocks [keyLockCount]sync.Mutex
 }
 
 // openDatabase may block for as long as background writes fail, as on a full disk. It passes their errors to reportError.
@@ -145,61 +137,40 @@ func (d *database) Close() error {
 	return errors.Join(d.db.Close(), d.committer.marker.Close())
 }
 
-func (d *database) executeCommand(ctx context.Context, command *Command) (Record, error) {
+func (d *database) executeCommand(ctx context.Context, command *Command) ([]Record, error) {
 	d.usage.RLock()
 	defer d.usage.RUnlock()
 	if d.isClosed.Load() {
-		return Record{}, errClosed
+		return nil, errClosed
 	}
 	if err := cmp.Or(ctx.Err(), d.committer.checkProgress()); err != nil {
-		return Record{}, err
+		return nil, err
 	}
 	switch command.Kind {
-	case commandFindByKey, commandCompareAndSwap:
+	case commandFindByKey, commandBindKey:
 		return d.executeKeyCommand(command)
 	case commandFindByOrder:
-		return d.readOrder(command.OrderID)
-	case commandSaveOrder:
-		return Record{}, d.writeRecord(nil, &command.Record)
+		record, err := d.readOrder(command.OrderID)
+		return []Record{record}, err
+	case commandSaveOrder, commandSaveFirstOutcome:
+		return nil, d.executeSaveCommand(command)
 	case commandCheckHealth:
-		return Record{}, d.committer.commitEntries(d.db, nil)
+		return nil, d.committer.commitEntries(d.db, nil)
 	case commandDeleteBefore:
-		return Record{}, d.deleteBefore(ctx, command.Cutoff)
+		return nil, d.deleteBefore(ctx, command.Cutoff)
 	}
-	return Record{}, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandCheckHealth)
+	return nil, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandCheckHealth)
 }
 
-func (d *database) executeKeyCommand(command *Command) (current Record, err error) {
-	lock := &d.keyLocks[xxhash.Sum64String(command.Key)%keyLockCount]
-	lock.Lock()
-	defer lock.Unlock()
-	key, record := encodeIdempotencyKey(command.Key), &command.Record
-	if !bytes.Equal(key, lock.unboundKey) {
-		current, err = d.readBinding(key)
+func (d *database) executeSaveCommand(command *Command) error {
+	defer d.lockOrder(command.Record.OrderID).Unlock()
+	if command.Kind == commandSaveFirstOutcome {
+		current, err := d.readOrder(command.Record.OrderID)
+		if err != nil || current.Outcome != nil {
+			return err
+		}
 	}
-	lock.unboundKey = nil
-	if err == nil && !current.Exists() && command.Kind == commandFindByKey {
-		lock.unboundKey = key
-	}
-	switch {
-	case err != nil || command.Kind == commandFindByKey:
-		return current, err
-	case current.Exists() && (current.OrderID != command.OrderID || current.Outcome != nil):
-		return current, nil
-	case current.OrderID == record.OrderID:
-		current.Outcome = record.Outcome
-		return current, d.writeRecord(nil, &Record{OrderID: record.OrderID, Outcome: record.Outcome})
-	}
-	return *record, d.writeRecord(key, record)
-}
-
-func encodeIdempotencyKey(key string) []byte {
-	encoded := append([]byte{prefixKey}, key[:min(len(key), maxLiteralKeyBytes)]...)
-	if len(key) > maxLiteralKeyBytes {
-		digest := sha256.Sum256([]byte(key))
-		return append(encoded, digest[:]...)
-	}
-	return encoded
+	return d.writeRecord(&command.Record)
 }
 
 func encodeOrderKey(id receipt.OrderID, suffix byte) []byte {
@@ -219,23 +190,6 @@ func readValue(db *pebble.DB, key []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
-func (d *database) readBinding(key []byte) (Record, error) {
-	binding, err := readValue(d.db, key)
-	if binding == nil {
-		return Record{}, err
-	}
-	if len(binding) != bindingBytes {
-		return Record{}, fmt.Errorf("a key's binding has %d bytes, expected %d", len(binding), bindingBytes)
-	}
-	id := receipt.OrderID(binding)
-	record, err := d.readOrder(id)
-	if err == nil && !record.Exists() {
-		return Record{}, fmt.Errorf("a key is bound to request %v, which is missing", id)
-	}
-	record.Fingerprint = receipt.Digest(binding[len(id):])
-	return record, err
-}
-
 func (d *database) readOrder(id receipt.OrderID) (Record, error) {
 	request, err := readValue(d.db, encodeOrderKey(id, suffixRequest))
 	if request == nil {
@@ -245,12 +199,8 @@ func (d *database) readOrder(id receipt.OrderID) (Record, error) {
 	return Record{OrderID: id, Request: request, Outcome: outcome}, err
 }
 
-// writeRecord atomically writes those of key, record.Request and record.Outcome that are not nil.
-func (d *database) writeRecord(key []byte, record *Record) error {
-	entries := make([]entry, 0, 3)
-	if key != nil {
-		entries = append(entries, entry{key, append(record.OrderID[:], record.Fingerprint[:]...)})
-	}
+// writeRecord atomically writes entries, and those of record.Request and record.Outcome that are not nil.
+func (d *database) writeRecord(record *Record, entries ...entry) error {
 	if record.Request != nil {
 		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixRequest), record.Request})
 	}
@@ -279,23 +229,17 @@ func (d *database) deleteKeysBefore(ctx context.Context, cutoff receipt.Timestam
 		return err
 	}
 	defer iterator.Close()
-	batch := d.db.NewBatch()
-	defer batch.Close()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		if ctx.Err() != nil || d.isClosed.Load() {
 			return errors.New("the deletion was interrupted; repeat it")
 		}
-		binding := iterator.Value()
-		if len(binding) == bindingBytes && receipt.OrderID(binding).Deadline() < cutoff {
-			_ = batch.Delete(iterator.Key(), nil)
-		}
-		if batch.Len() >= deleteBatchBytes {
-			err = batch.Commit(pebble.NoSync)
+		bindings := iterator.Value()
+		if len(removeBindingsBefore(bindings, cutoff)) < len(bindings) {
+			err = d.pruneKey(iterator.Key(), cutoff)
 			if err != nil {
 				return err
 			}
-			batch.Reset()
 		}
 	}
-	return errors.Join(iterator.Error(), batch.Commit(pebble.NoSync))
+	return iterator.Error()
 }

@@ -12,8 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func newFaultyStore(t *testing.T, directory string, inject errorfs.InjectorFunc) *Store {
@@ -45,7 +43,7 @@ func TestStalledSyncEndsCommandsAtTheirTimeouts(t *testing.T) {
 		cancel()
 	}
 	disk.Unlock()
-	expectBinding(t, store, "key", swapRecord(t, store, "key", receipt.OrderID{}, newRecord(time.Now())))
+	expectBinding(t, store, "key", bindRecord(t, store, "key", newRecord(time.Now())))
 }
 
 func TestOpenOnFullDiskFailsUntilSpaceIsFree(t *testing.T) {

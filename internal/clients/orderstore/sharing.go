@@ -92,7 +92,7 @@ func (s *server) acceptConnections(ctx context.Context) {
 }
 
 // ServeCommand runs the command of another process.
-func (s *server) ServeCommand(command *Command, result *Record) (err error) {
+func (s *server) ServeCommand(command *Command, result *[]Record) (err error) {
 	*result, err = s.executeCommand(context.Background(), command)
 	return err
 }
@@ -121,17 +121,17 @@ func (w timeoutWriter) Write(data []byte) (int, error) {
 	return w.Conn.Write(data)
 }
 
-func (c connection) executeCommand(ctx context.Context, command *Command) (Record, error) {
-	var result Record
+func (c connection) executeCommand(ctx context.Context, command *Command) ([]Record, error) {
+	var result []Record
 	call := c.Go("Store.ServeCommand", command, &result, make(chan *rpc.Call, 1))
 	select {
 	case <-ctx.Done():
-		return Record{}, fmt.Errorf("%w: %w", errDisconnected, ctx.Err())
+		return nil, fmt.Errorf("%w: %w", errDisconnected, ctx.Err())
 	case <-call.Done:
 	}
 	remoteError, isRemote := errors.AsType[rpc.ServerError](call.Error)
 	if call.Error == nil || isRemote && remoteError.Error() != errClosed.Error() {
 		return result, call.Error
 	}
-	return Record{}, fmt.Errorf("%w: %w", errDisconnected, call.Error)
+	return nil, fmt.Errorf("%w: %w", errDisconnected, call.Error)
 }

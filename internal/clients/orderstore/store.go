@@ -48,7 +48,7 @@ func (r *Record) Exists() bool { return r.OrderID != receipt.OrderID{} }
 
 // backend is the database or a connection to it. All commands are idempotent.
 type backend interface {
-	executeCommand(context.Context, *Command) (Record, error)
+	executeCommand(context.Context, *Command) ([]Record, error)
 	Close() error
 }
 
@@ -64,20 +64,31 @@ type Store struct {
 // New returns the store in directory, which is created and opened at the first use.
 func New(directory string) *Store { return &Store{directory: directory, fileSystem: vfs.Default} }
 
-// FindByKey returns the record that key is bound to. That binding is durable.
-func (s *Store) FindByKey(ctx context.Context, key string) (Record, error) {
+// FindByKey returns the records that key is bound to, oldest first. Those bindings are durable.
+// There are several if clients with separate owners have chosen the same key.
+func (s *Store) FindByKey(ctx context.Context, key string) ([]Record, error) {
 	return s.executeCommand(ctx, &Command{Kind: commandFindByKey, Key: key})
 }
 
 // FindByOrder returns the record of id, without a Fingerprint.
 func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, error) {
-	return s.executeCommand(ctx, &Command{Kind: commandFindByOrder, OrderID: id})
+	records, err := s.executeCommand(ctx, &Command{Kind: commandFindByOrder, OrderID: id})
+	if err != nil {
+		return Record{}, err
+	}
+	return records[0], nil
 }
 
-// CompareAndSwap binds key to record if key is bound to expectedID and that has no outcome,
-// or if key is unbound. It returns the record that key is bound to afterwards.
-func (s *Store) CompareAndSwap(ctx context.Context, key string, expectedID receipt.OrderID, record Record) (Record, error) {
-	return s.executeCommand(ctx, &Command{Kind: commandCompareAndSwap, Key: key, OrderID: expectedID, Record: record})
+// BindKey adds record to the records of key, and returns them. It adds nothing if the last of them is not
+// that of expected, or if the store already has the order of record, so two keys never share an order.
+func (s *Store) BindKey(ctx context.Context, key string, expected []Record, record Record) ([]Record, error) {
+	return s.executeCommand(ctx, &Command{Kind: commandBindKey, Key: key, OrderID: getLastOrderID(expected), Record: record})
+}
+
+// SaveFirstOutcome stores outcome unless the request id has one.
+func (s *Store) SaveFirstOutcome(ctx context.Context, id receipt.OrderID, outcome []byte) error {
+	_, err := s.executeCommand(ctx, &Command{Kind: commandSaveFirstOutcome, Record: Record{OrderID: id, Outcome: outcome}})
+	return err
 }
 
 // SaveOrder stores those of record's Request and Outcome that are not nil.
@@ -114,15 +125,15 @@ func (s *Store) Close() error {
 }
 
 // executeCommand returns when ctx ends, even if the disk or the lock holder is stalled.
-func (s *Store) executeCommand(ctx context.Context, command *Command) (Record, error) {
-	result, err := timing.AwaitCall(ctx, func() (Record, error) { return s.retryCommand(ctx, command) })
+func (s *Store) executeCommand(ctx context.Context, command *Command) ([]Record, error) {
+	result, err := timing.AwaitCall(ctx, func() ([]Record, error) { return s.retryCommand(ctx, command) })
 	if err != nil {
-		return Record{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return result, nil
 }
 
-func (s *Store) retryCommand(ctx context.Context, command *Command) (result Record, _ error) {
+func (s *Store) retryCommand(ctx context.Context, command *Command) (result []Record, _ error) {
 	for startedAt := time.Now(); ; time.Sleep(retryInterval) {
 		attempt := s.getAttempt()
 		if attempt == nil {

@@ -1,7 +1,6 @@
 package orderstore
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -38,15 +37,17 @@ func checkError(t testing.TB, err error) {
 	}
 }
 
-func swapRecord(t testing.TB, store *Store, key string, expectedID receipt.OrderID, record Record) Record {
-	current, err := store.CompareAndSwap(t.Context(), key, expectedID, record)
-	if err != nil {
-		t.Error(err)
+// bindRecord returns the only record of key after an attempt to bind it as a new key.
+func bindRecord(t testing.TB, store *Store, key string, record Record) Record {
+	current, err := store.BindKey(t.Context(), key, nil, record)
+	if err != nil || len(current) != 1 {
+		t.Errorf("key %q has %d records with error %v, expected 1", key, len(current), err)
+		return Record{}
 	}
-	return current
+	return current[0]
 }
 
-func expectBinding(t *testing.T, store *Store, key string, expected Record) {
+func expectBinding(t *testing.T, store *Store, key string, expected ...Record) {
 	t.Helper()
 	actual, err := store.FindByKey(t.Context(), key)
 	if err != nil || !reflect.DeepEqual(actual, expected) {
@@ -61,7 +62,7 @@ func TestStoresOnOneDirectoryBindKeyOnce(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range results {
 		group.Go(func() {
-			results[index] = swapRecord(t, stores[index%3], "key", receipt.OrderID{}, newRecord(time.Now()))
+			results[index] = bindRecord(t, stores[index%3], "key", newRecord(time.Now()))
 		})
 	}
 	group.Wait()
@@ -73,25 +74,27 @@ func TestStoresOnOneDirectoryBindKeyOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyUndecidedRequestIsReplaced(t *testing.T) {
-	store, first, second := newTestStore(t, t.TempDir()), newRecord(time.Now()), newRecord(time.Now())
-	swapRecord(t, store, "key", receipt.OrderID{}, first)
-	swapRecord(t, store, "key", first.OrderID, second)
-	first.Outcome = []byte("refused")
-	swapRecord(t, store, "key", first.OrderID, first)
-	expectBinding(t, store, "key", second)
-	second.Outcome = []byte("refused")
-	swapRecord(t, store, "key", second.OrderID, second)
-	swapRecord(t, store, "key", second.OrderID, newRecord(time.Now()))
-	expectBinding(t, store, "key", second)
+func TestBindingAndFirstOutcomeAreNeverReplaced(t *testing.T) {
+	store, first := newTestStore(t, t.TempDir()), newRecord(time.Now())
+	bindRecord(t, store, "key", first)
+	bindRecord(t, store, "key", newRecord(time.Now()))
+	expectBinding(t, store, "key", first)
+	first.Outcome = []byte("saved")
+	checkError(t, store.SaveFirstOutcome(t.Context(), first.OrderID, first.Outcome))
+	checkError(t, store.SaveFirstOutcome(t.Context(), first.OrderID, []byte("refused")))
+	expectBinding(t, store, "key", first)
 }
 
 func TestDeleteBeforeKeepsLaterRecords(t *testing.T) {
 	store, now, prefix := newTestStore(t, t.TempDir()), time.Now(), strings.Repeat("k", maxLiteralKeyBytes)
-	old := swapRecord(t, store, prefix+"old", receipt.OrderID{}, newRecord(now.Add(-time.Second)))
-	recent := swapRecord(t, store, prefix+"recent", receipt.OrderID{}, newRecord(now))
+	old := bindRecord(t, store, prefix+"old", newRecord(now.Add(-time.Second)))
+	recent := bindRecord(t, store, prefix+"recent", newRecord(now))
+	second := newRecord(now)
+	_, err := store.BindKey(t.Context(), "shared", []Record{bindRecord(t, store, "shared", newRecord(now.Add(-time.Second)))}, second)
+	checkError(t, err)
 	checkError(t, store.DeleteBefore(t.Context(), now))
-	expectBinding(t, store, prefix+"old", Record{})
+	expectBinding(t, store, "shared", second)
+	expectBinding(t, store, prefix+"old")
 	expectBinding(t, store, prefix+"recent", recent)
 	found, err := store.FindByOrder(t.Context(), old.OrderID)
 	if err != nil || found.Exists() {
@@ -111,19 +114,19 @@ func TestVisibleBindingSurvivesPowerLoss(t *testing.T) {
 		find := &Command{Kind: commandFindByKey, Key: fmt.Sprint(index)}
 		writers.Go(func() {
 			for _, key := range []string{rand.Text(), find.Key} { // The second sync waits for minSyncInterval.
-				_, err := running.executeCommand(t.Context(), &Command{Kind: commandCompareAndSwap, Key: key, Record: newRecord(time.Now())})
+				_, err := running.executeCommand(t.Context(), &Command{Kind: commandBindKey, Key: key, Record: newRecord(time.Now())})
 				checkError(t, err)
 			}
 		})
-		var visible Record
-		for err == nil && !visible.Exists() {
+		var visible []Record
+		for err == nil && len(visible) == 0 {
 			visible, err = running.executeCommand(t.Context(), find)
 		}
 		checkError(t, err)
 		restarted, err := openDatabase(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "store", func(error) {})
 		checkError(t, err)
 		recovered, err := restarted.executeCommand(t.Context(), find)
-		if err != nil || !bytes.Equal(recovered.Request, visible.Request) {
+		if err != nil || !reflect.DeepEqual(recovered, visible) {
 			t.Errorf("recovered record is %+v with error %v, expected %+v", recovered, err, visible)
 		}
 		checkError(t, restarted.Close())

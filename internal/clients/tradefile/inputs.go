@@ -12,13 +12,19 @@ import (
 // ownerIndex numbers the owners of a file from 1. Zero means that none is stated.
 type ownerIndex int
 
+// noOwner is the buyer of a receipt that a trade consumes.
+const noOwner ownerIndex = -1
+
 // input is one receipt of one trade.
 type input struct {
+	trade *Trade
 	chain *chain
 	// producer is set if the file names the receipt as an output of that trade.
 	producer      *Trade
 	outputIndex   int
 	seller, buyer ownerIndex
+	// predecessors are uses of the same receipt that could not run after this one.
+	predecessors []*input
 }
 
 // chainKey identifies a receipt by its ID, or by the trade that creates it.
@@ -37,8 +43,8 @@ type inputResolver struct {
 	ownersByKey  map[receipt.PublicKey]ownerIndex
 }
 
-func resolveInputs(trades []*Trade, parseOwner func(string) (receipt.PublicKey, error)) (map[chainKey]*chain, error) {
-	r := inputResolver{parseOwner, make(map[string]*Trade, len(trades)), map[chainKey]*chain{}, map[string]ownerIndex{"": 0}, map[receipt.PublicKey]ownerIndex{}}
+func newInputResolver(trades []*Trade, parseOwner func(string) (receipt.PublicKey, error)) (*inputResolver, error) {
+	r := &inputResolver{parseOwner, make(map[string]*Trade, len(trades)), map[chainKey]*chain{}, map[string]ownerIndex{"": 0}, map[receipt.PublicKey]ownerIndex{}}
 	for _, trade := range trades {
 		first := r.tradesByID[trade.ID]
 		if first != nil {
@@ -52,15 +58,19 @@ func resolveInputs(trades []*Trade, parseOwner func(string) (receipt.PublicKey, 
 			return nil, fmt.Errorf("line %d: %w", trade.Line, err)
 		}
 	}
+	return r, nil
+}
+
+func (r *inputResolver) assignChains(trades []*Trade) error {
 	for _, trade := range trades {
 		for index := range trade.inputs {
 			err := r.assignChain(&trade.inputs[index])
 			if err != nil {
-				return nil, fmt.Errorf("line %d: %w", trade.Line, err)
+				return fmt.Errorf("line %d: %w", trade.Line, err)
 			}
 		}
 	}
-	return r.chains, nil
+	return nil
 }
 
 func (r *inputResolver) parseInputs(trade *Trade) error {
@@ -72,7 +82,10 @@ func (r *inputResolver) parseInputs(trade *Trade) error {
 		if len(sellers) > 0 {
 			current.seller = r.findOwner(sellers[index%len(sellers)])
 		}
-		current.buyer = current.seller
+		current.trade, current.buyer = trade, current.seller
+		if !trade.keepsIDs() {
+			current.buyer = noOwner
+		}
 		if isTransfer && transfer.ToOwner != "" {
 			current.buyer = r.findOwner(string(transfer.ToOwner))
 		}

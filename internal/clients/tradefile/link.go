@@ -23,25 +23,6 @@ type chain struct {
 	maxLine, maxImplicitLine int
 }
 
-// findFirstHolder follows the sales back from the first line's seller. If the file's order is
-// consistent, each other owner has bought at least as often as sold, so the result is that seller.
-func (c *chain) findFirstHolder() ownerIndex {
-	if len(c.uses) == 1 || slices.ContainsFunc(c.uses, func(use *input) bool { return use.seller == 0 }) {
-		return 0
-	}
-	sellersByBuyer := map[ownerIndex][]ownerIndex{}
-	for _, use := range c.uses {
-		sellersByBuyer[use.buyer] = append(sellersByBuyer[use.buyer], use.seller)
-	}
-	holder := c.uses[0].seller
-	for len(sellersByBuyer[holder]) > 0 {
-		sellers := sellersByBuyer[holder]
-		sellersByBuyer[holder] = sellers[1:]
-		holder = sellers[0]
-	}
-	return holder
-}
-
 // condition is either that producer is linked, or that seller is the holder of chain.
 type condition struct {
 	producer *Trade
@@ -49,27 +30,42 @@ type condition struct {
 	seller   ownerIndex
 }
 
+// relaxation is what a trade no longer waits for, because no other trade could be linked.
+type relaxation int
+
+const (
+	relaxNothing relaxation = iota
+	// relaxPredecessors is for a trade of several receipts whose trails disagree.
+	relaxPredecessors
+	// relaxSellers is for a trade whose seller never gets the receipt in this file. It runs
+	// after the receipt's other trades, where its preconditions decide.
+	relaxSellers
+)
+
 type linker struct {
-	isLinked map[*Trade]bool
-	// ignoresSellers holds the trades whose sellers never get the receipt in this file. They run
-	// after the receipt's other trades, where their preconditions decide.
-	ignoresSellers map[*Trade]bool
-	waiting        map[condition][]*Trade
+	isLinked    map[*Trade]bool
+	relaxations map[*Trade]relaxation
+	// hasCompleteTrails reports that each sale is possible if its receipt is considered alone.
+	hasCompleteTrails bool
+	waiting           map[condition][]*Trade
 	// fulfilled is a stack of the conditions that may have waiting trades.
 	fulfilled []condition
 }
 
 // LinkTrades sets the dependencies of trades. The trades of one receipt keep their file order, except
 // that each follows the trade whose output it names, and the one in which its seller buys the receipt.
-func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, error)) error {
-	chains, err := resolveInputs(trades, parseOwner)
-	for _, current := range chains {
-		current.holder = current.findFirstHolder()
-		current.uses = nil
+// findOutputs returns the receipts that an earlier order of a trade creates, or none. It is called concurrently.
+func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, error), findOutputs func(*Trade) ([]receipt.ID, error)) error {
+	resolver, err := newInputResolver(trades, parseOwner)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
 	}
+	if err := resolver.joinOutputChains(trades, findOutputs); err != nil {
+		return err
+	}
+	err = resolver.assignChains(trades)
 	if err == nil {
-		l := linker{isLinked: make(map[*Trade]bool, len(trades)), ignoresSellers: map[*Trade]bool{}, waiting: map[condition][]*Trade{}}
-		err = l.linkAll(trades)
+		err = newLinker(resolver.chains).linkAll(trades)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
@@ -77,11 +73,25 @@ func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, err
 	return nil
 }
 
+func newLinker(chains map[chainKey]*chain) *linker {
+	l := &linker{isLinked: map[*Trade]bool{}, relaxations: map[*Trade]relaxation{}, waiting: map[condition][]*Trade{}, hasCompleteTrails: true}
+	for _, current := range chains {
+		if current.uses != nil { // A chain can have two keys.
+			l.hasCompleteTrails = current.planSales() && l.hasCompleteTrails
+			current.uses = nil
+		}
+	}
+	return l
+}
+
 func (l *linker) linkAll(trades []*Trade) error {
-	for _, isSecondPass := range []bool{false, true} {
+	for pass := relaxNothing; pass <= relaxSellers; pass++ {
+		if pass == relaxSellers && l.hasCompleteTrails {
+			break
+		}
 		for _, trade := range trades {
-			if isSecondPass && !l.isLinked[trade] {
-				l.ignoresSellers[trade] = true
+			if pass != relaxNothing && !l.isLinked[trade] {
+				l.relaxations[trade] = pass
 			}
 			err := errors.Join(l.maybeLinkTrade(trade), l.linkWaitingTrades())
 			if err != nil {
@@ -91,9 +101,23 @@ func (l *linker) linkAll(trades []*Trade) error {
 	}
 	index := slices.IndexFunc(trades, func(trade *Trade) bool { return !l.isLinked[trade] })
 	if index >= 0 {
-		return fmt.Errorf("line %d: %w", trades[index].Line, errCycle)
+		return fmt.Errorf("line %d: %w, or no order was found in which each seller holds its receipts; list the trades in their order", trades[index].Line, errCycle)
 	}
 	return nil
+}
+
+// findCondition returns the first unfulfilled condition of use, or else a fulfilled one.
+func (l *linker) findCondition(use *input) condition {
+	required, relaxed := condition{producer: use.producer}, l.relaxations[use.trade]
+	if !l.isFulfilled(required) || relaxed == relaxSellers {
+		return required
+	}
+	for ; relaxed == relaxNothing && len(use.predecessors) > 0; use.predecessors = use.predecessors[1:] {
+		if earlier := use.predecessors[0].trade; earlier != use.trade && !l.isLinked[earlier] {
+			return condition{producer: earlier}
+		}
+	}
+	return condition{chain: use.chain, seller: use.seller}
 }
 
 func (l *linker) isFulfilled(required condition) bool {
@@ -122,11 +146,8 @@ func (l *linker) maybeLinkTrade(trade *Trade) error {
 	if l.isLinked[trade] {
 		return nil
 	}
-	for _, use := range trade.inputs {
-		required := condition{producer: use.producer}
-		if l.isFulfilled(required) && !l.ignoresSellers[trade] {
-			required = condition{chain: use.chain, seller: use.seller}
-		}
+	for index := range trade.inputs {
+		required := l.findCondition(&trade.inputs[index])
 		if !l.isFulfilled(required) {
 			l.waiting[required] = append(l.waiting[required], trade)
 			return nil

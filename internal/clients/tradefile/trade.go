@@ -97,6 +97,21 @@ func (t *Trade) describeInputs() (receipts, sellers []string) {
 // keepsIDs reports whether each output of t has the ID of the input at its index.
 func (t *Trade) keepsIDs() bool { return t.Op == "transfer" || t.Op == "endorse" }
 
+// ListProducedInputs returns the inputs that the file names as outputs of other trades.
+// isComplete is false if one of those trades lacks that output.
+func (t *Trade) ListProducedInputs() (ids []receipt.ID, isComplete bool) {
+	for _, input := range t.inputs {
+		switch {
+		case input.producer == nil:
+		case input.outputIndex >= len(input.producer.Outputs):
+			return nil, false
+		default:
+			ids = append(ids, input.producer.Outputs[input.outputIndex])
+		}
+	}
+	return ids, true
+}
+
 // ResolveOperation returns a copy of Operation whose inputs are receipt IDs. The trades that t depends on must have their Outputs.
 func (t *Trade) ResolveOperation() (wallet.Operation, error) {
 	receipts, _ := t.describeInputs()

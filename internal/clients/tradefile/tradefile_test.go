@@ -22,7 +22,8 @@ func readTrades(text string) ([]*Trade, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trades, LinkTrades(trades, func(name string) (receipt.PublicKey, error) { return receipt.PublicKey{name[0]}, nil })
+	findNoOutputs := func(*Trade) ([]receipt.ID, error) { return nil, nil }
+	return trades, LinkTrades(trades, func(name string) (receipt.PublicKey, error) { return receipt.PublicKey{name[0]}, nil }, findNoOutputs)
 }
 
 func TestDependencies(t *testing.T) {

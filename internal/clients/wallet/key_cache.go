@@ -1,12 +1,13 @@
 package wallet
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
@@ -14,14 +15,13 @@ import (
 )
 
 // keyCache indexes a profile's keys and contacts by public key. A miss reads the
-// profile again, so a running gateway finds what another process has added. It
-// has one entry per file that it has read.
+// profile again if it has changed, so a running gateway finds what another process has
+// added. It has one entry per file that it has read.
 type keyCache struct {
-	signers  sync.Map // receipt.PublicKey to func() client.Signer
-	contacts sync.Map // set of receipt.PublicKey
-	names    sync.Map // key name to keyFile
-	// loadedVersion is the modification time of the key directory at the last maybeLoadKeys.
-	loadedVersion atomic.Int64
+	signers                  sync.Map // receipt.PublicKey to func() client.Signer
+	contacts                 sync.Map // set of receipt.PublicKey
+	names                    sync.Map // key name to keyFile
+	keyLoader, contactLoader directoryLoader
 }
 
 type keyFile struct {
@@ -42,31 +42,36 @@ func (c *keyCache) findPublicKey(profile identity.Profile, name string) (receipt
 	if err != nil {
 		return receipt.PublicKey{}, err
 	}
+	c.addSigner(key)
 	if statError == nil {
 		c.names.Store(name, keyFile{info, identity.GetPublicKey(key)})
 	}
 	return identity.GetPublicKey(key), nil
 }
 
-func (c *keyCache) loadKeys(profile identity.Profile) error {
-	keys, err := profile.ListKeys()
-	for _, named := range keys {
-		c.signers.LoadOrStore(identity.GetPublicKey(named.Key), sync.OnceValue(func() client.Signer { return client.NewSigner(named.Key) }))
-	}
-	return err
+func (c *keyCache) addSigner(key ed25519.PrivateKey) {
+	c.signers.LoadOrStore(identity.GetPublicKey(key), sync.OnceValue(func() client.Signer { return client.NewSigner(key) }))
 }
 
-// maybeLoadKeys leaves errors to the calls that need a particular key.
-func (c *keyCache) maybeLoadKeys(profile identity.Profile) {
+func (c *keyCache) loadKeys(profile identity.Profile) error {
 	path, _ := profile.KeyPath("any")
-	info, err := os.Stat(filepath.Dir(path))
-	if err != nil || info.ModTime().UnixNano() == c.loadedVersion.Load() {
-		return
-	}
-	err = c.loadKeys(profile)
-	if err == nil {
-		c.loadedVersion.Store(info.ModTime().UnixNano())
-	}
+	return c.keyLoader.maybeLoad(filepath.Dir(path), func() error {
+		keys, err := profile.ListKeys()
+		for _, named := range keys {
+			c.addSigner(named.Key)
+		}
+		return err
+	})
+}
+
+func (c *keyCache) loadContacts(profile identity.Profile) error {
+	return c.contactLoader.maybeLoad(profile.GetContactDirectory(), func() error {
+		contacts, err := profile.ListContacts()
+		for _, contact := range contacts {
+			c.contacts.Store(contact.PublicKey, nil)
+		}
+		return err
+	})
 }
 
 func (c *keyCache) findSigner(profile identity.Profile, publicKey receipt.PublicKey) (client.Signer, error) {
@@ -105,14 +110,7 @@ func (c *keyCache) isKnown(profile identity.Profile, publicKey receipt.PublicKey
 	if c.isCached(publicKey) {
 		return true, nil
 	}
-	contacts, err := profile.ListContacts()
-	if err != nil {
-		return false, err
-	}
-	for _, contact := range contacts {
-		c.contacts.Store(contact.PublicKey, nil)
-	}
-	err = c.loadKeys(profile)
+	err := errors.Join(c.loadContacts(profile), c.loadKeys(profile))
 	return c.isCached(publicKey), err
 }
 

@@ -5,15 +5,12 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/replica/server"
-	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/testkit/inprocess"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -31,27 +28,9 @@ type fixture struct {
 	alice, bob, carol, dave receipt.PublicKey
 }
 
-func startLedgers(t *testing.T) (operator *Wallet) {
-	directory := t.TempDir()
-	network, err := devnet.Create(directory, devnet.Options{LedgerCount: 2, Policies: proof.Policies{ManualEndorsement: true}})
-	requireNoError(t, err)
-	for _, id := range network.ListReplicas() {
-		config, err := network.LoadConfig(id)
-		requireNoError(t, err)
-		config.SharedMachine = false // The servers share this process.
-		dependencies := server.Dependencies{FS: storage.NewDirectoryFS(config.DataDirectory), Logger: slog.New(slog.DiscardHandler)}
-		result := make(chan error, 1)
-		go func() { result <- server.Run(t.Context(), config, dependencies) }()
-		t.Cleanup(func() { requireNoError(t, <-result) })
-	}
-	sdk, err := client.Open(directory)
-	requireNoError(t, err)
-	t.Cleanup(sdk.Close)
-	return &Wallet{Client: sdk, Profile: identity.Profile{Directory: directory}}
-}
-
 func TestOperations(t *testing.T) {
-	operator := startLedgers(t)
+	sdk, profile := inprocess.StartLedgers(t, devnet.Options{LedgerCount: 2, Policies: proof.Policies{ManualEndorsement: true}})
+	operator := &Wallet{Client: sdk, Profile: profile}
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"lifecycle": testLifecycle, "invalid input": testInvalidInput, "required seller": testRequiredSeller, "chains": testConcurrentChains,
 		"swap": testSwapDraft, "redemption": testRedemptionDraft, "queries": testQueries,

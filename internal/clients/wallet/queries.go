@@ -28,13 +28,19 @@ func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *
 	return &warrant
 }
 
-// GetHistory returns the history of the receipt that FindReceipts selects, and that receipt.
+// GetHistory returns the history of the receipt that FindReceipts selects, and that receipt. The result of
+// RestrictSigners gets order IDs and references only of its own trades, whatever the certificate permits.
 func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText string) (client.History, client.Receipt, error) {
 	found, err := w.findKnownReceipts(ctx, ledger, w.Client.LocateReceipts, idText)
 	if err != nil {
 		return client.History{}, client.Receipt{}, err
 	}
 	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	if w.allowedSigners != nil {
+		for index := range history.Events {
+			history.Events[index].Details.ID = receipt.OrderID{}
+		}
+	}
 	w.Client.AddOrderIDs(ctx, history.Events, w.listOwnOwners(history.Events)...)
 	w.Client.AddReferences(ctx, history.Events)
 	return history, found[0], err

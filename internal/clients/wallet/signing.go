@@ -22,6 +22,11 @@ func (w *Wallet) RestrictSigners(publicKeys ...receipt.PublicKey) *Wallet {
 
 // FindSigner returns the signer of publicKey, if the profile has its private key and w may use it.
 func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) {
+	if w.AuthorizeSigning != nil {
+		if err := w.AuthorizeSigning(); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case w.parent == nil:
 		return w.keys.findSigner(w.Profile, publicKey)
@@ -35,7 +40,7 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 // profile again only if that has changed, and returns nil instead of an error.
 func (w *Wallet) newSignerIndex() func(receipt.PublicKey) client.Signer {
 	cache := w.getKeyCache()
-	cache.maybeLoadKeys(w.Profile)
+	_ = cache.loadKeys(w.Profile) // The calls that need a particular key report the error.
 	return func(publicKey receipt.PublicKey) (signer client.Signer) {
 		_, isPresent := cache.signers.Load(publicKey)
 		if isPresent {

@@ -29,6 +29,8 @@ type Wallet struct {
 	InfersSeller bool
 	// Locator, unless nil, searches for the inputs of operations.
 	Locator Locator
+	// AuthorizeSigning, unless nil, is called before each use of a key, and prevents it with an error.
+	AuthorizeSigning func() error
 
 	keys keyCache
 	// parent is the wallet that this one is derived from. It signs only with allowedSigners, unless that is nil.

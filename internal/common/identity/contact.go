@@ -60,8 +60,11 @@ func (p Profile) LoadContact(name string) (Contact, error) {
 
 // ListContacts reads all contacts, ordered by file name.
 func (p Profile) ListContacts() ([]Contact, error) {
-	return loadNamedFiles(filepath.Join(p.Directory, contactDirectory), contactFileSuffix, p.LoadContact)
+	return loadNamedFiles(p.GetContactDirectory(), contactFileSuffix, p.LoadContact)
 }
+
+// GetContactDirectory returns the directory that has one file per contact.
+func (p Profile) GetContactDirectory() string { return filepath.Join(p.Directory, contactDirectory) }
 
 // RemoveContact deletes the contact called name.
 func (p Profile) RemoveContact(name string) error {

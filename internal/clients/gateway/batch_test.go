@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+)
+
+func testRefusalIsFinal(_ *testing.T, f *fixture) {
+	sale := formatSale(f.issueCopper(f.alice), f.alice, f.bob) + `, "deadline": "1s"`
+	id := f.storeTransfer("expired", sale).ID.String()
+	f.requireResult(f.sendRequest("orders/"+id+"?timeout=2m", "", nil)[0], "REFUSED")
+	f.requireResult(f.postBatch(formatTrade("expired", "transfer", sale))["expired"], "REFUSED")
+}
+
+func testReusedTradeIDs(_ *testing.T, f *fixture) {
+	sale := formatTrade("T2", "transfer", formatSale("T1#1", f.alice, f.bob))
+	first := formatTrade("T1", "split", formatSplit(f.issueCopper(f.alice))) + sale
+	f.requireResult(f.postBatch(first)["T2"], "SAVED")
+	results := f.postBatch(formatTrade("T1", "split", formatSplit(f.issueCopper(f.alice))), sale, formatTrade("T3", "transfer", formatSale("T2#1", f.bob, f.carol)))
+	f.requireResult(results["T2"], "idempotency_key_reused")
+	f.requireResult(results["T3"], "SKIPPED")
+	f.requireResult(f.postBatch(first)["T2"], "SAVED")
+}
+
+func testTwoNamesOfOneReceipt(t *testing.T, f *fixture) {
+	for op, fields := range map[string]string{"issue": formatIssue(f.alice), "split": formatSplit(f.issueCopper(f.alice))} {
+		file := formatTrade(op, op, fields)
+		id := f.requireResult(f.postBatch(file)[op], "SAVED").Receipts[0].ID
+		file += formatTrade("first", "transfer", formatSale(op+"#1", f.alice, f.bob)) + formatTrade("second", "transfer", formatSale(id, f.bob, f.carol))
+		ctx := context.WithValue(f.ctx, callKey{}, &call{body: []byte(file), wallet: f.wallet})
+		batch, err := f.parseBatch(httptest.NewRequestWithContext(ctx, http.MethodPost, batchPath, nil))
+		requireNoError(t, err)
+		if trades := batch.(*batchCall).trades; !slices.Contains(trades[1].Dependents, trades[2]) {
+			t.Errorf("%s: the sale by receipt ID does not wait for the sale by output number", op)
+		}
+	}
+}

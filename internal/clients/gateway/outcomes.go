@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// saveTimeout bounds the storing of an outcome, which continues if the client disconnects.
+	saveTimeout = 10 * time.Second
+	// saveGracePeriod is how long a request waits for that beyond its own timeout.
+	saveGracePeriod = 500 * time.Millisecond
+	// maxWatchedOrders bounds the PENDING orders whose proofs the gateway still waits for.
+	maxWatchedOrders = 1 << 16
+)
+
+// submitRequest sends request and keeps its outcome. isStored says that the store has request.
+func (s *settler) submitRequest(ctx context.Context, request *client.Request, isStored bool) (client.Outcome, error) {
+	outcome, err := s.client.Submit(ctx, request)
+	if err != nil {
+		return outcome, fmt.Errorf("order %v: %w", request.ID, err)
+	}
+	s.metrics.outcomes.WithLabelValues(outcome.Status.String()).Inc()
+	if outcome.Status == client.Pending {
+		s.maybeWatchOrder(request, isStored)
+	}
+	return s.awaitSave(ctx, request, outcome, isStored), nil
+}
+
+// awaitSave returns outcome once it is stored. A saved trade is Pending unless its proof is durable.
+func (s *settler) awaitSave(ctx context.Context, request *client.Request, outcome client.Outcome, isStored bool) client.Outcome {
+	waitContext, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() {
+		timing.Sleep(waitContext, saveGracePeriod)
+		cancel(ctx.Err())
+	})()
+	saved := outcome
+	saved.Receipts = slices.Clone(outcome.Receipts) // The caller changes them while an abandoned save continues.
+	_, err := timing.AwaitCall(waitContext, func() (struct{}, error) { return struct{}{}, s.saveOutcome(request, &saved, isStored) })
+	if err != nil && outcome.IsTrade() {
+		return client.Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference, Cause: fmt.Errorf("the gateway has not stored the order's proof yet: %w", err)}
+	}
+	return outcome
+}
+
+// saveOutcome writes the proof of a trade to a file if the store does not take it, so that
+// operations without a key do not depend on another gateway. request is nil if the store could not be read.
+func (s *settler) saveOutcome(request *client.Request, outcome *client.Outcome, isStored bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), saveTimeout)
+	defer cancel()
+	err := orderstore.ErrUnavailable
+	if request != nil {
+		err = s.storeOutcome(ctx, request, outcome, isStored)
+	}
+	if err != nil && outcome.IsTrade() {
+		_, err = s.client.SaveTradeProof(ctx, request, outcome)
+	}
+	if err != nil && outcome.Status == client.Saved {
+		s.metrics.unstoredProofs.Inc()
+	}
+	return err
+}
+
+// storeOutcome also stores a Pending request, so that a lookup after a restart can add its proof.
+func (s *settler) storeOutcome(ctx context.Context, request *client.Request, outcome *client.Outcome, isStored bool) error {
+	record := orderstore.Record{OrderID: request.ID}
+	switch {
+	case outcome.Status == client.Saved:
+		s.locator.RememberOutputs(outcome)
+		record.Outcome = s.client.EncodeOutcome(outcome)
+	case outcome.Status == client.Refused && isStored:
+		return s.store.SaveFirstOutcome(ctx, request.ID, s.client.EncodeOutcome(outcome))
+	case outcome.Status == client.Refused || isStored:
+		return nil
+	}
+	if !isStored {
+		record.Request = encodeStoredRequest(request)
+	}
+	return s.store.SaveOrder(ctx, record)
+}
+
+// maybeWatchOrder keeps the proof of an order that settles after its call has returned.
+func (s *settler) maybeWatchOrder(request *client.Request, isStored bool) {
+	select {
+	case s.watchSlots <- struct{}{}:
+	default:
+		s.metrics.unstoredProofs.Inc()
+		return
+	}
+	go func() {
+		defer func() { <-s.watchSlots }()
+		ctx, cancel := context.WithDeadline(s.ctx, request.ID.Deadline().Time().Add(message.MaxLifetime))
+		defer cancel()
+		outcome, _ := s.client.Watch(ctx, request) // After an error it is Pending.
+		if outcome.Status == client.Saved {
+			_ = s.saveOutcome(request, &outcome, isStored) // It counts a failure, and the next lookup repeats it.
+		}
+	}()
+}
+
+// findOutcome returns a nil request unless the store has request id. If that has no outcome, it waits for one and keeps it.
+func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID) (request *client.Request, outcome client.Outcome, _ error) {
+	readContext, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	record, err := s.store.FindByOrder(readContext, id)
+	if !record.Exists() {
+		return nil, outcome, err
+	}
+	request, err = parseStoredRequest(s.client.Network(), record.Request)
+	switch {
+	case err != nil:
+	case record.Outcome != nil:
+		outcome, err = s.client.ParseTrustedOutcome(request, record.Outcome)
+	default:
+		outcome, err = s.client.Watch(ctx, request) // After an error it is Pending.
+		outcome = s.awaitSave(ctx, request, outcome, true)
+	}
+	return request, outcome, err
+}
+
+// getOutcome returns the outcome of any order. While the store is unavailable, each may be one of this profile.
+func (s *settler) getOutcome(ctx context.Context, id receipt.OrderID) (client.Outcome, error) {
+	request, outcome, storeError := s.findOutcome(ctx, id)
+	if request != nil {
+		return outcome, storeError
+	}
+	outcome, err := s.client.GetOutcome(ctx, id)
+	if storeError != nil && outcome.IsTrade() {
+		outcome = s.awaitSave(ctx, nil, outcome, false)
+	}
+	return outcome, err
+}

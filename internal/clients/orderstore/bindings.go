@@ -1,0 +1,121 @@
+package orderstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
+type keyLock struct {
+	sync.Mutex
+	// unboundKey is the key of the last command if that found no binding. It saves the second search of a new key.
+	unboundKey []byte
+}
+
+func (d *database) lockKey(key []byte) *keyLock {
+	lock := &d.keyLocks[xxhash.Sum64(key)%keyLockCount]
+	lock.Lock()
+	return lock
+}
+
+// lockOrder may be called after lockKey, but not before it.
+func (d *database) lockOrder(id receipt.OrderID) *sync.Mutex {
+	lock := &d.orderLocks[xxhash.Sum64(id[:])%keyLockCount]
+	lock.Lock()
+	return lock
+}
+
+func (d *database) executeKeyCommand(command *Command) (current []Record, err error) {
+	key := encodeIdempotencyKey(command.Key)
+	lock := d.lockKey(key)
+	defer lock.Unlock()
+	if !bytes.Equal(key, lock.unboundKey) {
+		current, err = d.readBindings(key)
+	}
+	lock.unboundKey = nil
+	if err == nil && len(current) == 0 && command.Kind == commandFindByKey {
+		lock.unboundKey = key
+	}
+	if err != nil || command.Kind == commandFindByKey || getLastOrderID(current) != command.OrderID {
+		return current, err
+	}
+	defer d.lockOrder(command.Record.OrderID).Unlock()
+	duplicate, err := d.readOrder(command.Record.OrderID)
+	if err != nil || duplicate.Exists() {
+		return current, err
+	}
+	current = append(current, command.Record)
+	bindings := entry{key: key}
+	for _, record := range current {
+		bindings.value = append(append(bindings.value, record.OrderID[:]...), record.Fingerprint[:]...)
+	}
+	return current, d.writeRecord(&command.Record, bindings)
+}
+
+func getLastOrderID(records []Record) receipt.OrderID {
+	if len(records) == 0 {
+		return receipt.OrderID{}
+	}
+	return records[len(records)-1].OrderID
+}
+
+func encodeIdempotencyKey(key string) []byte {
+	encoded := append([]byte{prefixKey}, key[:min(len(key), maxLiteralKeyBytes)]...)
+	if len(key) > maxLiteralKeyBytes {
+		digest := sha256.Sum256([]byte(key))
+		return append(encoded, digest[:]...)
+	}
+	return encoded
+}
+
+func (d *database) readBindings(key []byte) (records []Record, _ error) {
+	bindings, err := readValue(d.db, key)
+	if len(bindings)%bindingBytes != 0 {
+		return nil, fmt.Errorf("a key's bindings have %d bytes, expected a multiple of %d", len(bindings), bindingBytes)
+	}
+	for binding := range slices.Chunk(bindings, bindingBytes) {
+		id := receipt.OrderID(binding)
+		record, err := d.readOrder(id)
+		if err != nil {
+			return nil, err
+		}
+		if !record.Exists() {
+			return nil, fmt.Errorf("a key is bound to a request with deadline %v, which is missing", id.Deadline().Time())
+		}
+		record.Fingerprint = receipt.Digest(binding[len(id):])
+		records = append(records, record)
+	}
+	return records, err
+}
+
+// removeBindingsBefore returns those of bindings whose deadlines do not precede cutoff.
+func removeBindingsBefore(bindings []byte, cutoff receipt.Timestamp) (kept []byte) {
+	for binding := range slices.Chunk(bindings, bindingBytes) {
+		if len(binding) < bindingBytes || receipt.OrderID(binding).Deadline() >= cutoff {
+			kept = append(kept, binding...)
+		}
+	}
+	return kept
+}
+
+// pruneKey reads the bindings under their lock, because a running gateway may add one.
+func (d *database) pruneKey(key []byte, cutoff receipt.Timestamp) error {
+	defer d.lockKey(key).Unlock()
+	bindings, err := readValue(d.db, key)
+	if err != nil {
+		return err
+	}
+	kept := removeBindingsBefore(bindings, cutoff)
+	if kept == nil {
+		return d.db.Delete(key, pebble.NoSync)
+	}
+	return d.db.Set(key, kept, pebble.NoSync)
+}

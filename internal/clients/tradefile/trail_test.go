@@ -1,0 +1,66 @@
+package tradefile
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/client"
+)
+
+// listChain returns trades, which all have one receipt, in the order in which they run.
+func listChain(trades []*Trade) []*Trade {
+	ordered := []*Trade{trades[slices.IndexFunc(trades, func(trade *Trade) bool { return trade.DependencyCount == 0 })]}
+	for index := 0; index < len(ordered); index++ {
+		ordered = append(ordered, ordered[index].Dependents...)
+	}
+	return ordered
+}
+
+func TestShuffledChainRunsEachSaleAfterItsPurchase(t *testing.T) {
+	for seed := range uint64(500) {
+		random, seller := rand.New(rand.NewPCG(seed, 0)), 'a'
+		var rows []string
+		for index := range 2 + seed%10 {
+			buyer := 'a' + random.Int32N(4)
+			rows, seller = append(rows, fmt.Sprintf("%c%c%d,transfer,$X,%[1]c,%[2]c\n", seller, buyer, index)), buyer
+		}
+		rows = append(rows, fmt.Sprintf([]string{"%cz,transfer,$X,%[1]c,z\n", "%cz,redeem,$X,%[1]c,\n"}[random.IntN(2)], seller))
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		trades, err := readTrades(header + strings.Join(rows, ""))
+		if err != nil {
+			t.Fatal(seed, err)
+		}
+		holder := byte('a')
+		for _, trade := range listChain(trades) {
+			if trade.ID[0] != holder {
+				t.Fatalf("seed %d: %s runs while %c holds the receipt in\n%s", seed, trade.ID, holder, rows)
+			}
+			holder = trade.ID[1]
+		}
+	}
+}
+
+func TestImpossibleSaleDoesNotDisplaceRepurchase(t *testing.T) {
+	trades, err := readTrades(header + "1,transfer,$X,a,c\n2,transfer,$X,a,d\n3,transfer,$X,b,a\n4,transfer,$X,a,b\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	order := ""
+	for _, trade := range listChain(trades) {
+		order += trade.ID
+	}
+	if order != "4312" {
+		t.Errorf("order is %s, expected 4312", order)
+	}
+}
+
+func TestContradictoryBasketsAreRejected(t *testing.T) {
+	_, err := readTrades(header + "1,transfer,$X;$Y,a;c,b\n2,transfer,$X;$Y,b;d,c\n")
+	if !errors.Is(err, client.ErrInvalidFile) || !strings.Contains(err.Error(), "no order was found") {
+		t.Errorf("error is %v, expected that no order was found", err)
+	}
+}
