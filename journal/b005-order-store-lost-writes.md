@@ -1,0 +1,16 @@
+# One flipped bit unbound idempotency keys
+
+Found by an independent test with disk and process faults. After one bit changed in the order store's log or manifest, a resent file sold
+500 receipts again.
+
+**Cause.** Pebble takes a damaged record for the end of the file, and then deletes the tables that only the lost records named.
+
+**Fix.** Commits are numbered. Each merges (1, its number) into one entry that keeps the sum and the maximum, and the last number is synced
+to `last-commit` before the write is acknowledged. A read-only open compares the three before anything changes. A plain counter would not
+do: the newest log can survive while older tables are lost. A store without numbers must have a manifest that reads to its end.
+
+**Cost and limits.** Two syncs in sequence per group of writes, and the log is replayed twice at a start. Damage to the end of a log that
+9fe2ba7 wrote cannot be told from a torn write. The way out of a damaged store is a backup; there is no repair.
+
+**Tests.** `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`,
+`TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.
