@@ -23,6 +23,8 @@ const feedTimeout = 3 * time.Second
 // maxLedgerFeedReads bounds a client's concurrent feed reads of one ledger. A replica would queue further ones.
 const maxLedgerFeedReads = 64
 
+var errCursorAhead = fmt.Errorf("%w", ErrInvalidRequest)
+
 // FeedCursor holds the last height that a reader has seen of each ledger. A nil
 // cursor is the start of all ledgers.
 type FeedCursor map[label.LedgerID]uint64
@@ -34,8 +36,10 @@ type FeedPage struct {
 	Next FeedCursor
 	// HasMore reports that a ledger has blocks after Next.
 	HasMore bool
-	// Unavailable holds the ledgers that did not answer. A later page has their events.
+	// Unavailable holds the ledgers that gave no usable answer. A later page has their events.
 	Unavailable label.Set
+
+	errs ledgerErrors
 }
 
 // FeedPosition is a cursor that can be stored: it names the feed that it belongs to,
@@ -66,21 +70,26 @@ func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set,
 	case isBound && position.Owner != owner.PublicKey:
 		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to the feed of another owner", ErrInvalidRequest)
 	}
+	c.startFaultMonitor()
 	skippedCount := 0
 	for _, offset := range position.Offsets {
 		skippedCount += offset
 	}
 	isFull := func(page *FeedPage) bool { return page.HasMore || len(page.Events)-skippedCount > limit }
-	return c.advanceFeed(owner, position, limit, func(page *FeedPage) error { return c.readChangedFeeds(ctx, owner, ledgers, page, isFull) })
+	return c.advanceFeed(owner, ledgers, position, limit, func(page *FeedPage) error { return c.readChangedFeeds(ctx, owner, ledgers, page, isFull) })
 }
 
 // advanceFeed lets readEvents fill a page that starts at position, and advances position past limit of its events.
-func (c *Client) advanceFeed(owner Owner, position *FeedPosition, limit int, readEvents func(*FeedPage) error) (FeedPage, error) {
-	page := FeedPage{Next: maps.Clone(position.Heights)}
+func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosition, limit int, readEvents func(*FeedPage) error) (FeedPage, error) {
+	page := FeedPage{Next: maps.Clone(position.Heights), errs: ledgerErrors{}}
 	if page.Next == nil {
 		page.Next = FeedCursor{}
 	}
 	err := readEvents(&page)
+	if position.Network == c.Network() { // A ledger that is behind such a cursor has forked.
+		maps.DeleteFunc(page.errs, func(_ label.LedgerID, err error) bool { return errors.Is(err, errCursorAhead) })
+	}
+	err, page.errs = cmp.Or(err, c.selectFatalError(owner, page.errs, page.Unavailable == ledgers, ErrPruned, errCursorAhead)), nil
 	if err != nil {
 		return FeedPage{}, err
 	}
@@ -122,9 +131,9 @@ func (p *FeedPage) selectEvents(skippedCounts map[label.LedgerID]int, limit int,
 }
 
 // readLedgerFeeds adds to page the events of ledgers after page.Next.
-func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label.Set, page *FeedPage) error {
+func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label.Set, page *FeedPage) {
 	if ledgers.IsEmpty() {
-		return nil
+		return
 	}
 	cursor := maps.Clone(page.Next)
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
@@ -132,20 +141,16 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
 		return c.readLedgerFeed(ctx, owner, ledger, cursor[ledger])
 	})
-	var err error
 	for range cap(responses) {
 		response := <-responses
-		switch {
-		case errors.Is(response.err, ErrUnavailable):
+		if response.err != nil {
 			page.Unavailable.Add(response.ledger)
-		case response.err != nil:
-			err = response.err
-		default:
-			page.Events, page.HasMore = append(page.Events, response.value.Events...), page.HasMore || response.value.HasMore
-			maps.Copy(page.Next, response.value.Next)
+			page.errs[response.ledger] = response.err
+			continue
 		}
+		page.Events, page.HasMore = append(page.Events, response.value.Events...), page.HasMore || response.value.HasMore
+		maps.Copy(page.Next, response.value.Next)
 	}
-	return err
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {
@@ -164,7 +169,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 	}
 	if seenHeight > height {
 		return FeedPage{}, fmt.Errorf("%w: the cursor is at height %d of ledger %d, which has only %d blocks, so it belongs to another network",
-			ErrInvalidRequest, seenHeight, ledger, height)
+			errCursorAhead, seenHeight, ledger, height)
 	}
 	// An empty range is queried too, so that a denied reader always gets an error.
 	return c.readFeedRange(ctx, owner, ledger, seenHeight, height)

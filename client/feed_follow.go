@@ -34,7 +34,10 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 		}
 		changed := c.feedWatcher.WaitForChange(waitContext, follower, ledgers, position.Heights)
 		unavailable := page.Unavailable.Subtract(changed)
-		page, err = c.advanceFeed(owner, position, limit, func(page *FeedPage) error { return c.readLedgerFeeds(ctx, owner, changed, page) })
+		page, err = c.advanceFeed(owner, ledgers, position, limit, func(page *FeedPage) error {
+			c.readLedgerFeeds(ctx, owner, changed, page)
+			return nil
+		})
 		page.Unavailable = page.Unavailable.Union(unavailable)
 		if err == nil && len(page.Events) == 0 && !page.HasMore {
 			timing.Sleep(waitContext, emptyReadPause)
@@ -46,7 +49,8 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 // readChangedFeeds reads only those of ledgers that may have an event after page.Next, and advances that cursor on the others.
 func (c *Client) readChangedFeeds(ctx context.Context, owner Owner, ledgers label.Set, page *FeedPage, isFull func(*FeedPage) bool) error {
 	if !c.canFollow(owner, ledgers) || ctx.Value(failFastKey{}) != nil {
-		return c.readLedgerFeeds(ctx, owner, ledgers, page)
+		c.readLedgerFeeds(ctx, owner, ledgers, page)
+		return nil
 	}
 	follower, err := c.followOwner(owner, ledgers, page.Next)
 	if err != nil {
@@ -54,15 +58,16 @@ func (c *Client) readChangedFeeds(ctx context.Context, owner Owner, ledgers labe
 	}
 	// A reader that pages through old events does not wait for a round each time.
 	known, _ := c.feedWatcher.ListChangedLedgers(follower, ledgers, page.Next)
-	err = c.readLedgerFeeds(ctx, owner, known, page)
-	if err != nil || isFull(page) {
-		return err
+	c.readLedgerFeeds(ctx, owner, known, page)
+	if isFull(page) {
+		return nil
 	}
 	roundContext, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	changed, unavailable := c.feedWatcher.AdvanceCursor(roundContext, follower, ledgers.Subtract(known), page.Next)
 	page.Unavailable = page.Unavailable.Union(unavailable)
-	return c.readLedgerFeeds(ctx, owner, changed, page)
+	c.readLedgerFeeds(ctx, owner, changed, page)
+	return nil
 }
 
 // canFollow is false for a reader that the replicas would deny, or that names an unknown ledger. It must get

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,12 +56,16 @@ func (c *Client) ListVisibleLedgers(ctx context.Context, owner Owner) label.Set 
 func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
 	c.startFaultMonitor()
 	views, errs := listing.ListReceipts(ctx, holdingsSource{c, owner}, ledgers)
+	failures := ledgerErrors{}
 	for ledger := range ledgers.All() {
-		if err := errs[ledger]; errors.Is(err, ErrUnavailable) || errors.Is(err, listing.ErrLimitExceeded) {
+		if errs[ledger] != nil {
 			unavailable.Add(ledger)
-		} else if err != nil {
-			return nil, label.Set{}, err
+			failures[ledger] = errs[ledger]
 		}
+	}
+	maps.DeleteFunc(failures, func(_ label.LedgerID, err error) bool { return errors.Is(err, listing.ErrLimitExceeded) })
+	if err := c.selectFatalError(owner, failures, unavailable == ledgers); err != nil {
+		return nil, label.Set{}, err
 	}
 	var controllers label.Set
 	for _, view := range views {

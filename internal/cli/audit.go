@@ -44,6 +44,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 			return newUsageError("--first-replica is %d and --max-receipts is %d, expected less than %d and at least 2",
 				options.FirstReplica, options.MaxReceipts, proof.ReplicaCount)
 		}
+		env.startServiceLog()
 		s, err := env.openSession()
 		if err != nil {
 			return err

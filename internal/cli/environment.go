@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode/utf8"
+
+	"github.com/tevora-clearing/tessera/internal/common/logqueue"
 )
 
 // environment holds the global flags and the standard streams. The flags are
@@ -20,6 +22,7 @@ type environment struct {
 	stdin      io.Reader
 	stdout     io.Writer
 	stderr     io.Writer
+	logQueue   *logqueue.Writer // set by startServiceLog
 }
 
 // printResult writes a command's result to standard output: value with --json,

@@ -46,6 +46,8 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepareGatewayHeap()
+		requestLog := env.stderr // It has its own queue, which counts dropped requests.
+		env.startServiceLog()
 		s, err := env.openSession()
 		if err != nil {
 			return err
@@ -68,7 +70,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 		}); err != nil {
 			return err
 		}
-		handler, closeHandler := gateway.NewHandler(s.client, s.profile, token, env.stderr)
+		handler, closeHandler := gateway.NewHandler(s.client, s.profile, token, requestLog)
 		return errors.Join(serveGateway(command.Context(), listener, handler), closeHandler())
 	}
 	return command

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"log/slog"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/replica/server"
@@ -17,14 +19,14 @@ func registerReplicaCommand(constructor func(*environment) *cobra.Command) {
 
 func newReplicaCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "replica", Short: "Run and maintain one replica of a ledger"}
-	command.AddCommand(newReplicaStartCommand())
+	command.AddCommand(newReplicaStartCommand(env))
 	for _, constructor := range replicaCommandConstructors {
 		command.AddCommand(constructor(env))
 	}
 	return command
 }
 
-func newReplicaStartCommand() *cobra.Command {
+func newReplicaStartCommand(env *environment) *cobra.Command {
 	var configPath string
 	command := &cobra.Command{
 		Use:   "start --config FILE",
@@ -37,7 +39,9 @@ func newReplicaStartCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return server.Run(command.Context(), config, server.Dependencies{})
+			env.startServiceLog()
+			logger := slog.New(slog.NewJSONHandler(env.stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+			return server.Run(command.Context(), config, server.Dependencies{Logger: logger})
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "replica.toml", "the replica's configuration file")

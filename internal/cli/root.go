@@ -56,7 +56,9 @@ func newUsageError(format string, arguments ...any) error {
 
 // Run executes one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand(&environment{stdin: stdin, stdout: stdout, stderr: stderr})
+	env := &environment{stdin: stdin, stdout: stdout, stderr: stderr}
+	defer env.closeServiceLog()
+	root := newRootCommand(env)
 	root.SetArgs(append([]string{}, arguments...))
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -66,10 +68,10 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	exit := &exitError{code: exitUsage, err: err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintf(stderr, "Error: %v\n", err)
+		fmt.Fprintf(env.stderr, "Error: %v\n", err)
 	}
 	if exit.code == exitUsage {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(env.stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return exit.code
 }

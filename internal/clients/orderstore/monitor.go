@@ -2,6 +2,7 @@ package orderstore
 
 import (
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ const (
 	maxWriteStall = 10 * time.Second
 	// backgroundRetryDelay slows Pebble, which repeats a failed flush or compaction at once and without a limit.
 	backgroundRetryDelay = 100 * time.Millisecond
+	fatalLogTimeout      = time.Second
 	errorLogInterval     = 10 * time.Second
 )
 
@@ -28,8 +30,14 @@ func (l *errorLogger) Errorf(format string, arguments ...any) {
 	loggedAt := l.loggedAt.Load()
 	if loggedAt == nil || time.Since(*loggedAt) > errorLogInterval {
 		l.loggedAt.Store(new(time.Now()))
-		l.Logger.Errorf("order store: %s", fmt.Sprintf(format, arguments...))
+		go l.Logger.Errorf("order store: %s", fmt.Sprintf(format, arguments...)) // The log's reader may be stalled.
 	}
+}
+
+// Fatalf exits even if the log's reader is stalled, so that another gateway can take over.
+func (l *errorLogger) Fatalf(format string, arguments ...any) {
+	time.AfterFunc(fatalLogTimeout, func() { os.Exit(1) })
+	l.Logger.Fatalf(format, arguments...)
 }
 
 // newEventListener passes failed background writes to reportError.
