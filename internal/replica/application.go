@@ -66,7 +66,7 @@ func (a application) RevertBlock() { a.engine.RevertBlock() }
 func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) (progress consensus.Progress) {
 	result, now := a.engine.Uncommitted(), a.loop.Now()
 	inputs, events := result.Inputs, result.Events
-	a.pool.MarkCommitted(inputs.Requests)
+	a.pool.MarkCommitted(a.engine.Ledger().ListExecutedRequests(inputs.Requests))
 	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
 	events.SetCertifiedHeader(certified)
 	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)

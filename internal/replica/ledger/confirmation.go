@@ -91,16 +91,33 @@ func (l *Ledger) putEarlyConfirm(key *earlyConfirmKey, issuer label.LedgerID) (i
 	return true
 }
 
+// missingConfirmation is one issuer's confirmation of one input, which is in group. The zero value is none.
+type missingConfirmation struct {
+	transit receipt.Digest
+	group   inputGroup
+}
+
+func (l *Ledger) isStillMissing(orderID *receipt.OrderID, missing *missingConfirmation) bool {
+	switch {
+	case missing.group.inputCount == 0:
+		return false
+	case missing.group.issuer == l.id:
+		return !l.IsRegistered(missing.transit)
+	}
+	return !l.getEarlyConfirms(makeEarlyConfirmKey(orderID, &missing.transit)).Contains(missing.group.issuer) && !l.hasConfirmExport(orderID, missing.group)
+}
+
 // countConfirmations makes a waiting order ready once it may have all the
-// confirmations that it needs. The evaluation checks them.
+// confirmations that it needs. The evaluation checks them. The count alone is not enough,
+// because Confirms of unrelated digests cost their sender far less than an evaluation.
 func (l *Ledger) countConfirmations(orderID receipt.OrderID, count uint32) {
 	waiting, _ := l.loadWaitingOrder(orderID)
 	switch {
 	case waiting.missingConfirmCount == 0:
-	case waiting.missingConfirmCount <= count:
+	case waiting.missingConfirmCount <= count && !l.isStillMissing(&orderID, &waiting.lastMissing):
 		l.readyOrders = append(l.readyOrders, orderID)
 	default:
-		waiting.missingConfirmCount -= count
+		waiting.missingConfirmCount -= min(count, waiting.missingConfirmCount-1)
 		l.putWaitingOrder(orderID, &waiting)
 	}
 }

@@ -15,8 +15,12 @@ type slotAssignment struct {
 	// variant is 0 if the slot may have held other variants.
 	variant     receipt.Variant
 	isSecondary bool
-	// isOutgoing means that the slot holds an input of another order.
-	isOutgoing bool
+	// isOutgoing means that the slot holds an input of another order, openOrderID.
+	isOutgoing  bool
+	openOrderID receipt.OrderID
+	// isSuccessor means that the state is a later version of that input, which went to another ledger. Its
+	// issuers' confirmations prove that the input was consumed, so the state need not wait for that ledger.
+	isSuccessor bool
 	// isUnused means that the slot is known to have no record or tombstone.
 	isUnused bool
 	// replacedMinVersion follows the version of a replaced tombstone that has no variant. Otherwise it is 0.
@@ -82,7 +86,6 @@ func (l *Ledger) mayConflict(inputs []message.SettledInput) bool {
 }
 
 // assignSlots checks the order's IDs against this ledger's records, and fills s.inputSlots.
-// If the order must wait, it registers a wake-up.
 func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {
 	s.inputSlots, s.isBlocked, s.hasSecondarySlot = s.inputSlots[:0], false, false
 	for index := range s.inputs {
@@ -106,9 +109,6 @@ func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {
 			}
 			output.setSlot(slot)
 		}
-	}
-	if s.isBlocked {
-		l.blockedOrders.appendValue(s.blockingKey, s.orderID[:])
 	}
 	return false
 }
@@ -139,7 +139,11 @@ func (l *Ledger) assignSlot(s *settlement, state message.ReceiptVersion, variant
 	}
 	slot.isUnused = contents.status == message.StatusUnknown
 	if contents.status == message.StatusOutgoing {
-		slot.isOutgoing, s.isBlocked, s.blockingKey = true, true, l.record.outgoing.orderID
+		slot.isOutgoing, slot.openOrderID = true, l.record.outgoing.orderID
+		slot.isSuccessor = l.rulesVersion >= rulesVersion3 && l.record.outgoing.destination != l.id && state.Version > l.record.state.Version
+		if !slot.isSuccessor {
+			s.isBlocked, s.blockingKey = true, slot.openOrderID
+		}
 	}
 	return slot, contents.status == message.StatusActive || state.Version < contents.minVersion
 }
@@ -158,6 +162,9 @@ func (l *Ledger) needsSecondarySlot(state message.ReceiptVersion, variant receip
 // maybeAwaitUpgrades blocks s while a ledger that is not faulty may run earlier rules. It
 // would take the exports of two variants with one version for evidence against this ledger.
 func (l *Ledger) maybeAwaitUpgrades(s *settlement) {
+	if !l.mayHaveVersion1Peers() {
+		return
+	}
 	for peer := range l.knownLedgers.Subtract(l.faulty).All() {
 		if !l.hasAnnouncedRules(peer, rulesVersion2) {
 			s.isBlocked, s.blockingKey = true, awaitedUpgradesKey

@@ -18,6 +18,8 @@ type waitingOrder struct {
 	// is evaluated again when missingConfirmCount reaches 0.
 	missingConfirmCount uint32
 	missingIssuers      label.Set
+	// lastMissing is stored from rulesVersion3 on. No other confirmation can make the order ready before it.
+	lastMissing missingConfirmation
 	// confirmedBy is not stored. It holds the issuers whose ConfirmExport is known without earlyConfirms.
 	confirmedBy label.Set
 }
@@ -70,9 +72,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		if decided.state == DecisionRefused && isWaiting {
 			waiting.exported.Add(export.author)
 			l.putWaitingOrder(orderID, &waiting)
-			statement := getStatement().preparedMessage
-			l.indexStatement(statement)
-			l.sendReturn(statement, decided.reason)
+			l.returnLateExport(getStatement(), decided.reason)
 		}
 		return
 	}
@@ -80,11 +80,14 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		waiting.sources, waiting.firstHeight = export.sources, l.block.Height
 	}
 	reason := l.checkExport(export)
-	if reason == message.ReasonNone && export.sources.Len() == 1 {
+	// A later request of the block may spend the output of a same-ledger order.
+	isEvaluatedNow := export.sources.Len() == 1 && (export.author == l.id || !l.isOverBudget())
+	if reason == message.ReasonNone && isEvaluatedNow {
 		// Most orders become pending or settle here, without a round trip through the tables of waiting orders.
 		if plan == nil {
 			plan = l.planSettlement([]heldExport{getStatement()})
 		}
+		l.chargePlan(plan)
 		waiting.confirmedBy = l.peekConfirmExports(&orderID, plan.groups)
 		isPending := waiting.confirmedBy.IsEmpty() && l.maybeAddPendingOrder(export, plan)
 		if isPending {
@@ -109,7 +112,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	if !isWaiting {
 		l.deadlines.addTimer(orderID.Deadline(), timerWaitingOrder, orderID[:])
 	}
-	if waiting.exported == waiting.sources && export.sources.Len() > 1 {
+	if waiting.exported == waiting.sources && !isEvaluatedNow {
 		l.readyOrders = append(l.readyOrders, orderID)
 	}
 }
@@ -140,6 +143,12 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 	if waiting.exported != waiting.sources {
 		return
 	}
+	if l.isOverBudget() {
+		waiting.missingConfirmCount = 0 // Further confirmations need not queue it again.
+		l.putWaitingOrder(orderID, &waiting)
+		l.deferWork(timerWaitingOrder, orderID[:])
+		return
+	}
 	exports := l.loadHeldExports(orderID, waiting.exported)
 	defer releaseHeldExports(exports)
 	if l.store.Err() != nil {
@@ -153,7 +162,9 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 			return
 		}
 	}
-	isSettled, reason := l.maybeSettleOrder(&orderID, l.planSettlement(exports), &waiting)
+	plan := l.planSettlement(exports)
+	l.chargePlan(plan)
+	isSettled, reason := l.maybeSettleOrder(&orderID, plan, &waiting)
 	switch cause := l.findRefusal(reason, &waiting); {
 	case isSettled:
 		l.deleteHeldExports(orderID, &waiting)
@@ -170,23 +181,12 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, cause refusal) {
 	l.decideOrder(&orderID, DecisionRefused, cause.reason, waiting.exported)
 	l.emitEvent(cause.makeEvent(message.EventRefused, orderID))
-	exports := l.loadHeldExports(orderID, waiting.exported)
-	for _, export := range exports {
-		l.sendReturn(export.preparedMessage, cause.reason)
-	}
-	releaseHeldExports(exports)
-	l.deleteHeldExports(orderID, waiting)
+	l.returnHeldExports(orderID, waiting, cause.reason)
 	if waiting.exported == waiting.sources {
 		l.waitingOrders.Delete(orderID[:])
 	} else {
 		l.putWaitingOrder(orderID, waiting)
 	}
-}
-
-func (l *Ledger) sendReturn(export *preparedMessage, reason message.Reason) {
-	returned := message.Message{Kind: message.KindReturn, Order: export.Order, States: export.States, Reason: reason.MapToVersion1()}
-	l.sendMessage(export.Author, &returned, true)
-	l.sendToIssuers(&returned, nil, export.issuers.Subtract(label.NewSet(export.Author)), false)
 }
 
 func (l *Ledger) holdExport(export heldExport) {
@@ -207,6 +207,7 @@ func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []h
 	l.store.FinishPrefetches()
 	for source := range sources.All() {
 		if value, found := l.heldExports.Get(makeHeldExportKey(&orderID, source)[:]); found {
+			l.chargeWork(len(value))
 			exports = append(exports, heldExport{l.parseHeldExport(source, orderID, value[8:]), binary.BigEndian.Uint64(value)})
 		}
 	}
@@ -254,6 +255,10 @@ func decodeWaitingOrder(value []byte) waitingOrder {
 	reader.Advance(waiting.sources.DecodeAt(reader.Position()))
 	reader.Advance(waiting.exported.DecodeAt(reader.Position()))
 	reader.Advance(waiting.missingIssuers.DecodeAt(reader.Position()))
+	if missing := &waiting.lastMissing; reader.Len() > 0 {
+		reader.ReadInto(missing.transit[:])
+		missing.group = inputGroup{label.LedgerID(reader.ReadUint8()), label.LedgerID(reader.ReadUint8()), uint16(reader.ReadUvarint())}
+	}
 	checkStoredValue("waiting order", reader.Finish())
 	return waiting
 }
@@ -261,5 +266,9 @@ func decodeWaitingOrder(value []byte) waitingOrder {
 func (l *Ledger) putWaitingOrder(orderID receipt.OrderID, waiting *waitingOrder) {
 	buffer := binary.AppendUvarint(binary.BigEndian.AppendUint32(l.valueBuffer[:0], waiting.missingConfirmCount), waiting.firstHeight)
 	l.valueBuffer = waiting.missingIssuers.AppendTo(waiting.exported.AppendTo(waiting.sources.AppendTo(buffer)))
+	if missing := &waiting.lastMissing; l.rulesVersion >= rulesVersion3 && missing.group.inputCount > 0 {
+		buffer = append(append(l.valueBuffer, missing.transit[:]...), byte(missing.group.source), byte(missing.group.issuer))
+		l.valueBuffer = codec.AppendCount(buffer, int(missing.group.inputCount))
+	}
 	l.waitingOrders.Put(orderID[:], l.valueBuffer)
 }

@@ -72,6 +72,9 @@ func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 		return
 	}
 	missing := l.findAwaitedDigest(step)
+	if l.rulesVersion >= rulesVersion3 && l.IsRegistered(missing.digest) {
+		return // The step has a timerReadyStep.
+	}
 	mayArrive := l.isPending(missing.digest)
 	if !mayArrive && l.mayBeInTransit(step, missing.source) {
 		mayArrive = true

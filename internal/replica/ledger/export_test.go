@@ -39,3 +39,6 @@ func (l *Ledger) CountPendingBytes() (byteCount int) {
 	})
 	return byteCount
 }
+
+// CountHeldExports returns the number of Exports that wait for a decision or for their Returns.
+func (l *Ledger) CountHeldExports() int { return l.heldExports.Len() }

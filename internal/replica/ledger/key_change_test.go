@@ -13,7 +13,7 @@ import (
 
 // The node's keyring never learns the new key, so only the committed manifest decides, as in a replay.
 func TestOnlyTheCommittedOperatorKeySigns(t *testing.T) {
-	n, replacement := newNetwork(t, make([]proof.Policies, 1), label.Set{}, 0), symbolic.NewSigner("replacement")
+	n, replacement := newNetwork(t, []proof.Policies{proof.DefaultPolicies()}, label.Set{}, 0), symbolic.NewSigner("replacement")
 	manifest := n.nodes[0].Manifest().Clone()
 	manifest.Version++
 	n.requireNoError(manifest.ApplyKeyChange(proof.NewKeyChange(networkID, 0, newOperator(0), replacement.PublicKey())))

@@ -65,6 +65,10 @@ type Ledger struct {
 	readyOrders []receipt.OrderID
 	// pinChanges holds the block's changes to archivePins, sorted by height.
 	pinChanges []pinChange
+	// workBytes counts toward maxPhaseWorkBytes.
+	workBytes int
+	// budgetedRequestCount is the number of the block's requests that started within its budget.
+	budgetedRequestCount int
 	// stepCheckCount counts toward maxBlockStepChecks.
 	stepCheckCount int
 	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
@@ -103,7 +107,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 
 // ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
 // The caller has opened a transaction on the store. A request for which
-// CheckRequest fails is dropped without an event. The arguments are not
+// CheckRequest fails is dropped without an event, like one that ListExecutedRequests omits. The arguments are not
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.refreshCache()
@@ -112,15 +116,7 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
 	messageCount := l.applyBatches(batches)
-	for index := range requests {
-		if index%prefetchWindow == 0 {
-			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
-		}
-		if request := &requests[index]; l.CheckRequest(request, block.Time) == nil {
-			l.handleRequest(request)
-			l.drainLocalWork()
-		}
-	}
+	l.applyRequests(requests)
 	l.fireTimers(messageCount + len(requests))
 	l.requestDecisions.flushGroups()
 	l.orderDecisions.flushGroups()
@@ -129,7 +125,27 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.output = nil
 }
 
+func (l *Ledger) applyRequests(requests []PreparedRequest) {
+	l.workBytes, l.budgetedRequestCount = 0, 0
+	for index := range requests {
+		if index%prefetchWindow == 0 {
+			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
+		}
+		request := &requests[index]
+		if !l.isOverBudget() {
+			l.budgetedRequestCount++
+		} else if isDeferrable(*request) {
+			continue
+		}
+		if l.CheckRequest(request, l.block.Time) == nil {
+			l.handleRequest(request)
+			l.drainLocalWork()
+		}
+	}
+}
+
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
+	l.workBytes = 0
 	l.blockConfirms.collectMessages(batches)
 	var next messagePosition
 	for batchIndex := range batches {

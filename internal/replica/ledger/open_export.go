@@ -88,6 +88,17 @@ func (l *Ledger) getExportedRecord(reference []byte) []byte {
 	return export[start:end]
 }
 
+// isSuperseded reports whether a successor has replaced the input of an open export that had key.
+func (l *Ledger) isSuperseded(key receipt.ID, orderID *receipt.OrderID) bool {
+	if l.rulesVersion < rulesVersion3 {
+		return false
+	}
+	if head, found := l.receipts.Get(key[:]); found && head[0]&flagInOpenExport != 0 {
+		return receipt.OrderID(head[1:]) != *orderID
+	}
+	return !l.loadRecord(key, &l.record) || !l.record.isOutgoingUnder(orderID)
+}
+
 // findOpenExport returns the open export of an order, or nil unless destination is that order's.
 func (l *Ledger) findOpenExport(orderID *receipt.OrderID, destination label.LedgerID) openExportRecord {
 	value, found := l.openExports.Get(orderID[:])

@@ -29,6 +29,7 @@ func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, enc
 		return
 	}
 	l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder)
+	l.chargeWork(len(l.encodeBuffer))
 	if to != l.id {
 		if !l.informedPeers.Contains(to) {
 			l.sendAnnouncements(label.NewSet(to))
@@ -50,6 +51,7 @@ func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 	}
 	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
 	l.output.EmitEvent(l.encodeBuffer)
+	l.chargeWork(len(l.encodeBuffer))
 	l.ownerKeys = indexkey.AppendEventOwnerKeys(l.ownerKeys, event)
 	l.addIndexKeys(indexkey.AppendEventKeys(l.indexKeys[:0], event))
 }

@@ -42,6 +42,11 @@ func (l *Ledger) retryReadySteps() {
 		if !l.loadParkedStep(key) {
 			continue
 		}
+		// Every chain of steps passes through Exports. A retired ledger's must apply before a Reclaim takes its input.
+		if l.isOverBudget() && l.step.kind == message.KindExport && !l.retired.Contains(l.step.author) {
+			l.deferWork(timerReadyStep, key[:])
+			continue
+		}
 		missing := l.applyStep(&l.step)
 		if missing == nil {
 			l.parkedSteps.Delete(key[:])
@@ -59,6 +64,7 @@ func (l *Ledger) retryReadySteps() {
 func (l *Ledger) loadParkedStep(key StepKey) bool {
 	value, found := l.parkedSteps.Get(key[:])
 	if found {
+		l.chargeWork(len(value))
 		l.step.decode(value)
 	}
 	return found

@@ -28,8 +28,8 @@ func TestPendingOrdersAreBounded(t *testing.T) {
 		})
 		forgery := byzantine.ForgeStatement(message.KindExport, request, []receipt.State{state}, label.Set{})
 		n.enqueueMessage(liar, sentMessage{to: destination, encoded: forgery.Encoded, sendTime: n.now})
+		n.deliverMessages() // Past a block's budget, no order becomes pending.
 	}
-	n.deliverMessages()
 	for _, step := range []struct {
 		duration                          time.Duration
 		expectedPendingMiB, expectedCount int

@@ -95,6 +95,10 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: []string{"../../../message", "-run", "TestIssuedIDsDependOnTheOperatorSignature"}, ExpectedOutput: "is predictable",
 		},
 		{
+			Name: "any_confirm_causes_an_evaluation", File: "confirmation.go", Old: " && !l.isStillMissing(&orderID, &waiting.lastMissing)", New: "",
+			TestArguments: []string{".", "-run", "TestUnrelatedConfirmsCauseNoEvaluation"}, ExpectedOutput: "expected 1 settlements",
+		},
+		{
 			Name: "label_entries_are_unbounded", File: "source.go", Old: "entryCount > maxExportLabelEntries", New: "false",
 			TestArguments: []string{".", "-run", "TestExportLabelEntryLimit"}, ExpectedOutput: "the first Exported",
 		},

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -35,7 +36,7 @@ func (l *Ledger) maybePrepareSettle(step *registryStep, consumed []consumedDiges
 	if !found {
 		value = []byte{byte(step.holder), 0}
 	}
-	if value[expandedFlagOffset] != 0 {
+	if value[expandedFlagOffset] != 0 || len(value)+len(outputs) > l.getMaxPreparedSettleSize() {
 		return false
 	}
 	missing := l.consumeDigests(consumed)
@@ -50,6 +51,14 @@ func (l *Ledger) maybePrepareSettle(step *registryStep, consumed []consumedDiges
 	group := inputGroup{source: step.author, issuer: l.id, inputCount: uint16(len(consumed))}
 	l.sendMessage(step.holder, group.makeConfirmExport(&step.orderID), true)
 	return true
+}
+
+// getMaxPreparedSettleSize bounds a record, because the partial Exports of an invalid order can each be valid.
+func (l *Ledger) getMaxPreparedSettleSize() int {
+	if l.rulesVersion < rulesVersion3 {
+		return table.MaxValueSize // No block with a larger record has committed.
+	}
+	return preparedPrefixSize + receipt.MaxOutputs*len(preparedOutput{})
 }
 
 // maybePrepareStatement is maybePrepareSettle for a decoded statement.

@@ -67,9 +67,13 @@ func (l *Ledger) loadRulesVersion() uint8 {
 
 func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 	if version > l.rulesVersion {
+		previousVersion := l.rulesVersion
 		l.rulesVersion = version
 		l.settings.Put([]byte{settingRulesVersion}, []byte{version})
 		if l.block.Height > 1 {
+			if previousVersion < rulesVersion3 && version >= rulesVersion3 {
+				l.upgradeToVersion3(previousVersion)
+			}
 			l.sendAnnouncements(l.knownLedgers)
 			l.repeatFaults(l.knownLedgers)
 		}

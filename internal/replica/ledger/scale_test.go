@@ -199,6 +199,7 @@ func TestArchiveKeepsTheExportOfAnUnconfirmedReceipt(t *testing.T) {
 			t.Errorf("oldest needed height is %d; height 1000 is needed: %t", height, isNeeded)
 		}
 	}
+	n.executeBlock(2, nil, nil) // A first block at a later height would be an upgrade, which changes the policy.
 	n.blocked[route{0, 2}], holder.height = true, 999
 	_, request := n.buildOrder(2, states)
 	n.requireNoError(n.submitRequest(1, request, true))

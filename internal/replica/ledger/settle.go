@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -72,6 +74,9 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 		return false, message.ReasonConflict
 	}
 	l.collectConfirmations(s, waiting)
+	if s.isBlocked {
+		l.blockedOrders.appendValue(s.blockingKey, s.orderID[:])
+	}
 	if s.isBlocked || waiting.missingConfirmCount > 0 {
 		return false, message.ReasonNone
 	}
@@ -84,6 +89,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}
 	l.collectConfirmedGroups(s, waiting.confirmedBy)
 	soldIssuers := s.collectSoldIssuers()
+	lastMissingIndex, lastMissingIssuer := 0, l.id
 	for index := range s.inputs {
 		input, transit := &s.inputs[index], &s.transits[index]
 		pendingIssuers := transit.issuers.Subtract(s.confirmedBySource[input.Source])
@@ -103,9 +109,18 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		}
 		if transit.issuers.Contains(l.id) && !hasKey(l.registry, transit.digest[:]) {
 			waiting.addMissingIssuers(label.NewSet(l.id))
+			lastMissingIndex, lastMissingIssuer = index, l.id
 		}
-		if s.hasSecondarySlot || isAwaited {
+		switch slot := &s.inputSlots[index]; {
+		case pendingIssuers.IsEmpty():
+		case s.hasSecondarySlot || isAwaited:
 			waiting.addMissingIssuers(pendingIssuers)
+			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
+		case slot.isSuccessor:
+			// The outcome of the open order also ends this wait, so an unresponsive issuer is no reason for refusal.
+			waiting.missingConfirmCount += uint32(pendingIssuers.Len())
+			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
+			s.isBlocked, s.blockingKey = true, slot.openOrderID
 		}
 		// Only an item with one input can settle unconfirmed.
 		for outputIndex := range input.OutputCount {
@@ -114,6 +129,17 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 			output.setPendingIssuers(pendingIssuers.Intersect(output.state.Backing.Issuers()))
 		}
 	}
+	if waiting.missingConfirmCount > 0 {
+		waiting.lastMissing = s.describeConfirmation(lastMissingIndex, lastMissingIssuer)
+	}
+}
+
+// describeConfirmation takes an issuer of the input at inputIndex.
+func (s *settlement) describeConfirmation(inputIndex int, issuer label.LedgerID) missingConfirmation {
+	groupIndex := slices.IndexFunc(s.groups, func(group inputGroup) bool {
+		return group.source == s.inputs[inputIndex].Source && group.issuer == issuer
+	})
+	return missingConfirmation{s.transits[inputIndex].digest, s.groups[groupIndex]}
 }
 
 // settleOrder is the commit point of an order.

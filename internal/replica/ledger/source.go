@@ -228,7 +228,9 @@ func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderI
 	// A same-ledger order needs no tombstones here: the destination role has already replaced its
 	// inputs, and a tombstone would hide an output with the same ID.
 	for inputs := export.getInputs(); destination != l.id && len(inputs) > 0; inputs = inputs[openInputSize:] {
-		l.storeTombstone(inputs[:idSize], inputs[idSize:openInputSize])
+		if !l.isSuperseded(receipt.ID(inputs), &orderID) {
+			l.storeTombstone(inputs[:idSize], inputs[idSize:openInputSize])
+		}
 	}
 	l.closeExport(orderID, export)
 }
@@ -243,21 +245,29 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 	l.export.records = l.export.records[:0]
 	for index := range returned.Steps {
 		l.export.records = extendSlice(l.export.records)
-		if !l.findOutgoingRecord(returned.States[index].ID, &returned.OrderID, &l.export.records[index]) {
-			return
+		input := &l.export.records[len(l.export.records)-1]
+		if !l.findOutgoingRecord(returned.States[index].ID, &returned.OrderID, input) {
+			if l.rulesVersion < rulesVersion3 || returned.States[index].Controller != l.id {
+				return
+			}
+			// A successor has replaced this input, so its issuers or the destination have lied. That must not strand the others.
+			l.export.records = l.export.records[:len(l.export.records)-1]
+			continue
 		}
-	}
-	for index := range l.export.records {
-		input := &l.export.records[index]
 		input.isOutgoing, input.transit = false, returned.Steps[index].Produced[0]
 		input.hasOwnSlot = l.computeTombstoneVariant(input) != 0
 		input.setState(new(receipt.RestoreState(&input.state, input.transit)))
 		input.label.AddEdge(returned.Author, l.id)
 		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))
 	}
-	l.activateRecords(l.export.records, l.block.Height, &message.Event{
-		Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
-	})
+	if len(l.export.records) < len(returned.Steps) {
+		l.indexStatement(returned) // It can be evidence.
+	}
+	if len(l.export.records) > 0 {
+		l.activateRecords(l.export.records, l.block.Height, &message.Event{
+			Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
+		})
+	}
 	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}
 	l.sendToIssuers(&restore, nil, returned.issuers, false)
 	l.closeExport(returned.OrderID, export)

@@ -40,6 +40,7 @@ const (
 	settingPendingSweep
 	settingRetired
 	settingFaultyBytes
+	settingVersion1PeersUntil
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

@@ -38,6 +38,8 @@ const (
 	timerRequestGroup                      // end of a group of requestDecisions
 	timerOrderGroup                        // end of a group of orderDecisions
 	timerAnsweredGap                       // key in answeredGaps
+	timerHeldReturn                        // heldReturn
+	timerReadyStep                         // StepKey
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -65,9 +67,9 @@ func (l *Ledger) fireTimers(inputCount int) {
 
 // fireQueueTimers handles the due timers of queue. It starts no further batch after limit timers.
 func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
-	l.stepCheckCount = 0
+	l.stepCheckCount, l.workBytes = 0, 0
 	// After an overflow error the queue may not shrink, and the block cannot commit.
-	for limit > 0 && l.stepCheckCount < maxBlockStepChecks && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
+	for limit > 0 && l.stepCheckCount < maxBlockStepChecks && !l.isOverBudget() && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
 		batch := queue.popBatch()
 		l.prefetchTimers(batch)
 		for kind, argument := range batch.iterateTimers {
@@ -80,7 +82,14 @@ func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
 func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timestamp) {
 	switch kind {
 	case timerWaitingOrder:
+		l.chargeWork(timerWorkBytes)
 		l.evaluateWaitingOrder(receipt.OrderID(argument))
+	case timerHeldReturn:
+		l.chargeWork(timerWorkBytes)
+		l.returnHeldExport(decodeHeldReturn(argument))
+	case timerReadyStep:
+		l.readySteps = append(l.readySteps, argument...)
+		l.retryReadySteps()
 	case timerWaitingOrderScan:
 		l.queueUnconfirmedOrders(binary.BigEndian.Uint64(argument))
 	case timerPendingSweep:

@@ -1,0 +1,136 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// maxBlockOutputBytes is the budget of one phase of a block, plus the order that exhausts it.
+const maxBlockOutputBytes = 9 << 20
+
+// newBudgetedNetwork fails the test at a block that emits more than maxBlockOutputBytes.
+func newBudgetedNetwork(t *testing.T, ledgerCount int) *network {
+	n := newNetwork(t, make([]proof.Policies, ledgerCount), label.Set{}, 0)
+	clear(n.honest) // A soundness check after each block would dominate the test's duration.
+	n.onBlock = func(output *blockOutput) {
+		byteCount := 0
+		for _, sent := range output.messages {
+			byteCount += len(sent.encoded)
+		}
+		for _, event := range output.events {
+			byteCount += len(event)
+		}
+		if byteCount > maxBlockOutputBytes {
+			t.Fatalf("a block emits %d bytes, expected at most %d", byteCount, maxBlockOutputBytes)
+		}
+	}
+	return n
+}
+
+// buildLargeSplit returns a split into outputCount outputs, of which all but the first have 1 mg of the first issuer.
+func buildLargeSplit(state *receipt.State, outputCount int) receipt.Item {
+	outputs := slices.Repeat([]receipt.Output{{Owner: state.Owner, Backing: receipt.Backing{{Issuer: state.Backing[0].Issuer, Quantity: 1}}}}, outputCount)
+	outputs[0].Backing = slices.Clone(state.Backing)
+	outputs[0].Backing[0].Quantity -= uint64(outputCount - 1)
+	return receipt.NewSplit(state, outputs)
+}
+
+func (n *network) signItems(destination label.LedgerID, items ...receipt.Item) (receipt.OrderID, *message.Request) {
+	return signOrder(&receipt.Order{Header: receipt.OrderHeader{Destination: destination, Deadline: n.now.Add(time.Minute)}, Items: items})
+}
+
+// countEvents returns the number of each kind of event from now on.
+func (n *network) countEvents() map[message.EventKind]int {
+	counts := map[message.EventKind]int{}
+	n.onEvent = func(_ label.LedgerID, event *message.Event) { counts[event.Kind]++ }
+	return counts
+}
+
+func TestLargeOrdersSettleInBoundedBlocks(t *testing.T) {
+	const issuer, source, destination, orderCount = 0, 1, 2, 120
+	for name, lastSender := range map[string]label.LedgerID{"confirmations last": issuer, "exports last": source} {
+		t.Run(name, func(t *testing.T) {
+			n := newBudgetedNetwork(t, 3)
+			states := n.settleOrder(source, n.issueStates(issuer, orderCount))
+			counts := n.countEvents()
+			for index := range states {
+				_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs))
+				n.requireNoError(n.submitRequest(source, request, true))
+			}
+			n.blocked[route{lastSender, destination}] = true
+			for range 2 {
+				n.deliverMessages()
+				n.advanceTime(0, label.Set{}, n.deliverMessages)
+				clear(n.blocked)
+			}
+			if counts[message.EventSettled] != orderCount {
+				t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
+			}
+		})
+	}
+}
+
+func TestOrdersWithOneDeadlineExpireInBoundedBlocks(t *testing.T) {
+	const issuer, source, destination, orderCount = 0, 1, 2, 160
+	n := newBudgetedNetwork(t, 3)
+	states, unsubmitted := n.settleOrder(source, n.issueStates(issuer, orderCount)), n.issueStates(issuer, 1)[0]
+	counts := n.countEvents()
+	for index := range states {
+		_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs-1), receipt.NewTransfer(&unsubmitted, unsubmitted.Owner))
+		n.requireNoError(n.submitRequest(source, request, true))
+	}
+	n.deliverMessages()
+	n.advanceTime(61*time.Second, label.Set{}, n.deliverMessages)
+	if counts[message.EventRefused] != orderCount || counts[message.EventRestored] != orderCount || counts[message.EventDisputed] > 0 {
+		t.Errorf("event counts are %v, expected %d refusals and restorations, and no dispute", counts, orderCount)
+	}
+	for _, state := range states {
+		if view := n.nodes[source].ReadReceipt(state.ID); view.Status != message.StatusActive || !view.Confirmed {
+			t.Fatalf("an input is %+v, expected it to be ACTIVE and confirmed", view)
+		}
+	}
+}
+
+func TestRequestsPastTheBudgetAreLeftUndecided(t *testing.T) {
+	const orderCount = 120
+	n := newBudgetedNetwork(t, 1)
+	var encoded [][]byte
+	for _, state := range n.issueStates(0, orderCount) {
+		_, request := n.signItems(0, buildLargeSplit(&state, receipt.MaxOutputs))
+		encoded = append(encoded, request.AppendTo(nil))
+	}
+	counts, requests := n.countEvents(), n.nodes[0].PrepareRequests(encoded, true)
+	for range 5 {
+		n.executeBlock(0, requests, nil)
+		requests = requests[len(n.nodes[0].ListExecutedRequests(requests)):]
+	}
+	if counts[message.EventSettled] != orderCount {
+		t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
+	}
+}
+
+func TestParkedChainAppliesInBoundedBlocks(t *testing.T) {
+	const issuer, source, holder, orderCount = 0, 1, 2, 130
+	n := newBudgetedNetwork(t, 3)
+	state := n.settleOrder(source, n.issueStates(issuer, 1))[0]
+	n.blocked[route{source, issuer}] = true
+	for range orderCount {
+		header := receipt.OrderHeader{Destination: holder, Deadline: n.now.Add(time.Minute), Mode: receipt.ModeFast}
+		orderID, request := signOrder(&receipt.Order{Header: header, Items: []receipt.Item{buildLargeSplit(&state, receipt.MaxOutputs)}})
+		n.requireNoError(n.submitRequest(state.Controller, request, true))
+		n.deliverMessages()
+		state = n.nodes[holder].ReadReceipt(receipt.DeriveID(orderID, receipt.Position{})).State
+	}
+	n.blocked = map[route]bool{{issuer, holder}: true} // CopyWithoutSummaries is quadratic in the number of Confirms.
+	n.deliverMessages()
+	n.advanceTime(0, label.Set{}, n.deliverMessages)
+	if count := n.nodes[issuer].CountRecords().ParkedSteps; count > 0 || !n.nodes[issuer].IsRegistered(state.Digest()) {
+		t.Errorf("%d steps are parked, expected none and a registered last output", count)
+	}
+}
