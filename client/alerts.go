@@ -128,7 +128,7 @@ func (r *AlertReader) ReadAlerts(ctx context.Context, owner Owner, ledgers label
 	})
 	for range cap(responses) {
 		response := <-responses
-		if response.err == nil {
+		if response.err == nil || errors.Is(response.err, ErrTaintUnverified) { // That says only that further taints may exist.
 			progress := position[response.ledger]
 			alerts = progress.appendAlerts(alerts, response.value, unreported[response.ledger], limit)
 			position[response.ledger] = progress

@@ -1,12 +1,15 @@
 package client
 
 import (
+	"io"
 	"slices"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -28,5 +31,32 @@ func TestEachDisputeIsAlertedOnceWhileSuspectsGrow(t *testing.T) {
 	}
 	if !slices.Equal(alerts, expected) || progress != (AlertProgress{Reported: current}) {
 		t.Fatalf("alerts are %v with progress %+v, expected %v", alerts, progress, expected)
+	}
+}
+
+func TestAlertNeedsOnlyTheController(t *testing.T) {
+	t.Parallel()
+	network, id := startFakeNetwork(t), receipt.ID{1}
+	answers := map[string]any{
+		api.QueryHeight: 0, api.QuerySuspects: api.Suspects{Faulty: label.NewSet(sourceLedger)}, api.QueryFeed: api.EventsResult{},
+		api.QueryHoldings: api.HoldingsResult{ReceiptIDs: id[:], IsLastRange: true},
+	}
+	network.setScript(fakeScript{
+		query: func(_ proof.ReplicaID, query *api.Query) []byte { return encodeQuery(answers[query.Kind]) },
+		read: func(proof.ReplicaID, receipt.ID) *message.ReceiptView {
+			return network.newView(id, 1, destinationLedger)
+		},
+		exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+			if replica.Ledger != destinationLedger {
+				return io.EOF
+			}
+			return nil
+		},
+	})
+	ctx, reader := newContext(t, hangTimeout), NewAlertReader(network.client)
+	for len(reader.ReadAlerts(ctx, Owner{network.owner.PublicKey(), network.owner}, label.NewSet(destinationLedger), AlertPosition{}, 1)) == 0 {
+		if !timing.Sleep(ctx, suspectsGracePeriod) {
+			t.Fatal("the tainted receipt has no alert")
+		}
 	}
 }

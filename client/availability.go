@@ -25,15 +25,20 @@ const (
 	readinessPollInterval = 100 * time.Millisecond
 )
 
-// CheckRoute returns ErrUnavailable if request would lock its inputs while it waits for
-// a ledger that is down, and the error of CheckLoad. Submit makes the same checks;
-// CheckRoute is for a caller that stores a request before it submits it.
+// CheckRoute returns ErrUnavailable if a source or the deciding ledger of request is down, and the error of
+// CheckLoad. It is for a caller that stores a request before it submits it. Submit makes the
+// same checks, but only of ledgers that the request would wait for with locked inputs.
 func (c *Client) CheckRoute(ctx context.Context, request *Request) error {
 	err := cmp.Or(c.checkNotRetired(request.listLedgers()), c.CheckLoad(request))
 	if err != nil {
 		return err
 	}
-	return c.checkReadiness(ctx, c.listUncheckedLedgers(request.getRoute()))
+	sources, decider := request.getRoute()
+	unchecked := c.listUncheckedLedgers(sources, decider)
+	if !c.getSession(decider).isReady.Load() {
+		unchecked.Add(decider)
+	}
+	return c.checkReadiness(ctx, unchecked)
 }
 
 // listUncheckedLedgers returns the ledgers that another one would wait for with locked

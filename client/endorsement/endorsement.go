@@ -5,6 +5,7 @@ package endorsement
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -146,7 +147,9 @@ func (e *Endorser) endorseChunk(ctx context.Context, controller label.LedgerID, 
 			ids = append(ids, failure.ID)
 		}
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) {
+		result.addFailures(client.Pending, err.Error(), ids...)
+	} else if err != nil {
 		result.addFailures(client.Refused, err.Error(), ids...)
 	}
 	return result

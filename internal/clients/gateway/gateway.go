@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -89,7 +90,7 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 		wallet: &wallet.Wallet{Client: connection, Profile: profile, Locator: locator}, client: connection, metrics: metrics,
 		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile), alerts: client.NewAlertReader(connection),
 		settler: &settler{
-			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders),
+			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders), watchedOrders: new(sync.Map),
 			store: NewOrderStore(profile), version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
 		},
 		readSlots:  make(chan struct{}, maxConcurrentReads),

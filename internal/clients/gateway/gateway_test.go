@@ -30,8 +30,12 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func newProfileWithoutReplicas(t *testing.T) (*client.Client, identity.Profile) {
+	return newProfileWithLedgerCount(t, 1)
+}
+
+func newProfileWithLedgerCount(t *testing.T, ledgerCount int) (*client.Client, identity.Profile) {
 	directory := t.TempDir()
-	_, err := devnet.Create(directory, devnet.Options{LedgerCount: 1})
+	_, err := devnet.Create(directory, devnet.Options{LedgerCount: ledgerCount})
 	requireNoError(t, err)
 	sdk, err := client.Open(directory)
 	requireNoError(t, err)

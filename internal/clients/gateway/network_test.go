@@ -16,7 +16,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/inprocess"
-	"github.com/tevora-clearing/tessera/label"
 )
 
 // hangTimeout only detects a hang.
@@ -57,8 +56,9 @@ func TestWithLedger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 			defer cancel()
-			_, err := sdk.GetFeedEnd(ctx, label.NewSet(0)) // This waits for the ledger to start.
-			requireNoError(t, err)
+			for sdk.CheckRoute(ctx, sdk.BuildEndorse(0, nil, client.Options{})) != nil { // This waits for the ledger to start.
+				requireNoError(t, ctx.Err())
+			}
 			f := &fixture{gateway: g, t: t, ctx: ctx, handler: handler, token: "token", alice: rand.Text(), bob: rand.Text(), carol: rand.Text()}
 			for _, name := range []string{f.alice, f.bob, f.carol} {
 				_, err := profile.CreateKey(name)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ const (
 // submitRequest sends request and keeps its outcome. isStored says that the store has request.
 func (s *settler) submitRequest(ctx context.Context, request *client.Request, isStored bool) (client.Outcome, error) {
 	outcome, err := s.client.Submit(ctx, request)
+	if isStored && errors.Is(err, client.ErrLedgerRetired) { // A source may have exported it before its retirement.
+		outcome, err = s.client.Watch(ctx, request)
+	}
 	if err != nil {
 		return outcome, fmt.Errorf("order %v: %w", request.ID, err)
 	}
@@ -90,14 +94,19 @@ func (s *settler) storeOutcome(ctx context.Context, request *client.Request, out
 
 // maybeWatchOrder keeps the proof of an order that settles after its call has returned.
 func (s *settler) maybeWatchOrder(request *client.Request, isStored bool) {
+	if _, isWatched := s.watchedOrders.LoadOrStore(request.ID, nil); isWatched {
+		return
+	}
 	select {
 	case s.watchSlots <- struct{}{}:
 	default:
+		s.watchedOrders.Delete(request.ID)
 		s.metrics.unstoredProofs.Inc()
 		return
 	}
 	go func() {
 		defer func() { <-s.watchSlots }()
+		defer s.watchedOrders.Delete(request.ID)
 		ctx, cancel := context.WithDeadline(s.ctx, request.ID.Deadline().Time().Add(message.MaxLifetime))
 		defer cancel()
 		outcome, _ := s.client.Watch(ctx, request) // After an error it is Pending.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -9,7 +11,10 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func (f *fixture) buildSale() *client.Request {
@@ -54,5 +59,63 @@ func testProofWithoutStore(t *testing.T, f *fixture) {
 			t.Fatalf("outcome is %v with error %v, expected %v", outcome.Status, err, expected)
 		}
 		requireNoError(t, os.Remove(path))
+	}
+}
+
+// newUnansweredTransfer returns a transfer from ledger 0 to ledger 1, neither of which runs.
+func newUnansweredTransfer(t *testing.T) (*gateway, *client.Request) {
+	sdk, profile := newProfileWithLedgerCount(t, 2)
+	key, err := profile.CreateKey("alice")
+	requireNoError(t, err)
+	signer := client.NewSigner(key)
+	state := receipt.State{ID: receipt.ID{1}, Kind: "copper/A", Backing: receipt.Backing{{Quantity: receipt.Tonne}}, Owner: signer.PublicKey()}
+	request, err := sdk.BuildTransfer([]receipt.State{state}, 1, state.Owner, client.Options{Lifetime: hangTimeout})
+	requireNoError(t, err)
+	request.Sign(signer)
+	request.AllowUnavailable = true
+	return newGateway(t.Context(), sdk, profile, "token"), request
+}
+
+func requirePendingRetry(t *testing.T, s *settler, request *client.Request) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	outcome, err := s.submitRequest(ctx, request, true)
+	if err != nil || outcome.Status != client.Pending {
+		t.Fatalf("outcome is %v with error %v, expected PENDING", outcome.Status, err)
+	}
+}
+
+func TestRetriesShareOneWatch(t *testing.T) {
+	g, request := newUnansweredTransfer(t)
+	for range 3 {
+		requirePendingRetry(t, g.settler, request)
+	}
+	if count := len(g.settler.watchSlots); count != 1 {
+		t.Errorf("watch count is %d, expected 1", count)
+	}
+}
+
+func TestRetryAsksDestinationAfterSourceIsRetired(t *testing.T) {
+	g, request := newUnansweredTransfer(t)
+	authority, err := g.wallet.Profile.LoadKey(identity.AuthorityKeyName)
+	requireNoError(t, err)
+	requireNoError(t, g.client.Keyring().AddRetirement(proof.NewRetirement(client.NewSigner(authority), g.client.Network(), 0, "destroyed").AppendTo(nil)))
+	requirePendingRetry(t, g.settler, request)
+}
+
+func TestOutageRefusesNothing(t *testing.T) {
+	sdk, profile := newProfileWithoutReplicas(t)
+	handler, closeHandler := NewHandler(sdk, profile, "token", io.Discard)
+	defer func() { requireNoError(t, closeHandler()) }()
+	_, err := profile.CreateKey("alice")
+	requireNoError(t, err)
+	for _, test := range []struct{ endpoint, fields, expected string }{
+		{"issue", formatIssue("alice"), "unavailable"},
+		{"endorsements", fmt.Sprintf(`"ledger": 0, "receipts": ["%v"]`, receipt.ID{1}), "PENDING"},
+	} {
+		t.Run(test.endpoint, func(t *testing.T) {
+			f := &fixture{t: t, ctx: t.Context(), handler: handler, token: "token"}
+			f.postOperation(test.endpoint+"?timeout=100ms", "", test.fields, test.expected)
+		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
@@ -26,6 +27,8 @@ type settler struct {
 	version1   version1Directory
 	metrics    *metrics
 	watchSlots chan struct{}
+	// watchedOrders is the set of the order IDs that hold one of watchSlots.
+	watchedOrders *sync.Map
 }
 
 // keyedOperation is an operation with an idempotency key.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -22,6 +23,8 @@ func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
 	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
 	switch {
 	case err != nil && !errors.Is(err, orderstore.ErrUnavailable):
+	case stored != nil && outcome.Status == client.Pending:
+		err = fmt.Errorf("%w: order %v is PENDING", client.ErrUnavailable, id)
 	case stored != nil:
 		file, err = g.client.EncodeTradeProof(stored, &outcome)
 	default:

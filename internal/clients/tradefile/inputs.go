@@ -25,6 +25,8 @@ type input struct {
 	seller, buyer ownerIndex
 	// predecessors are uses of the same receipt that could not run after this one.
 	predecessors []*input
+	// previous precedes this use in the receipt's trail.
+	previous *input
 }
 
 // chainKey identifies a receipt by its ID, or by the trade that creates it.

@@ -35,7 +35,8 @@ type relaxation int
 
 const (
 	relaxNothing relaxation = iota
-	// relaxPredecessors is for a trade of several receipts whose trails disagree.
+	// relaxTrail and relaxPredecessors are for trades of several receipts whose trails disagree.
+	relaxTrail
 	relaxPredecessors
 	// relaxSellers is for a trade whose seller never gets the receipt in this file. It runs
 	// after the receipt's other trades, where its preconditions decide.
@@ -112,7 +113,10 @@ func (l *linker) findCondition(use *input) condition {
 	if !l.isFulfilled(required) || relaxed == relaxSellers {
 		return required
 	}
-	for ; relaxed == relaxNothing && len(use.predecessors) > 0; use.predecessors = use.predecessors[1:] {
+	if relaxed == relaxNothing && use.previous != nil && !l.isLinked[use.previous.trade] {
+		return condition{producer: use.previous.trade}
+	}
+	for ; relaxed < relaxPredecessors && len(use.predecessors) > 0; use.predecessors = use.predecessors[1:] {
 		if earlier := use.predecessors[0].trade; earlier != use.trade && !l.isLinked[earlier] {
 			return condition{producer: earlier}
 		}

@@ -17,8 +17,9 @@ func (c *chain) planSales() (isComplete bool) {
 	for _, use := range c.uses {
 		use.predecessors = trail[len(trail)-1:] // This remains only for the uses outside trail.
 	}
+	var previous *input
 	for _, use := range trail {
-		use.predecessors = nil
+		use.predecessors, use.previous, previous = nil, previous, use
 	}
 	for _, sales := range groupBySeller(trail) {
 		sales[len(sales)-1].predecessors = sales[:len(sales)-1]

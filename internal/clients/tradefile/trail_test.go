@@ -64,3 +64,12 @@ func TestContradictoryBasketsAreRejected(t *testing.T) {
 		t.Errorf("error is %v, expected that no order was found", err)
 	}
 }
+
+func TestWaitingBasketIsNotOvertaken(t *testing.T) {
+	for _, rows := range []string{"1,transfer,$X;$Y,a,c\n2,transfer,$X,a,d\n", "1,transfer,$X;$Y,a,a\n2,transfer,$X,a,d\n", "1,transfer,$X;$Y,a,a\n2,transfer,$X,a,a\n3,transfer,$X,a,d\n"} {
+		trades, err := readTrades(header + rows + "4,transfer,$Y,b,a\n")
+		if err != nil || !slices.Contains(trades[0].Dependents, trades[1]) {
+			t.Errorf("trade 2 does not follow trade 1 in %q; error is %v", rows, err)
+		}
+	}
+}
