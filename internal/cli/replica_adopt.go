@@ -46,7 +46,8 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 			return err
 		}
 		return env.printResult(result, func(output io.Writer) {
-			fmt.Fprintf(output, "Adopted %s at height %d. Start all four replicas, and never start the originals again.\n", result.DataDirectory, result.Height)
+			fmt.Fprintf(output, "Adopted %s at height %d. Start no replica until all four directories are adopted in their final locations.\n"+
+				"Never start the originals again.\n", result.DataDirectory, result.Height)
 		})
 	}
 	return command

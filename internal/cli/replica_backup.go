@@ -104,7 +104,8 @@ func newRebuildCommand(env *environment) *cobra.Command {
 				return err
 			}
 			return env.printResult(result, func(output io.Writer) {
-				fmt.Fprintf(output, "Rebuilt both replicas from %s at height %d. Start all four replicas.\n", result.Source, result.Height)
+				fmt.Fprintf(output, "Rebuilt both replicas from %s at height %d.\n"+
+					"If you copy the four directories elsewhere, run 'tessera replica adopt' for each there. Then start all four replicas.\n", result.Source, result.Height)
 			})
 		},
 	}

@@ -20,11 +20,11 @@ var (
 // MarkStore keeps an encoded Mark outside the data directory, so that an old copy
 // of the directory does not bring its own mark.
 type MarkStore interface {
-	// Mark returns the last written mark, or nil. After a power loss it may be an earlier one.
+	// Mark returns the last written mark, or nil.
 	Mark() []byte
 	// CheckBinding returns why the mark may have been written for another directory.
 	CheckBinding() error
-	// WriteMark replaces the mark and binds it to the directory. It does not sync a bound mark.
+	// WriteMark durably replaces the mark and binds it to the directory.
 	WriteMark(mark []byte) error
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,6 +42,8 @@ type MarkFile struct {
 	// fileIdentity is empty unless the mark is bound to data.
 	fileIdentity string
 	bindingErr   error
+	// isSynced is set once this process has synced mark.
+	isSynced bool
 }
 
 // OpenMark opens or creates the mark of the data directory, which the caller has locked.
@@ -91,17 +94,20 @@ func (m *MarkFile) loadMark() error {
 	return nil
 }
 
-// Mark returns the last argument of WriteMark, or nil. After a power loss it may be an earlier one.
+// Mark returns the last argument of WriteMark, or nil.
 func (m *MarkFile) Mark() []byte { return m.mark }
 
 // CheckBinding returns why the data directory may not be the one that the mark was written for.
 func (m *MarkFile) CheckBinding() error { return m.bindingErr }
 
-// WriteMark replaces the mark in the page cache. It syncs only if it must first
-// bind the mark to the data directory.
+// WriteMark durably replaces the mark, and binds it to the data directory if it is not bound. A disk
+// can make the log's last sync look like a torn tail, and only the mark then shows that a vote is missing.
 func (m *MarkFile) WriteMark(mark []byte) error {
 	if m.fileIdentity == "" {
 		return m.BindMark(mark)
+	}
+	if m.isSynced && bytes.Equal(mark, m.mark) {
+		return nil
 	}
 	m.mark = mark
 	return m.writeFile()
@@ -111,7 +117,7 @@ func (m *MarkFile) WriteMark(mark []byte) error {
 func (m *MarkFile) BindMark(mark []byte) (err error) {
 	// A mark without a file identity lets the next start complete an interrupted call.
 	m.mark, m.fileIdentity, m.bindingErr = mark, "", nil
-	if err := errors.Join(m.writeFile(), m.file.Sync(), m.location.Directory.SyncDirectory()); err != nil {
+	if err := errors.Join(m.writeFile(), m.location.Directory.SyncDirectory()); err != nil {
 		return err
 	}
 	if err := replaceFile(m.data, AnchorFileName, encodeEnvelope(anchorMagic, nil)); err != nil {
@@ -121,7 +127,7 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.writeFile(), m.file.Sync())
+	return m.writeFile()
 }
 
 func (m *MarkFile) writeFile() error {
@@ -132,8 +138,10 @@ func (m *MarkFile) writeFile() error {
 	var sector [markFileBytes]byte
 	copy(sector[:], envelope)
 	_, err := m.file.WriteAt(sector[:], 0)
+	err = errors.Join(err, m.file.Sync())
+	m.isSynced = err == nil
 	return err
 }
 
-// Close syncs the mark and closes its file.
-func (m *MarkFile) Close() error { return errors.Join(m.file.Sync(), m.file.Close()) }
+// Close closes the mark's file.
+func (m *MarkFile) Close() error { return m.file.Close() }

@@ -72,17 +72,12 @@ func TestPowerLossKeepsMarkBound(t *testing.T) {
 		location := storage.MarkLocation{Directory: disks[1], Name: "mark", ReadFileIdentity: func() (string, error) { return "identity", nil }}
 		marks := openMark(t, data, location)
 		disks[seed%2].FailAfter(int(seed / 2 % 8))
-		if marks.WriteMark([]byte("1")) == nil {
-			syncCount := disks[0].SyncCount() + disks[1].SyncCount()
-			_ = marks.WriteMark([]byte("2")) // The injected error may be here.
-			if disks[0].SyncCount()+disks[1].SyncCount() != syncCount {
-				t.Fatal("WriteMark synced a bound mark")
-			}
-		}
+		isWritten := marks.WriteMark([]byte("1")) == nil && marks.WriteMark([]byte("2")) == nil
 		disks[0].Crash()
 		disks[1].Crash()
-		if err := openMark(t, data, location).CheckBinding(); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		marks = openMark(t, data, location)
+		if err := marks.CheckBinding(); err != nil || isWritten && string(marks.Mark()) != "2" {
+			t.Fatalf("seed %d: the mark is %q with error %v", seed, marks.Mark(), err)
 		}
 	}
 }
@@ -90,8 +85,8 @@ func TestPowerLossKeepsMarkBound(t *testing.T) {
 func BenchmarkWriteMark(b *testing.B) {
 	marks := openMarkIn(b, b.TempDir())
 	defer marks.Close()
-	for b.Loop() {
-		if err := marks.WriteMark([]byte("mark")); err != nil {
+	for count := byte(0); b.Loop(); count++ {
+		if err := marks.WriteMark([]byte{count}); err != nil {
 			b.Fatal(err)
 		}
 	}
