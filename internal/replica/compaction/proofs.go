@@ -58,6 +58,11 @@ func (r *proofRemover) startWindow() { r.successors = map[label.LedgerID]channel
 // compactBlock returns the parts of the compact block. It keeps a block that does not decode, which was executed as an empty one.
 func (r *proofRemover) compactBlock(encoded []byte) [][]byte {
 	loadIntoCache(encoded)
+	return rewriteDeliveries(encoded, r.compactDelivery)
+}
+
+// rewriteDeliveries returns the parts of a block in which rewrite has replaced each delivery, from the last one on.
+func rewriteDeliveries(encoded []byte, rewrite func(delivery []byte) (prefix, suffix []byte)) [][]byte {
 	block, err := consensus.ParseBlock(encoded)
 	if err != nil {
 		return [][]byte{encoded}
@@ -71,7 +76,7 @@ func (r *proofRemover) compactBlock(encoded []byte) [][]byte {
 	parts := append(make([][]byte, 0, 2*len(payload.Deliveries)+5), block.Payload[start+measureList(payload.Deliveries):])
 	keptCount := 0
 	for _, delivery := range slices.Backward(payload.Deliveries) {
-		prefix, suffix := r.compactDelivery(delivery)
+		prefix, suffix := rewrite(delivery)
 		if suffix != nil {
 			parts = append(parts, suffix, append(codec.AppendCount(nil, len(prefix)+len(suffix)), prefix...))
 			keptCount++
@@ -119,8 +124,14 @@ func (r *proofRemover) compactDelivery(encoded []byte) (prefix, suffix []byte) {
 	if !HasProof(delivery) || !hasSuccessor || isOversized || !endsAt(delivery, successor) {
 		return nil, encoded
 	}
+	return r.removeProof(delivery)
+}
+
+// removeProof changes delivery, and returns its new encoding as compactDelivery does.
+func (r *proofRemover) removeProof(delivery *proof.Delivery) (prefix, suffix []byte) {
+	sender := delivery.Sender()
 	r.prefix = delivery.AppendPrefix(r.prefix[:0], len(delivery.Batches))
-	suffix = encoded[len(r.prefix):]
+	suffix = delivery.Encoded[len(r.prefix):]
 	delivery.ChannelProof, delivery.Links = proof.ChannelProof{}, proof.Links{}
 	// A certificate decodes only if its signers are a quorum.
 	delivery.Certified.Header.Ledger, delivery.Certified.Certificate.Signers = sender, 1<<proof.QuorumSize-1

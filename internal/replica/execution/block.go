@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -77,12 +78,20 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		e.channels.DropOutboxes(e.ledger.RetiredLedgers())
 	})
 	var err error
-	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)...)
+	var contents *compaction.ContentsDigest
+	tasks := append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)
+	if ledger.HasContentsDigest(e.ledger.RulesVersion()) {
+		tasks = append(tasks, func() { contents = new(compaction.ComputeContentsDigest(block.Encoded())) })
+	}
+	e.runBlockTasks(block.Payload, tasks...)
 	e.loop.Halt(err)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
 	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))
 	header.WritesDigest, err = e.tables.WriteDigest()
 	e.loop.Halt(err)
+	if contents != nil {
+		contents.StoreIn(&header)
+	}
 	return header
 }
 

@@ -21,8 +21,8 @@ func IsSegmentFull(entryCount, sizeBytes int) bool {
 }
 
 // backfill fills the highest gap of the archive from its end, in rounds. One peer
-// sends entries and the others their digests, because no certificate covers an
-// entry's index keys or a compact block.
+// sends entries and the others their digests. Without a second peer, the entries must be
+// proven by their headers, which is impossible for compact blocks of earlier rules.
 type backfill struct {
 	*Syncer
 	source  uint8
@@ -37,6 +37,8 @@ type backfill struct {
 	round      *backfillRound
 	// Each set has the peers whose latest answer in that form was empty, or had entries.
 	peersWithoutWhole, peersWithoutCompact, peersWithCompact proof.SignerSet
+	// silentPeers have not answered since a round that ended without them.
+	silentPeers proof.SignerSet
 
 	verified      []storagetypes.Entry // descending
 	verifiedBytes int
@@ -50,6 +52,8 @@ type backfillRound struct {
 	digests   [proof.ReplicaCount][][32]byte
 	// lackingPeers have answered that they do not have height in the requested form.
 	lackingPeers proof.SignerSet
+	// isUnproven is set once proveEntries has accepted none of entries.
+	isUnproven bool
 }
 
 // selectKind converts a kind for whole entries to the current form.
@@ -62,6 +66,7 @@ func (b *backfill) selectKind(kind Kind) Kind {
 
 func (b *backfill) handleResponse(from uint8, response *Message) {
 	round := b.round
+	b.silentPeers &^= 1 << from
 	switch {
 	case round == nil || response.Height != round.height:
 		return
@@ -132,8 +137,11 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 		case len(entries) > 0:
 			b.verifyEntries(entries, now.Sub(round.startTime))
 			return clock.Never
-		case !b.isCompact && round.lackingPeers.Len() >= attestationQuorum:
+		case b.shouldRequestCompactForm():
 			b.round, b.isCompact = nil, true
+		case b.shouldProveEntries(now):
+			b.proveEntries()
+			return clock.Never
 		case now < b.computeDeadline():
 			return b.computeDeadline()
 		default:
@@ -154,6 +162,12 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	}
 	b.startRound(now, height, int(min(height-firstHeight+1, maxEntriesPerFetch)))
 	return now.Add(b.timeout)
+}
+
+// shouldRequestCompactForm is false while the only possible source of either form may have whole entries.
+func (b *backfill) shouldRequestCompactForm() bool {
+	lacking := b.round.lackingPeers
+	return !b.isCompact && (lacking.Len() > attestationQuorum || lacking.Len() == attestationQuorum && lacking&^b.peersWithoutCompact != 0)
 }
 
 // computeDeadline allows more time for a fragmented response.
@@ -208,13 +222,18 @@ func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration tim
 		if err != nil {
 			b.round.entries = nil
 		} else {
-			b.failureCount, b.timeout = 0, min(max(4*roundDuration, minRequestTimeout), maxRequestTimeout)
-			for _, entry := range entries {
-				b.verified, b.verifiedBytes = append(b.verified, entry), b.verifiedBytes+entry.SizeBytes()
-			}
+			b.timeout = min(max(4*roundDuration, minRequestTimeout), maxRequestTimeout)
+			b.addVerifiedEntries(entries)
 		}
 		b.finishRound()
 	})
+}
+
+func (b *backfill) addVerifiedEntries(entries []storagetypes.Entry) {
+	b.failureCount = 0
+	for _, entry := range entries {
+		b.verified, b.verifiedBytes = append(b.verified, entry), b.verifiedBytes+entry.SizeBytes()
+	}
 }
 
 func (b *backfill) storeEntries() {

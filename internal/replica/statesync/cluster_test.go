@@ -190,6 +190,11 @@ func (*node) VerifyCertificates(entries []storagetypes.Entry) (err error) {
 	return err
 }
 
+// SelectProvenEntries proves nothing, as for the compact blocks of earlier rules.
+func (*node) SelectProvenEntries(uint64, []storagetypes.Entry, ReadEntryFunc) []storagetypes.Entry {
+	return nil
+}
+
 func verifySymbolicSignature(data []byte) error {
 	if !bytes.HasPrefix(data, []byte("signed")) {
 		return proof.ErrInvalidCertificate

@@ -1,7 +1,7 @@
 // Package statesync copies snapshots and archive entries between the replicas of
 // one ledger. It accepts data only if f+1 peers vouch for its digest, so at
-// least one honest replica does, or if it is a certified block for the replica to
-// execute. It has no I/O, clock or goroutine.
+// least one honest replica does, or if a certified header proves it.
+// It has no I/O, clock or goroutine.
 package statesync
 
 import (
@@ -56,6 +56,9 @@ type Host interface {
 	// VerifyCertificates checks that each entry's CertifiedHeader is valid and
 	// certifies its Block, unless that is compact. It is called on any thread.
 	VerifyCertificates(entries []storagetypes.Entry) error
+	// SelectProvenEntries returns the prefix of entries that descends from height, and whose
+	// contents follow from valid certificates. It is called on any thread.
+	SelectProvenEntries(height uint64, entries []storagetypes.Entry, readLaterEntry ReadEntryFunc) []storagetypes.Entry
 }
 
 // Syncer serves peers, fetches a snapshot into the Store when asked to, and fills

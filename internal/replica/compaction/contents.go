@@ -1,0 +1,97 @@
+package compaction
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// A header's InputsDigest covers proofs that a compaction removes. So that one peer suffices as the source
+// of a compact block, the header also commits to the rest. That digest replaces the end of WritesDigest,
+// which keeps the header's format for other ledgers and clients. The start still detects a divergence.
+const writesDigestBytes = 8
+
+// ContentsDigest covers a block without its delivery proofs and acknowledgements. It is equal for its whole and compact forms.
+type ContentsDigest [len(proof.Hash{}) - writesDigestBytes]byte
+
+// ErrUnprovenBlock reports a compact block that its header does not prove.
+var ErrUnprovenBlock = errors.New("compact block is not proven by its header")
+
+// ComputeContentsDigest returns the digest of an encoded block.
+func ComputeContentsDigest(block []byte) ContentsDigest {
+	var remover proofRemover
+	hasher := sha256.New()
+	hasher.Write([]byte("tessera/contents\x00"))
+	for _, part := range rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
+		delivery, err := proof.ParseDelivery(encoded)
+		switch {
+		case err != nil:
+			return nil, encoded
+		case len(delivery.Batches) == 0:
+			return nil, nil
+		}
+		return remover.removeProof(delivery)
+	}) {
+		hasher.Write(part)
+	}
+	return ContentsDigest(hasher.Sum(nil))
+}
+
+// StoreIn stores d in header, whose WritesDigest must be set.
+func (d ContentsDigest) StoreIn(header *proof.Header) {
+	copy(header.WritesDigest[writesDigestBytes:], d[:])
+}
+
+// BlockVerifier checks compact blocks of consecutive, descending heights, from the end of a window on.
+type BlockVerifier struct {
+	// VerifyCertificate checks the certificate of another ledger.
+	VerifyCertificate func(*proof.CertifiedHeader) error
+	remover           proofRemover
+}
+
+func (v *BlockVerifier) maybeStartWindow(height uint64) {
+	if v.remover.successors == nil || height == GetWindowEnd(height) {
+		v.remover.startWindow()
+	}
+}
+
+// AddTrustedBlock takes a block of either form that needs no check.
+func (v *BlockVerifier) AddTrustedBlock(height uint64, block []byte) {
+	v.maybeStartWindow(height)
+	v.remover.compactBlock(block)
+}
+
+// VerifyBlock checks that block has exactly the requests and messages of a verified header, and that
+// RestoreProof can prove each message. After an error, v must not be used again.
+func (v *BlockVerifier) VerifyBlock(header *proof.Header, block []byte) (err error) {
+	if ComputeContentsDigest(block) != ContentsDigest(header.WritesDigest[writesDigestBytes:]) {
+		return fmt.Errorf("%w: height %d has other contents, or precedes the rules that commit to them", ErrUnprovenBlock, header.Height)
+	}
+	v.maybeStartWindow(header.Height)
+	rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
+		// The digest covers every byte of a delivery that does not decode.
+		if delivery, parseErr := proof.ParseDelivery(encoded); parseErr == nil && !v.isProven(delivery, header) {
+			err = fmt.Errorf("%w: height %d has an unproven delivery", ErrUnprovenBlock, header.Height)
+		}
+		return v.remover.compactDelivery(encoded)
+	})
+	return err
+}
+
+func (v *BlockVerifier) isProven(delivery *proof.Delivery, header *proof.Header) bool {
+	if len(delivery.Batches) == 0 {
+		return false
+	}
+	if HasProof(delivery) {
+		return delivery.Receiver == header.Ledger && delivery.VerifyInclusion() == nil && v.VerifyCertificate(&delivery.Certified) == nil
+	}
+	end := channelPosition{delivery.EndSequence(), delivery.Previous}
+	for index := range delivery.Batches {
+		end.hash = proof.HashPair(end.hash, delivery.Batches[index].ComputeDigest(delivery.FirstSequence+uint64(index)))
+	}
+	prefix, _ := v.remover.removeProof(delivery)
+	return v.remover.successors[delivery.Sender()] == end && bytes.HasPrefix(delivery.Encoded, prefix)
+}

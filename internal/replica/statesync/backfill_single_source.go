@@ -1,0 +1,94 @@
+package statesync
+
+import (
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// shouldProveEntries reports whether to stop waiting for a second peer. A proof costs more than a comparison of digests.
+func (b *backfill) shouldProveEntries(now clock.Instant) bool {
+	round := b.round
+	return len(round.entries) > 0 && !round.isUnproven && ((round.lackingPeers|b.silentPeers).Len() >= attestationQuorum || now >= b.computeDeadline())
+}
+
+// proveEntries accepts those entries of the round that their certified headers prove.
+func (b *backfill) proveEntries() {
+	round, later := b.round, b.verified
+	entries := round.entries
+	readLaterEntry := func(height uint64) (storagetypes.Entry, error) {
+		if len(later) > 0 && height <= later[0].Height {
+			return later[later[0].Height-height], nil
+		}
+		return b.store.ReadEntry(height)
+	}
+	b.isBusy = true
+	b.host.RunInBackground(func() { entries = b.host.SelectProvenEntries(round.height, entries, readLaterEntry) }, func(clock.Instant) {
+		b.isBusy, round.isUnproven = false, len(entries) == 0
+		if !round.isUnproven {
+			b.addVerifiedEntries(entries)
+			b.finishProvenRound()
+		}
+	})
+}
+
+// finishProvenRound keeps the source, which may lie about its speed, only while no other peer claims to have the entries.
+func (b *backfill) finishProvenRound() {
+	nextSource := b.source
+	for peer := range b.iteratePeers {
+		switch {
+		case peer == b.source || b.round.lackingPeers.Contains(peer):
+		case len(b.round.digests[peer]) == 0:
+			b.silentPeers |= 1 << peer
+		default:
+			nextSource = peer
+		}
+	}
+	b.source, b.round = nextSource, nil
+}
+
+func (h syncerHost) SelectProvenEntries(height uint64, entries []storagetypes.Entry, readLaterEntry ReadEntryFunc) []storagetypes.Entry {
+	if h.VerifyCertificates(entries) != nil {
+		return nil
+	}
+	return SelectProvenEntries(h.config.Keyring, height, entries, readLaterEntry)
+}
+
+// ReadEntryFunc returns the verified entry at height.
+type ReadEntryFunc func(height uint64) (storagetypes.Entry, error)
+
+// SelectProvenEntries implements Host.SelectProvenEntries for entries that Host.VerifyCertificates has accepted.
+func SelectProvenEntries(keyring *proof.Keyring, height uint64, entries []storagetypes.Entry, readLaterEntry ReadEntryFunc) (proven []storagetypes.Entry) {
+	verifier := compaction.BlockVerifier{VerifyCertificate: keyring.VerifyCertificate}
+	for laterHeight := compaction.GetWindowEnd(height); laterHeight > height && entries[0].IsCompact; laterHeight-- {
+		later, err := readLaterEntry(laterHeight)
+		if err != nil {
+			return nil
+		}
+		verifier.AddTrustedBlock(laterHeight, later.Block)
+	}
+	for index, entry := range entries {
+		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+		header, events := &certified.Header, blockdata.Events{Encoded: entry.Events}
+		if err != nil || entry.Height != height-uint64(index) || entry.Time != int64(header.Time) || !hasPlausibleEventCount(entry.Events) ||
+			events.BuildTree() != nil || events.Root() != header.EventsRoot || entry.IsCompact && verifier.VerifyBlock(header, entry.Block) != nil {
+			break
+		}
+		entry.Fingerprints = nil // No header covers them, and the index derives its keys from the contents.
+		proven = append(proven, entry)
+	}
+	return proven
+}
+
+// hasPlausibleEventCount bounds the Merkle tree of unverified events, which takes about 100 bytes for each, however small.
+func hasPlausibleEventCount(events []byte) bool {
+	const exemptEventCount, minAverageEventBytes = 1 << 16, 32
+	reader := codec.NewReader(events)
+	for count := exemptEventCount + len(events)/minAverageEventBytes; count > 0 && reader.Len() > 0; count-- {
+		reader.ReadBytes()
+	}
+	return reader.Finish() == nil
+}
