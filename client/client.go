@@ -50,12 +50,15 @@ type Config struct {
 	// orders on those routes fail with ErrOverloaded, unsent. A batch job that prefers
 	// waiting sets it higher. Zero selects DefaultMaxQueueDelay.
 	MaxQueueDelay time.Duration
-	// ProfileDirectory, unless empty, is where the client saves each newer manifest
-	// that it learns, and looks for a renewed certificate or an installed manifest.
+	// ProfileDirectory, unless empty, is where the client saves each newer manifest and each
+	// retirement that it learns, and looks for a renewed certificate or an installed manifest.
 	ProfileDirectory string
 	// HandleWarning, unless nil, receives the failures to read or write that profile.
 	// They fail no call. It must not block or call the client.
 	HandleWarning func(error)
+	// IgnoreRetirements is for the network authority, which must reach a ledger while it retires
+	// it. Any other client must leave it unset, because a retired ledger's outcomes are void.
+	IgnoreRetirements bool
 }
 
 // LoadConfig reads the manifest and the client certificate of a profile directory.
@@ -80,6 +83,8 @@ type Client struct {
 	limiter     *tracking.Limiter
 	faults      *faultMonitor
 	feedWatcher *following.Watcher
+
+	ignoresRetirements bool
 
 	profile       identity.Profile
 	handleWarning func(error)
@@ -114,7 +119,7 @@ func New(config Config) (*Client, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning,
+		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning, ignoresRetirements: config.IgnoreRetirements,
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		limiter: tracking.NewLimiter(cmp.Or(config.MaxQueueDelay, DefaultMaxQueueDelay)), faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
 	}
@@ -123,6 +128,7 @@ func New(config Config) (*Client, error) {
 	c.identity.Store(&clientIdentity{identity.Credentials{Certificate: config.Certificate, Key: config.Key}, subject})
 	c.runPeriodically(monitorInterval, c.monitorLedgers)
 	if config.ProfileDirectory != "" {
+		c.loadRetirements()
 		c.watchProfile()
 	}
 	return c, nil

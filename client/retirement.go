@@ -23,14 +23,32 @@ func (c *Client) checkNotRetired(ledgers label.Set) error {
 
 func (s *session) checkNotRetired() error { return s.client.checkNotRetired(label.NewSet(s.ledger)) }
 
-// adoptRetirements verifies encoded retirements, and ends the calls to their ledgers. It takes the sessions' locks.
-func (c *Client) adoptRetirements(retirements [][]byte) {
+// addRetirements verifies encoded retirements, and returns the ledgers of the new ones.
+func (c *Client) addRetirements(retirements [][]byte) label.Set {
+	if c.ignoresRetirements {
+		return label.Set{}
+	}
 	known := c.keyring.RetiredLedgers()
 	for _, encoded := range retirements[:min(len(retirements), label.MaxLedgers)] {
 		_ = c.keyring.AddRetirement(encoded) // Other replicas are asked too.
 	}
-	if c.keyring.RetiredLedgers() != known {
+	return c.keyring.RetiredLedgers().Subtract(known)
+}
+
+// loadRetirements adopts those of the profile, since a retired ledger that is cut off from the others cannot report its own.
+func (c *Client) loadRetirements() {
+	retirements, err := c.profile.LoadRetirements()
+	c.reportWarning("load the retirements", err)
+	c.addRetirements(retirements)
+}
+
+// adoptRetirements verifies encoded retirements, ends the calls to their ledgers, and saves them. It takes the sessions' locks.
+func (c *Client) adoptRetirements(retirements [][]byte) {
+	for ledger := range c.addRetirements(retirements).All() {
 		c.restartOutdatedStreams()
+		if c.profile.Directory != "" {
+			c.reportWarning(fmt.Sprintf("save the retirement of ledger %d", ledger), c.profile.SaveRetirement(ledger, c.keyring.GetRetirement(ledger)))
+		}
 	}
 }
 

@@ -84,6 +84,11 @@ func (k *Keyring) AddRetirement(encoded []byte) error {
 // RetiredLedgers returns the ledgers whose Retirement k has verified.
 func (k *Keyring) RetiredLedgers() label.Set { return k.retirements.Load().ledgers }
 
+// GetRetirement returns the encoded Retirement of ledger, or nil. The caller must not modify it.
+func (k *Keyring) GetRetirement(ledger label.LedgerID) []byte {
+	return k.retirements.Load().encoded[ledger]
+}
+
 // RemainingLedgers returns the ledgers of the latest manifest that are not retired.
 func (k *Keyring) RemainingLedgers() label.Set {
 	return label.NewRangeSet(k.LedgerCount()).Subtract(k.RetiredLedgers())

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -33,9 +32,9 @@ const (
 )
 
 type retireOptions struct {
-	reason                string
-	claimPaths            []string
-	isConfirmed, isDryRun bool
+	reason, undecided               string
+	claimPaths                      []string
+	isConfirmed, isDryRun, isForced bool
 }
 
 func newRetireCommand(env *environment) *cobra.Command {
@@ -52,9 +51,11 @@ func newRetireCommand(env *environment) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.reason, "reason", "", "why the ledger is retired; every participant can read it")
-	flags.StringArrayVar(&options.claimPaths, "claim", nil, "`PATH` of a proof of a trade or of a receipt, or of a directory of them; may be repeated")
+	flags.StringArrayVar(&options.claimPaths, "claim", nil, "`PATH` of a proof of a trade or of a receipt, of an order file, or of a directory of them; may be repeated")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "confirm that the ledger is retired permanently")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only list what each owner would get; an auditor can run it too")
+	flags.BoolVar(&options.isForced, "force", false, "seal at once, although the ledger's last messages may be lost")
+	flags.StringVar(&options.undecided, "undecided", "", "`ACTION` for sales without a known decision: hold their inputs for late claims, or return them in any case")
 	addTimeoutFlag(command, defaultRetireTimeout)
 	return command
 }
@@ -64,6 +65,8 @@ func (o *retireOptions) validate(keyring *proof.Keyring, ledger label.LedgerID) 
 	switch {
 	case keyring.RemainingLedgers() == label.NewSet(ledger):
 		return newUsageError("%s is the last remaining ledger", name)
+	case o.undecided != "" && o.undecided != string(retirement.UndecidedHold) && o.undecided != string(retirement.UndecidedReturn):
+		return newUsageError("--undecided is %q, expected hold or return", o.undecided)
 	case o.isDryRun:
 		return nil
 	case strings.TrimSpace(o.reason) == "" || len(o.reason) > proof.MaxDeclarationReasonBytes:
@@ -75,115 +78,123 @@ func (o *retireOptions) validate(keyring *proof.Keyring, ledger label.LedgerID) 
 }
 
 func (env *environment) retireLedger(ctx context.Context, ledgerName string, options retireOptions) error {
-	network, err := env.connectAsAuthority(options.isDryRun)
+	clientConfig, authority, err := env.loadAuthorityConfig(options.isDryRun)
 	if err != nil {
 		return err
 	}
-	defer network.Client.Close()
-	manifest := network.Client.RefreshManifest(ctx)
-	ledger, err := manifest.FindLedger(ledgerName)
+	sdk, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	clientConfig.Manifest = sdk.RefreshManifest(ctx)
+	ledger, err := clientConfig.Manifest.FindLedger(ledgerName)
 	if err != nil {
 		return newUsageError("%w", err)
 	}
 	var progressMutex sync.Mutex
-	config := retirement.Config{Network: network, Keyring: network.Client.Keyring(), MaxConcurrency: maxRetireConcurrency}
+	config := retirement.Config{
+		Network: retirement.ClientNetwork{Client: sdk, Authority: authority}, Keyring: sdk.Keyring(),
+		MaxConcurrency: maxRetireConcurrency, Undecided: retirement.UndecidedPolicy(options.undecided),
+	}
 	config.ReportProgress = func(format string, arguments ...any) {
 		progressMutex.Lock()
 		defer progressMutex.Unlock()
 		env.printProgress(format, arguments...)
 	}
-	err = cmp.Or(options.validate(config.Keyring, ledger), loadProofFiles(&config, options.claimPaths))
+	claims := retirement.ClaimFiles{Directory: filepath.Join(env.directory, "retirements", "claims"), Config: &config, Ledger: ledger}
+	err = cmp.Or(options.validate(config.Keyring, ledger), claims.LoadClaims(options.claimPaths))
 	if err != nil {
 		return err
 	}
-	var report retirement.Report
+	env.printProgress("The claims are %d proofs of trades, %d proofs of receipts and %d order files.",
+		len(config.ProvenTrades), len(config.HeldStates), len(config.SuppliedOrders))
 	if options.isDryRun {
-		report, err = retirement.EstimateReclaims(ctx, config, ledger)
-	} else {
-		signed := proof.NewRetirement(network.Authority, manifest.Network, ledger, options.reason)
-		network.NotifyRetiredLedger(ctx, signed)
-		report, err = retirement.RetireLedger(ctx, config, signed)
+		report, err := retirement.EstimateReclaims(ctx, config, ledger)
+		if err != nil {
+			return err
+		}
+		return env.printRetirement(sdk.Manifest(), &report, true)
 	}
-	if errors.Is(err, client.ErrUnavailable) && !options.isDryRun {
-		return fmt.Errorf("%w; repeat the command once that ledger answers, or retire it too", err)
+	signed := proof.NewRetirement(authority, sdk.Network(), ledger, options.reason)
+	err = claims.SaveCopies()
+	if err == nil {
+		err = prepareSeal(ctx, config, clientConfig, authority, signed, options.isForced)
+	}
+	if err == nil {
+		err = env.getProfile().SaveRetirement(ledger, signed.AppendTo(nil))
 	}
 	if err != nil {
-		return err
+		return addRetirementAdvice(err)
 	}
-	return env.printRetirement(manifest, &report, options.isDryRun)
+	report, err := retirement.RetireLedger(ctx, config, signed)
+	err = claims.RecordResult(&report, err)
+	if err != nil {
+		return addRetirementAdvice(err)
+	}
+	return errors.Join(env.printRetirement(sdk.Manifest(), &report, false), checkRetirementIsComplete(sdk.Manifest(), &report, config.Undecided))
 }
 
-// connectAsAuthority issues a temporary auditor's certificate, so the profile needs none of its own.
-// A dry run in a profile without the authority's key uses the profile's certificate.
-func (env *environment) connectAsAuthority(isDryRun bool) (network retirement.ClientNetwork, err error) {
+func prepareSeal(ctx context.Context, config retirement.Config, clientConfig client.Config, authority client.Signer, signed *proof.Retirement, isForced bool) error {
+	clientConfig.IgnoreRetirements = true
+	sdk, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	return retirement.PrepareSeal(ctx, config, retirement.DrainConfig{Network: retirement.ClientNetwork{Client: sdk, Authority: authority}, IsForced: isForced}, signed)
+}
+
+func addRetirementAdvice(err error) error {
+	_, hasUnappliedClaims := errors.AsType[*retirement.UnappliedClaimsError](err)
+	switch {
+	case hasUnappliedClaims:
+		return fmt.Errorf("%w; this run reclaimed nothing; add the proofs of those receipts' earlier trades, or repeat the command without those files", err)
+	case errors.Is(err, retirement.ErrUnsafeSeal):
+		return fmt.Errorf("%w, or collect the holders' claims again and add --force", err)
+	case errors.Is(err, client.ErrUnavailable):
+		return fmt.Errorf("%w; repeat the command once that ledger answers, or retire it too; this profile keeps the claims for that run", err)
+	}
+	return err
+}
+
+func checkRetirementIsComplete(manifest *proof.Manifest, report *retirement.Report, policy retirement.UndecidedPolicy) error {
+	switch {
+	case !report.Deferred.IsEmpty():
+		return fmt.Errorf("receipts are still stranded at %s, whose claims this profile lacks; repeat 'ledger retire' for each, with its claims",
+			display.DescribeLedgers(manifest, report.Deferred))
+	case len(report.HeldOrders) > 0 && policy != retirement.UndecidedHold:
+		return fmt.Errorf("the inputs of %d orders are still stranded, because an issuer may have settled them and pruned the record; "+
+			"repeat the command with their proofs as --claim, or with --undecided return", len(report.HeldOrders))
+	}
+	return nil
+}
+
+// loadAuthorityConfig issues a temporary auditor's certificate, so the profile needs none of its own.
+// A dry run in a profile without the authority's key uses the profile's certificate, and has no signer.
+func (env *environment) loadAuthorityConfig(isDryRun bool) (config client.Config, _ client.Signer, err error) {
 	manifest, err := env.getProfile().LoadManifest()
 	if err != nil {
-		return network, err
+		return config, nil, err
 	}
 	authority, err := env.getProfile().FindKey(manifest.AuthorityKey)
 	if errors.Is(err, identity.ErrKeyNotFound) && isDryRun {
-		network.Client, err = client.Open(env.directory)
-		return network, err
+		config, err = client.LoadConfig(env.directory)
+		return config, nil, err
 	}
 	if err != nil {
-		return network, fmt.Errorf("find the authority's key: %w", err)
+		return config, nil, fmt.Errorf("find the authority's key: %w", err)
 	}
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return network, err
+		return config, nil, err
 	}
 	const certificateLifetime = 30 * defaultRetireTimeout
 	certificate, err := identity.IssueCertificate(authority.Key, identity.Client{
 		Network: manifest.Network, Name: "authority", Role: identity.RoleAuditor,
 		PublicKey: receipt.PublicKey(publicKey), Expiry: time.Now().Add(certificateLifetime),
 	})
-	if err != nil {
-		return network, err
-	}
-	network.Authority = client.NewSigner(authority.Key)
-	network.Client, err = client.New(client.Config{Manifest: manifest, Certificate: certificate, Key: key})
-	return network, err
-}
-
-// loadProofFiles verifies every file in or under paths, except hidden ones.
-func loadProofFiles(config *retirement.Config, paths []string) error {
-	for _, path := range paths {
-		entries, err := os.ReadDir(path)
-		if err != nil {
-			err = loadProofFile(config, path)
-		}
-		for _, entry := range entries {
-			if err == nil && !strings.HasPrefix(entry.Name(), ".") {
-				err = loadProofFiles(config, []string{filepath.Join(path, entry.Name())})
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func loadProofFile(config *retirement.Config, path string) error {
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if client.IsTradeProof(contents) {
-		var trade client.ProvenTrade
-		trade, err = client.VerifyTradeProof(config.Keyring.Manifest(), contents)
-		if err == nil {
-			config.ProvenTrades = append(config.ProvenTrades, retirement.ProvenTrade{Request: &trade.Request.Request, InputStates: trade.Request.InputStates})
-		}
-	} else {
-		var held client.ProvenReceipt
-		held, err = client.VerifyProof(config.Keyring.Manifest(), contents)
-		config.HeldStates = append(config.HeldStates, held.State)
-	}
-	if err != nil {
-		return fmt.Errorf("--claim %s: %w", path, err)
-	}
-	return nil
+	return client.Config{Manifest: manifest, Certificate: certificate, Key: key}, client.NewSigner(authority.Key), err
 }
 
 type reclaimedHolding struct {
@@ -213,6 +224,15 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 	}
 	if report.UnreclaimedCount > 0 {
 		env.printProgress("Warning: %d receipts were exported to ledgers that are not in the manifest, and cannot be reclaimed.", report.UnreclaimedCount)
+	}
+	for _, name := range report.UnappliedClaims {
+		env.printProgress("Warning: claim %s neither applies nor has been applied. The retirement would stop before it reclaims.", name)
+	}
+	for _, orderID := range report.ReturnedOrders {
+		env.printProgress("Order %v has no known decision. Its inputs return to the seller.", orderID)
+	}
+	for _, orderID := range report.HeldOrders {
+		env.printProgress("Order %v has no known decision. Its inputs are held for a claim.", orderID)
 	}
 	return env.printResult(result, func(output io.Writer) {
 		format := "Retired %s. This run reclaimed %d receipts.\n"

@@ -1,7 +1,6 @@
 package retirement
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -23,10 +21,12 @@ const (
 	// callTimeout is how long a ledger may leave one call unanswered before the run fails.
 	callTimeout = time.Minute
 	// optionalCallTimeout bounds a call whose answer the run can do without.
-	optionalCallTimeout = 2 * time.Second
+	optionalCallTimeout = 5 * time.Second
+	// lastReplicaTimeout bounds the wait for the fourth replica's answer.
+	lastReplicaTimeout = time.Second
 )
 
-// ClientNetwork is the Network of a client with an auditor's certificate.
+// ClientNetwork is the Network of a client with an auditor's certificate. As a DrainNetwork it needs client.Config.IgnoreRetirements.
 type ClientNetwork struct {
 	Client *client.Client
 	// Authority may be nil for EstimateReclaims.
@@ -40,35 +40,55 @@ func (n ClientNetwork) QueryMatching(ctx context.Context, ledger label.LedgerID,
 	return n.Client.QueryMatching(ctx, ledger, kind, body)
 }
 
-// GetArchivedHeights starts at the second highest of the replicas' first heights. Two
-// replicas then have every block, and one liar cannot make the run skip any.
+// GetArchivedHeights implements Network.
 func (n ClientNetwork) GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	lastHeights, err := n.Client.GetFeedEnd(ctx, label.NewSet(ledger))
 	for ; err == nil; err = n.WaitForPoll(ctx) {
-		firstHeights := n.listFirstHeights(ctx, ledger)
-		if len(firstHeights) >= proof.QuorumSize {
-			return reclaim.Heights{After: max(firstHeights[len(firstHeights)-2], 1) - 1, Through: lastHeights[ledger]}, nil
+		heights, found := QueryArchivedHeights(ctx, n, ledger, lastHeights[ledger])
+		if found {
+			return heights, nil
 		}
 	}
 	return reclaim.Heights{}, fmt.Errorf("query the archived heights: %w", err)
 }
 
-// listFirstHeights returns the sorted answers of the replicas that answer.
-func (n ClientNetwork) listFirstHeights(ctx context.Context, ledger label.LedgerID) (heights []uint64) {
+// QueryArchivedHeights starts at the second highest of the replicas' first heights. Two replicas then
+// have every block, and one liar cannot make the run skip any. It reports false unless a quorum answers.
+func QueryArchivedHeights(ctx context.Context, network DrainNetwork, ledger label.LedgerID, lastHeight uint64) (reclaim.Heights, bool) {
+	firstHeights := queryReplicas[uint64](ctx, network, ledger, reclaim.QueryFirstHeight, nil)
+	if len(firstHeights) < proof.QuorumSize {
+		return reclaim.Heights{}, false
+	}
+	slices.Sort(firstHeights)
+	return reclaim.Heights{After: max(firstHeights[len(firstHeights)-2], 1) - 1, Through: lastHeight}, true
+}
+
+// QueryReplicas implements DrainNetwork.
+func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (answers [][]byte) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	responses := make(chan []byte, proof.ReplicaCount)
 	for index := range uint8(proof.ReplicaCount) {
-		queryContext, cancel := context.WithTimeout(ctx, optionalCallTimeout)
-		answer, err := n.Client.QueryReplica(queryContext, proof.ReplicaID{Ledger: ledger, Index: index}, reclaim.QueryFirstHeight, nil)
-		cancel()
-		var height uint64
-		err = cmp.Or(err, boundedjson.Unmarshal(answer, &height))
-		if err == nil {
-			heights = append(heights, height)
+		go func() {
+			replica := proof.ReplicaID{Ledger: ledger, Index: index}
+			answer, err := n.Client.QueryReplica(ctx, replica, kind, body)
+			for errors.Is(err, client.ErrOverloaded) && n.WaitForPoll(ctx) == nil {
+				answer, err = n.Client.QueryReplica(ctx, replica, kind, body)
+			}
+			responses <- answer
+		}()
+	}
+	for range proof.ReplicaCount {
+		if answer := <-responses; answer != nil {
+			answers = append(answers, answer)
+		}
+		if len(answers) == proof.QuorumSize {
+			time.AfterFunc(lastReplicaTimeout, cancel)
 		}
 	}
-	slices.Sort(heights)
-	return heights
+	return answers
 }
 
 // VerifyRecord implements Network.
@@ -101,13 +121,24 @@ func (n ClientNetwork) SubmitRequest(ctx context.Context, ledger label.LedgerID,
 	return outcome.Event(), err
 }
 
-// NotifyRetiredLedger makes a ledger that is honest and still running refuse further orders, which would be void.
-// It must precede RetireLedger, after which the client no longer calls that ledger.
-func (n ClientNetwork) NotifyRetiredLedger(ctx context.Context, retirement *proof.Retirement) {
+// NotifyRetiredLedger implements DrainNetwork.
+func (n ClientNetwork) NotifyRetiredLedger(ctx context.Context, ledger label.LedgerID, retirement []byte) bool {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	_, _ = n.SubmitRequest(ctx, retirement.Declaration.Ledger, message.RequestRetire, retirement.AppendTo(nil)) // It is usually gone.
+	_, err := n.SubmitRequest(ctx, ledger, message.RequestRetire, retirement)
+	return err == nil
 }
+
+// IsProvenDishonest implements DrainNetwork.
+func (n ClientNetwork) IsProvenDishonest(ctx context.Context, witness, ledger label.LedgerID) bool {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	accusation, _, err := n.Client.FetchAccusation(ctx, witness, ledger)
+	return err == nil && accusation.RequestKind() == message.RequestEvidence
+}
+
+// Now implements DrainNetwork.
+func (ClientNetwork) Now() receipt.Timestamp { return receipt.NewTimestamp(time.Now()) }
 
 // WaitForPoll implements Network.
 func (ClientNetwork) WaitForPoll(ctx context.Context) error {

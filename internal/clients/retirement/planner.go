@@ -2,6 +2,7 @@ package retirement
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
@@ -17,62 +18,75 @@ import (
 // issuers will, and so finds those to relay and their order.
 type planner struct {
 	*run
+	// known holds the statements of all archives and claims.
+	known []*statement
+	// states holds the supplied states and the inputs of known, by digest. attestedStates omits those that only a SuppliedOrder has.
+	states, attestedStates map[receipt.Digest]receipt.State
 	// archived holds the retired ledgers' statements, and the Settles that follow from them.
 	archived []*statement
-	trades   []tradeStatements
 	relays   map[label.LedgerID][]reclaim.Statement
-	// appliedCount counts the statements in relays.
-	appliedCount int
 }
 
-type tradeStatements struct{ export, settle *statement }
-
 func newPlanner(r *run) *planner {
-	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}}
-	var known []*statement
+	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}, states: maps.Clone(r.suppliedStates)}
 	for ledger := range r.remaining.All() {
-		known = append(append(known, r.scans[ledger].statements...), r.scans[ledger].orderStatements...)
+		scan := r.scans[ledger]
+		p.known = append(p.known, slices.Concat(scan.statements, scan.orderStatements, scan.sharedStatements)...)
 	}
-	slices.Reverse(known) // Older statements enable newer ones.
-	p.archived = slices.DeleteFunc(slices.Clone(known), func(found *statement) bool { return !r.retired.Contains(found.Author) })
-	for _, trade := range r.ProvenTrades {
-		export, settle := trade.buildStatements(r.Keyring.Network())
-		if r.retired.Contains(settle.Author) {
-			p.trades, known = append(p.trades, tradeStatements{export, settle}), append(known, settle)
-		}
+	slices.Reverse(p.known) // Older statements enable newer ones.
+	p.archived = slices.DeleteFunc(slices.Clone(p.known), func(found *statement) bool { return !r.retired.Contains(found.Author) })
+	for _, trade := range r.trades {
+		p.known = append(p.known, trade.settle)
 	}
-	p.archived = append(p.archived, completeSettles(p.archived, known)...)
+	p.addStates(p.known)
+	p.attestedStates = maps.Clone(p.states)
+	p.addStates(r.orders)
+	p.known = append(p.known, r.orders...)
+	p.archived = append(p.archived, p.completeSettles()...)
+	r.findAppliedTrades()
 	return p
 }
 
-// completeSettles returns the Settle of every known item of each order that archived shows to be
-// settled. An issuer's own copy has only that issuer's items, or only the order ID.
-func completeSettles(archived, known []*statement) (settles []*statement) {
+func (p *planner) addStates(statements []*statement) {
+	for _, found := range statements {
+		for _, step := range found.Steps {
+			for _, state := range step.States {
+				p.states[state.Digest()] = state
+			}
+		}
+	}
+}
+
+func (p *planner) isAttested(digest receipt.Digest) bool {
+	_, found := p.attestedStates[digest]
+	return found
+}
+
+// completeSettles returns the Settle of every known item of each order that a record or an output shows
+// to be settled. An issuer's own copy has only that issuer's items, or only the order ID.
+func (p *planner) completeSettles() (settles []*statement) {
 	type settlement struct {
 		orderID receipt.OrderID
 		author  label.LedgerID
 	}
-	witnesses := map[settlement][]witness{}
-	for _, found := range archived {
-		if found.Kind == message.KindSettle || found.Kind == message.KindSettleNotice {
+	witnesses, undecided := map[settlement][]witness{}, p.collectUndecidedOrders()
+	for _, found := range p.known {
+		if found.Kind.IsStatement() && undecided[found.OrderID] != nil && p.hasProvenOutput(buildSettle(found, p.states)) {
+			witnesses[settlement{found.OrderID, found.Order.Header.Destination}] = []witness{{isOutput: true}}
+		}
+	}
+	for _, found := range p.archived {
+		if found.isSettlement() {
 			key := settlement{found.OrderID, found.Author}
 			witnesses[key] = append(witnesses[key], found.witnesses...)
 		}
 	}
-	states := map[receipt.Digest]receipt.State{}
-	for _, found := range known {
-		for _, step := range found.Steps {
-			for index, state := range step.States {
-				states[step.Item.Inputs[step.Position.Index+index].Digest] = state
-			}
-		}
-	}
-	for _, found := range known {
+	for _, found := range p.known {
 		key := settlement{found.OrderID, found.Order.Header.Destination}
 		if !found.Kind.IsStatement() || witnesses[key] == nil {
 			continue
 		}
-		settle := buildSettle(found, states)
+		settle := buildSettle(found, p.states)
 		if settle != nil {
 			settle.witnesses = witnesses[key]
 			settles = append(settles, settle)
@@ -82,6 +96,13 @@ func completeSettles(archived, known []*statement) (settles []*statement) {
 		}
 	}
 	return settles
+}
+
+// hasProvenOutput reports whether a holder has proven an output of settle, which may be nil, or an
+// issuer has registered one and pruned the record. Any other issuer must prove its record.
+func (p *planner) hasProvenOutput(settle *statement) bool {
+	return settle != nil && (settle.producesAny(func(digest receipt.Digest) bool { return p.heldDigests[digest] }) ||
+		slices.ContainsFunc(p.listPrunedLedgers().Members(), func(issuer label.LedgerID) bool { return p.scans[issuer].hasOutputOf(settle) }))
 }
 
 // buildSettle returns the Settle of those items of source whose inputs are all in states, or nil.
@@ -108,42 +129,31 @@ func buildSettle(source *statement, states map[receipt.Digest]receipt.State) *st
 	return buildStatement(message.KindSettle, order.Header.Destination, source.OrderID, order, inputStates, nil)
 }
 
-// planRelays applies proven trades only while no archived statement applies, so a holder's proof never overrides an archive.
-func (p *planner) planRelays(ctx context.Context) (map[label.LedgerID][]reclaim.Statement, error) {
-	for previousCount := -1; previousCount < p.appliedCount; {
-		previousCount = p.appliedCount
+// planRelays applies proven trades only while no archived statement applies, so a holder's proof never
+// overrides an archive. It infers refusals last, so that none overrides a settlement.
+func (p *planner) planRelays(ctx context.Context) error {
+	for previousCount := -1; previousCount < p.report.RelayedCount; {
+		previousCount = p.report.RelayedCount
 		for _, found := range p.archived {
 			err := p.maybeApplyArchived(ctx, found)
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
-		if previousCount == p.appliedCount {
-			p.applyProvenTrades()
+		for _, applyStatements := range []func(){p.applyProvenTrades, p.applyRefusals} {
+			if previousCount == p.report.RelayedCount {
+				applyStatements()
+			}
 		}
 	}
-	p.report.RelayedCount += p.appliedCount
-	return p.relays, nil
-}
-
-func (p *planner) applyProvenTrades() {
-	for _, trade := range p.trades {
-		p.applyStatement(trade.export)
-		// Settling only some items would give a party both sides of a swap whose own input it has spent.
-		isPartial := slices.ContainsFunc(trade.settle.Steps, func(step transition.Step) bool {
-			return p.selectIssuers(trade.settle, &step) != collectIssuers(step.States).Intersect(p.remaining)
-		})
-		if !isPartial {
-			p.applyStatement(trade.settle)
-		}
-	}
+	return nil
 }
 
 func (p *planner) maybeApplyArchived(ctx context.Context, found *statement) error {
 	canApply := slices.ContainsFunc(found.Steps, func(step transition.Step) bool { return !p.selectIssuers(found, &step).IsEmpty() })
 	for ; canApply && len(found.witnesses) > 0; found.witnesses = found.witnesses[1:] {
 		first := &found.witnesses[0]
-		isProven, err := p.Network.VerifyRecord(ctx, first.ledger, &first.record)
+		isProven, err := p.verifyWitness(ctx, first)
 		if isProven {
 			p.applyStatement(found)
 		}
@@ -153,6 +163,18 @@ func (p *planner) maybeApplyArchived(ctx context.Context, found *statement) erro
 		p.ReportProgress("Ledger %d cannot prove a message of ledger %d in its block %d. It is ignored.", first.ledger, found.Author, first.record.Height)
 	}
 	return nil
+}
+
+func (p *planner) verifyWitness(ctx context.Context, unverified *witness) (bool, error) {
+	if unverified.isOutput {
+		return true, nil
+	}
+	isProven, err := p.Network.VerifyRecord(ctx, unverified.ledger, &unverified.record)
+	if scan := p.scans[unverified.ledger]; err != nil && scan.detectPruning(ctx, unverified.record.Height) {
+		scan.firstTime = receipt.Never
+		return false, nil
+	}
+	return isProven, err
 }
 
 // selectIssuers returns the issuers at which step applies now.
@@ -178,10 +200,20 @@ func (p *planner) selectIssuers(source *statement, step *transition.Step) label.
 // producedForms omits the statements that produce reclaim.FormState.
 var producedForms = map[message.Kind]reclaim.Form{message.KindExport: reclaim.FormTransit, message.KindReturn: reclaim.FormReturned}
 
-func (p *planner) applyStatement(applied *statement) {
-	var receivers label.Set
+// applyStatement returns the issuers at which a step has applied.
+func (p *planner) applyStatement(applied *statement) (receivers label.Set) {
+	var encoded []byte
 	for _, step := range applied.Steps {
 		issuers := p.selectIssuers(applied, &step)
+		if encoded == nil && !issuers.IsEmpty() {
+			relayed := applied.Message
+			relayed.Labels = nil // Issuers ignore them, and they can exceed the size of a request.
+			encoded = relayed.AppendTo(nil)
+		}
+		if len(encoded) > maxRelayBytes {
+			p.ReportProgress("A statement of ledger %d has %d bytes, more than any valid order gives. It is ignored.", applied.Author, len(encoded))
+			return receivers
+		}
 		receivers = receivers.Union(issuers)
 		for issuer := range issuers.All() {
 			registry := p.scans[issuer].registry
@@ -191,14 +223,15 @@ func (p *planner) applyStatement(applied *statement) {
 			for index := range step.Outputs {
 				if step.Outputs[index].Backing.Contains(issuer) {
 					registry[step.Produced[index]] = applied.newPreimage(producedForms[applied.Kind], &step.Outputs[index], step.Position)
+					p.scans[issuer].noteDigest(step.Produced[index])
 				}
 			}
 		}
 	}
 	for issuer := range receivers.All() {
-		relayed := applied.Message
-		relayed.Labels = nil // Issuers ignore them, and they can exceed the size of a request.
-		p.relays[issuer] = append(p.relays[issuer], reclaim.Statement{Author: applied.Author, Message: relayed.AppendTo(nil)})
-		p.appliedCount++
+		p.scans[issuer].noteStatement(applied)
+		p.relays[issuer] = append(p.relays[issuer], reclaim.Statement{Author: applied.Author, Message: encoded})
+		p.report.RelayedCount++
 	}
+	return receivers
 }

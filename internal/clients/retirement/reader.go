@@ -17,35 +17,65 @@ import (
 // An archive lacks its ledger's own Exports. The reader rebuilds each from the order's request
 // and the input's state, which it meets later, in the event that created it.
 type archiveReader struct {
-	*run
-	ledger label.LedgerID
+	*archiveScan
 	unread reclaim.Heights
 	// isSelected selects the orders whose statements are returned.
 	isSelected func(receipt.OrderID) bool
 	// awaitedInputs holds, by state digest, the ledger's own exports whose states are not yet read.
 	awaitedInputs map[receipt.Digest][]ownExport
+	// suppliedInputs holds the keys of awaitedInputs that need no search.
+	suppliedInputs []receipt.Digest
 	// time is that of the last block read.
 	time receipt.Timestamp
 }
 
 type ownExport struct {
-	orderID   receipt.OrderID
-	order     *receipt.Order
-	receiptID receipt.ID
+	orderID receipt.OrderID
+	order   *receipt.Order
+	// input may match no state, since the archive also has rejected orders.
+	input  *receipt.Input
+	height uint64
 }
 
-func (r *run) newArchiveReader(ledger label.LedgerID, heights reclaim.Heights, isSelected func(receipt.OrderID) bool) *archiveReader {
-	return &archiveReader{run: r, ledger: ledger, unread: heights, isSelected: isSelected, awaitedInputs: map[receipt.Digest][]ownExport{}, time: receipt.Never}
+func (s *archiveScan) newArchiveReader(heights reclaim.Heights, isSelected func(receipt.OrderID) bool) *archiveReader {
+	return &archiveReader{archiveScan: s, unread: heights, isSelected: isSelected, awaitedInputs: map[receipt.Digest][]ownExport{}, time: receipt.Never}
 }
 
-func (a *archiveReader) hasUnreadBlocks() bool { return a.unread.Through > a.unread.After }
+func (a *archiveReader) hasUnreadBlocks() bool {
+	return a.unread.Through > max(a.unread.After, a.heights.After)
+}
+
+// detectPruning reports whether the ledger has pruned the block at height, and updates s.heights.
+func (s *archiveScan) detectPruning(ctx context.Context, height uint64) bool {
+	current, err := s.Network.GetArchivedHeights(ctx, s.ledger)
+	if err == nil {
+		s.heights.After = max(s.heights.After, current.After)
+	}
+	return height <= s.heights.After
+}
+
+// queryUnpruned calls query until it succeeds. If the ledger has pruned some of the heights meanwhile, it continues with the
+// upper half of the rest, so that it outruns further pruning. It reports false if all are pruned.
+func (s *archiveScan) queryUnpruned(ctx context.Context, heights reclaim.Heights, query func(reclaim.Heights) error) (bool, error) {
+	for heights.After = max(heights.After, s.heights.After); heights.After < heights.Through; {
+		err := query(heights)
+		if err == nil || !s.detectPruning(ctx, heights.After+1) {
+			return err == nil, err
+		}
+		heights.After = (s.heights.After + heights.Through) / 2
+	}
+	return false, nil
+}
 
 func (a *archiveReader) readRecords(ctx context.Context) ([]reclaim.Record, error) {
 	heights := a.unread
 	heights.After = max(heights.After+reclaim.MaxPageBlocks, heights.Through) - reclaim.MaxPageBlocks
-	page, err := queryLedger[reclaim.RecordsPage](ctx, a.Network, a.ledger, reclaim.QueryRecords, reclaim.RecordsQuery{Heights: heights, Retired: a.retired})
-	err = cmp.Or(err, checkPageEnd(heights, page.After))
-	if err != nil {
+	var page reclaim.RecordsPage
+	isRead, err := a.queryUnpruned(ctx, heights, func(heights reclaim.Heights) (err error) {
+		page, err = queryLedger[reclaim.RecordsPage](ctx, a.Network, a.ledger, reclaim.QueryRecords, reclaim.RecordsQuery{Heights: heights, Retired: a.retired})
+		return cmp.Or(err, checkPageEnd(heights, page.After))
+	})
+	if !isRead {
 		return nil, err
 	}
 	a.unread.Through, a.time = page.After, page.Time
@@ -60,13 +90,13 @@ func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, 
 	}
 	for _, record := range records {
 		if record.Request != nil {
-			a.awaitInputs(record.Request)
+			a.awaitInputs(&record)
 			continue
 		}
 		// An invalid statement has had no effect.
 		parsed, err := transition.ParseStatement(a.Keyring.Network(), record.Author, record.Message)
 		if err == nil && a.isSelected(parsed.OrderID) {
-			statements = append(statements, &statement{Statement: parsed, witnesses: []witness{{a.ledger, record}}})
+			statements = append(statements, &statement{Statement: parsed, witnesses: []witness{{ledger: a.ledger, record: record}}})
 		}
 	}
 	return a.appendOwnExports(ctx, statements, reclaim.Heights{After: a.unread.Through, Through: highestHeight})
@@ -79,8 +109,8 @@ func checkPageEnd(heights reclaim.Heights, after uint64) error {
 	return nil
 }
 
-func (a *archiveReader) awaitInputs(encodedRequest []byte) {
-	request, err := message.ParseRequest(encodedRequest)
+func (a *archiveReader) awaitInputs(record *reclaim.Record) {
+	request, err := message.ParseRequest(record.Request)
 	order := request.Order
 	if err != nil || order.Validate(label.MaxLedgers) != nil {
 		return
@@ -88,36 +118,57 @@ func (a *archiveReader) awaitInputs(encodedRequest []byte) {
 	orderID := order.ComputeID(a.Keyring.Network())
 	for _, input := range order.Inputs {
 		if input.Source == a.ledger && a.isSelected(orderID) {
-			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, &order, input.ID})
+			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, &order, input, record.Height})
+			if _, isSupplied := a.suppliedStates[input.Digest]; isSupplied {
+				a.suppliedInputs = append(a.suppliedInputs, input.Digest)
+			}
 		}
 	}
 }
 
-// appendOwnExports appends an Export for each awaited input that was created at heights.
+// appendOwnExports appends an Export for each awaited input that is supplied or was created at heights.
 func (a *archiveReader) appendOwnExports(ctx context.Context, statements []*statement, heights reclaim.Heights) ([]*statement, error) {
-	query := reclaim.StatesQuery{Heights: heights, Filter: reclaim.NewIDFilter(len(a.awaitedInputs))}
-	for _, exports := range a.awaitedInputs {
-		query.Filter.AddID(exports[0].receiptID)
+	for _, digest := range a.suppliedInputs {
+		statements = a.appendExportsOf(statements, a.suppliedStates[digest])
 	}
-	for len(a.awaitedInputs) > 0 && query.Through > query.After {
-		page, err := queryLedger[reclaim.StatesPage](ctx, a.Network, a.ledger, reclaim.QueryStates, query)
-		err = cmp.Or(err, checkPageEnd(query.Heights, page.After))
-		if err != nil {
-			return nil, err
+	a.suppliedInputs = nil
+	filter := reclaim.NewIDFilter(len(a.awaitedInputs))
+	for _, exports := range a.awaitedInputs {
+		for _, export := range exports {
+			filter.AddID(export.input.ID)
 		}
-		query.Through = page.After
+	}
+	for len(a.awaitedInputs) > 0 {
+		var page reclaim.StatesPage
+		isRead, err := a.queryUnpruned(ctx, heights, func(heights reclaim.Heights) (err error) {
+			page, err = queryLedger[reclaim.StatesPage](ctx, a.Network, a.ledger, reclaim.QueryStates, reclaim.StatesQuery{Heights: heights, Filter: filter})
+			return cmp.Or(err, checkPageEnd(heights, page.After))
+		})
+		if !isRead {
+			return statements, err
+		}
+		heights.Through = page.After
 		for offset := 0; offset < len(page.States); {
-			states := make([]receipt.State, 1)
-			offset, err = states[0].DecodeAt(page.States, offset)
+			var state receipt.State
+			offset, err = state.DecodeAt(page.States, offset)
 			if err != nil {
 				return nil, err
 			}
-			digest := states[0].Digest()
-			for _, export := range a.awaitedInputs[digest] {
-				statements = append(statements, buildStatement(message.KindExport, a.ledger, export.orderID, receipt.PartialOrder{Order: *export.order}, states, nil))
-			}
-			delete(a.awaitedInputs, digest)
+			statements = a.appendExportsOf(statements, state)
 		}
 	}
 	return statements, nil
+}
+
+func (a *archiveReader) appendExportsOf(statements []*statement, state receipt.State) []*statement {
+	digest := state.Digest()
+	for _, export := range a.awaitedInputs[digest] {
+		if export.input.Matches(&state) {
+			built := buildStatement(message.KindExport, a.ledger, export.orderID, receipt.PartialOrder{Order: *export.order}, []receipt.State{state}, nil)
+			built.requestHeight = export.height
+			statements = append(statements, built)
+		}
+	}
+	delete(a.awaitedInputs, digest)
+	return statements
 }

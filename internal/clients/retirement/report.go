@@ -34,6 +34,15 @@ type Report struct {
 	UnreclaimedCount int `json:"unreclaimed"`
 	// Pruned holds the issuers whose archives may lack the states of stranded receipts.
 	Pruned label.Set `json:"pruned"`
+	// Deferred holds the ledgers of Config.Deferred that still have stranded receipts.
+	Deferred label.Set `json:"deferred"`
+	// ReturnedOrders and HeldOrders are the sales without a known decision, sorted. See UndecidedPolicy.
+	ReturnedOrders []receipt.OrderID `json:"returned_orders,omitempty"`
+	HeldOrders     []receipt.OrderID `json:"held_orders,omitempty"`
+	// AwaitingClaims holds the destinations of HeldOrders.
+	AwaitingClaims label.Set `json:"-"`
+	// UnappliedClaims holds, in an estimate, the names of an UnappliedClaimsError.
+	UnappliedClaims []string `json:"unapplied_claims,omitempty"`
 }
 
 type holdingKey struct {
@@ -69,11 +78,20 @@ func (r *run) buildReport() Report {
 	report.Holdings = slices.SortedFunc(maps.Values(r.report.holdings), func(a, b *Holding) int {
 		return cmp.Or(bytes.Compare(a.Owner[:], b.Owner[:]), cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Kind, b.Kind))
 	})
+	report.Pruned, report.ReturnedOrders, report.HeldOrders = r.listPrunedLedgers(), sortOrderIDs(report.ReturnedOrders), sortOrderIDs(report.HeldOrders)
 	for issuer := range r.remaining.All() {
-		report.UnreclaimedCount += len(r.scans[issuer].registry)
-		if r.scans[issuer].heights.After > 0 {
-			report.Pruned.Add(issuer)
+		for _, preimage := range r.scans[issuer].registry {
+			deferred := r.selectDeferred(preimage)
+			report.Deferred = report.Deferred.Union(deferred)
+			if deferred.IsEmpty() && !r.heldPreimages[preimage] {
+				report.UnreclaimedCount++
+			}
 		}
 	}
 	return report
+}
+
+func sortOrderIDs(ids []receipt.OrderID) []receipt.OrderID {
+	slices.SortFunc(ids, func(a, b receipt.OrderID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(ids)
 }

@@ -23,6 +23,8 @@ import (
 const (
 	// maxScanCount bounds the scans of one run. Each further one follows progress at an issuer.
 	maxScanCount = 64
+	// maxRelayBytes bounds the messages of one AuthorityRelay request, and leaves room for their framing.
+	maxRelayBytes = message.MaxPayloadSize - 8*proof.MaxRelayStatements
 	// pollsPerReport is the number of calls of Network.WaitForPoll between two reports of a wait.
 	pollsPerReport = 20
 )
@@ -41,12 +43,6 @@ type Network interface {
 	WaitForPoll(ctx context.Context) error
 }
 
-// ProvenTrade is an order whose signatures and settlement the caller has verified.
-type ProvenTrade struct {
-	Request     *message.Request
-	InputStates []receipt.State
-}
-
 // Config describes one run.
 type Config struct {
 	Network Network
@@ -54,7 +50,11 @@ type Config struct {
 	Keyring      *proof.Keyring
 	ProvenTrades []ProvenTrade
 	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
-	HeldStates []receipt.State
+	HeldStates     []HeldState
+	SuppliedOrders []SuppliedOrder
+	// Deferred holds retired ledgers whose claims the run may lack. It reclaims no digest that they hold or have produced.
+	Deferred  label.Set
+	Undecided UndecidedPolicy
 	// MaxConcurrency is the number of ledgers that are called at once. With 1 the calls are deterministic.
 	MaxConcurrency int
 	// ReportProgress receives one line of text for people.
@@ -69,15 +69,26 @@ type run struct {
 	scans     [label.MaxLedgers]*archiveScan
 	scanCount int
 	report    reportBuilder
+	isDryRun  bool
+
+	claims
+	sealedExports []reclaim.SealedExport
+	// suppliedStates holds the states of the claims and of sealedExports, by digest.
+	suppliedStates map[receipt.Digest]receipt.State
+	// heldPreimages holds the inputs of Report.HeldOrders.
+	heldPreimages map[*reclaim.Preimage]bool
 }
 
 func newRun(config Config, retired label.Set) *run {
 	remaining := label.NewRangeSet(config.Keyring.LedgerCount()).Subtract(retired)
-	return &run{Config: config, retired: retired, remaining: remaining, report: reportBuilder{holdings: map[holdingKey]*Holding{}}}
+	return &run{
+		Config: config, retired: retired, remaining: remaining,
+		report: reportBuilder{holdings: map[holdingKey]*Holding{}}, suppliedStates: map[receipt.Digest]receipt.State{},
+	}
 }
 
 // RetireLedger seals the ledger of retirement everywhere. Then, for all retired ledgers, it relays
-// what is known of their last statements, and reclaims every stranded digest.
+// what is known of their last statements, and reclaims every stranded digest that is not deferred or held.
 func RetireLedger(ctx context.Context, config Config, retirement *proof.Retirement) (Report, error) {
 	err := config.Keyring.AddRetirement(retirement.AppendTo(nil))
 	if err != nil {
@@ -86,6 +97,9 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	r := newRun(config, config.Keyring.RetiredLedgers())
 	r.ReportProgress("Sealing ledgers %v at the %d remaining ledgers.", r.retired, r.remaining.Len())
 	err = r.callLedgers(ctx, r.remaining, r.waitForSeals)
+	if err == nil {
+		err = r.collectSuppliedStates(ctx)
+	}
 	for changed := r.remaining; err == nil && !changed.IsEmpty(); {
 		changed, err = r.runRound(ctx, changed)
 	}
@@ -98,11 +112,14 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 // EstimateReclaims returns what RetireLedger would report for ledger. It submits nothing.
 func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID) (Report, error) {
 	r := newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(ledger)))
+	r.isDryRun = true
 	err := r.callLedgers(ctx, r.remaining, r.fetchProgress)
-	if err != nil {
-		return Report{}, err
+	if err == nil {
+		err = r.collectSuppliedStates(ctx)
 	}
-	_, err = r.planRelays(ctx, r.remaining)
+	if err == nil {
+		_, err = r.planRelays(ctx, r.remaining)
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -132,13 +149,20 @@ func (r *run) runRound(ctx context.Context, changed label.Set) (label.Set, error
 			return r.relayStatements(ctx, issuer, relays[issuer])
 		})
 	}
+	if len(r.report.UnappliedClaims) > 0 {
+		return changed, &UnappliedClaimsError{r.report.UnappliedClaims}
+	}
 	err = r.callLedgers(ctx, r.remaining, r.reclaimDigests)
 	return r.listOutdatedScans(), err
 }
 
-func (r *run) listOutdatedScans() (ledgers label.Set) {
+func (r *run) listOutdatedScans() label.Set {
+	return r.selectScans(func(scan *archiveScan) bool { return scan.isOutdated })
+}
+
+func (r *run) selectScans(isSelected func(*archiveScan) bool) (ledgers label.Set) {
 	for ledger := range r.remaining.All() {
-		if r.scans[ledger].isOutdated {
+		if isSelected(r.scans[ledger]) {
 			ledgers.Add(ledger)
 		}
 	}
@@ -222,7 +246,7 @@ func (r *run) planRelays(ctx context.Context, changed label.Set) (map[label.Ledg
 			return nil, fmt.Errorf("the registries of ledgers %v still change after %d scans", changed, maxScanCount)
 		}
 		r.ReportProgress("Searching the archives of %d ledgers.", changed.Len())
-		err := r.callLedgers(ctx, changed, r.scanArchive)
+		err := r.scanArchives(ctx, changed)
 		if err != nil {
 			return nil, err
 		}
@@ -234,7 +258,13 @@ func (r *run) planRelays(ctx context.Context, changed label.Set) (map[label.Ledg
 	if err != nil {
 		return nil, err
 	}
-	return newPlanner(r).planRelays(ctx)
+	p := newPlanner(r)
+	err = p.planRelays(ctx)
+	if err == nil && (len(p.relays) == 0 || r.isDryRun) {
+		r.report.UnappliedClaims = p.listUnappliedClaims()
+		p.decideUndecidedOrders()
+	}
+	return p.relays, err
 }
 
 func (r *run) relayStatements(ctx context.Context, issuer label.LedgerID, statements []reclaim.Statement) error {
@@ -242,6 +272,9 @@ func (r *run) relayStatements(ctx context.Context, issuer label.LedgerID, statem
 		count := 0
 		for size := 0; count < min(len(statements), proof.MaxRelayStatements) && size < message.MaxRequestSize; count++ {
 			size += len(statements[count].Message)
+			if size > maxRelayBytes {
+				break
+			}
 		}
 		_, err := r.Network.SubmitRequest(ctx, issuer, message.RequestAuthorityRelay, reclaim.EncodeStatements(statements[:count]))
 		if err != nil {

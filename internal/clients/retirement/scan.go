@@ -26,14 +26,21 @@ type archiveScan struct {
 	*run
 	ledger  label.LedgerID
 	heights reclaim.Heights
+	// firstTime is that of the lowest block that was read.
+	firstTime receipt.Timestamp
 	// registry holds the unconsumed digests that a retired ledger holds or has produced.
 	registry   map[receipt.Digest]*reclaim.Preimage
 	statements []*statement
-	// droppedHeight is the highest block of a page with a statement that is not in statements, or 0.
+	// droppedHeight is the highest block of the page or the order of a statement that is not in statements, or 0.
 	droppedHeight uint64
 	// orderStatements holds the statements of open orders up to droppedHeight.
 	orderStatements []*statement
-	isOutdated      bool
+	// sharedStatements have preimages for other issuers, whose archives are pruned.
+	sharedStatements []*statement
+	// settledOrders and knownHeldDigests hold the claimed orders and states that the archive or a planned relay has.
+	settledOrders    map[receipt.OrderID]bool
+	knownHeldDigests map[receipt.Digest]bool
+	isOutdated       bool
 }
 
 // candidate is a digest that may be in the registry.
@@ -46,35 +53,54 @@ type candidate struct {
 	source *statement
 }
 
-func (r *run) scanArchive(ctx context.Context, ledger label.LedgerID) error {
-	heights, err := r.Network.GetArchivedHeights(ctx, ledger)
+// scanArchives replaces the scans of ledgers. Each phase reads what the one before it has left in the other scans.
+func (r *run) scanArchives(ctx context.Context, ledgers label.Set) error {
+	err := r.callLedgers(ctx, ledgers, func(ctx context.Context, ledger label.LedgerID) error {
+		heights, err := r.Network.GetArchivedHeights(ctx, ledger)
+		r.scans[ledger] = &archiveScan{
+			run: r, ledger: ledger, heights: heights, registry: map[receipt.Digest]*reclaim.Preimage{},
+			settledOrders: map[receipt.OrderID]bool{}, knownHeldDigests: map[receipt.Digest]bool{},
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	scan := &archiveScan{run: r, ledger: ledger, heights: heights, registry: map[receipt.Digest]*reclaim.Preimage{}}
-	r.scans[ledger] = scan
-	reader := r.newArchiveReader(ledger, heights, selectAllOrders)
-	for pageCount := 1; reader.hasUnreadBlocks(); pageCount++ {
-		err = scan.scanPage(ctx, reader)
+	pruned := r.listPrunedLedgers()
+	err = r.callLedgers(ctx, ledgers, func(ctx context.Context, ledger label.LedgerID) error { return r.scans[ledger].scanPages(ctx, pruned) })
+	if err != nil {
+		return err
+	}
+	return r.callLedgers(ctx, ledgers, func(ctx context.Context, ledger label.LedgerID) error {
+		scan := r.scans[ledger]
+		err := scan.addRegisteredDigests(ctx, scan.listSuppliedCandidates())
 		if err != nil {
 			return err
 		}
-		if pageCount%pagesPerReport == 0 {
-			r.ReportProgress("Ledger %d has searched %d of %d blocks.", ledger, heights.Through-reader.unread.Through, heights.Through-heights.After)
+		return scan.detectConcurrentRelay(ctx)
+	})
+}
+
+func (s *archiveScan) scanPages(ctx context.Context, pruned label.Set) error {
+	reader := s.newArchiveReader(s.heights, selectAllOrders)
+	for pageCount := 1; reader.hasUnreadBlocks(); pageCount++ {
+		err := s.scanPage(ctx, reader, pruned)
+		if err != nil {
+			return err
+		}
+		if pageCount%pagesPerReport == 0 && reader.hasUnreadBlocks() {
+			s.ReportProgress("Ledger %d has searched %d of %d blocks.", s.ledger, s.heights.Through-reader.unread.Through, s.heights.Through-s.heights.After)
 		}
 	}
-	err = scan.addRegisteredDigests(ctx, scan.listSuppliedCandidates())
-	if err != nil {
-		return err
-	}
-	return scan.detectConcurrentRelay(ctx)
+	s.firstTime = reader.time
+	return nil
 }
 
 // detectConcurrentRelay sets s.isOutdated if a relay of another run, possibly an interrupted one, was committed
 // during the scan. The scan may then have neither the digest that it consumed nor the one that it produced.
 func (s *archiveScan) detectConcurrentRelay(ctx context.Context) error {
 	latest, err := s.Network.GetArchivedHeights(ctx, s.ledger)
-	reader := s.newArchiveReader(s.ledger, reclaim.Heights{After: s.heights.Through, Through: latest.Through}, selectAllOrders)
+	reader := s.newArchiveReader(reclaim.Heights{After: s.heights.Through, Through: latest.Through}, selectAllOrders)
 	for err == nil && reader.hasUnreadBlocks() && !s.isOutdated {
 		var records []reclaim.Record
 		records, err = reader.readRecords(ctx)
@@ -85,7 +111,7 @@ func (s *archiveScan) detectConcurrentRelay(ctx context.Context) error {
 
 func selectAllOrders(receipt.OrderID) bool { return true }
 
-func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader) error {
+func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader, pruned label.Set) error {
 	highestHeight := reader.unread.Through
 	statements, err := reader.readPage(ctx)
 	if err != nil {
@@ -95,16 +121,50 @@ func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader) error
 	for _, found := range statements {
 		found.isOpen = s.mayBeUndelivered(found)
 		candidates = s.appendCandidates(candidates, found)
+		if !s.arrivedAfterSeal(found) {
+			s.noteStatement(found)
+		}
+	}
+	for index := range candidates {
+		s.noteDigest(candidates[index].digest)
 	}
 	err = s.addRegisteredDigests(ctx, candidates)
+	if err == nil {
+		err = s.shareStatements(ctx, statements, pruned.Subtract(label.NewSet(s.ledger)))
+	}
 	for _, found := range statements {
 		if found.isOpen || len(s.statements) < maxRecentStatements {
 			s.statements = append(s.statements, found)
 		} else {
-			s.droppedHeight = max(s.droppedHeight, highestHeight)
+			s.droppedHeight = max(s.droppedHeight, highestHeight, found.requestHeight)
 		}
 	}
 	return err
+}
+
+// arrivedAfterSeal reports whether found is a retired ledger's channel message that the ledger has archived but ignored.
+func (s *archiveScan) arrivedAfterSeal(found *statement) bool {
+	if !s.retired.Contains(found.Author) {
+		return false
+	}
+	sendTime := found.witnesses[0].record.SendTime
+	return sendTime != receipt.Never && sendTime > s.progress[s.ledger].Clocks[found.Author]
+}
+
+func (s *archiveScan) noteStatement(found *statement) {
+	if trade := s.tradesByOrder[found.OrderID]; trade != nil && found.isSettlement() && found.Author == trade.settle.Author {
+		s.settledOrders[found.OrderID] = true
+	}
+}
+
+func (s *archiveScan) noteDigest(digest receipt.Digest) {
+	if s.heldDigests[digest] {
+		s.knownHeldDigests[digest] = true
+	}
+}
+
+func (s *archiveScan) hasOutputOf(settle *statement) bool {
+	return settle.producesAny(func(digest receipt.Digest) bool { return s.registry[digest] != nil })
 }
 
 // mayBeUndelivered reports whether the channel from a retired author to one of the issuers ended before found was sent.
@@ -112,14 +172,6 @@ func (s *archiveScan) mayBeUndelivered(found *statement) bool {
 	return s.retired.Contains(found.Author) && slices.ContainsFunc(collectIssuers(found.States).Intersect(s.remaining).Members(), func(issuer label.LedgerID) bool {
 		return found.witnesses[0].record.SendTime >= s.progress[issuer].Clocks[found.Author]
 	})
-}
-
-func (s *archiveScan) listSuppliedCandidates() (candidates []candidate) {
-	for _, trade := range s.ProvenTrades {
-		_, settle := trade.buildStatements(s.Keyring.Network())
-		candidates = s.appendCandidates(candidates, settle)
-	}
-	return s.appendStateCandidates(candidates, s.HeldStates...)
 }
 
 // appendCandidates appends the digests that any outcome of the order leaves for the inputs in
@@ -133,11 +185,7 @@ func (s *archiveScan) appendCandidates(candidates []candidate, source *statement
 			if !state.Backing.Contains(s.ledger) || !isDestinationRetired && !s.retired.Contains(state.Controller) {
 				continue
 			}
-			transit := receipt.TransitDigest(step.Item.Inputs[position.Index].Digest, source.OrderID, position)
-			returned := receipt.ReturnedDigest(transit)
-			candidates = append(candidates,
-				candidate{transit, reclaim.FormTransit, state, position, source}, candidate{returned, reclaim.FormReturned, state, position, source})
-			candidates = s.appendStateCandidates(candidates, *state, receipt.RestoreState(state, returned))
+			candidates = s.appendInputCandidates(candidates, source, state, step.Item.Inputs[position.Index].Digest, position)
 		}
 		if isDestinationRetired && len(step.States) == len(step.Item.Inputs) {
 			outputs, _ := receipt.ApplyDecodedItem(nil, source.OrderID, header, step.Position.Item, step.Item, step.States) // An invalid item has none.
@@ -145,6 +193,15 @@ func (s *archiveScan) appendCandidates(candidates []candidate, source *statement
 		}
 	}
 	return candidates
+}
+
+// appendInputCandidates appends the digests that stand for an input of the order of source unless that is settled.
+func (s *archiveScan) appendInputCandidates(candidates []candidate, source *statement, state *receipt.State, digest receipt.Digest, position receipt.Position) []candidate {
+	transit := receipt.TransitDigest(digest, source.OrderID, position)
+	returned := receipt.ReturnedDigest(transit)
+	candidates = append(candidates,
+		candidate{transit, reclaim.FormTransit, state, position, source}, candidate{returned, reclaim.FormReturned, state, position, source})
+	return s.appendStateCandidates(candidates, *state, receipt.RestoreState(state, returned))
 }
 
 func (s *archiveScan) appendStateCandidates(candidates []candidate, states ...receipt.State) []candidate {
@@ -157,6 +214,15 @@ func (s *archiveScan) appendStateCandidates(candidates []candidate, states ...re
 }
 
 func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []candidate) error {
+	return s.visitRegisteredDigests(ctx, candidates, func(found *candidate) {
+		s.registry[found.digest] = found.source.newPreimage(found.form, found.state, found.position)
+		if found.form != reclaim.FormState {
+			found.source.isOpen = true
+		}
+	})
+}
+
+func (s *archiveScan) visitRegisteredDigests(ctx context.Context, candidates []candidate, visit func(*candidate)) error {
 	for chunk := range slices.Chunk(candidates, reclaim.MaxQueryDigests) {
 		query := reclaim.DigestsQuery{MinHeight: s.heights.Through}
 		transitCount := 0
@@ -178,11 +244,7 @@ func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []can
 			if index >= uint(len(chunk)) {
 				return fmt.Errorf("digest index is %d, expected less than %d", index, len(chunk))
 			}
-			found := &chunk[index]
-			s.registry[found.digest] = found.source.newPreimage(found.form, found.state, found.position)
-			if found.form == reclaim.FormTransit {
-				found.source.isOpen = true
-			}
+			visit(&chunk[index])
 		}
 	}
 	return nil
@@ -191,8 +253,8 @@ func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []can
 // collectOpenOrders returns the orders to retired ledgers whose settlement would change a registry.
 func (r *run) collectOpenOrders() map[receipt.OrderID]bool {
 	orders := map[receipt.OrderID]bool{}
-	for _, trade := range r.ProvenTrades {
-		orders[trade.Request.ComputeID(r.Keyring.Network())] = true
+	for _, trade := range r.trades {
+		orders[trade.settle.OrderID] = true
 	}
 	for ledger := range r.remaining.All() {
 		for _, found := range r.scans[ledger].statements {
@@ -211,7 +273,7 @@ func (s *archiveScan) fetchOrders(ctx context.Context, orders map[receipt.OrderI
 		earliestTime = min(earliestTime, orderID.Deadline().Add(-transition.DecisionHorizon))
 	}
 	s.orderStatements = nil
-	reader := s.newArchiveReader(s.ledger, reclaim.Heights{After: s.heights.After, Through: s.droppedHeight}, func(id receipt.OrderID) bool { return orders[id] })
+	reader := s.newArchiveReader(reclaim.Heights{After: s.heights.After, Through: s.droppedHeight}, func(id receipt.OrderID) bool { return orders[id] })
 	for reader.hasUnreadBlocks() && (reader.time > earliestTime || len(reader.awaitedInputs) > 0) {
 		statements, err := reader.readPage(ctx)
 		if err != nil {
@@ -222,11 +284,16 @@ func (s *archiveScan) fetchOrders(ctx context.Context, orders map[receipt.OrderI
 	return nil
 }
 
+// selectDeferred returns the deferred ledgers whose claims could consume the digest of preimage.
+func (r *run) selectDeferred(preimage *reclaim.Preimage) label.Set {
+	return label.NewSet(preimage.GetLedgers()).Intersect(r.Deferred)
+}
+
 // takeStranded removes the stranded digests from s.registry, and returns their preimages in the order of the digests.
 func (s *archiveScan) takeStranded(seals reclaim.Seals) (preimages []*reclaim.Preimage) {
 	for _, digest := range slices.SortedFunc(maps.Keys(s.registry), func(a, b receipt.Digest) int { return bytes.Compare(a[:], b[:]) }) {
-		if s.registry[digest].IsStranded(seals) {
-			preimages = append(preimages, s.registry[digest])
+		if preimage := s.registry[digest]; preimage.IsStranded(seals) && !s.heldPreimages[preimage] && s.selectDeferred(preimage).IsEmpty() {
+			preimages = append(preimages, preimage)
 			delete(s.registry, digest)
 		}
 	}

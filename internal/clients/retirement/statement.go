@@ -14,6 +14,8 @@ import (
 type witness struct {
 	ledger label.LedgerID
 	record reclaim.Record
+	// isOutput replaces the record: an output of the order exists, so the order was settled.
+	isOutput bool
 }
 
 // statement is a message that concerns a retired ledger.
@@ -22,8 +24,12 @@ type statement struct {
 	// One of witnesses must verify before the statement is relayed. A ProvenTrade's statement has none.
 	witnesses []witness
 	// isOpen means that the outcome of the statement's order may be undecided at an issuer.
-	isOpen  bool
-	summary *receipt.OrderSummary
+	isOpen bool
+	// requestHeight is, for an Export that the reader has rebuilt, the block of its order.
+	requestHeight uint64
+	// isHypothetical means that the statement stands for a SuppliedOrder, and is no evidence.
+	isHypothetical bool
+	summary        *receipt.OrderSummary
 }
 
 // buildStatement returns author's statement of kind about states, which are inputs of order.
@@ -35,13 +41,17 @@ func buildStatement(kind message.Kind, author label.LedgerID, orderID receipt.Or
 	return &statement{Statement: built}
 }
 
-// buildStatements returns the destination's Export of its own inputs, which may have no state, and its Settle.
-func (t ProvenTrade) buildStatements(network receipt.NetworkID) (export, settle *statement) {
-	order, orderID := receipt.PartialOrder{Order: t.Request.Order}, t.Request.ComputeID(network)
-	destination := order.Header.Destination
-	ownStates := slices.DeleteFunc(slices.Clone(t.InputStates), func(state receipt.State) bool { return state.Controller != destination })
-	return buildStatement(message.KindExport, destination, orderID, order, ownStates, t.Request.Signatures),
-		buildStatement(message.KindSettle, destination, orderID, order, t.InputStates, nil)
+func selectStatesAt(controller label.LedgerID, states []receipt.State) []receipt.State {
+	return slices.DeleteFunc(slices.Clone(states), func(state receipt.State) bool { return state.Controller != controller })
+}
+
+func (s *statement) isSettlement() bool {
+	return s.Kind == message.KindSettle && !s.isHypothetical || s.Kind == message.KindSettleNotice
+}
+
+// producesAny reports whether isSelected accepts a digest that s produces.
+func (s *statement) producesAny(isSelected func(receipt.Digest) bool) bool {
+	return slices.ContainsFunc(s.Steps, func(step transition.Step) bool { return slices.ContainsFunc(step.Produced, isSelected) })
 }
 
 // newPreimage copies state, so that the result does not keep s in memory.

@@ -96,10 +96,18 @@ func EncodePreimages(preimages []*Preimage) []byte {
 	for _, preimage := range preimages {
 		buffer = preimage.State.AppendTo(append(buffer, byte(preimage.Form)))
 		if preimage.Form != FormState {
-			buffer = codec.AppendCount(codec.AppendCount(preimage.Order.AppendTo(buffer), preimage.Position.Item), preimage.Position.Index)
+			buffer = appendPosition(preimage.Order.AppendTo(buffer), preimage.Position)
 		}
 	}
 	return buffer
+}
+
+func appendPosition(buffer []byte, position receipt.Position) []byte {
+	return codec.AppendCount(codec.AppendCount(buffer, position.Item), position.Index)
+}
+
+func readPosition(reader *codec.Reader) receipt.Position {
+	return receipt.Position{Item: int(reader.ReadBounded("item index", receipt.MaxInputs-1)), Index: int(reader.ReadBounded("input index", receipt.MaxInputs-1))}
 }
 
 // ParsePreimages decodes a result of EncodePreimages.
@@ -113,8 +121,7 @@ func ParsePreimages(payload []byte) ([]Preimage, error) {
 		if preimage.Form != FormState {
 			preimage.Order = new(receipt.OrderSummary)
 			reader.Advance(preimage.Order.DecodeAt(reader.Position()))
-			preimage.Position.Item = int(reader.ReadBounded("item index", receipt.MaxInputs-1))
-			preimage.Position.Index = int(reader.ReadBounded("input index", receipt.MaxInputs-1))
+			preimage.Position = readPosition(&reader)
 		}
 	}
 	return preimages, reader.Finish()

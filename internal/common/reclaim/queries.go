@@ -23,6 +23,8 @@ const (
 	QueryStates = "retirement/states"
 	// QueryDigests takes a DigestsQuery and returns the indexes of the digests that are in the registry.
 	QueryDigests = "retirement/digests"
+	// QueryExports takes an ExportsQuery and returns a page of encoded SealedExports, sorted by order ID. The last page is empty.
+	QueryExports = "retirement/exports"
 	// QueryProof takes a ProofQuery and returns a Proof.
 	QueryProof = "retirement/proof"
 	// QueryFirstHeight has no body, and returns the height from which the replica has all blocks.
@@ -42,6 +44,8 @@ type Progress struct {
 	Clocks map[label.LedgerID]receipt.Timestamp `json:"clocks"`
 	// HasParkedExport means that an Export to a retired ledger waits for a statement that may be in transit.
 	HasParkedExport bool `json:"has_parked_export"`
+	// KeepsExports means that the ledger's rules keep a SealedExport at a seal.
+	KeepsExports bool `json:"keeps_exports,omitzero"`
 }
 
 // Heights selects up to MaxPageBlocks committed blocks: those after After, up to and including Through.

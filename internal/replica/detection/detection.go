@@ -37,6 +37,7 @@ const (
 	// ComponentRulesVersion is reserved for package upgrade. HandleFrame ignores it.
 	ComponentRulesVersion
 	componentChallenges
+	componentRetirement
 )
 
 // Options configures the detection of dishonest ledgers.
@@ -191,7 +192,10 @@ func (d *Detector) HandleFrame(from proof.ReplicaID, body []byte) {
 	var err error
 	switch {
 	case len(body) == 0:
+	case body[0] == componentRetirement:
+		err = d.handleOwnRetirement(body[1:])
 	case body[0] == componentGossip:
+		d.maybeSendRetirement(from) // It precedes the answer for which a starting replica waits.
 		err = d.gossip.HandleMessage(d.loop.Reading(), from, body[1:])
 	case body[0] == componentChallenges:
 		err = d.challenges.HandleMessage(d.loop.Now(), from, body[1:])
@@ -242,7 +246,7 @@ func (d *Detector) logKeyConflicts() {
 
 // learnRetirements copies the committed retirements to the keyring, from which gossip and clients learn them.
 func (d *Detector) learnRetirements() {
-	for retired := range d.config.Ledger.RetiredLedgers().Subtract(d.config.Keyring.RetiredLedgers()).All() {
+	for retired := range d.listCommittedRetirements().Subtract(d.config.Keyring.RetiredLedgers()).All() {
 		err := d.config.Keyring.AddRetirement(d.config.Ledger.GetRetirement(retired))
 		if err == nil { // Otherwise the keyring's manifest is still older than the ledger's.
 			d.loop.Logger().Warn("a ledger is retired; its messages are ignored", "retired_ledger", retired)
@@ -263,6 +267,7 @@ func (d *Detector) Advance() clock.Instant {
 	d.submittedAt = d.loop.Now()
 	d.updateQuotas()
 	d.logKeyConflicts()
+	d.repeatRetirements()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))
 	d.resubmitAccusations()

@@ -42,6 +42,8 @@ func (l *Ledger) checkExport(export *exportSummary) message.Reason {
 	case l.block.Time.Add(transition.DecisionHorizon) < deadline:
 		// This bounds the part of the archive that must lack a settlement for the order to have expired.
 		return message.ReasonClockSkew
+	case l.isRetired():
+		return message.ReasonDestinationFaulty
 	case l.faulty.Contains(export.author) || export.sources.Intersects(l.retired):
 		return message.ReasonSourceFaulty
 	case export.highestVersion > receipt.MaxInputVersion:

@@ -115,6 +115,7 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)
+	l.maybeApplyOwnRetirement(requests)
 	messageCount := l.applyBatches(batches)
 	l.applyRequests(requests)
 	l.fireTimers(messageCount + len(requests))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -15,10 +16,13 @@ const (
 	openInputSize        = idSize + tombstoneSize
 	// pinnedHeightBits leaves the two highest bytes of the height for the input count.
 	pinnedHeightBits = 48
+	// outlineFlag is set in the input count of a record that has an outline.
+	outlineFlag = 1 << 15
 )
 
 // openExportRecord is a destination and a pinned height, then each OUTGOING input's key with the
 // tombstone that a Settle will leave. From rulesVersion2 on it has an input count, and the inputs' records follow.
+// From rulesVersion3 on, a reclaim.OrderOutline precedes those records if the destination is another ledger.
 type openExportRecord []byte
 
 func (r openExportRecord) getDestination() label.LedgerID { return label.LedgerID(r[0]) }
@@ -32,13 +36,24 @@ func (r openExportRecord) getInputs() []byte {
 	if r == nil {
 		return nil
 	}
-	if inputCount := int(binary.BigEndian.Uint16(r[1:])); inputCount > 0 {
+	if inputCount := int(binary.BigEndian.Uint16(r[1:]) &^ outlineFlag); inputCount > 0 {
 		return r[openExportPrefixSize:][:inputCount*openInputSize]
 	}
 	return r[openExportPrefixSize:]
 }
 
-// openExport stores the OUTGOING inputs of an order, and its open export.
+// getOutline returns nil if r has none.
+func (r openExportRecord) getOutline() *reclaim.OrderOutline {
+	if binary.BigEndian.Uint16(r[1:])&outlineFlag == 0 {
+		return nil
+	}
+	reader := codec.NewReaderAt(r, openExportPrefixSize+len(r.getInputs()))
+	outline := reclaim.ReadOrderOutline(&reader)
+	checkStoredValue("order outline", reader.Err())
+	return outline
+}
+
+// openExport stores the OUTGOING inputs of l.order, and its open export.
 func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
 	for index := 0; l.rulesVersion < rulesVersion2 && index < len(inputs); index++ {
 		l.storeRecord(&inputs[index])
@@ -69,7 +84,13 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 
 // appendExportedRecords moves the records of inputs into their open export, and makes their heads refer to it.
 func (l *Ledger) appendExportedRecords(export openExportRecord, orderID *receipt.OrderID, inputs []record) openExportRecord {
-	binary.BigEndian.PutUint16(export[1:], uint16(len(inputs)))
+	inputCount := uint16(len(inputs))
+	if l.rulesVersion >= rulesVersion3 && export.getDestination() != l.id {
+		outline := reclaim.OrderOutline{InputCount: l.order.Order.InputCount()}
+		outline.Summary, _ = (&receipt.PartialOrder{Order: l.order.Order}).ComputeSummary() // A complete order has one.
+		export, inputCount = outline.AppendTo(export), inputCount|outlineFlag
+	}
+	binary.BigEndian.PutUint16(export[1:], inputCount)
 	var encoded encodedRecord
 	for index := range inputs {
 		inputs[index].encodeInto(&encoded)

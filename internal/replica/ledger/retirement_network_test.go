@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -41,8 +42,12 @@ type authorityNetwork struct {
 	// beforeCall can run other steps, and can interrupt the command.
 	beforeCall func(kind message.RequestKind) error
 	// prunedHeights hides the first blocks of archives, and forgers cannot prove their records.
-	prunedHeights map[label.LedgerID]uint64
-	forgers       label.Set
+	prunedHeights  map[label.LedgerID]uint64
+	forgers        label.Set
+	heldStates     []retirement.HeldState
+	suppliedOrders []retirement.SuppliedOrder
+	deferred       label.Set
+	undecided      retirement.UndecidedPolicy
 }
 
 func (n *network) newAuthority() *authorityNetwork {
@@ -63,7 +68,10 @@ func (a *authorityNetwork) retireLedgers(retired label.Set, trades ...retirement
 
 func (a *authorityNetwork) newConfig(trades []retirement.ProvenTrade) retirement.Config {
 	keyring := proof.NewKeyring(a.nodes[len(a.nodes)-1].Manifest(), symbolic.Verifier{})
-	return retirement.Config{Network: a, Keyring: keyring, ProvenTrades: trades, MaxConcurrency: 1, ReportProgress: func(string, ...any) {}}
+	return retirement.Config{
+		Network: a, Keyring: keyring, ProvenTrades: trades, HeldStates: a.heldStates, Deferred: a.deferred, Undecided: a.undecided,
+		SuppliedOrders: a.suppliedOrders, MaxConcurrency: 1, ReportProgress: func(string, ...any) {},
+	}
 }
 
 func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, kind string, body []byte) ([]byte, error) {
@@ -71,7 +79,13 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, k
 	if err != nil {
 		return nil, err
 	}
+	var heights reclaim.Heights
+	if json.Unmarshal(body, &heights) == nil && heights.Through > 0 && heights.After < a.prunedHeights[id] {
+		return nil, client.ErrPruned
+	}
 	switch kind {
+	case reclaim.QueryExports:
+		return answerQuery(body, func(query reclaim.ExportsQuery) [][]byte { return a.nodes[id].ListSealedExports(query, 1) })
 	case reclaim.QueryProgress:
 		return answerQuery(body, a.nodes[id].GetRetirementProgress)
 	case reclaim.QueryDigests:
@@ -114,7 +128,10 @@ func (a *authorityNetwork) GetArchivedHeights(_ context.Context, id label.Ledger
 	return reclaim.Heights{After: a.prunedHeights[id], Through: a.nodes[id].height}, nil
 }
 
-func (a *authorityNetwork) VerifyRecord(_ context.Context, id label.LedgerID, _ *reclaim.Record) (bool, error) {
+func (a *authorityNetwork) VerifyRecord(_ context.Context, id label.LedgerID, record *reclaim.Record) (bool, error) {
+	if record.Height <= a.prunedHeights[id] {
+		return false, client.ErrPruned
+	}
 	return !a.forgers.Contains(id), nil
 }
 

@@ -54,7 +54,7 @@ func (s *schedule) drawSettlementRecords() (recorded map[receipt.OrderID]bool, t
 	}
 	for _, order := range s.orders {
 		if s.outcomes[order.id] == message.EventSettled && s.drawOneIn(3) {
-			recorded[order.id], trades = true, append(trades, retirement.ProvenTrade{Request: order.request, InputStates: order.states})
+			recorded[order.id], trades = true, append(trades, retirement.ProvenTrade{Name: order.id.String(), Request: order.request, InputStates: order.states})
 		}
 	}
 	return recorded, trades
@@ -76,6 +76,11 @@ func (s *schedule) retireWithInterruptions(retired label.Set, trades []retiremen
 	err := errInterrupted
 	for errors.Is(err, errInterrupted) {
 		_, err = command.retireLedgers(retired, trades...)
+		if unapplied, found := errors.AsType[*retirement.UnappliedClaimsError](err); found {
+			// The sample lacks some earlier trades. checkSettlementsHold still expects every claim that needs none.
+			trades = slices.DeleteFunc(trades, func(trade retirement.ProvenTrade) bool { return slices.Contains(unapplied.Names, trade.Name) })
+			err = errInterrupted
+		}
 	}
 	s.requireNoError(err)
 	clear(s.blocked)
@@ -118,15 +123,15 @@ func TestPlantedRetirementBugs(t *testing.T) {
 	for _, bug := range []struct{ name, test, file, old, new string }{
 		{"messages_after_seal", "TestRetirementIgnoresSettleThatArrives", "ledger.go", "l.retired.Contains(batch.Sender)", "false"},
 		{"settle_is_not_completed", random, command + "planner.go", "settles = append(settles, settle)", ""},
-		{"partial_trade", "TestRetirementDoesNotHalfApply", command + "planner.go", "if !isPartial {", "if true || !isPartial {"},
+		{"partial_trade", "TestRetirementDoesNotHalfApply", command + "claims.go", "if !isPartial {", "if true || !isPartial {"},
 		{"predictable_id", "TestRetirementIDCannot", common + "preimage.go", ", signature[:]))", "))"},
 		{"removed_has_only_retired", "TestRetirementLabel", "reclaim.go", "l.knownLedgers.Subtract(label.NewSet(l.id))", "l.retired"},
 		{"decision_waits_for_clock", random, "decision_pruning.go", " && !l.retired.Contains(source)", ""},
 		{"holder_need_not_seal", "TestRetirementWaits", common + "preimage.go", "seals[producer].Contains(holder)", "!seals[producer].IsEmpty()"},
 		{"digest_stays_registered", random, "reclaim.go", "l.registry.Delete(preimage.digest[:])", ""},
-		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(record.Request)", ""},
+		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(&record)", ""},
 		{"concurrent_relay", "TestRetirementRescans", command + "scan.go", "return record.IsAuthorized", "return false"},
-		{"old_settle_is_missed", "TestRetirementCompletes", command + "scan.go", "max(s.droppedHeight, highestHeight)", "min(0, highestHeight)"},
+		{"old_settle_is_missed", "TestRetirementCompletes", command + "scan.go", "max(s.droppedHeight, highestHeight, found.requestHeight)", "min(0, highestHeight)"},
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, ExpectedOutput: "--- FAIL: " + bug.test,

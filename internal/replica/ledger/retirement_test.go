@@ -53,7 +53,7 @@ func (c *retirementCase) submitOrder(destination label.LedgerID, states []receip
 	c.deliverMessages()
 	outputs, err := receipt.ApplyOrder(orderID, &request.Order, states)
 	c.requireNoError(err)
-	return retirement.ProvenTrade{Request: request, InputStates: states}, outputs
+	return retirement.ProvenTrade{Name: orderID.String(), Request: request, InputStates: states, Time: c.now}, outputs
 }
 
 func (c *retirementCase) transferReceipt(state *receipt.State, destination label.LedgerID, owner receipt.PublicKey) retirement.ProvenTrade {
@@ -215,7 +215,9 @@ func TestRetirementDoesNotHalfApplyAProvenTrade(t *testing.T) {
 	c.moveBothToF()
 	c.blockRoutesFromF(ledgerA, ledgerB)
 	c.transferReceipt(&c.ofAlice, ledgerF, alice)
-	c.retireF(c.swapAtF())
+	swap := c.swapAtF()
+	c.requireUnappliedClaim(swap.Name, swap)
+	c.retireF()
 	c.requireOwner(ledgerA, alice)
 	c.requireOwner(ledgerB, bob)
 }

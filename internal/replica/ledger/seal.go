@@ -18,7 +18,7 @@ func (l *Ledger) RetiredLedgers() label.Set {
 	return l.retired
 }
 
-// GetRetirement returns the encoded proof.Retirement of one of RetiredLedgers.
+// GetRetirement returns the encoded proof.Retirement of one of RetiredLedgers or of this ledger, or nil.
 func (l *Ledger) GetRetirement(retired label.LedgerID) []byte {
 	encoded, _ := l.retirements.Get([]byte{byte(retired)})
 	return bytes.Clone(encoded)
@@ -26,7 +26,7 @@ func (l *Ledger) GetRetirement(retired label.LedgerID) []byte {
 
 // GetRetirementProgress answers reclaim.QueryProgress. In a dry run, retired has a ledger that is not sealed.
 func (l *Ledger) GetRetirementProgress(retired label.Set) reclaim.Progress {
-	progress := reclaim.Progress{Seals: l.loadSeals(), Clocks: map[label.LedgerID]receipt.Timestamp{}}
+	progress := reclaim.Progress{Seals: l.loadSeals(), Clocks: map[label.LedgerID]receipt.Timestamp{}, KeepsExports: l.RulesVersion() >= rulesVersion3}
 	for ledger := range retired.All() {
 		progress.Clocks[ledger], _ = l.ChannelProgress(ledger)
 	}
@@ -58,6 +58,19 @@ func (l *Ledger) handleRetire(id receipt.OrderID, retirement *proof.Retirement) 
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
 }
 
+// maybeApplyOwnRetirement precedes the other inputs of a block. The first block after an
+// outage can also have orders that would be void, because the others have already sealed this ledger.
+func (l *Ledger) maybeApplyOwnRetirement(requests []PreparedRequest) {
+	for index := 0; l.rulesVersion >= rulesVersion3 && index < len(requests); index++ {
+		request := &requests[index]
+		isOwn := request.Err == nil && request.body.Kind == message.RequestRetire && request.body.retirement.Declaration.Ledger == l.id
+		if isOwn && l.CheckRequest(request, l.block.Time) == nil {
+			l.handleRequest(request)
+			l.drainLocalWork()
+		}
+	}
+}
+
 // handleSealed records the sender, and seals the ledger here too. Only a sender's first
 // message about a ledger is verified, which is deterministic because it needs only the manifest.
 func (l *Ledger) handleSealed(sealed *preparedMessage) {
@@ -74,10 +87,10 @@ func (l *Ledger) handleSealed(sealed *preparedMessage) {
 }
 
 // maybeSealLedger ends every wait for the ledger of a verified retirement. A ledger that
-// learns of its own only becomes faulty, which makes it refuse new orders.
+// learns of its own becomes faulty, and settles nothing more.
 func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 	retired := retirement.Declaration.Ledger
-	if l.retired.Contains(retired) {
+	if hasKey(l.retirements, []byte{byte(retired)}) {
 		return
 	}
 	if !l.faulty.Contains(retired) {
@@ -86,6 +99,10 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 		l.announceFault(receipt.OrderID{}, retired, request)
 	}
 	if retired == l.id {
+		if l.rulesVersion >= rulesVersion3 {
+			l.retirements.Put([]byte{byte(retired)}, retirement.AppendTo(nil))
+			l.refuseOrdersFrom(l.knownLedgers, message.ReasonDestinationFaulty)
+		}
 		return
 	}
 	l.retired.Add(retired)
@@ -93,9 +110,10 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 	l.settings.Put([]byte{settingRetired}, l.retired.AppendTo(nil))
 	l.retirements.Put([]byte{byte(retired)}, retirement.AppendTo(nil))
 
-	l.refuseOrdersFrom(retired)
+	l.refuseOrdersFrom(label.NewSet(retired), message.ReasonSourceFaulty)
 	namesRetired := func(value []byte) bool { return label.LedgerID(value[0]) == retired }
 	for _, orderID := range selectKeys(l.openExports, namesRetired) {
+		l.keepSealedExport(receipt.OrderID(orderID))
 		l.handleSettle(retired, receipt.OrderID(orderID))
 	}
 	for _, orderID := range selectKeys(l.preparedSettles, namesRetired) {
@@ -108,12 +126,17 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 	l.sendSealed(label.NewSet(retired), l.knownLedgers)
 }
 
-func (l *Ledger) refuseOrdersFrom(source label.LedgerID) {
+// isRetired reports whether this ledger has committed its own retirement under rulesVersion3 or later.
+func (l *Ledger) isRetired() bool {
+	return l.faulty.Contains(l.id) && hasKey(l.retirements, []byte{byte(l.id)})
+}
+
+func (l *Ledger) refuseOrdersFrom(sources label.Set, reason message.Reason) {
 	l.demotePendingOrders(l.block.Time)
-	for _, key := range selectKeys(l.waitingOrders, func(value []byte) bool { return decodeWaitingOrder(value).sources.Contains(source) }) {
+	for _, key := range selectKeys(l.waitingOrders, func(value []byte) bool { return decodeWaitingOrder(value).sources.Intersects(sources) }) {
 		if !l.orderDecisions.hasDecision((*receipt.OrderID)(key)) {
 			waiting, _ := l.loadWaitingOrder(receipt.OrderID(key))
-			l.refuseOrder(receipt.OrderID(key), &waiting, refusal{reason: message.ReasonSourceFaulty})
+			l.refuseOrder(receipt.OrderID(key), &waiting, refusal{reason: reason})
 		}
 	}
 }

@@ -90,6 +90,8 @@ type tables struct {
 	retirements *table.Table // retired ledger -> proof.Retirement
 	sealSenders *table.Table // ledger -> the ledgers that have sent Sealed for it
 
+	sealedExports *table.Table // order ID -> reclaim.SealedExport
+
 	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
 
 	deadlines timerQueue // timers that need a block when they are due
@@ -135,6 +137,7 @@ func declareTables(config *Config, store *table.Store) tables {
 
 		retirements:        store.NewBlobTable("retirements", 1),
 		sealSenders:        store.NewBlobTable("seal_senders", 1),
+		sealedExports:      store.NewBlobTable("sealed_exports", orderIDSize),
 		relayedStepAuthors: store.NewTable("relayed_step_authors", len(StepKey{}), 1).SpillAbove(parkedBytes),
 
 		archivePins: store.NewTable("archive_pins", 8, 8),

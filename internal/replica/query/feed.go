@@ -173,8 +173,8 @@ func (f *ownerFilter) appendDispute(selected [][]byte, encodedNotice []byte) [][
 // matches must select only events for which archive.AppendOwnerKeys lists the owner.
 func (f *ownerFilter) matches(part *message.Event) bool {
 	switch part.Kind {
-	case message.EventIssued:
-		part.ID = receipt.OrderID{} // It would give access to the other owners' receipts of an import.
+	case message.EventIssued, message.EventReclaimed:
+		part.ID = receipt.OrderID{} // It would give access to the other owners' receipts of an import or a retirement.
 		return part.Receipts[0].State.Owner == f.owner
 	case message.EventExported:
 		return slices.Contains(f.inputs[part.ID], part.Versions[0].ID)

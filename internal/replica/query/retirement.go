@@ -20,6 +20,10 @@ func (s *Service) handleRetirementProgress(_ request, retired label.Set) (respon
 	return newJSONResponse(s.config.Ledger.GetRetirementProgress(retired)), nil
 }
 
+func (s *Service) handleSealedExports(_ request, parameters reclaim.ExportsQuery) (response, error) {
+	return newJSONResponse(s.config.Ledger.ListSealedExports(parameters, auditquery.PageBytes)), nil
+}
+
 func (s *Service) handleFirstHeight(request) (response, error) {
 	height, _ := s.config.Store.FirstHeight()
 	return newJSONResponse(height), nil

@@ -85,6 +85,7 @@ var definitions = map[string]definition{
 	reclaim.QueryFirstHeight: {roleOperator, costNone, (*Service).handleFirstHeight},
 	reclaim.QueryProgress:    {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
 	reclaim.QueryDigests:     {roleOperator, costState | costScan, decodeJSON((*Service).handleDigests)},
+	reclaim.QueryExports:     {roleOperator, costState | costScan, decodeJSON((*Service).handleSealedExports)},
 	reclaim.QueryRecords:     {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
 	reclaim.QueryStates:      {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
 	reclaim.QueryProof:       {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},

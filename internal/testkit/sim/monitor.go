@@ -16,6 +16,10 @@ import (
 type chain struct {
 	headers []proof.Header
 	events  []message.Event
+	// eventTimes holds the block time of each of events.
+	eventTimes []receipt.Timestamp
+	// isRetired allows a declaration against the ledger, although it is honest.
+	isRetired bool
 }
 
 type snapshotPosition struct {
@@ -104,6 +108,7 @@ func (s *Simulation) observeCommit(node *Node, encodedHeader, encodedEvents []by
 		s.Tracef("%s commits height %d in view %d", node, header.Height, certified.Certificate.View)
 		known.headers = append(known.headers, header)
 		s.observeEvents(node.ID.Ledger, encodedEvents)
+		known.eventTimes = append(known.eventTimes, slices.Repeat([]receipt.Timestamp{header.Time}, len(known.events)-len(known.eventTimes))...)
 	}
 }
 
@@ -113,7 +118,7 @@ func (s *Simulation) observeEvents(ledger label.LedgerID, encodedEvents []byte) 
 		if err != nil {
 			s.Failf("ledger %d committed a malformed event: %v", ledger, err)
 		}
-		if event.Kind == message.EventLedgerFaulty && !s.Dishonest.Contains(event.Ledger) {
+		if event.Kind == message.EventLedgerFaulty && !s.Dishonest.Contains(event.Ledger) && !s.chains[event.Ledger].isRetired {
 			s.Failf("ledger %d committed evidence against honest ledger %d", ledger, event.Ledger)
 		}
 		s.Tracef("  event %s %x", event.Kind, event.ID[8:12])

@@ -22,6 +22,7 @@ import (
 
 const (
 	authorityPollInterval = 250 * time.Millisecond
+	optionalCallTimeout   = time.Second
 	// retirementTimeout bounds all runs of the command together.
 	retirementTimeout = 10 * LivenessTimeout
 )
@@ -55,10 +56,10 @@ func RunRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, err err
 	})
 
 	network := &authorityNetwork{d, d.elapsed + retirementTimeout}
-	config := retirement.Config{Network: network, Keyring: d.Client.keyring, MaxConcurrency: 1, ReportProgress: d.Tracef}
+	config, signed := network.newCommand(retired)
 	err = errInterrupted
 	for errors.Is(err, errInterrupted) {
-		_, err = retirement.RetireLedger(context.Background(), config, proof.NewRetirement(AuthoritySigner(), d.Manifest.Network, retired, "simulated"))
+		_, err = retirement.RetireLedger(context.Background(), config, signed)
 	}
 	if err != nil {
 		d.Failf("retire ledger %d: %v", retired, err)
@@ -94,12 +95,23 @@ type authorityNetwork struct {
 
 // queryReplicas repeats a query to all replicas of ledger until accept takes an answer, or until timeout.
 func (a *authorityNetwork) queryReplicas(ledger label.LedgerID, kind string, body []byte, accept func(node *Node, answer []byte) bool) error {
+	return a.queryArchive(ledger, 0, kind, body, accept)
+}
+
+// queryArchive is queryReplicas, and fails once the block at height is pruned, unless that is 0.
+func (a *authorityNetwork) queryArchive(ledger label.LedgerID, height uint64, kind string, body []byte, accept func(node *Node, answer []byte) bool) error {
 	isAccepted := false
 	for !isAccepted && a.checkDeadline() == nil {
 		for _, node := range a.Replicas(ledger) {
 			a.Client.Query(node, kind, body, func(answer []byte, err error) { isAccepted = isAccepted || err == nil && accept(node, answer) })
 		}
 		a.RunUntil(authorityPollInterval, func() bool { return isAccepted })
+		if isAccepted || height == 0 {
+			continue
+		}
+		if heights, _ := a.GetArchivedHeights(context.Background(), ledger); height <= heights.After {
+			return fmt.Errorf("block %d is pruned", height)
+		}
 	}
 	return a.checkDeadline()
 }
@@ -112,8 +124,10 @@ func (a *authorityNetwork) checkDeadline() error {
 }
 
 func (a *authorityNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
+	var heights reclaim.Heights
+	_ = json.Unmarshal(body, &heights) // Only archive queries have them.
 	senders := map[string]*Node{}
-	err = a.queryReplicas(ledger, kind, body, func(node *Node, answer []byte) bool {
+	err = a.queryArchive(ledger, min(heights.After+1, heights.Through), kind, body, func(node *Node, answer []byte) bool {
 		previous := cmp.Or(senders[string(answer)], node)
 		senders[string(answer)], matching = node, answer
 		return previous != node
@@ -121,13 +135,20 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, ledger label.LedgerI
 	return matching, err
 }
 
-func (a *authorityNetwork) GetArchivedHeights(_ context.Context, ledger label.LedgerID) (reclaim.Heights, error) {
-	return reclaim.Heights{Through: a.Height(ledger)}, nil
+func (a *authorityNetwork) GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error) {
+	lastHeight := a.Height(ledger)
+	for a.options.Storage.RetentionBytes > 0 && a.checkDeadline() == nil {
+		heights, found := retirement.QueryArchivedHeights(ctx, a, ledger, lastHeight)
+		if found {
+			return heights, nil
+		}
+	}
+	return reclaim.Heights{Through: lastHeight}, a.checkDeadline()
 }
 
 // VerifyRecord expects a proof, since all remaining ledgers are honest.
 func (a *authorityNetwork) VerifyRecord(_ context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error) {
-	err := a.queryReplicas(ledger, reclaim.QueryProof, record.EncodeProofQuery(), func(_ *Node, answer []byte) bool {
+	err := a.queryArchive(ledger, record.Height, reclaim.QueryProof, record.EncodeProofQuery(), func(_ *Node, answer []byte) bool {
 		return record.VerifyProof(a.Client.keyring, answer) == nil
 	})
 	return err == nil, err
@@ -143,6 +164,25 @@ func (a *authorityNetwork) SubmitRequest(_ context.Context, ledger label.LedgerI
 	a.checkSafety()
 	return *call.Event, nil
 }
+
+func (a *authorityNetwork) QueryReplicas(_ context.Context, ledger label.LedgerID, kind string, body []byte) [][]byte {
+	var answers [][]byte
+	for _, node := range a.Replicas(ledger) {
+		a.Client.Query(node, kind, body, func(answer []byte, err error) {
+			if err == nil {
+				answers = append(answers, answer)
+			}
+		})
+	}
+	a.RunUntil(optionalCallTimeout, func() bool { return len(answers) == proof.ReplicaCount })
+	return slices.Clone(answers)
+}
+
+func (a *authorityNetwork) NotifyRetiredLedger(_ context.Context, ledger label.LedgerID, encoded []byte) bool {
+	return a.RunUntil(optionalCallTimeout, a.Client.Submit(message.Request{Kind: message.RequestRetire, Ledger: ledger, Payload: encoded}, nil).IsSaved)
+}
+
+func (*authorityNetwork) IsProvenDishonest(_ context.Context, _, _ label.LedgerID) bool { return false }
 
 func (a *authorityNetwork) WaitForPoll(context.Context) error {
 	a.RunFor(authorityPollInterval)

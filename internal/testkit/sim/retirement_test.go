@@ -11,6 +11,15 @@ var retirementSeedCount = flag.Uint64("retirement-seeds", 12, "number of seeds o
 
 func TestRetirementSeeds(t *testing.T) { testSeeds(t, RunRetirementSeed, *retirementSeedCount) }
 
+func TestHonestRetirementSeeds(t *testing.T) {
+	coverage := runAndReportSeeds(t, RunHonestRetirementSeed, *retirementSeedCount).Coverage
+	for _, name := range []string{"retirement.Pruned", "retirement.AuthorityRelay", "outcome.Refused"} {
+		if coverage[name] == 0 && !*printsTrace {
+			t.Errorf("no seed has reached %s", name)
+		}
+	}
+}
+
 func TestRetirementPlantedBugs(t *testing.T) {
 	arguments := []string{".", "-run", "^TestRetirementSeeds$"}
 	planted.Run(t, []planted.Bug{

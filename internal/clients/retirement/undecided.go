@@ -1,0 +1,116 @@
+package retirement
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// UndecidedPolicy says what becomes of a sale to a retired ledger whose decision no archive or claim shows.
+type UndecidedPolicy string
+
+// The policies. Metal that is held stays in its issuer's registry, so a later run can still apply a claim.
+const (
+	// UndecidedAuto returns the metal to the seller, unless another issuer may have settled the order and pruned the record.
+	UndecidedAuto   UndecidedPolicy = ""
+	UndecidedHold   UndecidedPolicy = "hold"
+	UndecidedReturn UndecidedPolicy = "return"
+)
+
+// undecidedOrder is an order to a retired ledger with transit digests that no known statement consumes.
+type undecidedOrder struct {
+	preimages []*reclaim.Preimage
+	// issuers holds, for each input, the issuers that have its transit digest.
+	issuers map[receipt.Position]label.Set
+	// items holds the known items by index.
+	items map[int]*receipt.Item
+	// inputCount is that of a sealed export, or 0.
+	inputCount int
+	// hasReturn and hasSettle mean that an archive has such a record, which did not apply or was not proven.
+	hasReturn, hasSettle bool
+}
+
+func (p *planner) collectUndecidedOrders() map[receipt.OrderID]*undecidedOrder {
+	orders := map[receipt.OrderID]*undecidedOrder{}
+	for issuer := range p.remaining.All() {
+		for _, preimage := range p.scans[issuer].registry {
+			if preimage.Form != reclaim.FormTransit || !p.retired.Contains(preimage.Order.Header.Destination) {
+				continue
+			}
+			orderID := preimage.Order.ComputeID(p.Keyring.Network())
+			if orders[orderID] == nil {
+				orders[orderID] = &undecidedOrder{issuers: map[receipt.Position]label.Set{}, items: map[int]*receipt.Item{}}
+			}
+			order := orders[orderID]
+			order.preimages, order.issuers[preimage.Position] = append(order.preimages, preimage), order.issuers[preimage.Position].Union(label.NewSet(issuer))
+		}
+	}
+	for _, export := range p.sealedExports {
+		if order := orders[export.OrderID]; order != nil && export.Order != nil {
+			order.inputCount = max(order.inputCount, export.Order.InputCount)
+		}
+	}
+	for _, found := range p.known {
+		if order := orders[found.OrderID]; order != nil {
+			order.hasReturn, order.hasSettle = order.hasReturn || found.Kind == message.KindReturn, order.hasSettle || found.isSettlement()
+			for index := range found.Order.Items {
+				order.items[found.Order.ItemIndex(index)] = &found.Order.Items[index]
+			}
+		}
+	}
+	return orders
+}
+
+func (o *undecidedOrder) mayChangeOwner() bool {
+	return slices.ContainsFunc(o.preimages, func(preimage *reclaim.Preimage) bool {
+		item := o.items[preimage.Position.Item]
+		return item == nil || item.Type != receipt.Split && item.Owner != preimage.State.Owner ||
+			slices.ContainsFunc(item.Outputs, func(output receipt.Output) bool { return output.Owner != preimage.State.Owner })
+	})
+}
+
+// isWhollyInTransit reports whether each of the order's inputs has its transit digest at all its issuers among remaining.
+func (o *undecidedOrder) isWhollyInTransit(remaining label.Set) bool {
+	inputCount := o.inputCount
+	if len(o.items) == o.preimages[0].Order.ItemCount {
+		inputCount = 0
+		for _, item := range o.items {
+			inputCount += len(item.Inputs)
+		}
+	}
+	return len(o.issuers) == inputCount && !slices.ContainsFunc(o.preimages, func(preimage *reclaim.Preimage) bool {
+		return o.issuers[preimage.Position] != preimage.State.Backing.Issuers().Intersect(remaining)
+	})
+}
+
+// mayHavePrunedDecision reports whether an archive starts after the earliest time at which the order can have been decided.
+func (r *run) mayHavePrunedDecision(orderID receipt.OrderID) bool {
+	return slices.ContainsFunc(r.listPrunedLedgers().Members(), func(ledger label.LedgerID) bool {
+		return r.scans[ledger].firstTime > orderID.Deadline().Add(-transition.DecisionHorizon)
+	})
+}
+
+// decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
+func (p *planner) decideUndecidedOrders() {
+	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims = map[*reclaim.Preimage]bool{}, nil, label.Set{}
+	for orderID, order := range p.collectUndecidedOrders() {
+		destination := order.preimages[0].Order.Header.Destination
+		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
+			continue
+		}
+		mayBeSettled := (order.hasSettle || !order.isWhollyInTransit(p.remaining)) && p.mayHavePrunedDecision(orderID)
+		if p.Undecided == UndecidedReturn || p.Undecided == UndecidedAuto && !mayBeSettled {
+			p.report.ReturnedOrders = append(p.report.ReturnedOrders, orderID)
+			continue
+		}
+		p.report.HeldOrders = append(p.report.HeldOrders, orderID)
+		p.report.AwaitingClaims.Add(destination)
+		for _, preimage := range order.preimages {
+			p.heldPreimages[preimage] = true
+		}
+	}
+}

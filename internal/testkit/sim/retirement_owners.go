@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// RunHonestRetirementSeed retires an honest ledger whose messages to one issuer are late, in a network that
+// prunes for every second seed. The ledger is destroyed and all claims are given, or it keeps trading and
+// is drained. At the end, each owner must hold exactly what the settled orders have left it.
+func RunHonestRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
+	defer convertPanic(seed, &err)
+	const retired = 0
+	options := drawOptions(seed).WithFrequentCompactions()
+	options.Trace, options.Storage.RetentionBytes = trace, int64(seed%2)
+	options.Replica.MaxPendingBytes = DefaultOptions(seed).Replica.MaxPendingBytes
+	options.Policies = slices.Repeat([]proof.Policies{proof.DefaultPolicies()}, dishonestLedgerCount)
+	d, targets := startDishonestRun(options, label.Set{})
+	defer d.Close()
+	d.RunFor(d.DrawDuration(faultPhase/2, faultPhase))
+	d.scheduleActions(dishonestOrderCount, d.submitRandomOrder)
+	receiver, isCutOff := label.LedgerID(1+d.Random.IntN(dishonestLedgerCount-1)), true
+	d.DropPackets(func(packet *Packet) bool {
+		return isCutOff && packet.Frame != nil && packet.From.ID.Ledger == retired && packet.To.ID.Ledger == receiver
+	})
+	d.RunFor(faultPhase + maxFaultDuration)
+	enableRecovery(targets)
+	d.startHonestLedgers()
+	d.scheduleActions(dishonestOrderCount, d.submitRandomOrder)
+	d.RunFor(d.DrawDuration(0, faultPhase))
+	d.RunUntil(LivenessTimeout, func() bool { return d.checkSafety() != nil })
+
+	network := d.beginRetirement(retired)
+	isDestroyed := seed/2%2 == 0
+	if isDestroyed {
+		ApplyToNodes(d.Replicas(retired), (*Node).Kill)
+	}
+	d.Schedule(d.DrawDuration(0, faultPhase), func() { isCutOff = false })
+	report := network.retireLedger(retired, isDestroyed)
+	if !report.Pruned.IsEmpty() {
+		d.Coverage["retirement.Pruned"]++
+		network.retireLedger(retired, true)
+	}
+	d.RunFor(faultPhase)
+	d.WaitUntil(LivenessTimeout, func() error {
+		return errors.Join(d.checkConvergence(), soundness.CheckMetalIsLive(d.checkSafety()), d.checkOwners())
+	})
+	return d.Coverage, d.err
+}
+
+// beginRetirement excludes an honest ledger from the soundness statement.
+func (d *dishonestNetwork) beginRetirement(retired label.LedgerID) *authorityNetwork {
+	d.honest.Remove(retired)
+	d.chains[retired].isRetired = true
+	return &authorityNetwork{d, d.elapsed + retirementTimeout}
+}
+
+func (a *authorityNetwork) newCommand(retired label.LedgerID) (retirement.Config, *proof.Retirement) {
+	config := retirement.Config{Network: a, Keyring: a.Client.keyring, MaxConcurrency: 1, ReportProgress: a.Tracef}
+	return config, proof.NewRetirement(AuthoritySigner(), a.Manifest.Network, retired, "simulated")
+}
+
+// retireLedger repeats the command until it ends. As an authority would, it drops the claims
+// that the command names, and returns the held orders once it has given all claims.
+func (a *authorityNetwork) retireLedger(retired label.LedgerID, hasClaims bool) (report retirement.Report) {
+	config, signed := a.newCommand(retired)
+	err := retirement.PrepareSeal(context.Background(), config, retirement.DrainConfig{Network: a}, signed)
+	if hasClaims {
+		a.addClaims(&config, retired)
+	}
+	for isDone := err != nil; !isDone; {
+		report, err = retirement.RetireLedger(context.Background(), config, signed)
+		unapplied, hasUnapplied := errors.AsType[*retirement.UnappliedClaimsError](err)
+		if hasUnapplied {
+			a.Coverage["retirement.UnappliedClaims"]++
+			config.ProvenTrades = slices.DeleteFunc(config.ProvenTrades, func(trade retirement.ProvenTrade) bool { return slices.Contains(unapplied.Names, trade.Name) })
+		}
+		mustReturn := hasClaims && len(report.HeldOrders) > 0
+		if mustReturn {
+			config.Undecided = retirement.UndecidedReturn
+		}
+		isDone = !hasUnapplied && !mustReturn && !errors.Is(err, errInterrupted)
+	}
+	if err != nil {
+		a.Failf("retire ledger %d: %v", retired, err)
+	}
+	return report
+}
+
+// addClaims adds a proof of each order that ledger has settled, and the file of each order of which it is a source.
+func (d *dishonestNetwork) addClaims(config *retirement.Config, ledger label.LedgerID) {
+	for _, order := range d.listSettledOrders(ledger) {
+		isSettlement := func(event message.Event) bool { return event.ID == order.id && event.Kind == message.EventSettled }
+		config.ProvenTrades = append(config.ProvenTrades, retirement.ProvenTrade{
+			Name: order.id.String(), Request: &order.request, InputStates: order.states, Time: d.chains[ledger].eventTimes[slices.IndexFunc(d.Events(ledger), isSettlement)],
+		})
+	}
+	for _, order := range d.orders {
+		if order.request.Order.Sources().Contains(ledger) {
+			config.SuppliedOrders = append(config.SuppliedOrders, retirement.SuppliedOrder{Request: &order.request, InputStates: order.states})
+		}
+	}
+}
+
+func (d *dishonestNetwork) listSettledOrders(ledger label.LedgerID) []*knownOrder {
+	isSettled := map[receipt.OrderID]bool{}
+	for _, event := range d.Events(ledger) {
+		isSettled[event.ID] = isSettled[event.ID] || event.Kind == message.EventSettled
+	}
+	return slices.DeleteFunc(slices.Clone(d.orders), func(order *knownOrder) bool { return !isSettled[order.id] })
+}
+
+// checkOwners compares each owner's live metal of each honest issuer with the sum of all issuances and settlements.
+func (d *dishonestNetwork) checkOwners() error {
+	differences := map[string]int64{}
+	addState := func(state *receipt.State, sign int64) {
+		for _, share := range state.Backing {
+			if d.honest.Contains(share.Issuer) {
+				differences[fmt.Sprintf("owner %.8s of issuer %d", state.Owner, share.Issuer)] += sign * int64(share.Quantity)
+			}
+		}
+	}
+	for ledger := range d.Ledgers().All() {
+		for _, event := range d.Events(ledger) {
+			for _, view := range event.Receipts {
+				if event.Kind == message.EventIssued || event.Kind == message.EventSettled {
+					addState(&view.State, -1)
+				}
+			}
+		}
+		for _, order := range d.listSettledOrders(ledger) {
+			for _, state := range order.states {
+				addState(&state, 1)
+			}
+		}
+	}
+	for _, current := range d.checkSafety() {
+		current.ScanReceipts(0, func(view *message.ReceiptView) bool {
+			addState(&view.State, 1)
+			return true
+		})
+	}
+	maps.DeleteFunc(differences, func(_ string, difference int64) bool { return difference == 0 })
+	if len(differences) > 0 {
+		return fmt.Errorf("the holdings differ from the settled orders by %v", differences)
+	}
+	return nil
+}

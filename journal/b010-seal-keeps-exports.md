@@ -1,0 +1,16 @@
+# B10: with pruning, a seal destroyed an OUTGOING receipt
+
+**Found by** an independent test of retirement. The receipt became `MOVED`, nothing was reclaimed, and no claim helped.
+
+**Cause.** The seal replaced the last copy of the state by a tombstone, and released the block with the order.
+
+**Fix.** Under rules version 3 an open export stores its order's summary, and the seal copies that and the states to `sealed_exports`. A pinned block would not do,
+because pins end at a size limit. For an export of earlier rules the pin stays. The command also takes preimages from other ledgers' archives, and matches claimed states with archived
+orders. It refuses to seal while a ledger on rules version 2 has a pruned archive.
+
+The new simulator run found a related gap: when an order *from* the retired ledger was refused or undecided and every archive had pruned it, no proof had its
+preimage. An order file is now accepted as a claim. Without one, that metal stays stranded, with the warning about pruning.
+
+**Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
+
+**Tests.** `TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned`, `TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported`, `TestHonestRetirementSeeds`.
