@@ -68,6 +68,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	inputs, events := result.Inputs, result.Events
 	a.pool.MarkCommitted(a.engine.Ledger().ListExecutedRequests(inputs.Requests))
 	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
+	a.chargeReserve(block, inputs)
 	events.SetCertifiedHeader(certified)
 	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)
 	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, result.ListIndexKeys(), result.OwnerKeys...)

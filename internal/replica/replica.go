@@ -75,6 +75,7 @@ type Replica struct {
 	committedAt, sweepAt, idleSyncAt clock.Instant
 	view                             uint64
 	comparedManifests                manifestPair
+	usedReserveBytes                 int
 	// counters holds those that no component counts.
 	counters Counters
 }
@@ -158,6 +159,7 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 		return clock.Never, r.loop.Err()
 	}
 	r.followView()
+	r.maybeProtectReserve()
 	// Results of a commit leave before the work on the next block starts.
 	next = r.endpoint.Advance(r.loop.Now())
 	r.queries.ServeDeferred()
@@ -178,7 +180,7 @@ func (r *Replica) followView() {
 	r.endpoint.LimitForwards(r.core.CongestionWindow())
 	r.endpoint.SetView(r.loop.Now(), view)
 	if view != r.view {
-		r.view = view
+		r.view, r.usedReserveBytes = view, 0
 		r.loop.Logger().Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.engine.CommittedHeight())
 		r.pool.ReverifyProofs()
 		r.pool.RestartForwards()

@@ -11,7 +11,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Arrivals are verified in the background, without waiting for the next
@@ -110,15 +109,10 @@ func (p *Pool) AdmitArrivals() {
 // selectBatch moves the arrivals of the next batch to the front, and returns their number. Each sender's keep their order.
 func (p *Pool) selectBatch() int {
 	var deferred []arrival
-	type sender struct {
-		certificate receipt.PublicKey
-		isForwarded bool
-		forwarder   uint8
-	}
 	batchBytes := map[sender]int{}
 	p.arrivals = slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
-		switch key := (sender{entry.Session.Client().Key, entry.isForwarded, entry.forwarder}); {
-		case !entry.Session.IsReplica() && p.invalidBudget.isExhausted(key.certificate, p.loop.Now()):
+		switch key := entry.getSender(); {
+		case !entry.Session.IsReplica() && p.invalidBudget.isExhausted(key, p.loop.Now()):
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
 			entry.SendError(api.ErrorCode_OVERLOADED, errTooManyInvalid)
 		case batchBytes[key] >= maxBatchBytesPerSender:
@@ -207,7 +201,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 
 func (p *Pool) refuseInvalid(entry *arrival, cause error) {
 	p.invalidCount++
-	p.invalidBudget.chargeBytes(entry.Session.Client().Key, p.loop.Now(), len(entry.encoded))
+	p.invalidBudget.chargeBytes(entry.getSender(), p.loop.Now(), len(entry.encoded))
 	entry.SendError(api.ErrorCode_INVALID, cause)
 }
 

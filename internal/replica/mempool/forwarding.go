@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -151,7 +152,12 @@ func (p *Pool) HandleForwardedRequests(from uint8, body []byte) {
 		return
 	}
 	entry := arrival{Reply: session.Reply{Session: p.replicaSessions[from]}, isForwarded: true, forwarder: from}
+	storageCode, _ := p.config.CheckStorage()
 	for _, entry.encoded = range requests {
+		// An honest follower sheds too. What it still holds is repeated, or causes a view change.
+		if storageCode == api.ErrorCode_OVERLOADED && !p.tryChargeReserve(entry.getSender(), entry.encoded) {
+			continue
+		}
 		if entry.Session.PendingBytes() >= forwardReserveBytes {
 			p.enqueueArrival(entry)
 			continue

@@ -67,3 +67,17 @@ func TestParticipantCannotFillTheDiskReserve(t *testing.T) {
 		t.Errorf("the pool has %d requests, expected %d: only the second client has a budget", f.Len(), admittedCount+1)
 	}
 }
+
+func TestFollowerCannotFillTheDiskReserve(t *testing.T) {
+	f := newFixture(t, 0, 64<<20)
+	f.config.CheckStorage = func() (api.ErrorCode, error) { return api.ErrorCode_OVERLOADED, errors.New("the disk is full") }
+	frame := blockdata.AppendList(nil, [][]byte{f.encodeHeavyRead(time.Minute)})
+	for range 100 {
+		f.HandleForwardedRequests(1, frame)
+	}
+	admittedCount := f.Len()
+	f.HandleForwardedRequests(2, frame)
+	if admittedCount > 10 || f.Len() != admittedCount+1 {
+		t.Errorf("the followers added %d and %d requests, expected at most 10 and exactly 1", admittedCount, f.Len()-admittedCount)
+	}
+}

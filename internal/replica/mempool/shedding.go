@@ -73,10 +73,15 @@ func (p *Pool) tryUseReserve(client session.Client, encoded []byte) bool {
 		return false
 	case kind != message.RequestRead && client.CanSeeLedger(p.loop.ID().Ledger):
 		return true
-	case p.reserveBudget.isExhausted(client.Key, p.loop.Now()):
+	}
+	return p.tryChargeReserve(sender{certificate: client.Key}, encoded)
+}
+
+func (p *Pool) tryChargeReserve(key sender, encoded []byte) bool {
+	if p.reserveBudget.isExhausted(key, p.loop.Now()) {
 		return false
 	}
-	p.reserveBudget.chargeBytes(client.Key, p.loop.Now(), blockOverheadBytes+reserveExpansion*len(encoded))
+	p.reserveBudget.chargeBytes(key, p.loop.Now(), blockOverheadBytes+reserveExpansion*len(encoded))
 	return true
 }
 

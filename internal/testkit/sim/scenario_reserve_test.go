@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica"
+)
+
+func TestLeaderThatFillsTheDiskReserveIsReplaced(t *testing.T) {
+	t.Parallel()
+	options, shortage := DefaultOptions(1), errors.New("scripted")
+	options.LedgerCount, options.Storage.SegmentBytes = 1, 4<<20
+	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
+		if node.ID.Index > 0 {
+			config.CheckStorage = func(int64) error { return shortage }
+		}
+		return host
+	}
+	runScenario(t, options, func(s scenario) {
+		// A leader that hears of no shortage admits what a liar would invent.
+		s.DropPackets(func(p *Packet) bool {
+			return p.To == s.Nodes[0] && len(p.Frame) > 0 && p.Frame[0] == replica.FrameStorageShortage
+		})
+		s.AwaitReplicas()
+		s.RunFor(5 * time.Second)
+		for count := 0; count < 16 && s.Nodes[0].Status().View == 0; count++ {
+			s.submitPadding(1<<20, s.Nodes[0])
+			s.RunFor(time.Second)
+		}
+		status := s.Nodes[1].Status()
+		s.expect(status.View == 1 && status.PayloadBytesCommitted < 6<<20,
+			"the ledger logged %d bytes until view %d, expected under 6 MiB and view 1", status.PayloadBytesCommitted, status.View)
+		shortage = nil
+	})
+}
