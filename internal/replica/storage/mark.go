@@ -132,8 +132,8 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 
 func (m *MarkFile) writeFile() error {
 	envelope := encodeVersionedEnvelope(markMagic, markFormatVersion, codec.AppendBytes(codec.AppendBytes(nil, []byte(m.fileIdentity)), m.mark))
-	if len(envelope) > markFileBytes {
-		return fmt.Errorf("%s has %d bytes, limit is %d", m.location.Name, len(envelope), markFileBytes)
+	if len(envelope) > stampOffset {
+		return fmt.Errorf("%s has %d bytes, limit is %d", m.location.Name, len(envelope), stampOffset)
 	}
 	var sector [markFileBytes]byte
 	copy(sector[:], envelope)

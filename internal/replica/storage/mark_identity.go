@@ -17,23 +17,24 @@ const maxWriteTimestampGap = 20 * time.Millisecond
 // as the mark of the data directory at dataPath.
 func NewMarkLocation(dataPath, markPath string) MarkLocation {
 	return MarkLocation{
-		Directory: NewDirectoryFS(filepath.Dir(markPath)), Name: filepath.Base(markPath),
+		Directory: stampedFS{NewDirectoryFS(filepath.Dir(markPath))}, Name: filepath.Base(markPath),
 		ReadFileIdentity: func() (string, error) { return readFileIdentity(filepath.Join(dataPath, AnchorFileName), markPath) },
 	}
 }
 
 // readFileIdentity relies on the anchor's ctime, which no copy can preserve: inode
 // numbers are reused, and cp keeps the inode of a file that it overwrites. A tool
-// that skips the unchanged anchor, as rsync does, replaces the mark's inode or sets
-// its mtime back. Device numbers are left out, because a reboot can change them.
+// that skips the unchanged anchor, as rsync does, changes the mark's inode, sets its mtime
+// back, or leaves it with a ctime after its stamp. Device numbers are left out, because a reboot can change them.
 func readFileIdentity(anchorPath, markPath string) (string, error) {
 	anchor, anchorErr := readDurableStatus(anchorPath)
 	mark, markErr := readDurableStatus(markPath)
-	if err := errors.Join(anchorErr, markErr); err != nil {
+	content, readErr := os.ReadFile(markPath)
+	if err := errors.Join(anchorErr, markErr, readErr); err != nil {
 		return "", err
 	}
 	isBackdated := time.Duration(mark.Ctim.Nano()-mark.Mtim.Nano()) > maxWriteTimestampGap
-	return fmt.Sprint(anchor.Ino, anchor.Ctim.Nano(), mark.Ino, isBackdated), nil
+	return fmt.Sprint(anchor.Ino, anchor.Ctim.Nano(), mark.Ino, isBackdated || isChangedAfterStamp(content, mark.Ctim.Nano())), nil
 }
 
 // readDurableStatus calls fsync first, because fdatasync does not make timestamps durable.

@@ -43,6 +43,7 @@ func TestMarkBindingDetectsCopies(t *testing.T) {
 		"copy_renamed":      {"rm -r replica && mv copy replica", false},
 		"mark_replaced":     {"cp copy/mark new && mv new replica/mark", false},
 		"mark_backdated":    {"cp -p copy/mark replica/mark", false},
+		"mark_overwritten":  {"sleep 1 && cp copy/mark replica/mark", false},
 		"mark_removed":      {"rm replica/mark", false},
 		"mark_damaged":      {"echo text > replica/mark", false},
 		"released_copy_put": {"rm replica/data/ANCHOR", false},
