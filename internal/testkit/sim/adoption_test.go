@@ -16,7 +16,9 @@ func TestAdoptionWithStoppedForeignReplicas(t *testing.T) {
 		ApplyToNodes(nodes, moveVolumes)
 		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
 		s.RunFor(10 * time.Second)
-		ApplyToNodes(nodes, func(node *Node) { s.expect(!node.Status().Recovering, "replica %s has not confirmed its adoption", node) })
+		ApplyToNodes(nodes, func(node *Node) {
+			s.expect(!node.Status().Recovering, "replica %s has not confirmed its adoption", node)
+		})
 		s.moveReceipt(state, issuer)
 	})
 	runUnderLoad(t, "two_in_one_ledger", func(s scenario) {
