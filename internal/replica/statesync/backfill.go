@@ -27,6 +27,8 @@ type backfill struct {
 	*Syncer
 	source  uint8
 	timeout time.Duration
+	// roundDurations has the time that each peer last took as the source, or 0.
+	roundDurations [proof.ReplicaCount]time.Duration
 	// failureCount is the number of consecutive rounds without a result.
 	failureCount int
 	// isCompact selects the form to request. Each gap starts with whole entries, which
@@ -192,7 +194,7 @@ func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
 
 // handleTimeout tries the other form once each peer has failed as the source.
 func (b *backfill) handleTimeout() {
-	b.finishRound()
+	b.finishRound(maxRequestTimeout)
 	b.failureCount++
 	if b.hasTriedAllPeers() {
 		b.timeout = min(2*b.timeout, maxRequestTimeout)
@@ -204,14 +206,28 @@ func (b *backfill) handleTimeout() {
 
 func (b *backfill) hasTriedAllPeers() bool { return b.failureCount >= proof.ReplicaCount-1 }
 
-// finishRound keeps the source only if it sent as many entries as any other peer
-// could have, so that a liar cannot slow the backfill to one entry per round.
-func (b *backfill) finishRound() {
+// finishRound selects the fastest peer as the next source. One that sent fewer entries than
+// another could have counts as the slowest, so that a liar cannot slow the backfill either way.
+func (b *backfill) finishRound(duration time.Duration) {
 	entryCount := len(b.round.selectAttestedEntries(b.source))
 	if entryCount == 0 || slices.ContainsFunc(b.round.digests[:], func(digests [][32]byte) bool { return len(digests) > entryCount }) {
-		b.source = b.selectNextPeer(b.source)
+		b.roundDurations[b.source], b.source = maxRequestTimeout, b.selectNextPeer(b.source)
+	} else {
+		b.roundDurations[b.source] = duration
+		b.selectFastestSource()
 	}
 	b.round = nil
+}
+
+// selectFastestSource ages the durations, so that a peer that was slow once is tried again.
+func (b *backfill) selectFastestSource() {
+	const decayRounds = 256
+	for peer := range b.iteratePeers {
+		b.roundDurations[peer] -= b.roundDurations[peer] / decayRounds
+		if b.roundDurations[peer] < b.roundDurations[b.source] {
+			b.source = peer
+		}
+	}
 }
 
 func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration time.Duration) {
@@ -225,14 +241,15 @@ func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration tim
 			b.timeout = min(max(4*roundDuration, minRequestTimeout), maxRequestTimeout)
 			b.addVerifiedEntries(entries)
 		}
-		b.finishRound()
+		b.finishRound(roundDuration)
 	})
 }
 
+// addVerifiedEntries copies entries, because a liar can pad the frame that they alias.
 func (b *backfill) addVerifiedEntries(entries []storagetypes.Entry) {
 	b.failureCount = 0
 	for _, entry := range entries {
-		b.verified, b.verifiedBytes = append(b.verified, entry), b.verifiedBytes+entry.SizeBytes()
+		b.verified, b.verifiedBytes = append(b.verified, entry.Clone()), b.verifiedBytes+entry.SizeBytes()
 	}
 }
 

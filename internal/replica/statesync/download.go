@@ -103,7 +103,7 @@ func (f *fetcher) handleChunk(now clock.Instant, from uint8, response *Message) 
 	source.timeout = min(max(source.timeout/2, 2*now.Sub(cmp.Or(source.responseTime, now))), maxRequestTimeout)
 	source.activityTime, source.responseTime, source.hasTimedOut = now, now, false
 	if index >= d.storedCount && d.chunks[index] == nil {
-		d.chunks[index], d.progressTime = response.Data, now
+		d.chunks[index], d.progressTime = slices.Clone(response.Data), now
 	}
 }
 

@@ -49,6 +49,11 @@ func (e *Entry) Decode(r *codec.Reader) {
 	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), false}
 }
 
+// Clone returns a copy that shares no memory with e.
+func (e *Entry) Clone() Entry {
+	return Entry{e.Height, e.Time, slices.Clone(e.Block), slices.Clone(e.CertifiedHeader), slices.Clone(e.Events), slices.Clone(e.Fingerprints), e.IsCompact}
+}
+
 // SizeBytes returns the total length of the variable fields.
 func (e *Entry) SizeBytes() int {
 	return len(e.Block) + len(e.CertifiedHeader) + len(e.Events) + len(e.Fingerprints)
