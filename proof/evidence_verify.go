@@ -193,6 +193,11 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 // FindEvidence returns the evidence that one or two proven statements amount
 // to, in either order, or nil if they are none. It attaches keyring's epochs.
 func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
+	return FindEvidenceWithEpochs(keyring, [2][]byte{}, statements...)
+}
+
+// FindEvidenceWithEpochs is FindEvidence, but attaches epochChains[i], unless it is empty, to statements[i].
+func FindEvidenceWithEpochs(keyring *Keyring, epochChains [2][]byte, statements ...StatementProof) *Evidence {
 	evidence := &Evidence{Kind: EvidenceInvalidStatement, Statements: statements}
 	if len(statements) == 2 {
 		switch wire.PeekKind(statements[0].Message) {
@@ -200,6 +205,7 @@ func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
 			evidence.Kind = EvidenceDoubleExport
 		case message.KindReturn:
 			evidence.Kind, evidence.Statements = EvidenceSettleAndReturn, []StatementProof{statements[1], statements[0]}
+			epochChains[0], epochChains[1] = epochChains[1], epochChains[0]
 		default:
 			evidence.Kind = EvidenceSettleAndReturn
 		}
@@ -208,6 +214,11 @@ func FindEvidence(keyring *Keyring, statements ...StatementProof) *Evidence {
 		return nil
 	}
 	evidence.AttachEpochs(keyring)
+	for index, chain := range epochChains {
+		if len(chain) > 0 {
+			evidence.EpochChains[index] = chain
+		}
+	}
 	if evidence.verifyProofs(keyring) != nil {
 		return nil
 	}

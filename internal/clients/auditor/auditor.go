@@ -26,6 +26,8 @@ import (
 const (
 	// maxQueuedSuspects bounds the observations of one author that wait for an investigation.
 	maxQueuedSuspects = 64
+	// maxDeferredConflicts bounds the conflicting observations of one author that wait outside its full queue.
+	maxDeferredConflicts = 1 << 16
 	// manifestInterval is the period at which the auditor looks for admitted ledgers.
 	manifestInterval = 5 * time.Second
 )
@@ -48,6 +50,7 @@ func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, Ma
 
 type auditor struct {
 	client     *client.Client
+	archives   archiveClient
 	options    Options
 	logger     *slog.Logger
 	tracker    *tracker
@@ -65,6 +68,8 @@ type auditor struct {
 	// conflicts precedes both, and holds the observations of class observationConflicting.
 	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditquery.Observation
 	hasOverflowed                    [label.MaxLedgers]atomic.Bool
+	// deferredConflicts refills conflicts. The mutex of progress guards it.
+	deferredConflicts [label.MaxLedgers][]auditquery.Observation
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
 	// caughtUpAt is, by ledger, the start of the last poll that left no known block unread, in Unix nanoseconds.
@@ -81,7 +86,7 @@ type auditor struct {
 	stallExtension time.Duration
 
 	observationCount, suspectCount, droppedCount, evidenceCount, alarmCount, evictedCount prometheus.Counter
-	brokenPathCount, challengeCount, prunedGapCount                                       prometheus.Counter
+	brokenPathCount, challengeCount, prunedGapCount, unverifiedCount                      prometheus.Counter
 
 	scanPassCount      *prometheus.CounterVec
 	backfillBlockCount prometheus.Gauge
@@ -95,19 +100,20 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		return incident.SubmitAccusation(ctx, connection, accusation)
 	}
 	a := &auditor{
-		client: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
+		client: connection, archives: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
-		challenger: &challenger{client: connection, logger: logger},
+		challenger: newChallenger(connection, logger),
 		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(), progress: newProgress(),
 		observationCount: newCounter("claims_total", "Exports and order outcomes checked."),
 		suspectCount:     newCounter("suspects_total", "Observations that may conflict with an earlier one."),
 		droppedCount:     newCounter("suspects_dropped_total", "Suspects not investigated because their author's queue was full."),
 		evidenceCount:    newCounter("evidence_total", "Ledgers proven dishonest."),
-		alarmCount:       newCounter("alarms_total", "Receipts found live twice without evidence."),
+		alarmCount:       newCounter("alarms_total", "Receipts found live twice without evidence, and lies whose proof is too large."),
 		evictedCount:     newCounter("receipts_evicted_total", "Records of exports or locations that were discarded because of --max-receipts."),
 		brokenPathCount:  newCounter("broken_paths_total", "Investigations of a receipt that a ledger exported without a known arrival."),
 		challengeCount:   newCounter("challenges_total", "Version gaps that their exporter did not answer."),
 		prunedGapCount:   newCounter("pruned_gaps_total", "Version gaps whose exporter says that it has pruned the arrival."),
+		unverifiedCount:  newCounter("unverified_answers_total", "Answers of replicas with a statement that does not verify."),
 		scanPassCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "scan_passes_total", Help: "Complete scans of the ledger's live receipts.",
 		}, []string{"ledger"}),
@@ -220,6 +226,11 @@ func (a *auditor) queueSuspect(added suspect, isOld bool) {
 	case queue <- added.Observation:
 		a.progress.suspects[added.Observation] = added.class
 	default:
+		if deferred := &a.deferredConflicts[added.Author]; added.class == observationConflicting && len(*deferred) < maxDeferredConflicts {
+			*deferred = append(*deferred, added.Observation)
+			a.progress.suspects[added.Observation] = added.class
+			return
+		}
 		a.droppedCount.Inc()
 		if !a.hasOverflowed[added.Author].Swap(true) {
 			a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", added.Author, "limit", maxQueuedSuspects)

@@ -2,13 +2,18 @@ package auditor
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -17,65 +22,124 @@ import (
 )
 
 const (
-	// maxChallengesPerExporter bounds the challenges that are being submitted. A further one replaces the oldest.
+	// maxChallengesPerExporter bounds the challenges that are being submitted. A further one replaces the
+	// oldest, but not while that waits behind another challenge at some ledger, for up to maxChallengeWait.
 	maxChallengesPerExporter = 4
+	maxChallengeWait         = 5 * time.Minute
+	maxTrackedChallenges     = 1 << 16
 	// The period of the submissions of a challenge doubles from resubmissionInterval up to maxChallengeInterval.
 	maxChallengeInterval = 30 * time.Second
 )
 
-// challenger gets challenges committed. It is safe for concurrent use.
+// challenger gets challenges committed. A ledger keeps one open challenge per exporter, so each
+// gets them in the order of the queue. Answerable ones could otherwise overtake another forever.
+// It is safe for concurrent use.
 type challenger struct {
-	client      *client.Client
-	logger      *slog.Logger
-	mutex       sync.Mutex
-	cancels     [label.MaxLedgers][]context.CancelFunc
-	submissions sync.WaitGroup
+	client archiveClient
+	logger *slog.Logger
+	// mutex guards queues and their entries' mutable fields.
+	mutex  sync.Mutex
+	queues [label.MaxLedgers][]*queuedChallenge
+	// queuedHashes keeps a repeated investigation from filling the queue with the same challenges.
+	queuedHashes recentMap[proof.Hash]
+	submissions  sync.WaitGroup
 }
 
-// submitChallenge submits the challenge of gap in the background to every ledger but the
-// exporter. Ledgers do not forward it, so this continues for those that are down or admitted later.
-func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGap) {
-	ctx, cancel := context.WithCancel(ctx)
+func newChallenger(connection archiveClient, logger *slog.Logger) *challenger {
+	return &challenger{client: connection, logger: logger, queuedHashes: newRecentMap[proof.Hash](maxTrackedChallenges)}
+}
+
+type queuedChallenge struct {
+	gap      challenge.ProvenGap
+	witness  *proof.EventProof
+	queuedAt time.Time
+	cancel   context.CancelFunc
+
+	committedBy label.Set
+	// waitingAt holds the ledgers that have not been tried, or at which an earlier challenge is open.
+	waitingAt label.Set
+}
+
+// submitChallenge submits the challenge of gap in the background to every ledger but the exporter. Ledgers
+// do not forward it, so this continues for those that are down or admitted later. witness may be nil.
+func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGap, witness *proof.EventProof) (isNew, isQueued bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cancels := &c.cancels[gap.Exporter]
-	if len(*cancels) == maxChallengesPerExporter {
-		(*cancels)[0]()
-		*cancels = (*cancels)[1:]
+	queue := c.queues[gap.Exporter]
+	hash := sha256.Sum256(codec.AppendBool(gap.AppendTo(nil), witness != nil))
+	key := binary.BigEndian.Uint64(hash[:])
+	if queuedHash, _ := c.queuedHashes.getValue(key); queuedHash == hash {
+		return false, true
 	}
-	*cancels = append(*cancels, cancel)
+	if len(queue) == maxChallengesPerExporter {
+		if !queue[0].waitingAt.IsEmpty() && time.Since(queue[0].queuedAt) < maxChallengeWait {
+			return false, false
+		}
+		queue[0].cancel()
+		queue = queue[1:]
+	}
+	c.queuedHashes.setValue(key, hash, false)
+	ctx, cancel := context.WithCancel(ctx)
+	added := &queuedChallenge{gap: gap, witness: witness, queuedAt: time.Now(), cancel: cancel, committedBy: label.NewSet(gap.Exporter)}
+	added.waitingAt = c.client.Keyring().RemainingLedgers().Subtract(added.committedBy)
+	c.queues[gap.Exporter] = append(queue, added)
 	c.submissions.Go(func() {
-		skipped := label.NewSet(gap.Exporter)
 		for delay := resubmissionInterval; ctx.Err() == nil; delay = min(2*delay, maxChallengeInterval) {
-			skipped = skipped.Union(c.submitToLedgers(ctx, gap, skipped))
+			c.submitToLedgers(ctx, added)
 			timing.Sleep(ctx, delay)
 		}
 	})
+	return true, true
 }
 
-// submitToLedgers makes one attempt at each ledger that is not in skipped.
-func (c *challenger) submitToLedgers(ctx context.Context, gap challenge.ProvenGap, skipped label.Set) (committedBy label.Set) {
+// listReceivers returns the ledgers that lack queued, and at which no earlier challenge of the queue waits.
+func (c *challenger) listReceivers(queued *queuedChallenge) label.Set {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	receivers, queue := c.client.Keyring().RemainingLedgers().Subtract(queued.committedBy), c.queues[queued.gap.Exporter]
+	for _, earlier := range queue[:max(0, slices.Index(queue, queued))] {
+		receivers = receivers.Subtract(earlier.waitingAt)
+	}
+	return receivers
+}
+
+// submitToLedgers makes one attempt at each receiver of queued.
+func (c *challenger) submitToLedgers(ctx context.Context, queued *queuedChallenge) {
+	receivers := c.listReceivers(queued)
+	outcomes, errs := incident.CallLedgers(receivers, func(ledger label.LedgerID) (client.Outcome, error) {
+		outcome, err := c.submitToLedger(ctx, ledger, &queued.gap, queued.witness)
+		if queued.witness != nil && outcome.Status != client.Saved && outcome.Reason != message.ReasonChallengeOpen {
+			// Rules version 2 takes only this form. The other is repeated until that ledger has upgraded.
+			_, plainErr := c.submitToLedger(ctx, ledger, &queued.gap, nil)
+			err = errors.Join(err, plainErr)
+		}
+		return outcome, err
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queued.waitingAt = queued.waitingAt.Subtract(receivers)
+	for ledger := range receivers.All() {
+		switch {
+		case errs[ledger] != nil:
+			c.logger.Warn("cannot submit a challenge; retrying", "ledger", ledger, "exporter", queued.gap.Exporter, "error", errs[ledger])
+		case outcomes[ledger].Status == client.Saved:
+			queued.committedBy.Add(ledger)
+		case outcomes[ledger].Reason == message.ReasonChallengeOpen:
+			queued.waitingAt.Add(ledger)
+		}
+	}
+}
+
+func (c *challenger) submitToLedger(ctx context.Context, ledger label.LedgerID, gap *challenge.ProvenGap, witness *proof.EventProof) (client.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
 	defer cancel()
+	network := c.client.Keyring().Network()
 	certificate, signer := c.client.Identity()
 	submission := challenge.Submission{
-		Challenge: challenge.New(c.client.Network(), gap.Gap, certificate, signer), Statements: proof.Relay{Statements: gap.Statements},
+		Challenge: challenge.New(network, gap.Gap, certificate, signer), Statements: proof.Relay{Statements: gap.Statements}, Witness: witness,
 	}
-	payload, deadline := submission.AppendTo(nil), receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
-	isSaved, errs := incident.CallLedgers(c.client.Keyring().RemainingLedgers(), func(ledger label.LedgerID) (bool, error) {
-		if skipped.Contains(ledger) {
-			return false, nil
-		}
-		request := message.Request{Kind: message.RequestChallenge, Ledger: ledger, Deadline: deadline, Payload: payload}
-		outcome, err := c.client.Submit(ctx, client.NewRequest(c.client.Network(), request))
-		return err == nil && outcome.Status == client.Saved, err
-	})
-	for ledger, err := range errs {
-		if isSaved[ledger] {
-			committedBy.Add(label.LedgerID(ledger))
-		} else if err != nil {
-			c.logger.Warn("cannot submit a challenge; retrying", "ledger", ledger, "exporter", gap.Exporter, "error", err)
-		}
+	request := message.Request{
+		Kind: message.RequestChallenge, Ledger: ledger, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)), Payload: submission.AppendTo(nil),
 	}
-	return committedBy
+	return c.client.Submit(ctx, client.NewRequest(network, request))
 }

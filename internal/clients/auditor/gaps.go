@@ -2,19 +2,13 @@ package auditor
 
 import (
 	"context"
-	"encoding/json"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
-	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -37,8 +31,6 @@ const (
 	gapRetryDelay = 30 * time.Second
 	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
 	firstMovesTimeout = time.Second
-	// maxCheckedGaps bounds the gaps of one receipt and exporter that an investigation asks about.
-	maxCheckedGaps = 8
 )
 
 // investigateBrokenPaths turns the paths that stay broken into challenges, until ctx ends.
@@ -54,12 +46,11 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 		if !found {
 			continue
 		}
+		schedule.runningIDs.Store(broken.id, true)
 		a.brokenPathCount.Inc()
 		investigations.Go(func() {
-			isFinished, hasChallenged := a.investigateMoves(ctx, broken.id, firstMovesTimeout)
-			if !isFinished {
-				isFinished, hasChallenged = a.investigateMoves(ctx, broken.id, investigationTimeout)
-			}
+			defer schedule.runningIDs.Delete(broken.id)
+			isFinished, hasChallenged := a.investigateMoves(ctx, broken.id)
 			schedule.updateNextTime(broken, hasChallenged, time.Now())
 			if isFinished {
 				paths.finishBrokenPath(broken, time.Now())
@@ -74,6 +65,8 @@ type gapSchedule struct {
 	nextLaggingTime time.Time
 	// nextTime is the earliest start for any path, in Unix nanoseconds.
 	nextTime atomic.Int64
+	// runningIDs holds the receipts under investigation, which can outlast gapRetryDelay.
+	runningIDs sync.Map
 }
 
 // updateNextTime is called at the start and at the end of the investigation of broken.
@@ -101,7 +94,7 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 	}
 	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 		age, since := now.Sub(broken.since), broken.since.UnixNano()
-		if isLagging(broken) && now.Before(schedule.nextLaggingTime) {
+		if _, isRunning := schedule.runningIDs.Load(broken.id); isRunning || isLagging(broken) && now.Before(schedule.nextLaggingTime) {
 			return false
 		}
 		return age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
@@ -115,68 +108,4 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 		schedule.nextLaggingTime = now.Add(min(time.Duration(taken.ceiling/2)*laggingDelayPerMove, laggingFeedDelay))
 	}
 	return taken, true
-}
-
-// investigateMoves challenges each exporter of receipt id that cannot answer one of its gaps.
-// isFinished is false if it found none, and a ledger did not list its moves within timeout.
-func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID, timeout time.Duration) (isFinished, hasChallenged bool) {
-	var statements []proof.StatementProof
-	isFinished = a.collectStatements(ctx, timeout, auditquery.QueryMoves, id, func(statement proof.StatementProof) bool {
-		statements = append(statements, statement)
-		return true
-	})
-	gapLimit := maxCheckedGaps
-	if !isFinished && timeout < investigationTimeout {
-		// Each export of a ledger that has not listed its arrivals looks like a gap. The second attempt checks the others.
-		gapLimit = 1
-	}
-	var checkedCounts [label.MaxLedgers]int
-	for _, gap := range challenge.FindGaps(id, statements) {
-		if checkedCounts[gap.Exporter] >= gapLimit {
-			continue
-		}
-		answer, isReachable := a.requestAnswer(ctx, &gap.Gap)
-		if answer != nil && answer.Arrival != nil {
-			checkedCounts[gap.Exporter]++
-			continue
-		}
-		checkedCounts[gap.Exporter] = maxCheckedGaps
-		logger := a.logger.With("exporter", gap.Exporter, "receipt", id, "first_version", gap.FirstVersion, "second_version", gap.SecondVersion)
-		if answer != nil {
-			a.prunedGapCount.Inc()
-			logger.Warn("a ledger exported two versions of a receipt, and says that it has pruned the blocks between them")
-			continue
-		}
-		a.challengeCount.Inc()
-		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them", "is_reachable", isReachable)
-		a.progress.addChallenge(gap.Exporter, id)
-		a.challenger.submitChallenge(ctx, gap)
-		isFinished, hasChallenged = true, true
-	}
-	return isFinished, hasChallenged
-}
-
-// requestAnswer asks the exporter of gap before any ledger does, so that an honest one is not challenged.
-// It prefers an answer with an arrival. A quorum of replicas includes an honest one that has committed it.
-func (a *auditor) requestAnswer(ctx context.Context, gap *challenge.Gap) (best *challenge.Answer, isReachable bool) {
-	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
-	defer cancel()
-	body, _ := json.Marshal(gap) // A Gap always marshals.
-	responses, responseCount := a.queryReplicas(ctx, label.NewSet(gap.Exporter), auditquery.QueryAnswer, body), 0
-	for index := 0; index < cap(responses) && responseCount < proof.QuorumSize; index++ {
-		response := <-responses
-		if response.err != nil {
-			continue
-		}
-		responseCount++
-		answer, err := codec.Parse[challenge.Answer](response.body)
-		if err != nil || !answer.Gap.Equal(gap) || answer.Verify(a.client.Keyring()) != nil {
-			continue
-		}
-		best = &answer
-		if answer.Arrival != nil {
-			return best, true
-		}
-	}
-	return best, responseCount == proof.QuorumSize
 }

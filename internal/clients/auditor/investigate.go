@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -21,15 +22,37 @@ const (
 
 // investigateAuthor examines the suspect observations of author until it is proven dishonest.
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
-	var evidence *proof.Evidence
-	var investigated auditquery.Observation
+	var proving auditquery.Observation
 	for observation := a.takeSuspect(ctx, author); ctx.Err() == nil; observation = a.takeSuspect(ctx, author) {
-		if evidence == nil {
-			evidence, investigated = a.investigateObservation(ctx, observation), observation
+		isFinished := true
+		if !a.submitter.isAccused(author) {
+			isFinished, proving = a.investigateObservation(ctx, observation), observation
 		}
-		if ctx.Err() == nil && (evidence == nil || observation != investigated) {
-			a.progress.removeSuspect(observation)
+		// The observation that gave evidence stays, so that a restart submits it again.
+		if ctx.Err() == nil && (!a.submitter.isAccused(author) || observation != proving) {
+			a.finishSuspect(observation, isFinished)
 		}
+	}
+}
+
+// finishSuspect refills the queue of conflicts. A conflict returns to its end until every ledger has answered.
+func (a *auditor) finishSuspect(observation auditquery.Observation, isFinished bool) {
+	a.progress.mutex.Lock()
+	defer a.progress.mutex.Unlock()
+	queue, deferred := a.conflicts[observation.Author], &a.deferredConflicts[observation.Author]
+	for ; len(*deferred) > 0 && len(queue) < cap(queue); *deferred = (*deferred)[1:] {
+		queue <- (*deferred)[0]
+	}
+	class := a.progress.suspects[observation]
+	delete(a.progress.suspects, observation)
+	if !isFinished && class == observationConflicting {
+		// Another suspect precedes it, because a ledger can stay silent forever.
+		for _, others := range []chan auditquery.Observation{a.suspects[observation.Author], a.oldSuspects[observation.Author]} {
+			if len(others) > 0 && len(queue) < cap(queue) {
+				queue <- <-others
+			}
+		}
+		a.queueSuspect(suspect{observation, class}, false)
 	}
 }
 
@@ -49,44 +72,48 @@ func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (obser
 	return observation
 }
 
-func (a *auditor) investigateObservation(ctx context.Context, observation auditquery.Observation) *proof.Evidence {
-	for range maxInvestigationAttempts {
-		evidence, isComplete := a.collectEvidence(ctx, observation.Subject)
-		if evidence != nil {
-			a.reportEvidence(ctx, evidence)
-			if evidence.Accused() == observation.Author {
-				return evidence
-			}
+// investigateObservation reports whether it has proven the author dishonest, or every other ledger has answered.
+func (a *auditor) investigateObservation(ctx context.Context, observation auditquery.Observation) (isFinished bool) {
+	for attempt := 0; attempt < maxInvestigationAttempts && !isFinished; attempt++ {
+		_, silent := a.collectEvidence(ctx, observation.Subject)
+		if a.submitter.isAccused(observation.Author) {
+			return true
 		}
+		isFinished = silent.IsSubsetOf(label.NewSet(observation.Author))
 		timing.Sleep(ctx, investigationInterval)
-		if isComplete || evidence != nil {
-			break
-		}
 	}
 	if !observation.Subject.IsOrder() {
 		a.checkLiveCopies(ctx, observation.Subject.Receipt)
 	}
-	return nil
+	return isFinished
 }
 
-// collectEvidence asks every replica for the statements that decide subject, until
-// two conflict. isComplete reports whether an honest replica of each ledger answered.
-func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (evidence *proof.Evidence, isComplete bool) {
-	var statements []proof.StatementProof
-	isComplete = a.collectStatements(ctx, investigationTimeout, auditquery.QueryDecisions, subject, func(statement proof.StatementProof) bool {
-		evidence = proof.FindConflict(a.client.Keyring(), &statement, statements)
-		statements = append(statements, statement)
-		return evidence == nil
+// collectEvidence asks every replica for the statements that decide subject, and reports the evidence against each
+// author as it arrives. isFirst is as for reportEvidence. silent holds the ledgers of which no honest replica may have answered.
+func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (isFirst bool, silent label.Set) {
+	attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
+	defer cancel()
+	silent = a.archives.Keyring().RemainingLedgers()
+	results := callReplicas(silent, func(replica proof.ReplicaID) ([]verifiedStatement, error) {
+		statements, err := a.queryStatements(attempt, replica, auditquery.QueryDecisions, subject)
+		if err != nil {
+			return nil, err
+		}
+		return a.newStatementVerifier(replica).verifyStatements(attempt, statements)
 	})
-	return evidence, isComplete
-}
-
-func (a *auditor) reportEvidence(ctx context.Context, evidence *proof.Evidence) (isFirst bool) {
-	isFirst = a.submitter.submitEvidence(ctx, evidence)
-	if isFirst {
-		description, _ := evidence.VerifyAndDescribe(a.client.Keyring())
-		a.logger.Error("found evidence of a dishonest ledger", "accused", evidence.Accused(), "description", description)
-		a.evidenceCount.Inc()
+	decisions, answerCounts := decisionTable{}, map[label.LedgerID]int{}
+	for range cap(results) {
+		result := <-results
+		for _, statement := range result.value {
+			parsed, err := transition.ParseStatement(statement.Network(), statement.Author(), statement.Message)
+			isFirst = err == nil && a.reportConflicts(ctx, decisions, subject, statement, parsed) || isFirst
+		}
+		if result.err != nil {
+			continue
+		}
+		if answerCounts[result.replica.Ledger]++; answerCounts[result.replica.Ledger] > proof.MaxFaultyReplicas {
+			silent.Remove(result.replica.Ledger)
+		}
 	}
-	return isFirst
+	return isFirst, silent
 }

@@ -51,8 +51,8 @@ func (a *auditor) checkLiveCopies(ctx context.Context, ids ...receipt.ID) {
 	}
 	ids = slices.Collect(maps.Keys(duplicates))
 	lowestVersion := slices.Min(slices.Collect(maps.Values(duplicates[ids[0]])))
-	evidence, _ := a.collectEvidence(ctx, proof.Subject{Receipt: ids[0], Version: max(lowestVersion, 1) - 1})
-	if evidence != nil && a.reportEvidence(ctx, evidence) {
+	hasNewEvidence, _ := a.collectEvidence(ctx, proof.Subject{Receipt: ids[0], Version: max(lowestVersion, 1) - 1})
+	if hasNewEvidence {
 		return
 	}
 	for id, copies := range duplicates {
@@ -91,8 +91,8 @@ func (a *auditor) readLiveCopies(ctx context.Context, ids []receipt.ID) map[rece
 	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
 	defer cancel()
 	// A ledger that does not answer has no views.
-	viewsByLedger, _ := incident.CallLedgers(a.client.Keyring().RemainingLedgers(), func(ledger label.LedgerID) ([]message.ReceiptView, error) {
-		return a.client.Read(ctx, ledger, ids...)
+	viewsByLedger, _ := incident.CallLedgers(a.archives.Keyring().RemainingLedgers(), func(ledger label.LedgerID) ([]message.ReceiptView, error) {
+		return a.archives.Read(ctx, ledger, ids...)
 	})
 	copies := map[receipt.ID]liveCopies{}
 	for _, id := range ids {

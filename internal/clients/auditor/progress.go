@@ -42,12 +42,6 @@ func (p *progress) listUnaudited(ledger label.LedgerID, bounds auditquery.Height
 	return p.ledgers[ledger].audited.listMissing(bounds), slices.Collect(maps.Keys(p.ledgers[ledger].returnHeights))
 }
 
-func (p *progress) removeSuspect(observation auditquery.Observation) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delete(p.suspects, observation)
-}
-
 func (p *progress) addChallenge(exporter label.LedgerID, id receipt.ID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

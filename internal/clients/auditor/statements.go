@@ -3,64 +3,121 @@ package auditor
 import (
 	"context"
 	"encoding/json"
-	"slices"
-	"time"
+	"errors"
 
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
-// replicaResponse is one replica's result of a query.
-type replicaResponse struct {
-	ledger label.LedgerID
-	body   []byte
-	err    error
+// archiveClient is the part of a *client.Client that investigations use.
+type archiveClient interface {
+	Keyring() *proof.Keyring
+	Identity() (certificate []byte, signer signing.Signer)
+	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
+	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
+	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	Submit(ctx context.Context, request *client.Request) (client.Outcome, error)
 }
 
-// queryReplicas asks every replica of ledgers. The channel's capacity is the number of responses.
-func (a *auditor) queryReplicas(ctx context.Context, ledgers label.Set, kind string, body []byte) <-chan replicaResponse {
-	responses := make(chan replicaResponse, ledgers.Len()*proof.ReplicaCount)
+func encodeParameters(parameters any) []byte {
+	body, _ := json.Marshal(parameters) // The parameters of every query marshal.
+	return body
+}
+
+// replicaResult is one replica's result of a call.
+type replicaResult[T any] struct {
+	replica proof.ReplicaID
+	value   T
+	err     error
+}
+
+// callReplicas runs call for every replica of ledgers. The channel's capacity is the number of results.
+func callReplicas[T any](ledgers label.Set, call func(proof.ReplicaID) (T, error)) <-chan replicaResult[T] {
+	results := make(chan replicaResult[T], ledgers.Len()*proof.ReplicaCount)
 	for ledger := range ledgers.All() {
 		for index := range uint8(proof.ReplicaCount) {
 			go func() {
-				result, err := a.client.QueryReplica(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, kind, body)
-				responses <- replicaResponse{ledger, result, err}
+				replica := proof.ReplicaID{Ledger: ledger, Index: index}
+				value, err := call(replica)
+				results <- replicaResult[T]{replica, value, err}
 			}()
 		}
 	}
-	return responses
+	return results
 }
 
-// collectStatements sends every replica a query whose answer is a Relay, and visits each distinct valid
-// statement until visit returns false. It reports whether that happened or an honest replica of each ledger answered.
-func (a *auditor) collectStatements(ctx context.Context, timeout time.Duration, kind string, parameters any, visit func(proof.StatementProof) bool) (isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	body, _ := json.Marshal(parameters) // A Subject and an ID always marshal.
-	type statementKey struct {
-		author  label.LedgerID
-		message string
+// queryStatements sends a query whose answer is a Relay. It verifies nothing.
+func (a *auditor) queryStatements(ctx context.Context, replica proof.ReplicaID, kind string, parameters any) ([]proof.StatementProof, error) {
+	body, err := a.archives.QueryReplica(ctx, replica, kind, encodeParameters(parameters))
+	if err != nil {
+		return nil, err
 	}
-	isVisited := map[statementKey]bool{}
-	ledgers, answerCounts := a.client.Keyring().RemainingLedgers(), map[label.LedgerID]int{}
-	responses := a.queryReplicas(ctx, ledgers, kind, body)
-	for range cap(responses) {
-		response := <-responses
-		relay, err := proof.ParseRelay(response.body) // The empty body of an error does not parse.
-		if err != nil {
+	relay, err := proof.ParseRelay(body)
+	if err != nil {
+		return nil, err
+	}
+	return relay.Statements, nil
+}
+
+// verifiedStatement is a statement with the key changes under which it verifies, or nil for those of the keyring.
+type verifiedStatement struct {
+	proof.StatementProof
+	epochChain []byte
+}
+
+// statementVerifier verifies the statements that one replica has listed. It is not safe for concurrent use.
+type statementVerifier struct {
+	*auditor
+	replica     proof.ReplicaID
+	epochChains map[label.LedgerID][]byte
+}
+
+func (a *auditor) newStatementVerifier(replica proof.ReplicaID) *statementVerifier {
+	return &statementVerifier{a, replica, map[label.LedgerID][]byte{}}
+}
+
+// verifyStatement also tries the key changes that the replica knows. The author
+// may be retired, or may have told the auditor of none or of different ones.
+func (v *statementVerifier) verifyStatement(ctx context.Context, statement proof.StatementProof) (verifiedStatement, error) {
+	keyring, author := v.archives.Keyring(), statement.Author()
+	if statement.Verify(keyring) == nil {
+		return verifiedStatement{statement, nil}, nil
+	}
+	var queryErr error
+	if v.epochChains[author] == nil {
+		v.epochChains[author], queryErr = v.archives.QueryReplica(ctx, v.replica, auditquery.QueryEpochChain, encodeParameters(author))
+	}
+	err := errors.Join(statement.VerifyInclusion(), keyring.VerifyCertificateWithEpochs(&statement.Certified, v.epochChains[author]))
+	if err != nil {
+		return verifiedStatement{}, errors.Join(err, queryErr)
+	}
+	return verifiedStatement{statement, v.epochChains[author]}, nil
+}
+
+// verifyStatements returns those of statements that verify, and an error if any does not. It omits the
+// replica's own ledger's, which that ledger could invent without sending them.
+func (v *statementVerifier) verifyStatements(ctx context.Context, statements []proof.StatementProof) (verified []verifiedStatement, err error) {
+	skippedAuthors := label.NewSet(v.replica.Ledger)
+	for _, statement := range statements {
+		if skippedAuthors.Contains(statement.Author()) {
 			continue
 		}
-		answerCounts[response.ledger]++
-		for _, statement := range relay.Statements {
-			key := statementKey{statement.Author(), string(statement.Message)}
-			if isVisited[key] || statement.Verify(a.client.Keyring()) != nil {
-				continue
-			}
-			isVisited[key] = true
-			if !visit(statement) {
-				return true
-			}
+		result, verifyErr := v.verifyStatement(ctx, statement)
+		if verifyErr != nil {
+			err = verifyErr
+			skippedAuthors.Add(statement.Author())
+			continue
 		}
+		verified = append(verified, result)
 	}
-	return !slices.ContainsFunc(ledgers.Members(), func(ledger label.LedgerID) bool { return answerCounts[ledger] <= proof.MaxFaultyReplicas })
+	if err != nil && ctx.Err() == nil {
+		v.unverifiedCount.Inc()
+		v.logger.Warn("a replica listed a statement that does not verify", "replica", v.replica, "error", err)
+	}
+	return verified, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -22,6 +23,11 @@ type submitter struct {
 	// accused holds the ledgers whose evidence has been taken.
 	accused     sync.Map
 	submissions sync.WaitGroup
+}
+
+func (s *submitter) isAccused(ledger label.LedgerID) bool {
+	_, found := s.accused.Load(ledger)
+	return found
 }
 
 // submitEvidence submits the first evidence against a ledger in the background,

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
+	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -34,6 +36,8 @@ const (
 	QueryEpochChain = "audit/epoch-chain"
 	// QueryAnswer takes a challenge.Gap of the ledger. The answer is an encoded challenge.Answer, or empty.
 	QueryAnswer = "audit/answer"
+	// QueryWitness takes a WitnessQuery. The answer is a proof.EventProof, or empty.
+	QueryWitness = "audit/witness"
 	// QueryReceipts takes a ReceiptScan. The answer is a Page of encoded message.ReceiptView values.
 	QueryReceipts = "audit/receipts"
 	// QueryTotals has no body. The answer is a JSON Totals.
@@ -90,6 +94,12 @@ type MoveScan struct {
 	Cursor uint64 `json:"cursor"`
 }
 
+// WitnessQuery selects the event of the block at Height that contradicts Gap.
+type WitnessQuery struct {
+	Gap    challenge.Gap `json:"gap"`
+	Height uint64        `json:"height"`
+}
+
 // Page is a part of a list.
 type Page struct {
 	// Height is the replica's committed height. For QueryEvents it is at most the
@@ -108,6 +118,11 @@ func (p *Page) Encode() []byte {
 		buffer = codec.AppendBytes(buffer, item)
 	}
 	return buffer
+}
+
+// EncodeAsRelay returns the items of a page of moves as an encoded proof.Relay.
+func (p *Page) EncodeAsRelay() []byte {
+	return append(codec.AppendCount(nil, len(p.Items)), slices.Concat(p.Items...)...)
 }
 
 // ParsePage decodes a Page, which aliases encoded.

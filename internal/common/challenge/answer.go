@@ -11,7 +11,8 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Answer ends the challenges of a Gap. It is the payload of an Answer request.
+// Answer is the payload of an Answer request. With an Arrival, it ends the challenges of a Gap.
+// Otherwise it is an excuse, which ends only those without a witness.
 type Answer struct {
 	Gap Gap
 	// Arrival is nil if the exporter's archive lacks blocks that could hold it.
@@ -37,6 +38,14 @@ func (a *Answer) Verify(keyring *proof.Keyring) error {
 		}
 		return keyring.CheckKeyConflict(a.Gap.Exporter)
 	}
+	if err := a.CheckArrival(); err != nil {
+		return err
+	}
+	return a.Arrival.Verify(keyring)
+}
+
+// CheckArrival checks that the message of a.Arrival is an arrival of the Gap. It verifies no proof.
+func (a *Answer) CheckArrival() error {
 	statement, err := transition.ParseStatement(a.Arrival.Network(), a.Arrival.Author(), a.Arrival.Message)
 	if err != nil {
 		return err
@@ -45,7 +54,7 @@ func (a *Answer) Verify(keyring *proof.Keyring) error {
 		return fmt.Errorf("%w: the %v did not bring receipt %v to ledger %d between versions %d and %d",
 			proof.ErrInvalidProof, statement.Kind, a.Gap.Receipt, a.Gap.Exporter, a.Gap.FirstVersion, a.Gap.SecondVersion)
 	}
-	return a.Arrival.Verify(keyring)
+	return nil
 }
 
 // AppendTo appends the canonical encoding of a.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
@@ -112,25 +113,39 @@ func FindGaps(id receipt.ID, statements []proof.StatementProof) (gaps []ProvenGa
 		}
 	}
 	slices.SortStableFunc(moves, func(a, b move) int { return cmp.Compare(b.state.Version, a.state.Version) })
-	for index, second := range moves {
-		offset := slices.IndexFunc(moves[index:], second.followsDeparture)
-		if offset < 0 {
+	// unmatched holds, for each author and variant, the Exports for which no lower departure has been seen.
+	// A state with another variant is a forgery under the same ID, which an honest ledger can hold too.
+	unmatched := map[exportSeries][]move{}
+	for _, first := range moves {
+		if first.Kind != message.KindExport {
 			continue
 		}
-		gap := proveGap(moves[index+offset], second, moves)
-		if !slices.ContainsFunc(moves, func(other move) bool { return gap.IsArrival(other.Statement) }) {
-			gaps = append(gaps, gap)
+		series := exportSeries{first.Author, first.state.ComputeVariant(first.Author)}
+		later := unmatched[series]
+		for ; len(later) > 0 && later[0].state.Version > first.state.Version && first.Order.Header.Destination != first.Author; later = later[1:] {
+			between := selectVersions(moves, first.state.Version, later[0].state.Version)
+			gap := proveGap(first, later[0], between)
+			if !slices.ContainsFunc(between, func(other move) bool { return gap.IsArrival(other.Statement) }) {
+				gaps = append(gaps, gap)
+			}
 		}
+		unmatched[series] = append(later, first)
 	}
+	slices.SortStableFunc(gaps, func(a, b ProvenGap) int { return cmp.Compare(b.SecondVersion, a.SecondVersion) })
 	return gaps
 }
 
-// followsDeparture reports whether m and first are the Exports of a Gap. A state with
-// another variant is a forgery under the same ID, which an honest ledger can hold too.
-func (m move) followsDeparture(first move) bool {
-	return m.Kind == message.KindExport && first.Kind == message.KindExport &&
-		first.Author == m.Author && first.Order.Header.Destination != m.Author && first.state.Version < m.state.Version &&
-		first.state.ComputeVariant(m.Author) == m.state.ComputeVariant(m.Author)
+type exportSeries struct {
+	author  label.LedgerID
+	variant receipt.Variant
+}
+
+// selectVersions returns the moves from minVersion to below endVersion. moves has the highest version first.
+func selectVersions(moves []move, minVersion, endVersion uint64) []move {
+	findFirstBelow := func(version uint64) int {
+		return sort.Search(len(moves), func(index int) bool { return moves[index].state.Version < version })
+	}
+	return moves[findFirstBelow(endVersion):findFirstBelow(minVersion)]
 }
 
 func proveGap(first, second move, moves []move) ProvenGap {

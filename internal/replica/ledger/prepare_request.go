@@ -50,8 +50,8 @@ type requestBody struct {
 	relayed  []*preparedMessage
 	manifest *proof.Manifest
 
-	challenge   *challenge.Challenge
-	answeredGap *challenge.Gap
+	challenge *challenge.Submission
+	answer    *challenge.Answer
 
 	retirement *proof.Retirement
 	preimages  []preparedPreimage

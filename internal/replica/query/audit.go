@@ -4,14 +4,13 @@ import (
 	"encoding/json"
 	"math"
 	"math/big"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -58,9 +57,7 @@ func (s *Service) handleSettlements(q request, orders []receipt.OrderID) (respon
 }
 
 func (s *Service) handleMoves(q request, id receipt.ID) (response, error) {
-	return s.newMovesResponse(q, auditquery.MoveScan{Receipt: id}, func(page *auditquery.Page) []byte {
-		return append(codec.AppendCount(nil, len(page.Items)), slices.Concat(page.Items...)...)
-	}), nil
+	return s.newMovesResponse(q, auditquery.MoveScan{Receipt: id}, (*auditquery.Page).EncodeAsRelay), nil
 }
 
 func (s *Service) handleMovePage(q request, scan auditquery.MoveScan) (response, error) {
@@ -85,6 +82,21 @@ func (s *Service) handleAnswer(q request, gap challenge.Gap) (response, error) {
 		return response{}, newError(api.ErrorCode_INVALID, "exporter is %d, this is ledger %d", gap.Exporter, s.loop.ID().Ledger)
 	}
 	return response{build: func() ([]byte, error) { return s.config.Evidence.FindAnswer(gap), nil }}, nil
+}
+
+func (s *Service) handleWitness(q request, parameters auditquery.WitnessQuery) (response, error) {
+	return response{build: func() ([]byte, error) {
+		events, err := archive.ReadEvents(q.meter, parameters.Height)
+		if err != nil {
+			return nil, classifyArchiveError(err)
+		}
+		for index, encoded := range events.List {
+			if event, err := message.ParseEvent(encoded); err == nil && parameters.Gap.IsContradictedBy(&event) {
+				return new(events.ProveEvent(index)).AppendTo(nil), nil
+			}
+		}
+		return nil, nil
+	}}, s.checkHeight(parameters.Height)
 }
 
 func (s *Service) handleHeightBefore(q request, time receipt.Timestamp) (response, error) {

@@ -77,6 +77,7 @@ var definitions = map[string]definition{
 	auditquery.QueryMoves:        {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleMoves)},
 	auditquery.QueryAnswer:       {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleAnswer)},
 	auditquery.QueryMovePage:     {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleMovePage)},
+	auditquery.QueryWitness:      {roleOperator, costArchive, decodeJSON((*Service).handleWitness)},
 	auditquery.QueryEpochChain:   {roleOperator, costNone, decodeJSON((*Service).handleEpochChain)},
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},

@@ -1,0 +1,178 @@
+package auditor
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// moveQuotaBytes bounds what a search keeps of one author's moves, separately for those over
+	// largeMoveBytes, so that a few large ones displace no others. Exceeding it raises an alarm.
+	moveQuotaBytes = 64 << 20
+	largeMoveBytes = 256 << 10
+	// movePageDelayFactor times the duration of a page separates it from the next, because searches must not load a replica.
+	movePageDelayFactor = 3
+)
+
+type moveQuotaKey struct {
+	author  label.LedgerID
+	isLarge bool
+}
+
+type statementKey struct {
+	author label.LedgerID
+	hash   proof.Hash
+}
+
+// moveSearch collects all Exports and Returns of one receipt, page by page, and reports the evidence among them.
+type moveSearch struct {
+	*auditor
+	id receipt.ID
+	// mutex guards the other fields during collectMoves.
+	mutex    sync.Mutex
+	scans    map[proof.ReplicaID]auditquery.MoveScan
+	finished [label.MaxLedgers]proof.SignerSet
+	// unverified holds the replicas that have listed a statement that does not verify.
+	unverified [label.MaxLedgers]proof.SignerSet
+	statements []proof.StatementProof
+	isKnown    map[statementKey]bool
+	usedBytes  map[moveQuotaKey]int
+	decisions  decisionTable
+}
+
+func (a *auditor) newMoveSearch(id receipt.ID) *moveSearch {
+	return &moveSearch{
+		auditor: a, id: id, scans: map[proof.ReplicaID]auditquery.MoveScan{},
+		isKnown: map[statementKey]bool{}, usedBytes: map[moveQuotaKey]int{}, decisions: decisionTable{},
+	}
+}
+
+// listIncompleteLedgers returns the ledgers of which no honest replica is known to have listed all moves.
+func (s *moveSearch) listIncompleteLedgers() (incomplete label.Set) {
+	for ledger := range s.archives.Keyring().RemainingLedgers().All() {
+		if s.finished[ledger].Len() <= proof.MaxFaultyReplicas {
+			incomplete.Add(ledger)
+		}
+	}
+	return incomplete
+}
+
+// hasUnverifiedMoves reports whether an honest replica may have listed a move that the search lacks.
+func (s *moveSearch) hasUnverifiedMoves() bool {
+	return slices.ContainsFunc(s.unverified[:], func(replicas proof.SignerSet) bool { return replicas.Len() > proof.MaxFaultyReplicas })
+}
+
+// collectMoves continues the search for up to timeout. It returns the incomplete ledgers that have sent a page.
+func (s *moveSearch) collectMoves(ctx context.Context, timeout time.Duration) (advancing label.Set) {
+	round, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := callReplicas(s.listIncompleteLedgers(), func(replica proof.ReplicaID) (hasAdvanced bool, err error) {
+		verifier := s.newStatementVerifier(replica)
+		for scan, isFinished := s.getScan(replica); !isFinished && round.Err() == nil; scan, isFinished = s.getScan(replica) {
+			startTime := time.Now()
+			page, statements, err := s.queryMovePage(round, replica, scan)
+			verified, verifyErr := verifier.verifyStatements(round, statements)
+			s.addMoves(ctx, verified)
+			if err != nil || verifyErr != nil && round.Err() != nil {
+				return hasAdvanced, err
+			}
+			hasAdvanced = true
+			if s.advanceScan(replica, &page, verifyErr == nil); !page.IsLast {
+				timing.Sleep(round, movePageDelayFactor*time.Since(startTime))
+			}
+		}
+		return hasAdvanced, nil
+	})
+	for range cap(results) {
+		if result := <-results; result.value {
+			advancing.Add(result.replica.Ledger)
+		}
+	}
+	return advancing.Intersect(s.listIncompleteLedgers())
+}
+
+func (s *moveSearch) getScan(replica proof.ReplicaID) (scan auditquery.MoveScan, isFinished bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	scan = s.scans[replica]
+	scan.Receipt = s.id
+	return scan, s.finished[replica.Ledger].Contains(replica.Index)
+}
+
+func (s *moveSearch) advanceScan(replica proof.ReplicaID, page *auditquery.Page, isVerified bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scans[replica] = auditquery.MoveScan{Height: page.Height, Cursor: page.Cursor}
+	if !isVerified {
+		s.unverified[replica.Ledger] |= 1 << replica.Index
+	}
+	if page.IsLast {
+		s.finished[replica.Ledger] |= 1 << replica.Index
+	}
+}
+
+func (s *moveSearch) queryMovePage(ctx context.Context, replica proof.ReplicaID, scan auditquery.MoveScan) (auditquery.Page, []proof.StatementProof, error) {
+	body, err := s.archives.QueryReplica(ctx, replica, auditquery.QueryMovePage, encodeParameters(scan))
+	if errors.Is(err, client.ErrInvalidRequest) { // A ledger that has not upgraded lists only its latest moves.
+		statements, err := s.queryStatements(ctx, replica, auditquery.QueryMoves, s.id)
+		return auditquery.Page{IsLast: true}, statements, err
+	}
+	if err != nil {
+		return auditquery.Page{}, nil, err
+	}
+	page, err := auditquery.ParsePage(body)
+	if err != nil {
+		return page, nil, err
+	}
+	relay, err := proof.ParseRelay(page.EncodeAsRelay())
+	if err != nil {
+		return page, nil, err
+	}
+	return page, relay.Statements, nil
+}
+
+func (s *moveSearch) addMoves(ctx context.Context, statements []verifiedStatement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, statement := range statements {
+		key := statementKey{statement.Author(), sha256.Sum256(statement.Message)}
+		if s.isKnown[key] {
+			continue
+		}
+		// The copy keeps a statement from retaining the whole page.
+		encoded := statement.AppendTo(nil)
+		statement.StatementProof, _ = proof.ParseStatementProof(encoded)
+		parsed, err := transition.ParseStatement(statement.Network(), statement.Author(), statement.Message)
+		state := challenge.FindState(parsed, s.id)
+		if err == nil && state != nil && s.chargeQuota(statement.Author(), len(encoded)) {
+			s.isKnown[key], s.statements = true, append(s.statements, statement.StatementProof)
+			s.reportConflicts(ctx, s.decisions, proof.Subject{Receipt: s.id, Version: state.Version}, statement, parsed)
+		}
+	}
+}
+
+func (s *moveSearch) chargeQuota(author label.LedgerID, size int) (isWithinQuota bool) {
+	key := moveQuotaKey{author, size > largeMoveBytes}
+	if s.usedBytes[key] >= moveQuotaBytes {
+		return false
+	}
+	if s.usedBytes[key] += size; s.usedBytes[key] >= moveQuotaBytes {
+		s.alarmCount.Inc()
+		s.logger.Error("alarm: a ledger has sent more moves of a receipt than can be checked; run tessera reconcile",
+			"author", author, "receipt", s.id, "limit_bytes", moveQuotaBytes)
+	}
+	return true
+}

@@ -1,0 +1,80 @@
+package challenge
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// A witness is another ledger's event that shows that the exporter of a Gap did not hold
+// SecondVersion alone. None exists while all ledgers are honest, whatever they have pruned.
+
+func (g *Gap) isActiveWithBacking(view message.ReceiptView) bool {
+	return view.Status == message.StatusActive && view.State.Backing.Contains(g.Exporter)
+}
+
+// FindView returns the ACTIVE state of the receipt in event, if it has the exporter's backing, or nil.
+func (g *Gap) FindView(event *message.Event) *message.ReceiptView {
+	index := slices.IndexFunc(event.Receipts, func(view message.ReceiptView) bool { return view.State.ID == g.Receipt && g.isActiveWithBacking(view) })
+	if index < 0 {
+		return nil
+	}
+	return &event.Receipts[index]
+}
+
+// FindConsumedVersion returns the version of the receipt that event has split or merged into outputs with the exporter's backing.
+func (g *Gap) FindConsumedVersion(event *message.Event) (version uint64, found bool) {
+	for _, input := range event.Inputs {
+		if event.Kind != message.EventSettled || input.ID != g.Receipt || input.FirstOutput+input.OutputCount > len(event.Receipts) {
+			continue
+		}
+		return input.Version, slices.ContainsFunc(event.Receipts[input.FirstOutput:][:input.OutputCount], func(output message.ReceiptView) bool {
+			return output.State.ID != g.Receipt && g.isActiveWithBacking(output)
+		})
+	}
+	return 0, false
+}
+
+// IsContradictedBy reports whether an event of another ledger has SecondVersion, or has ended the receipt's ID below it.
+func (g *Gap) IsContradictedBy(event *message.Event) bool {
+	view := g.FindView(event)
+	consumedVersion, isConsumed := g.FindConsumedVersion(event)
+	return view != nil && view.State.Version == g.SecondVersion || isConsumed && consumedVersion < g.SecondVersion
+}
+
+// ComputeNonce returns an ID that nobody knew before the second export was certified. A read that includes it is later.
+func (g *ProvenGap) ComputeNonce() receipt.ID {
+	hash := sha256.Sum256(g.Statements[1].Certified.AppendTo([]byte("tessera/witness\x00")))
+	return receipt.ID(hash[:])
+}
+
+// InspectFirstExport returns the destination of the first export, and whether the exporter is an issuer
+// of the receipt. Only then does a witness count: other issuers confirm no second copy.
+func (g *ProvenGap) InspectFirstExport() (destination label.LedgerID, isIssuer bool) {
+	// FindGaps has parsed the same message.
+	first, _ := transition.ParseStatement(g.Statements[0].Network(), g.Exporter, g.Statements[0].Message)
+	return first.Order.Header.Destination, FindState(first, g.Receipt).Backing.Contains(g.Exporter)
+}
+
+// VerifyWitness checks that witness contradicts g, or shows a lower version ACTIVE after the second export.
+func (g *ProvenGap) VerifyWitness(keyring *proof.Keyring, witness *proof.EventProof) error {
+	event, err := message.ParseEvent(witness.Event)
+	if err != nil {
+		return err
+	}
+	view, nonce := g.FindView(&event), g.ComputeNonce()
+	isStillHeld := event.Kind == message.EventReadResult && view != nil && view.State.Version < g.SecondVersion &&
+		slices.ContainsFunc(event.Receipts, func(other message.ReceiptView) bool { return other.State.ID == nonce })
+	ledger := witness.Certified.Header.Ledger
+	if _, isIssuer := g.InspectFirstExport(); !isIssuer || ledger == g.Exporter || !isStillHeld && !g.IsContradictedBy(&event) {
+		return fmt.Errorf("%w: the %v event of ledger %d is no witness against version %d of receipt %v at ledger %d",
+			proof.ErrInvalidProof, event.Kind, ledger, g.SecondVersion, g.Receipt, g.Exporter)
+	}
+	return witness.Verify(keyring)
+}
