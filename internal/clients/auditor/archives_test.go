@@ -126,10 +126,10 @@ func (n *fakeNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, ki
 	case kind == auditquery.QueryDecisions:
 		return (&proof.Relay{Statements: archive.FindDecisions(decodeParameters[proof.Subject](body), math.MaxInt)}).AppendTo(nil), nil
 	case kind == auditquery.QueryMovePage && n.unlisted.Contains(ledger):
-		return (&auditquery.Page{IsLast: true}).Encode(), nil
+		return new(challenge.MovePage).AppendTo(nil), nil
 	case kind == auditquery.QueryMovePage:
-		page, err := archive.FindMoves(decodeParameters[auditquery.MoveScan](body))
-		return page.Encode(), err
+		page, err := archive.FindMoves(decodeParameters[challenge.MoveScan](body))
+		return page.AppendTo(nil), err
 	case kind == auditquery.QueryEpochChain:
 		return n.ledgerKeyring.EncodeEpochChain(decodeParameters[label.LedgerID](body)), nil
 	case kind == auditquery.QueryAnswer:

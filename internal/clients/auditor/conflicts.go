@@ -3,26 +3,26 @@ package auditor
 import (
 	"context"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
 // decisionTable holds the smallest known statement of each decision.
-type decisionTable map[auditquery.ConflictClass]map[auditquery.Decision]verifiedStatement
+type decisionTable map[challenge.ConflictClass]map[challenge.Decision]verifiedStatement
 
 // reportConflicts adds the decision of subject in statement to decisions, and reports the evidence
 // that it forms with them. parsed is the statement's message. isFirst is as for reportEvidence.
 func (a *auditor) reportConflicts(
 	ctx context.Context, decisions decisionTable, subject proof.Subject, statement verifiedStatement, parsed *transition.Statement,
 ) (isFirst bool) {
-	decision, found := auditquery.ExtractDecision(parsed, subject)
+	decision, found := challenge.ExtractDecision(parsed, subject)
 	known, isKnown := decisions[decision.Class][decision]
 	if !found || isKnown && len(known.Message) <= len(statement.Message) || a.submitter.isAccused(parsed.Author) {
 		return false
 	}
 	if decisions[decision.Class] == nil {
-		decisions[decision.Class] = map[auditquery.Decision]verifiedStatement{}
+		decisions[decision.Class] = map[challenge.Decision]verifiedStatement{}
 	}
 	decisions[decision.Class][decision] = statement
 	for otherDecision, other := range decisions[decision.Class] {

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
@@ -43,7 +45,7 @@ type moveSearch struct {
 	id receipt.ID
 	// mutex guards the other fields during collectMoves.
 	mutex    sync.Mutex
-	scans    map[proof.ReplicaID]auditquery.MoveScan
+	scans    map[proof.ReplicaID]challenge.MoveScan
 	finished [label.MaxLedgers]proof.SignerSet
 	// unverified holds the replicas that have listed a statement that does not verify.
 	unverified [label.MaxLedgers]proof.SignerSet
@@ -55,7 +57,7 @@ type moveSearch struct {
 
 func (a *auditor) newMoveSearch(id receipt.ID) *moveSearch {
 	return &moveSearch{
-		auditor: a, id: id, scans: map[proof.ReplicaID]auditquery.MoveScan{},
+		auditor: a, id: id, scans: map[proof.ReplicaID]challenge.MoveScan{},
 		isKnown: map[statementKey]bool{}, usedBytes: map[moveQuotaKey]int{}, decisions: decisionTable{},
 	}
 }
@@ -83,14 +85,14 @@ func (s *moveSearch) collectMoves(ctx context.Context, timeout time.Duration) (a
 		verifier := s.newStatementVerifier(replica)
 		for scan, isFinished := s.getScan(replica); !isFinished && round.Err() == nil; scan, isFinished = s.getScan(replica) {
 			startTime := time.Now()
-			page, statements, err := s.queryMovePage(round, replica, scan)
-			verified, verifyErr := verifier.verifyStatements(round, statements)
+			page, err := s.queryMovePage(round, replica, scan)
+			verified, verifyErr := verifier.verifyStatements(round, page.Statements)
 			s.addMoves(ctx, verified)
 			if err != nil || verifyErr != nil && round.Err() != nil {
 				return hasAdvanced, err
 			}
 			hasAdvanced = true
-			if s.advanceScan(replica, &page, verifyErr == nil); !page.IsLast {
+			if s.advanceScan(replica, &page, verifyErr == nil); page.Height != 0 {
 				timing.Sleep(round, movePageDelayFactor*time.Since(startTime))
 			}
 		}
@@ -104,7 +106,7 @@ func (s *moveSearch) collectMoves(ctx context.Context, timeout time.Duration) (a
 	return advancing.Intersect(s.listIncompleteLedgers())
 }
 
-func (s *moveSearch) getScan(replica proof.ReplicaID) (scan auditquery.MoveScan, isFinished bool) {
+func (s *moveSearch) getScan(replica proof.ReplicaID) (scan challenge.MoveScan, isFinished bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	scan = s.scans[replica]
@@ -112,36 +114,29 @@ func (s *moveSearch) getScan(replica proof.ReplicaID) (scan auditquery.MoveScan,
 	return scan, s.finished[replica.Ledger].Contains(replica.Index)
 }
 
-func (s *moveSearch) advanceScan(replica proof.ReplicaID, page *auditquery.Page, isVerified bool) {
+func (s *moveSearch) advanceScan(replica proof.ReplicaID, page *challenge.MovePage, isVerified bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.scans[replica] = auditquery.MoveScan{Height: page.Height, Cursor: page.Cursor}
+	s.scans[replica] = challenge.MoveScan{Height: page.Height, Cursor: page.Cursor}
 	if !isVerified {
 		s.unverified[replica.Ledger] |= 1 << replica.Index
 	}
-	if page.IsLast {
+	if page.Height == 0 {
 		s.finished[replica.Ledger] |= 1 << replica.Index
 	}
 }
 
-func (s *moveSearch) queryMovePage(ctx context.Context, replica proof.ReplicaID, scan auditquery.MoveScan) (auditquery.Page, []proof.StatementProof, error) {
-	body, err := s.archives.QueryReplica(ctx, replica, auditquery.QueryMovePage, encodeParameters(scan))
-	if errors.Is(err, client.ErrInvalidRequest) { // A ledger that has not upgraded lists only its latest moves.
+func (s *moveSearch) queryMovePage(ctx context.Context, replica proof.ReplicaID, scan challenge.MoveScan) (challenge.MovePage, error) {
+	body, queryErr := s.archives.QueryReplica(ctx, replica, auditquery.QueryMovePage, encodeParameters(scan))
+	if errors.Is(queryErr, client.ErrInvalidRequest) { // A ledger that has not upgraded lists only its latest moves.
 		statements, err := s.queryStatements(ctx, replica, auditquery.QueryMoves, s.id)
-		return auditquery.Page{IsLast: true}, statements, err
+		return challenge.MovePage{Relay: proof.Relay{Statements: statements}}, err
 	}
-	if err != nil {
-		return auditquery.Page{}, nil, err
+	page, err := codec.Parse[challenge.MovePage](body)
+	if err := cmp.Or(queryErr, err); err != nil {
+		return challenge.MovePage{}, err
 	}
-	page, err := auditquery.ParsePage(body)
-	if err != nil {
-		return page, nil, err
-	}
-	relay, err := proof.ParseRelay(page.EncodeAsRelay())
-	if err != nil {
-		return page, nil, err
-	}
-	return page, relay.Statements, nil
+	return page, nil
 }
 
 func (s *moveSearch) addMoves(ctx context.Context, statements []verifiedStatement) {

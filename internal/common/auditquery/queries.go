@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -30,7 +29,7 @@ const (
 	QueryDecisions = "audit/decisions"
 	// QueryMoves takes a receipt.ID. The answer is a proof.Relay of its latest received Exports and Returns.
 	QueryMoves = "audit/moves"
-	// QueryMovePage takes a MoveScan. The answer is a Page of the encoded proof.StatementProof of each such move.
+	// QueryMovePage takes a challenge.MoveScan. The answer is an encoded challenge.MovePage.
 	QueryMovePage = "audit/move-page"
 	// QueryEpochChain takes a label.LedgerID. The answer is the epoch chain that the replica knows of that ledger.
 	QueryEpochChain = "audit/epoch-chain"
@@ -86,14 +85,6 @@ type ReceiptScan struct {
 	Ledger *label.LedgerID `json:"ledger,omitempty"`
 }
 
-// MoveScan selects the received Exports and Returns of a receipt, latest block first.
-type MoveScan struct {
-	Receipt receipt.ID `json:"receipt"`
-	// Height and Cursor are 0 at first, and then those of the last Page.
-	Height uint64 `json:"height"`
-	Cursor uint64 `json:"cursor"`
-}
-
 // WitnessQuery selects the event of the block at Height that contradicts Gap.
 type WitnessQuery struct {
 	Gap    challenge.Gap `json:"gap"`
@@ -103,9 +94,9 @@ type WitnessQuery struct {
 // Page is a part of a list.
 type Page struct {
 	// Height is the replica's committed height. For QueryEvents it is at most the
-	// end of the range, so that the answers of honest replicas are equal. For QueryMovePage it is the next block.
+	// end of the range, so that the answers of honest replicas are equal.
 	Height uint64
-	// Cursor continues a ReceiptScan or MoveScan unless IsLast.
+	// Cursor continues a ReceiptScan unless IsLast.
 	Cursor uint64
 	IsLast bool
 	Items  [][]byte
@@ -118,11 +109,6 @@ func (p *Page) Encode() []byte {
 		buffer = codec.AppendBytes(buffer, item)
 	}
 	return buffer
-}
-
-// EncodeAsRelay returns the items of a page of moves as an encoded proof.Relay.
-func (p *Page) EncodeAsRelay() []byte {
-	return append(codec.AppendCount(nil, len(p.Items)), slices.Concat(p.Items...)...)
 }
 
 // ParsePage decodes a Page, which aliases encoded.

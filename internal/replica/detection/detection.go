@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -174,7 +173,7 @@ func (d *Detector) FindDecisions(subject proof.Subject, maxBlocks int) []proof.S
 }
 
 // FindMoves is resolver.Archive.FindMoves. It is safe on any thread.
-func (d *Detector) FindMoves(scan auditquery.MoveScan) (auditquery.Page, error) {
+func (d *Detector) FindMoves(scan challenge.MoveScan) (challenge.MovePage, error) {
 	return d.archive.FindMoves(scan)
 }
 

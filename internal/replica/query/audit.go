@@ -57,14 +57,14 @@ func (s *Service) handleSettlements(q request, orders []receipt.OrderID) (respon
 }
 
 func (s *Service) handleMoves(q request, id receipt.ID) (response, error) {
-	return s.newMovesResponse(q, auditquery.MoveScan{Receipt: id}, (*auditquery.Page).EncodeAsRelay), nil
+	return s.newMovesResponse(q, challenge.MoveScan{Receipt: id}, func(page *challenge.MovePage) []byte { return page.Relay.AppendTo(nil) }), nil
 }
 
-func (s *Service) handleMovePage(q request, scan auditquery.MoveScan) (response, error) {
-	return s.newMovesResponse(q, scan, (*auditquery.Page).Encode), nil
+func (s *Service) handleMovePage(q request, scan challenge.MoveScan) (response, error) {
+	return s.newMovesResponse(q, scan, func(page *challenge.MovePage) []byte { return page.AppendTo(nil) }), nil
 }
 
-func (s *Service) newMovesResponse(q request, scan auditquery.MoveScan, encodePage func(*auditquery.Page) []byte) response {
+func (s *Service) newMovesResponse(q request, scan challenge.MoveScan, encodePage func(*challenge.MovePage) []byte) response {
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		page, err := s.config.Evidence.FindMoves(scan)

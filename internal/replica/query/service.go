@@ -10,7 +10,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
@@ -46,7 +45,7 @@ type Channels interface {
 type Evidence interface {
 	FaultyLedgers() label.Set
 	FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof
-	FindMoves(scan auditquery.MoveScan) (auditquery.Page, error)
+	FindMoves(scan challenge.MoveScan) (challenge.MovePage, error)
 	FindAnswer(gap challenge.Gap) []byte
 }
 

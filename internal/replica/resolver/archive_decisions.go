@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -25,28 +25,28 @@ const (
 // decisionSource is a message and the decision that it contains.
 type decisionSource struct {
 	archivedMessage
-	decision auditquery.Decision
+	decision challenge.Decision
 }
 
 func compareSizes(a, b decisionSource) int { return cmp.Compare(len(a.encoded), len(b.encoded)) }
 
 // isForeignClass is false for one class per author and subject.
-func isForeignClass(class auditquery.ConflictClass) bool {
+func isForeignClass(class challenge.ConflictClass) bool {
 	return !class.Subject.IsOrder() && class.Variant.FirstIssuer() != class.Author
 }
 
 // selectDecisions returns the two smallest different decisions of each class that isSelected accepts,
 // from the latest blockLimit blocks that concern subject. If any evidence fits in a request, theirs does.
-func (a Archive) selectDecisions(subject proof.Subject, blockLimit int, isSelected func(auditquery.ConflictClass) bool) []decisionSource {
+func (a Archive) selectDecisions(subject proof.Subject, blockLimit int, isSelected func(challenge.ConflictClass) bool) []decisionSource {
 	substring := subject.Receipt[:]
 	if subject.IsOrder() {
 		// An order ID starts with the deadline, which a statement's order header also has.
 		substring = subject.Order[:8]
 	}
 	var classes [][]decisionSource
-	classIndexes := map[auditquery.ConflictClass]int{}
+	classIndexes := map[challenge.ConflictClass]int{}
 	for archived, statement := range a.newSearch(substring).scanStatements(a.listLatestHeights(subject.IndexKey(), blockLimit)...) {
-		decision, found := auditquery.ExtractDecision(statement, subject)
+		decision, found := challenge.ExtractDecision(statement, subject)
 		if !found {
 			continue
 		}
@@ -87,7 +87,7 @@ func proveDecisions(sources []decisionSource) (statements []proof.StatementProof
 // No other statement displaces an order's outcomes, or an issuer's Exports of its own metal.
 func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.StatementProof {
 	var foreignCounts [label.MaxLedgers]int
-	return proveDecisions(a.selectDecisions(subject, blockLimit, func(class auditquery.ConflictClass) bool {
+	return proveDecisions(a.selectDecisions(subject, blockLimit, func(class challenge.ConflictClass) bool {
 		if !isForeignClass(class) {
 			return true
 		}
@@ -96,19 +96,19 @@ func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.St
 	}))
 }
 
-func (a Archive) findClassDecisions(class auditquery.ConflictClass, blockLimit int) []proof.StatementProof {
-	return proveDecisions(a.selectDecisions(class.Subject, blockLimit, func(other auditquery.ConflictClass) bool { return other == class }))
+func (a Archive) findClassDecisions(class challenge.ConflictClass, blockLimit int) []proof.StatementProof {
+	return proveDecisions(a.selectDecisions(class.Subject, blockLimit, func(other challenge.ConflictClass) bool { return other == class }))
 }
 
 // findStepClass returns the class of a parked step's statement. Only that statement has the variant of an Export.
-func (a Archive) findStepClass(step *ledger.ParkedStep, blockLimit int) (class auditquery.ConflictClass, found bool) {
+func (a Archive) findStepClass(step *ledger.ParkedStep, blockLimit int) (class challenge.ConflictClass, found bool) {
 	subject := getSubject(step.Kind, step)
 	if subject.IsOrder() {
-		return auditquery.ConflictClass{Author: step.Author, Subject: subject}, true
+		return challenge.ConflictClass{Author: step.Author, Subject: subject}, true
 	}
 	heights := a.listLatestHeights(indexkey.ForOrder(step.OrderID), blockLimit)
 	for _, statement := range a.newSearch(subject.Receipt[:]).scanStatements(heights...) {
-		if decision, found := auditquery.ExtractDecision(statement, subject); found && consumesDigest(statement, step.Missing) {
+		if decision, found := challenge.ExtractDecision(statement, subject); found && consumesDigest(statement, step.Missing) {
 			return decision.Class, true
 		}
 	}

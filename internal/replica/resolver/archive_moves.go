@@ -3,7 +3,6 @@ package resolver
 import (
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
@@ -12,11 +11,14 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxMovePageBlocks bounds the blocks that one page of moves reads.
-const maxMovePageBlocks = 1024
+// A page of moves ends after maxMovePageBlocks blocks, or once its messages have movePageBytes.
+const (
+	maxMovePageBlocks = 1024
+	movePageBytes     = 1 << 20
+)
 
 // FindMoves returns one page of the Exports and Returns of a receipt, latest block first.
-func (a Archive) FindMoves(scan auditquery.MoveScan) (page auditquery.Page, err error) {
+func (a Archive) FindMoves(scan challenge.MoveScan) (page challenge.MovePage, err error) {
 	heights, err := a.FindHeights(indexkey.ForReceipt(scan.Receipt))
 	if err != nil {
 		return page, err
@@ -29,7 +31,7 @@ func (a Archive) FindMoves(scan auditquery.MoveScan) (page auditquery.Page, err 
 			return page, nil
 		}
 		for archived, statement := range s.scanStatements(height) {
-			if len(page.Items) == proof.MaxRelayStatements || size >= auditquery.PageBytes {
+			if len(page.Statements) == proof.MaxRelayStatements || size >= movePageBytes {
 				return page, nil
 			}
 			page.Cursor++
@@ -38,12 +40,11 @@ func (a Archive) FindMoves(scan auditquery.MoveScan) (page auditquery.Page, err 
 				continue
 			}
 			if proven, err := archived.buildProof(); err == nil {
-				item := proven.AppendTo(nil)
-				page.Items, size = append(page.Items, item), size+len(item)
+				page.Statements, size = append(page.Statements, proven), size+len(proven.Message)
 			}
 		}
 	}
-	page.IsLast = true
+	page.Height, page.Cursor = 0, 0
 	return page, nil
 }
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
@@ -149,7 +149,7 @@ func (r *Resolver) handleProducer(open *openRequest, producer *proof.StatementPr
 		if evidence := proof.FindEvidence(keyring, *producer); evidence != nil {
 			return evidence
 		}
-		decision, _ := auditquery.ExtractDecision(statement, getSubject(statement.Kind, &open.step))
+		decision, _ := challenge.ExtractDecision(statement, getSubject(statement.Kind, &open.step))
 		others = append(others, archive.findClassDecisions(decision.Class, computeBlockLimit(open.attempt))...)
 		return proof.FindConflict(keyring, producer, others)
 	})

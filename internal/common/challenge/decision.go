@@ -1,4 +1,4 @@
-package auditquery
+package challenge
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/transition"
