@@ -45,6 +45,9 @@ func newProfileWithLedgerCount(t *testing.T, ledgerCount int) (*client.Client, i
 
 func newHandlerWithoutReplicas(t *testing.T) http.Handler {
 	sdk, profile := newProfileWithoutReplicas(t)
+	store := NewOrderStore(profile) // On a busy machine, its creation could outlast readinessTimeout.
+	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	requireNoError(t, store.CheckHealth(t.Context()))
 	handler, closeHandler := NewHandler(sdk, profile, "token", io.Discard)
 	t.Cleanup(func() { requireNoError(t, closeHandler()) })
 	return handler
