@@ -148,6 +148,10 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 			page.errs[response.ledger] = response.err
 			continue
 		}
+		if response.value.HasMore && c.faults.getProvenFaults().Contains(response.ledger) { // It could claim more blocks without end.
+			response.value.HasMore = false
+			page.Unavailable.Add(response.ledger)
+		}
 		page.Events, page.HasMore = append(page.Events, response.value.Events...), page.HasMore || response.value.HasMore
 		maps.Copy(page.Next, response.value.Next)
 	}

@@ -41,3 +41,16 @@ func TestOneLedgerFailsNoResultOfOthers(t *testing.T) {
 		t.Errorf("holdings lack ledgers %v with error %v, expected ledger %d", unavailable, err, thirdLedger)
 	}
 }
+
+// A reader gets its alerts only at the end of the feed.
+func TestFaultyLedgerCannotPostponeEndOfFeed(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	network.client.faults.addProvenFault(thirdLedger)
+	answers := map[string][]byte{api.QueryHeight: encodeQuery(1 << 30), api.QueryFeed: encodeQuery(api.EventsResult{NextHeight: 2})}
+	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte { return answers[query.Kind] }})
+	page, err := network.client.ReadFeed(t.Context(), Owner{network.owner.PublicKey(), network.owner}, label.NewSet(thirdLedger), nil)
+	if err != nil || page.HasMore || !page.Unavailable.Contains(thirdLedger) {
+		t.Errorf("page is %+v with error %v, expected a last page that lists ledger %d as unavailable", page, err, thirdLedger)
+	}
+}
