@@ -33,5 +33,6 @@ func TestLeaderThatFillsTheDiskReserveIsReplaced(t *testing.T) {
 		s.expect(status.View == 1 && status.PayloadBytesCommitted < 6<<20,
 			"the ledger logged %d bytes until view %d, expected under 6 MiB and view 1", status.PayloadBytesCommitted, status.View)
 		shortage = nil
+		s.issueReceipt(issuer)
 	})
 }
