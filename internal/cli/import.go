@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/importer"
+	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -60,7 +61,7 @@ func newImportCommand(env *environment) *cobra.Command {
 }
 
 func (c *importCommand) importFile(ctx context.Context, path string) error {
-	mark, isValid := map[string]byte{"": 0, "point": '.', "comma": ','}[c.decimal]
+	mark, isValid := spreadsheet.ParseDecimalMark(c.decimal)
 	if !isValid {
 		return newUsageError("--decimal is %q, expected point or comma", c.decimal)
 	}
@@ -77,6 +78,7 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 		return err
 	}
 	c.options.DecimalMark, c.options.ResolveOwner = mark, s.parseOwner
+	c.options.ListOwnerNames = s.wallet.ListOwnerNames
 	file, err := c.parseFile(path)
 	if err != nil {
 		return fmt.Errorf("nothing was issued: %w", err)

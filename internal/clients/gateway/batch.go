@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -72,7 +71,7 @@ func (g *gateway) parseBatch(request *http.Request) (any, error) {
 		return nil, err
 	}
 	batch := &batchCall{call: getCall(request), gateway: g, tradeTimeout: timeout}
-	batch.trades, err = tradefile.Parse(bytes.NewReader(batch.body), request.URL.Query().Get("encoding"))
+	batch.trades, err = parseTradeFile(request, batch.body)
 	if err != nil {
 		return nil, err
 	}

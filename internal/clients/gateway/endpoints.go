@@ -35,7 +35,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"POST /v1/endorse":  {g.submitOperation(func() wallet.Operation { return new(wallet.Endorse) }), mayWrite, ""},
 
 		"POST /v1/endorsements": {g.endorseReceipts, mayWrite, ""},
-		"POST /v1/batch":        {g.parseBatch, mayWrite, "encoding"},
+		"POST /v1/batch":        {g.parseBatch, mayWrite, "encoding decimal literal_numbers"},
 
 		"GET /v1/orders/{id}":       {g.getOutcome, mayRead, ""},
 		"GET /v1/orders/{id}/proof": {g.exportTradeProof, mayRead, ""},

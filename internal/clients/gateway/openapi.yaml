@@ -95,6 +95,8 @@ paths:
       summary: Settle a file of up to 1,000,000 trades and 256 MiB in dependency order. The timeout applies to each trade.
       parameters:
         - {name: encoding, in: query, description: Applies to a file without a byte-order mark., schema: {type: string, default: utf-8}}
+        - {name: decimal, in: query, description: "The decimal mark of a CSV file, if its quantities do not determine it.", schema: {enum: [point, comma]}}
+        - {name: literal_numbers, in: query, description: Accepts a CSV file's ids and warrant numbers that look like formatted numbers or dates., schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Timeout"}
       requestBody:
         required: true

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -38,11 +37,6 @@ const (
 
 var columnNames = [columnCount]string{"warrant", "commodity", "grade", "quantity", "unit", "owner"}
 
-var warrantSchema = spreadsheet.Schema{
-	Required: columnNames[:], ErrEncoding: errEncoding,
-	IsTruncatable: func(column string) bool { return slices.Contains(columnNames[:columnOwner], column) },
-}
-
 // Options says how to read a file.
 type Options struct {
 	// Encoding applies to a file without a byte-order mark. Empty means UTF-8.
@@ -55,6 +49,36 @@ type Options struct {
 	LiteralNumbers bool
 	// ResolveOwner converts a cell of the owner column.
 	ResolveOwner func(text string) (receipt.PublicKey, error)
+	// ListOwnerNames returns the names that ResolveOwner accepts.
+	ListOwnerNames func() ([]string, error)
+}
+
+func (o *Options) isTruncatable(column, cell string) bool {
+	if column != columnNames[columnOwner] {
+		return slices.Contains(columnNames[:], column)
+	}
+	if _, err := receipt.ParsePublicKey(cell); err == nil {
+		return false
+	}
+	extendsCell := func(name string) bool { return name != cell && strings.HasPrefix(name, cell) }
+	isHexadecimal := strings.Trim(strings.ToLower(cell), "0123456789abcdef") == ""
+	names, err := o.ListOwnerNames()
+	return err != nil || isHexadecimal || strings.HasPrefix(receipt.AddressPrefix, cell) || slices.ContainsFunc(names, extendsCell)
+}
+
+// isDataRow requires a quantity or a unit, and two more cells.
+func isDataRow(getCell func(column string) string) bool {
+	filledCount := 0
+	for _, column := range columnNames {
+		if getCell(column) != "" {
+			filledCount++
+		}
+	}
+	if filledCount < 3 {
+		return false
+	}
+	_, _, unitError := receipt.ConvertQuantity("1", getCell(columnNames[columnUnit]))
+	return unitError == nil || spreadsheet.IsNumber(getCell(columnNames[columnQuantity]))
 }
 
 // File is a fully validated file.
@@ -68,7 +92,7 @@ type parser struct {
 	options       Options
 	table         *spreadsheet.Table
 	file          File
-	convention    numberConvention
+	convention    spreadsheet.NumberConvention
 	owners        map[string]receipt.PublicKey
 	rowsByWarrant map[string]int
 }
@@ -80,7 +104,8 @@ func Parse(input io.Reader, options Options) (*File, error) {
 		return nil, err
 	}
 	p := parser{options: options, owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
-	p.table, err = spreadsheet.FindTable(norm.NFC.String(text), &warrantSchema)
+	schema := spreadsheet.Schema{Required: columnNames[:], ErrEncoding: errEncoding, IsTruncatable: options.isTruncatable, IsDataRow: isDataRow}
+	p.table, err = spreadsheet.FindTable(norm.NFC.String(text), &schema)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
@@ -111,16 +136,10 @@ func Parse(input io.Reader, options Options) (*File, error) {
 }
 
 func (p *parser) inferNumberConvention() {
-	if p.options.DecimalMark != 0 {
-		p.convention = numberConvention{decimalMark: p.options.DecimalMark, origin: "--decimal", hasGrouping: true}
-		return
-	}
+	p.convention = spreadsheet.NewNumberConvention(p.options.DecimalMark, "--decimal ")
 	for current, err := range p.table.IterateRows {
 		if err == nil {
-			p.convention.observeNumber(current.Cells[p.table.RequiredIndexes[columnQuantity]], current.Number)
-		}
-		if p.convention.hasGrouping {
-			return
+			p.convention.ObserveNumber(current.Cells[p.table.RequiredIndexes[columnQuantity]], current.Number)
 		}
 	}
 }
@@ -128,13 +147,10 @@ func (p *parser) inferNumberConvention() {
 func (p *parser) addRow(current spreadsheet.Row) (err error) {
 	var warrant message.Warrant
 	for index, cell := range current.Cells {
-		if err := checkCell(cell); err != nil {
-			return p.table.WrapCellError(index, err)
-		}
 		switch {
+		case len(cell) > message.MaxAttributeBytes:
+			return p.table.WrapCellError(index, fmt.Errorf("the cell has %d bytes, limit is %d", len(cell), message.MaxAttributeBytes))
 		case cell == "" || slices.Contains(p.table.RequiredIndexes, index):
-		case index >= len(p.table.Names) || p.table.Names[index] == "":
-			return p.table.NewMissingHeaderError(index, cell)
 		default:
 			warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: p.table.Names[index], Value: cell})
 		}
@@ -146,8 +162,8 @@ func (p *parser) addRow(current spreadsheet.Row) (err error) {
 		if identifier.Clean(values[column]) == "" {
 			return p.table.WrapCellError(index, errors.New("the cell is empty"))
 		}
-		if column != columnOwner && spreadsheet.IsMissingValue(values[column]) {
-			return p.table.WrapCellError(index, fmt.Errorf("%q is a formula or marks a missing value", values[column]))
+		if err := spreadsheet.CheckMissingValue(values[column]); err != nil && column != columnOwner {
+			return p.table.WrapCellError(index, err)
 		}
 	}
 	wrapError := func(column int, err error) error { return p.table.WrapCellError(p.table.RequiredIndexes[column], err) }
@@ -181,15 +197,12 @@ func (p *parser) registerNumber(number string, rowNumber int) error {
 	if err := message.CheckNewWarrantNumber(number); err != nil {
 		return err
 	}
-	if err := checkNumberFormat(number); err != nil && !p.options.LiteralNumbers {
+	if err := spreadsheet.CheckIdentifier(number, p.options.LiteralNumbers, "--literal-numbers"); err != nil {
 		return err
 	}
 	normalized := message.NormalizeWarrantNumber(number)
-	switch firstRow, isDuplicate := p.rowsByWarrant[normalized]; {
-	case isDuplicate:
+	if firstRow, isDuplicate := p.rowsByWarrant[normalized]; isDuplicate {
 		return fmt.Errorf("%q is also in row %d", number, firstRow)
-	case strings.ContainsFunc(number, unicode.IsControl):
-		return fmt.Errorf("%q contains a control character", number)
 	}
 	p.rowsByWarrant[normalized] = rowNumber
 	return nil
@@ -205,7 +218,7 @@ func buildKind(commodity, grade string) (string, error) {
 }
 
 func (p *parser) parseQuantity(text, unit string) (uint64, error) {
-	number, err := p.convention.parseNumber(text)
+	number, err := p.convention.ParseNumber(text)
 	if err != nil {
 		return 0, err
 	}

@@ -27,6 +27,7 @@ func parseText(text string, options Options) (*File, error) {
 		}
 		return receipt.PublicKey{name[0]}, nil
 	}
+	options.ListOwnerNames = func() ([]string, error) { return []string{"alice", "alice-2", "bob"}, nil }
 	return Parse(strings.NewReader(text), options)
 }
 

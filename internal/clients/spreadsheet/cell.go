@@ -3,7 +3,6 @@ package spreadsheet
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -15,13 +14,7 @@ var (
 	missingValuePattern = regexp.MustCompile(`^(?i:null|nan|undefined|<NA>|\\N|=.*)$`)
 	// scientificPattern matches a long number that has been abbreviated.
 	scientificPattern = regexp.MustCompile(`^\d([eE][+-]|[.,]\d+[eE][+-]?)\d+$`)
-	// formattedPattern matches an integer with a zero fraction or grouped digits, one with
-	// the apostrophe that marks text, and text that was converted to a date.
-	formattedPattern = regexp.MustCompile(`^(?i:\d+[.,]0*|\d{1,3}([.,'’ ]\d{2,3})*[.,'’ ]\d{3}([.,]0+)?|'.*|` +
-		`\d\d?[-. ]+` + monthPattern + `([-. ]+\d{2,4})?|` + monthPattern + `-\d\d|\d\d?[/.]\d\d?[/.]\d{4}|\d{4}-\d\d-\d\d[ T]00:00.*)$`)
 )
-
-const monthPattern = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
 
 const (
 	// invalidCharacters result from decoding a file with the wrong encoding.
@@ -30,52 +23,25 @@ const (
 	maxErrorValueBytes = 31
 )
 
-// HasInvalidCharacter reports whether cell shows that its file was decoded with the wrong encoding.
-func HasInvalidCharacter(cell string) bool { return strings.ContainsAny(cell, invalidCharacters) }
-
-// IsMissingValue reports whether cell marks a missing value, or is a formula.
-func IsMissingValue(cell string) bool { return missingValuePattern.MatchString(cell) }
-
-// IsScientific reports whether cell is a number in scientific notation.
-func IsScientific(cell string) bool { return scientificPattern.MatchString(cell) }
-
-// IsFormatted reports whether cell has a number or date format.
-func IsFormatted(cell string) bool { return formattedPattern.MatchString(cell) }
-
-// CheckErrorValue returns an error if cell is the result of a failed formula, such as #REF!.
-func CheckErrorValue(cell string) error {
-	if errorValuePattern.MatchString(cell) {
-		return fmt.Errorf("%q is a spreadsheet's error value; correct the cell", cell)
+// CheckMissingValue returns an error if cell marks a missing value, or is a formula.
+func CheckMissingValue(cell string) error {
+	if missingValuePattern.MatchString(cell) {
+		return fmt.Errorf("%.128q is a formula or marks a missing value", cell)
 	}
 	return nil
 }
 
-// IterateCheckedRows is IterateRows, but reports altered cells. Each Row has its own copy of one cell per column.
-func (t *Table) IterateCheckedRows(yield func(Row, error) bool) {
-	for current, err := range t.IterateRows {
-		for index := 0; err == nil && index < len(current.Cells); index++ {
-			err = t.checkCell(index, current.Cells[index])
+func (t *Table) checkCells(cells []string) error {
+	for index, cell := range cells {
+		switch {
+		case cell == "":
+		case strings.ContainsAny(cell, invalidCharacters):
+			return t.WrapCellError(index, t.schema.ErrEncoding)
+		case index >= len(t.Names) || t.Names[index] == "":
+			return t.WrapCellError(index, fmt.Errorf("%.256q has no header; quote cells that contain %q", cell, t.separator))
+		case len(cell) <= maxErrorValueBytes && errorValuePattern.MatchString(cell):
+			return t.WrapCellError(index, fmt.Errorf("%q is a spreadsheet's error value; correct the cell", cell))
 		}
-		current.Cells = slices.Clone(current.Cells[:min(len(current.Cells), len(t.Names))])
-		if !yield(current, err) {
-			return
-		}
-	}
-}
-
-func (t *Table) checkCell(index int, cell string) error {
-	switch {
-	case cell == "":
-		return nil
-	case index >= len(t.Names) || t.Names[index] == "":
-		return t.NewMissingHeaderError(index, cell)
-	case HasInvalidCharacter(cell):
-		return t.WrapCellError(index, t.schema.ErrEncoding)
-	case len(cell) <= maxErrorValueBytes && errorValuePattern.MatchString(cell):
-		return t.WrapCellError(index, CheckErrorValue(cell))
-	case t.Names[index] == t.schema.Identifier &&
-		(scientificPattern.MatchString(cell) || formattedPattern.MatchString(cell) || missingValuePattern.MatchString(cell)):
-		return t.WrapCellError(index, fmt.Errorf("%.64q has a spreadsheet's number or date format, or marks a missing value; format the column as text", cell))
 	}
 	return nil
 }

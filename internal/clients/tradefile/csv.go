@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,24 +14,38 @@ import (
 // notePrefix marks the columns that are ignored. Any other unknown name may be a misspelled field.
 const notePrefix = "note"
 
-// The columns are the fields of the JSON form, except that receipts also stands for receipt.
 var (
-	// A value of these columns that was cut off could settle another trade than the intended one.
-	truncatableColumns = strings.Fields("id receipts to_owner to_ledger quantities trust ledger owner kind quantity warrant")
-	schema             = spreadsheet.Schema{
-		Required: []string{"id", "op"}, Identifier: "id", ErrEncoding: errEncoding,
-		IsTruncatable: func(column string) bool {
-			return slices.Contains(truncatableColumns, fieldNamer.Replace(column))
-		},
-	}
-	columns    = slices.Concat(truncatableColumns, strings.Fields("op from_owner from_ledger expected_version deadline reference confirmed allow_tainted by_issuer"))
+	// columns are the fields of the JSON form, except that receipts also stands for receipt.
+	columns = strings.Fields("id op receipts from_owner to_owner from_ledger to_ledger quantities trust ledger owner kind quantity warrant " +
+		"expected_version deadline reference confirmed allow_tainted by_issuer")
+	schema     = spreadsheet.Schema{Required: []string{"id", "op"}, ErrEncoding: errEncoding, IsTruncatable: isTruncatable, IsDataRow: isDataRow}
 	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
-	// listSeparators omits the space where a name can have one, and the comma where it can be a decimal mark.
-	listSeparators = map[string]string{"receipts": ";|\n, ", "from_owner": ";|\n, ", "expected_version": ";|\n ", "trust": ";|\n,", "quantities": ";|\n"}
-	booleanValues  = map[string]bool{"true": true, "yes": true, "1": true, "false": false, "no": false, "0": false}
+	// inputPattern finds a receipt ID, or the name of a trade's output.
+	inputPattern = regexp.MustCompile(`[[:xdigit:]]{32}|\S#\d`)
 )
 
-func listRows(text string) (sources []source, _ error) {
+// isTruncatable is also true for an empty cell, whose field would be omitted.
+func isTruncatable(column, cell string) bool {
+	name := fieldNamer.Replace(column)
+	isKeyword := cell != "" && (name == "op" || isBooleanField(name))
+	return !isKeyword && !strings.HasPrefix(name, notePrefix)
+}
+
+func isDataRow(getCell func(column string) string) bool {
+	number, unit := splitQuantity(getCell("quantity"))
+	return operationDecoders[strings.ToLower(getCell("op"))] != nil || inputPattern.MatchString(getCell("receipts")) || unit != "" && spreadsheet.IsNumber(number)
+}
+
+// field is a cell that is neither empty nor ignored.
+type field struct{ name, cell string }
+
+// rowConverter converts the rows of one file to their JSON form.
+type rowConverter struct {
+	convention        spreadsheet.NumberConvention
+	hasLiteralNumbers bool
+}
+
+func (o Options) listRows(text string) (sources []source, _ error) {
 	table, err := spreadsheet.FindTable(text, &schema)
 	if err != nil {
 		return nil, fmt.Errorf("it does not start with a JSON object, and %w", err)
@@ -46,56 +61,56 @@ func listRows(text string) (sources []source, _ error) {
 		}
 		names = append(names, name)
 	}
-	for row, rowError := range table.IterateCheckedRows {
-		sources = append(sources, source{row.Number, func() ([]byte, error) {
-			if rowError != nil {
-				return nil, rowError
-			}
-			return convertRow(names, row)
-		}})
-		if len(sources) > MaxTrades {
+	converter := rowConverter{spreadsheet.NewNumberConvention(o.DecimalMark, "decimal="), o.LiteralNumbers}
+	errorCount := 0
+	for row, rowError := range table.IterateRows {
+		if rowError != nil {
+			sources = append(sources, source{row.Number, func() ([]byte, error) { return nil, rowError }})
+			errorCount++
+		} else {
+			op, fields := strings.ToLower(row.Cells[slices.Index(names, "op")]), converter.collectFields(names, row)
+			sources = append(sources, source{row.Number, func() ([]byte, error) { return converter.convertRow(names, op, fields) }})
+		}
+		if len(sources) > MaxTrades || errorCount == maxReportedErrors {
 			break
 		}
 	}
 	return sources, nil
 }
 
-// convertRow returns the JSON form of row, which lacks the fields of empty cells.
-func convertRow(names []string, row spreadsheet.Row) ([]byte, error) {
-	op := strings.ToLower(row.Cells[slices.Index(names, "op")])
-	fields := map[string]any{"op": op}
+// collectFields returns the fields of row, and learns the decimal mark from its quantities.
+func (c *rowConverter) collectFields(names []string, row spreadsheet.Row) (fields []field) {
 	for index, name := range names {
-		cell, separators := row.Cells[index], listSeparators[name]
-		if strings.HasSuffix(name, "ledger") || name == "expected_version" {
-			cell = strings.TrimSuffix(cell, ".0") // Data frames write an integer column that has gaps as floats.
+		if name != "" && name != "op" && row.Cells[index] != "" {
+			fields = append(fields, field{name, row.Cells[index]})
 		}
-		switch {
-		case cell == "" || name == "op" || name == "":
-		case name == "receipts" && op != "transfer" && op != "merge":
-			fields["receipt"] = cell
-		case separators != "":
-			fields[name] = strings.FieldsFunc(cell, func(character rune) bool { return strings.ContainsRune(separators, character) })
-			trimValues(fields[name].([]string))
-		case name == "confirmed" || name == "allow_tainted" || name == "by_issuer":
-			value, isBoolean := booleanValues[strings.ToLower(cell)]
-			if !isBoolean {
-				return nil, fmt.Errorf("%s is %.64q, expected true or false", name, cell)
+		if isQuantityField(name) {
+			for _, quantity := range splitCell(name, row.Cells[index]) {
+				number, _ := splitQuantity(quantity)
+				c.convention.ObserveNumber(number, row.Number)
 			}
-			if value {
-				fields[name] = true
-			}
-		default:
-			fields[name] = cell
 		}
 	}
-	if op == "transfer" && fields["from_owner"] != nil && fields["to_owner"] == nil && slices.Contains(names, "to_owner") {
-		return nil, errors.New("to_owner is empty; to keep the owner, repeat from_owner")
-	}
-	return json.Marshal(fields)
+	return fields
 }
 
-func trimValues(values []string) {
-	for index, value := range values {
-		values[index] = strings.TrimSpace(value)
+// convertRow returns the JSON form of a row. collectFields must have seen all rows.
+func (c *rowConverter) convertRow(names []string, op string, fields []field) (_ []byte, err error) {
+	object := map[string]any{"op": op}
+	for _, current := range fields {
+		if current.name == "receipts" && op != "transfer" && op != "merge" {
+			current.name = "receipt"
+		}
+		object[current.name], err = c.convertCell(current.name, current.cell)
+		if err != nil {
+			return nil, err
+		}
+		if isSet, isBoolean := object[current.name].(bool); isBoolean && !isSet {
+			delete(object, current.name) // The operation may lack this field.
+		}
 	}
+	if op == "transfer" && object["from_owner"] != nil && object["to_owner"] == nil && slices.Contains(names, "to_owner") {
+		return nil, errors.New("to_owner is empty; to keep the owner, repeat from_owner")
+	}
+	return json.Marshal(object)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 )
 
 const (
@@ -29,15 +30,25 @@ type source struct {
 	getJSON func() ([]byte, error)
 }
 
+// Options says how to read a file.
+type Options struct {
+	// Encoding applies to a file without a byte-order mark. Empty means UTF-8.
+	Encoding string
+	// DecimalMark is '.' or ',', and applies to CSV. With 0, the file's quantities must determine it.
+	DecimalMark byte
+	// LiteralNumbers accepts IDs and warrant numbers that look as if a spreadsheet had formatted them.
+	LiteralNumbers bool
+}
+
 // Parse decodes a whole file. Its error matches client.ErrInvalidFile, and lists the first invalid lines.
-func Parse(input io.Reader, encoding string) ([]*Trade, error) {
-	text, err := spreadsheet.DecodeText(input, encoding, client.ErrInvalidFile)
+func Parse(input io.Reader, options Options) ([]*Trade, error) {
+	text, err := spreadsheet.DecodeText(input, options.Encoding, client.ErrInvalidFile)
 	if errors.Is(err, client.ErrInvalidFile) {
 		return nil, err
 	}
 	var trades []*Trade
 	if err == nil {
-		trades, err = parseText(text)
+		trades, err = parseText(text, options)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
@@ -45,8 +56,23 @@ func Parse(input io.Reader, encoding string) ([]*Trade, error) {
 	return trades, nil
 }
 
-func parseText(text string) ([]*Trade, error) {
-	listSources := listRows
+// CheckFields rejects trades if one has a missing or malformed field. Its error is like that of Parse.
+func CheckFields(trades []*Trade) error {
+	var errs []error
+	for index := 0; index < len(trades) && len(errs) < maxReportedErrors; index++ {
+		if err := wallet.CheckSyntax(trades[index].Operation); err != nil {
+			// The cause is not wrapped, because it would select the error code of a single request.
+			errs = append(errs, fmt.Errorf("line %d: %.512s", trades[index].Line, err.Error()))
+		}
+	}
+	if len(errs) > 0 {
+		return fmt.Errorf("%w: %w", client.ErrInvalidFile, errors.Join(errs...))
+	}
+	return nil
+}
+
+func parseText(text string, options Options) ([]*Trade, error) {
+	listSources := options.listRows
 	start := strings.TrimSpace(text)
 	if start == "" || start[0] == '{' || start[0] == '[' {
 		listSources = listLines

@@ -18,7 +18,7 @@ const header = "id,op,receipts,from_owner,to_owner\n"
 // readTrades expands $X and $Y to receipt IDs. Owners are equal if their first letters are.
 func readTrades(text string) ([]*Trade, error) {
 	text = strings.NewReplacer("$X", receipt.ID{1}.String(), "$Y", receipt.ID{2}.String()).Replace(text)
-	trades, err := Parse(strings.NewReader(text), "")
+	trades, err := Parse(strings.NewReader(text), Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -48,19 +48,29 @@ func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, err
 	if err != nil {
 		return nil, err
 	}
-	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind}
-	warrant.Owner, err = w.ParseOwner(i.Owner)
+	owner, err := w.ParseOwner(i.Owner)
 	if err != nil {
 		return nil, err
 	}
-	warrant.Quantity, err = receipt.ParseQuantity(i.Quantity)
+	warrant, err := i.parseWarrant()
 	if err != nil {
-		return nil, newValueError(err)
+		return nil, err
 	}
+	warrant.Owner = owner
+	return w.signAsOperator(w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
+}
+
+// parseWarrant returns the warrant without its owner.
+func (i *Issue) parseWarrant() (message.Warrant, error) {
+	quantity, err := receipt.ParseQuantity(i.Quantity)
+	if err != nil {
+		return message.Warrant{}, newValueError(err)
+	}
+	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind, Quantity: quantity}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
 		warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: name, Value: i.Attributes[name]})
 	}
-	return w.signAsOperator(w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
+	return warrant, nil
 }
 
 // Transfer moves receipts atomically. Without ToOwner each keeps its owner.
@@ -162,21 +172,29 @@ type Split struct {
 	ByIssuer   bool     `json:"by_issuer"`
 }
 
-// BuildRequest implements Operation.
-func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+func (s *Split) parseQuantities() (quantities []uint64, err error) {
 	if s.ByIssuer == (len(s.Quantities) > 0) {
 		return nil, NewInputError("a split needs either quantities or by_issuer")
 	}
-	options, err := w.parseOrderOptions(&s.OrderTerms)
-	if err != nil {
-		return nil, err
-	}
-	quantities := make([]uint64, len(s.Quantities))
+	quantities = make([]uint64, len(s.Quantities))
 	for index, text := range s.Quantities {
 		quantities[index], err = receipt.ParseQuantity(text)
 		if err != nil {
 			return nil, newValueError(err)
 		}
+	}
+	return quantities, nil
+}
+
+// BuildRequest implements Operation.
+func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	quantities, err := s.parseQuantities()
+	if err != nil {
+		return nil, err
+	}
+	options, err := w.parseOrderOptions(&s.OrderTerms)
+	if err != nil {
+		return nil, err
 	}
 	states, err := w.findInputs(ctx, s.FromLedger, &options, s.Receipt)
 	if err != nil {

@@ -50,14 +50,20 @@ func (w *Wallet) parsePreconditions(preconditions *Preconditions, options *clien
 		}
 		options.FromOwners = append(options.FromOwners, owner.Address())
 	}
-	for _, text := range preconditions.ExpectedVersion {
+	versions, err := preconditions.parseVersions()
+	options.ExpectedVersions = append(options.ExpectedVersions, versions...)
+	return err
+}
+
+func (p *Preconditions) parseVersions() (versions []uint64, _ error) {
+	for _, text := range p.ExpectedVersion {
 		version, err := strconv.ParseUint(text.String(), 10, 64)
 		if err != nil {
-			return newValueError(fmt.Errorf("expected_version is %.64q, expected an integer from 0", text))
+			return nil, newValueError(fmt.Errorf("expected_version is %.64q, expected an integer from 0", text))
 		}
-		options.ExpectedVersions = append(options.ExpectedVersions, version)
+		versions = append(versions, version)
 	}
-	return nil
+	return versions, nil
 }
 
 // checkSellerIsImplied returns an error if order changes an owner while w could

@@ -67,13 +67,20 @@ func (t *Terms) parseOptions() (client.Options, error) {
 	return options, nil
 }
 
+func (t *OrderTerms) checkTrust() error {
+	if t.Trust != nil && len(t.Trust) == 0 {
+		return NewInputError("trust is empty: name at least one ledger, or omit it to trust all")
+	}
+	return nil
+}
+
 func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
 	options, err := terms.parseOptions()
 	if err != nil {
 		return options, err
 	}
-	if terms.Trust != nil && len(terms.Trust) == 0 {
-		return options, NewInputError("trust is empty: name at least one ledger, or omit it to trust all")
+	if err := terms.checkTrust(); err != nil {
+		return options, err
 	}
 	for _, name := range terms.Trust {
 		ledger, err := w.ParseLedger(name)

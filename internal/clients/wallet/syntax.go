@@ -1,0 +1,69 @@
+package wallet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// CheckSyntax returns an error if a field of operation is missing or malformed. It resolves no
+// names, so its result does not depend on the state of a profile or a ledger.
+func CheckSyntax(operation Operation) error {
+	switch typed := operation.(type) {
+	case *Issue:
+		warrant, err := typed.parseWarrant()
+		warrant.Kind = receipt.NormalizeKind(warrant.Kind)
+		return cmp.Or(typed.checkTerms(), requireField("ledger", string(typed.Ledger)), requireField("owner", typed.Owner),
+			err, warrant.Validate(), message.CheckNewWarrantNumber(warrant.Number))
+	case *Transfer:
+		if count := len(typed.Receipts); count == 0 || count > receipt.MaxInputs {
+			return NewInputError("receipts has %d values, expected 1 to %d", count, receipt.MaxInputs)
+		}
+		return cmp.Or(typed.checkOrderTerms(len(typed.Receipts)), requireField("to_ledger", string(typed.ToLedger)))
+	case *Merge:
+		return CheckSyntax((*Transfer)(typed))
+	case *Split:
+		_, err := typed.parseQuantities()
+		return cmp.Or(err, typed.checkOrderTerms(1))
+	case *Redeem:
+		return cmp.Or(typed.checkTerms(), typed.checkPreconditions(1))
+	case *Endorse:
+		return typed.checkTerms()
+	}
+	return fmt.Errorf("operation has type %T, which has no syntax check", operation)
+}
+
+func requireField(name, value string) error {
+	if value == "" {
+		return NewInputError("%s is missing", name)
+	}
+	return nil
+}
+
+func (t *Terms) checkTerms() error {
+	if len(t.Reference) > receipt.MaxReferenceSize {
+		return NewInputError("reference has %d bytes, limit is %d", len(t.Reference), receipt.MaxReferenceSize)
+	}
+	_, err := t.parseOptions()
+	return err
+}
+
+func (t *OrderTerms) checkOrderTerms(inputCount int) error {
+	return cmp.Or(t.checkTerms(), t.checkTrust(), t.checkPreconditions(inputCount))
+}
+
+func (p *Preconditions) checkPreconditions(inputCount int) error {
+	for _, count := range []int{len(p.FromOwner), len(p.ExpectedVersion)} {
+		if count > 1 && count != inputCount {
+			return NewInputError("from_owner or expected_version has %d values, expected 1 or one for each of the %d receipts", count, inputCount)
+		}
+	}
+	if slices.Contains(p.FromOwner, "") {
+		return NewInputError("from_owner has an empty value")
+	}
+	_, err := p.parseVersions()
+	return err
+}
