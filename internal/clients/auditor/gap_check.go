@@ -143,6 +143,9 @@ func (c *gapCheck) maybeChallenge(ctx context.Context, gap challenge.ProvenGap, 
 		}
 		return
 	}
+	if witness != nil {
+		logger = logger.With("witness_ledger", witness.Certified.Header.Ledger)
+	}
 	isNew, isQueued := c.challenger.submitChallenge(ctx, gap, witness)
 	c.needsRetry = c.needsRetry || !isQueued
 	if isNew {
@@ -150,7 +153,7 @@ func (c *gapCheck) maybeChallenge(ctx context.Context, gap challenge.ProvenGap, 
 		c.challengeCount.Inc()
 		c.progress.addChallenge(gap.Exporter, c.id)
 		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them",
-			"is_reachable", !c.isUnreachable, "has_witness", witness != nil)
+			"is_reachable", !c.isUnreachable)
 	}
 }
 

@@ -69,3 +69,12 @@ func TestEvictionIsReported(t *testing.T) {
 		t.Fatalf("evicted count is %v and log is %q, expected at least %d and a warning", evictedCount, log.String(), 2*liveReceiptCount)
 	}
 }
+
+func TestLedgerCannotInventConflictsWithItsOwnExports(t *testing.T) {
+	a := newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), promauto.With(nil))
+	a.auditBlock(0, 1, encodeExportObservation(0, 1, 0), false)
+	a.auditBlock(1, 1, encodeExportObservation(0, 1, 0), false)
+	if count := len(a.progress.suspects); count != 0 {
+		t.Errorf("suspect count is %d, expected 0", count)
+	}
+}

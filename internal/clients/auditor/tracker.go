@@ -52,6 +52,9 @@ func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (c
 	}
 	now := time.Now()
 	err = auditquery.VisitObservations(block, isNewBatch, func(observation auditquery.Observation) {
+		if observation.Author == receiver {
+			return // No ledger has a channel to itself, so it has invented this.
+		}
 		counts.observationCount++
 		switch observation.Kind {
 		case message.KindExport:
