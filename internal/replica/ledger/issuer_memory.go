@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,24 +10,38 @@ const (
 	receiptMemoryBytes = 320
 	// registryMemoryBytes estimates the memory per registered digest, with its index.
 	registryMemoryBytes = 64
+	// memoryReserveDivisor gives the part of the memory that is reserved for the orders in progress.
+	memoryReserveDivisor = 8
 	// receiptSampleCount estimates an issuer's fraction of the receipts within about 3 percentage points.
 	receiptSampleCount = 1024
 	// maxSampledSlots bounds the work in a table whose slots are mostly free.
 	maxSampledSlots = 64 * receiptSampleCount
 )
 
-// ListOversizedIssuers returns the other ledgers whose receipts take more of memoryBytes than all
+// ListOversizedIssuers returns the other ledgers whose receipts exceed their quota of memoryBytes: as much as all
 // receipts leave free. It estimates that from a sample, which sampleOffset varies. Execution never uses it.
+//
+// Until all receipts exceed memoryBytes, the quota of a limited issuer does not shrink. So only its own
+// growth, which honest sources shed, makes it oversized.
 func (l *Ledger) ListOversizedIssuers(memoryBytes int64, sampleOffset uint64) (oversized label.Set) {
 	if !l.mayExceedMemory(memoryBytes / 2) {
+		clear(l.issuerQuotaBytes[:])
 		return oversized
 	}
 	issuerBytes, totalBytes := l.sampleReceiptBytes(sampleOffset)
+	reserveBytes := memoryBytes / memoryReserveDivisor / 2
 	for issuer, size := range issuerBytes {
-		if size > max(memoryBytes-totalBytes, 0) && label.LedgerID(issuer) != l.id {
+		quota, currentQuota := &l.issuerQuotaBytes[issuer], (memoryBytes-totalBytes+size)/2
+		if size+reserveBytes <= currentQuota {
+			*quota = currentQuota
+		} else if *quota == 0 {
+			*quota = min(size+reserveBytes, memoryBytes/2)
+		}
+		if size > max(*quota, currentQuota) || size > 0 && totalBytes > memoryBytes {
 			oversized.Add(label.LedgerID(issuer))
 		}
 	}
+	oversized.Remove(l.id)
 	return oversized
 }
 
@@ -59,68 +70,21 @@ func (l *Ledger) sampleReceiptBytes(sampleOffset uint64) (issuerBytes [label.Max
 	return issuerBytes, totalBytes
 }
 
-// ListLimitedIssuers is ListOversizedIssuers with a reserve for the orders in progress.
-// It returns all ledgers, this one included, once the receipts and the registry reach that reserve.
-func (l *Ledger) ListLimitedIssuers(memoryBytes int64, sampleOffset uint64) label.Set {
-	const reserveDivisor = 8
-	limitBytes := memoryBytes - memoryBytes/reserveDivisor - int64(l.registry.Len())*registryMemoryBytes
+// ListLimitedIssuers returns the other ledgers whose receipts take more than stays free, apart from a reserve for the
+// orders in progress. It returns all ledgers, this one included, once the receipts and the registry reach that reserve.
+func (l *Ledger) ListLimitedIssuers(memoryBytes int64, sampleOffset uint64) (limited label.Set) {
+	limitBytes := memoryBytes - memoryBytes/memoryReserveDivisor - int64(l.registry.Len())*registryMemoryBytes
 	if !l.mayExceedMemory(limitBytes / 2) {
-		return label.Set{}
+		return limited
 	}
-	_, totalBytes := l.sampleReceiptBytes(sampleOffset)
+	issuerBytes, totalBytes := l.sampleReceiptBytes(sampleOffset)
 	if totalBytes > limitBytes {
 		return label.NewRangeSet(label.MaxLedgers)
 	}
-	return l.ListOversizedIssuers(limitBytes, sampleOffset)
-}
-
-// Growth names the issuers of the receipts that an order would add.
-type Growth struct {
-	Destination label.LedgerID
-	// AddedIssuers would have more receipts at Destination. SplitIssuers would also have more in their registries.
-	AddedIssuers, SplitIssuers label.Set
-}
-
-// ComputeGrowth covers the inputs of an encoded, unverified order that are active here. It changes no state.
-func (l *Ledger) ComputeGrowth(encoded []byte) Growth {
-	request, err := message.ParseRequest(encoded)
-	if err != nil || request.Kind != message.RequestOrder {
-		return Growth{}
-	}
-	l.refreshCache()
-	growth := Growth{Destination: request.Order.Header.Destination}
-	for _, item := range request.Order.Items {
-		replacesInput := slices.ContainsFunc(item.Inputs, func(input receipt.Input) bool { return input.Source == growth.Destination })
-		if item.Type != receipt.Split && replacesInput {
-			continue
-		}
-		issuers := l.listActiveIssuers(item.Inputs)
-		growth.SplitIssuers = growth.SplitIssuers.Union(issuers.Intersect(listRepeatedIssuers(item.Outputs)))
-		if !replacesInput {
-			growth.AddedIssuers = growth.AddedIssuers.Union(issuers)
+	for issuer, size := range issuerBytes {
+		if size > limitBytes-totalBytes && label.LedgerID(issuer) != l.id {
+			limited.Add(label.LedgerID(issuer))
 		}
 	}
-	growth.AddedIssuers = growth.AddedIssuers.Union(growth.SplitIssuers)
-	return growth
-}
-
-// listRepeatedIssuers omits an issuer whose share stays whole, so that no issuer can prevent the separation of its share.
-func listRepeatedIssuers(outputs []receipt.Output) (repeated label.Set) {
-	var seen label.Set
-	for _, output := range outputs {
-		issuers := output.Backing.Issuers()
-		repeated, seen = repeated.Union(seen.Intersect(issuers)), seen.Union(issuers)
-	}
-	return repeated
-}
-
-func (l *Ledger) listActiveIssuers(inputs []receipt.Input) (issuers label.Set) {
-	var buffer record
-	for index := range inputs {
-		isLoaded := inputs[index].Source == l.id && l.loadActiveInput(&inputs[index], &buffer) == message.ReasonNone
-		if isLoaded {
-			issuers = issuers.Union(buffer.state.Backing.Issuers())
-		}
-	}
-	return issuers
+	return limited
 }

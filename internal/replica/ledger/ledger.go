@@ -74,6 +74,8 @@ type Ledger struct {
 	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
 	prunedDecisionCount int
 	secondSpends        secondSpendFilter
+	// issuerQuotaBytes is the state of ListOversizedIssuers, in which 0 is unknown. It is not replicated.
+	issuerQuotaBytes [label.MaxLedgers]int64
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record          record

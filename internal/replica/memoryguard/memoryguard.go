@@ -18,6 +18,9 @@ const (
 	checkInterval = 500 * time.Millisecond
 	// A replica announces a shortage at each check. The others forget it after announcementLifetime.
 	announcementLifetime = 5 * time.Second
+	// smallReceiptMemoryPercent is the part of the memory in which small receipts are admitted.
+	// An owner who splits metal into milligrams thus leaves room for the others' receipts.
+	smallReceiptMemoryPercent = 75
 )
 
 // Ledger estimates the memory of the receipts, and the effect of an order on it.
@@ -33,13 +36,13 @@ type Config struct {
 	ListLedgers func() label.Set
 	// MemoryBytes is the memory that the replica has for receipts.
 	MemoryBytes int64
-	// FrameKind is the first byte of an announcement. The limited issuers follow.
+	// FrameKind is the first byte of an announcement. The limited issuers follow, then those whose small receipts are limited.
 	FrameKind byte
 }
 
 type announcement struct {
-	issuers   label.Set
-	expiresAt clock.Instant
+	issuers, smallReceiptIssuers label.Set
+	expiresAt                    clock.Instant
 }
 
 // Guard tracks the issuers of which each ledger takes no more receipts. It is not safe for concurrent use.
@@ -57,15 +60,18 @@ func New(loop *eventloop.Loop, config Config) *Guard {
 	return &Guard{loop: loop, config: config, announcements: map[proof.ReplicaID]announcement{}}
 }
 
-// LimitedIssuers returns the issuers that this replica announces.
+// LimitedIssuers returns the issuers that this replica announces, if only for their small receipts.
 func (g *Guard) LimitedIssuers() label.Set { return g.ownIssuers }
 
 // HandleAnnouncement takes a frame without its kind. It ignores a malformed one.
 func (g *Guard) HandleAnnouncement(from proof.ReplicaID, body []byte) {
-	var issuers label.Set
-	_, err := issuers.DecodeAt(body, 0)
+	received := announcement{expiresAt: g.loop.Now().Add(announcementLifetime)}
+	offset, err := received.issuers.DecodeAt(body, 0)
+	if err == nil && offset < len(body) {
+		_, err = received.smallReceiptIssuers.DecodeAt(body, offset)
+	}
 	if err == nil {
-		g.announcements[from] = announcement{issuers, g.loop.Now().Add(announcementLifetime)}
+		g.announcements[from] = received
 	}
 }
 
@@ -84,7 +90,10 @@ func (g *Guard) Advance() clock.Instant {
 
 func (g *Guard) checkMemory() {
 	g.checkCount++
-	issuers := g.config.Ledger.ListLimitedIssuers(g.config.MemoryBytes, g.checkCount).Intersect(g.config.ListLedgers())
+	listIssuers := func(memoryBytes int64) label.Set {
+		return g.config.Ledger.ListLimitedIssuers(memoryBytes, g.checkCount).Intersect(g.config.ListLedgers())
+	}
+	issuers := listIssuers(g.config.MemoryBytes / 100 * smallReceiptMemoryPercent)
 	if issuers != g.ownIssuers {
 		g.ownIssuers = issuers
 		g.loop.Logger().Warn("the issuers of which the replica has no memory for more receipts changed",
@@ -93,7 +102,7 @@ func (g *Guard) checkMemory() {
 	if issuers.IsEmpty() {
 		return
 	}
-	frame := issuers.AppendTo([]byte{g.config.FrameKind})
+	frame := issuers.AppendTo(listIssuers(g.config.MemoryBytes).AppendTo([]byte{g.config.FrameKind}))
 	g.HandleAnnouncement(g.loop.ID(), frame[1:])
 	for recipient := range g.config.ListLedgers().All() {
 		for index := range uint8(proof.ReplicaCount) {
@@ -112,10 +121,10 @@ func (g *Guard) CheckAdmission(encodedRequest []byte) error {
 	}
 	growth := g.config.Ledger.ComputeGrowth(encodedRequest)
 	for issuer := range growth.AddedIssuers.All() {
-		if g.isLimited(growth.Destination, issuer) {
+		if g.isLimited(growth.Destination, issuer, growth.AddsSmallReceipt) {
 			return fmt.Errorf("ledger %d has no memory for more receipts of issuer %d", growth.Destination, issuer)
 		}
-		if growth.SplitIssuers.Contains(issuer) && g.isLimited(issuer, issuer) {
+		if growth.SplitIssuers.Contains(issuer) && g.isLimited(issuer, issuer, growth.AddsSmallReceipt) {
 			return fmt.Errorf("issuer %d has no memory to register more receipts", issuer)
 		}
 	}
@@ -123,10 +132,11 @@ func (g *Guard) CheckAdmission(encodedRequest []byte) error {
 }
 
 // isLimited needs two replicas of holder: it tolerates the failure of one, and a liar must not be able to stop its orders.
-func (g *Guard) isLimited(holder, issuer label.LedgerID) bool {
+func (g *Guard) isLimited(holder, issuer label.LedgerID, isSmallReceipt bool) bool {
 	count := 0
 	for index := range uint8(proof.ReplicaCount) {
-		if g.announcements[proof.ReplicaID{Ledger: holder, Index: index}].issuers.Contains(issuer) {
+		known := g.announcements[proof.ReplicaID{Ledger: holder, Index: index}]
+		if known.issuers.Contains(issuer) || isSmallReceipt && known.smallReceiptIssuers.Contains(issuer) {
 			count++
 		}
 	}

@@ -100,15 +100,25 @@ func (t *Table) Put(key, value []byte) {
 	switch oldClass, index := t.splitLocation(at); {
 	case slot == nil:
 		t.deleteFromDisk(keyHash, key)
-	case oldClass == class:
+	case oldClass == class || oldClass > class && oldClass <= t.findAvailableClass(class):
 		oldSize := t.getRecordSize(slot)
 		s.undo.saveChange(t, changeUpdated, makeIndexEntry(keyHash, at), slot[:oldSize])
-		t.slabs[class].overwriteSlot(index, record, oldSize)
+		t.slabs[oldClass].overwriteSlot(index, record, oldSize)
 		return
 	default:
 		t.removeRecord(makeIndexEntry(keyHash, at), slot)
 	}
-	t.insertRecord(keyHash, class, record)
+	t.insertRecord(keyHash, t.findAvailableClass(class), record)
+}
+
+// findAvailableClass returns the first size class from minClass on that has room for a record. A
+// location has few bits for the slot, so a blob table uses larger slots once a class is full.
+func (t *Table) findAvailableClass(minClass int) int {
+	class := minClass
+	for t.valueSize == variableSize && class < len(t.slabs) && t.slabs[class].freeLink == 0 && t.slabs[class].slotCount == t.getMaxSlotCount() {
+		class++
+	}
+	return class
 }
 
 // Delete removes key and reports whether it was present.

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestMilligramSplitsLeaveRoomForOtherReceipts(t *testing.T) {
+	t.Parallel()
+	runScenario(t, limitReceiptMemory(destination, 220), func(s scenario) {
+		var parts []receipt.State
+		split := s.submitMilligramSplit(s.issueReceipt(issuer), destination, 10)
+		for s.RunFor(3 * time.Second); split.IsSaved(); s.RunFor(3 * time.Second) {
+			parts = append(parts, split.Outputs()[1:]...)
+			split = s.submitMilligramSplit(split.Outputs()[0], destination, 10)
+		}
+		s.moveReceipt(s.issueReceipt(issuer), destination)
+		s.expect(!split.IsDone(), "the outcome is %+v, expected the last split to be shed", split.Event)
+		s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, receipt.NewMerge(parts, Owner(1))), parts))
+		s.expectSaved(split)
+	})
+}
