@@ -175,7 +175,8 @@ func (c *gapCheck) requestAnswer(ctx context.Context, gap *challenge.Gap) (best 
 		if result.err == nil {
 			responseCount++
 		}
-		if best = cmp.Or(result.value, best); best != nil && best.Arrival != nil {
+		best = cmp.Or(result.value, best)
+		if best != nil && best.Arrival != nil {
 			return best
 		}
 	}
@@ -191,8 +192,9 @@ func (v *statementVerifier) parseAnswer(ctx context.Context, gap *challenge.Gap,
 	}
 	if answer.Arrival == nil {
 		err = answer.Verify(v.archives.Keyring())
-	} else if err = answer.CheckArrival(); err == nil {
-		_, err = v.verifyStatement(ctx, *answer.Arrival)
+	} else {
+		_, proofErr := v.verifyStatement(ctx, *answer.Arrival)
+		err = cmp.Or(answer.CheckArrival(), proofErr)
 	}
 	if err != nil {
 		return nil

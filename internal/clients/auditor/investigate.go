@@ -111,7 +111,8 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (i
 		if result.err != nil {
 			continue
 		}
-		if answerCounts[result.replica.Ledger]++; answerCounts[result.replica.Ledger] > proof.MaxFaultyReplicas {
+		answerCounts[result.replica.Ledger]++
+		if answerCounts[result.replica.Ledger] > proof.MaxFaultyReplicas {
 			silent.Remove(result.replica.Ledger)
 		}
 	}

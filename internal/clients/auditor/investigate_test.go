@@ -145,7 +145,8 @@ func TestUnreachableExporterIsChallengedOnlyWithAWitness(t *testing.T) {
 		n.moveReceipt(newVersion(2), secondBuyer)
 		n.unreachableUntil[exporter] = time.Now().Add(time.Hour)
 		n.auditor.investigateMoves(t.Context(), issuedState.ID)
-		if n.expectChallenges(t, 2); n.challenges[0].Witness == nil {
+		n.expectChallenges(t, 2)
+		if n.challenges[0].Witness == nil {
 			t.Error("the challenge has no witness")
 		}
 	})

@@ -92,7 +92,8 @@ func (s *moveSearch) collectMoves(ctx context.Context, timeout time.Duration) (a
 				return hasAdvanced, err
 			}
 			hasAdvanced = true
-			if s.advanceScan(replica, &page, verifyErr == nil); page.Height != 0 {
+			s.advanceScan(replica, &page, verifyErr == nil)
+			if page.Height != 0 {
 				timing.Sleep(round, movePageDelayFactor*time.Since(startTime))
 			}
 		}
@@ -164,7 +165,8 @@ func (s *moveSearch) chargeQuota(author label.LedgerID, size int) (isWithinQuota
 	if s.usedBytes[key] >= moveQuotaBytes {
 		return false
 	}
-	if s.usedBytes[key] += size; s.usedBytes[key] >= moveQuotaBytes {
+	s.usedBytes[key] += size
+	if s.usedBytes[key] >= moveQuotaBytes {
 		s.alarmCount.Inc()
 		s.logger.Error("alarm: a ledger has sent more moves of a receipt than can be checked; run tessera reconcile",
 			"author", author, "receipt", s.id, "limit_bytes", moveQuotaBytes)

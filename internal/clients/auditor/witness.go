@@ -57,7 +57,8 @@ func (c *gapCheck) readHistory(ctx context.Context, ledger label.LedgerID, gap *
 	for height := uint64(1); height != 0; {
 		var page api.EventsResult
 		body, err := c.archives.QueryMatching(ctx, ledger, api.QueryHistory, encodeParameters(api.HistoryQuery{ReceiptIDs: []receipt.ID{c.id}, FromHeight: height}))
-		if err = cmp.Or(err, boundedjson.Unmarshal(body, &page)); err != nil {
+		err = cmp.Or(err, boundedjson.Unmarshal(body, &page))
+		if err != nil {
 			return err
 		}
 		for _, archived := range page.Events {
@@ -97,7 +98,8 @@ func (c *gapCheck) findWitness(ctx context.Context, gap *challenge.ProvenGap) (w
 			return c.queryWitness(ctx, holder, held.createdHeights[version+1], gap)
 		}
 		var isExported bool
-		if destination, isExported = held.destinations[version+1]; !isExported {
+		destination, isExported = held.destinations[version+1]
+		if !isExported {
 			return c.readWitness(ctx, holder, gap)
 		}
 	}
@@ -113,7 +115,8 @@ func (c *gapCheck) queryWitness(ctx context.Context, ledger label.LedgerID, heig
 	})
 	for range cap(results) {
 		result := <-results
-		if err = cmp.Or(result.err, gap.VerifyWitness(c.archives.Keyring(), &result.value)); err != nil {
+		err = cmp.Or(result.err, gap.VerifyWitness(c.archives.Keyring(), &result.value))
+		if err != nil {
 			continue
 		}
 		if result.value.Certified.Header.Ledger == ledger {

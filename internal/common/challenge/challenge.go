@@ -108,9 +108,11 @@ func (s *Submission) AppendTo(buffer []byte) []byte {
 func (s *Submission) Decode(reader *codec.Reader) {
 	s.Challenge.Decode(reader)
 	reader.Advance(s.Statements.DecodeAt(reader.Position()))
-	if s.Witness = nil; reader.Len() > 0 {
+	s.Witness = nil
+	if reader.Len() > 0 {
 		witness, err := proof.ParseEventProof(reader.ReadBytes())
-		if s.Witness = &witness; err != nil {
+		s.Witness = &witness
+		if err != nil {
 			reader.Failf("witness: %v", err)
 		}
 	}

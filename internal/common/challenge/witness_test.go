@@ -42,7 +42,8 @@ func TestOnlyASecondCopyIsAWitness(t *testing.T) {
 		if err := gap.VerifyWitness(keyring, witness); (err == nil) != test.isWitness {
 			t.Errorf("%s: error is %v, expected isWitness %t", name, err, test.isWitness)
 		}
-		if witness.Certified.Header.Height++; gap.VerifyWitness(keyring, witness) == nil {
+		witness.Certified.Header.Height++
+		if gap.VerifyWitness(keyring, witness) == nil {
 			t.Errorf("%s: an uncertified witness verifies", name)
 		}
 	}

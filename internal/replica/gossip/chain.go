@@ -59,6 +59,8 @@ type chain struct {
 	head proof.CertifiedHeader
 	// hashes and bodies end at the head. hashes starts one height earlier.
 	hashes, bodies []proof.Hash
+	// endSequence is the highest EndSequence of the observed deliveries.
+	endSequence uint64
 	// version is Node.version as of the last change of head.
 	version uint64
 	// keysVersion is Node.version as of the last change of keyChangeCount.
@@ -82,7 +84,7 @@ func (c *chain) cutSegment(height uint64) *Segment {
 	return segment
 }
 
-// extendTo makes a higher segment the head. It reports false, and changes
+// extendTo makes a segment above or below the chain the head. It reports false, and changes
 // nothing, if the segment contradicts the current head.
 func (c *chain) extendTo(segment *Segment) bool {
 	var storage [16]proof.Hash

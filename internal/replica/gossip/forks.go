@@ -16,11 +16,17 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 		return
 	}
 	chain, segment := &n.chains[ledger], Segment{Certified: delivery.Certified, Links: delivery.Links}
-	if segment.Certified.Header.Height > chain.getHeight() && chain.extendTo(&segment) {
+	height := segment.Certified.Header.Height
+	isHead := height > chain.getHeight() && chain.extendTo(&segment)
+	if !isHead {
+		n.compareSegment(segment, n.keyring.EncodeEpochChain(ledger))
+		// New batches below the chain restart it. One header with an inflated height would otherwise stay the head forever.
+		isHead = height < chain.getBaseHeight() && delivery.EndSequence() > chain.endSequence && chain.extendTo(&segment)
+	}
+	chain.endSequence = max(chain.endSequence, delivery.EndSequence())
+	if isHead {
 		n.version++
 		chain.version = n.version
-	} else {
-		n.compareSegment(segment, n.keyring.EncodeEpochChain(ledger))
 	}
 }
 

@@ -67,14 +67,16 @@ func TestFaultThatNeedsALaterManifestIsKept(t *testing.T) {
 		chain := prooftest.Chain{Ledger: label.LedgerID(10 + index)}
 		statement := chain.ProveMessage(2, make([]byte, message.MaxPayloadSize-1000))
 		evidence := &proof.Evidence{Kind: proof.EvidenceInvalidStatement, Statements: []proof.StatementProof{statement}}
-		if n.deliverFault(evidence); n.hasForwardedFault(evidence) != isKept {
+		n.deliverFault(evidence)
+		if n.hasForwardedFault(evidence) != isKept {
 			t.Errorf("large evidence %d: isKept is %t, expected %t", index, !isKept, isKept)
 		}
 	}
 	for name, declaration := range map[string]*proof.Declaration{
 		"unknown ledger": newSignedDeclaration(3, prooftest.Authority), "unknown authority key": newSignedDeclaration(1, prooftest.Owner),
 	} {
-		if n.deliverFault(declaration); !n.hasForwardedFault(declaration) {
+		n.deliverFault(declaration)
+		if !n.hasForwardedFault(declaration) {
 			t.Errorf("%s: the declaration was dropped", name)
 		}
 	}
