@@ -12,6 +12,13 @@ export class ApiError extends Error {
   }
 }
 
+/** Returns a rejection handler that rethrows every error but code. @param {string} code @returns {(error: unknown) => undefined} */
+export function ignoreErrorCode(code) {
+  return (error) => {
+    if (!(error instanceof ApiError && error.code === code)) throw error;
+  };
+}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
 }

@@ -15,10 +15,10 @@ export function createActionButton(text, action) {
   return createElement("div", { className: "action" }, button, errorContainer);
 }
 
-/** @param {string} text @param {string[]} segments @param {string} fileName */
-export function createDownloadButton(text, segments, fileName) {
+/** @param {string} text @param {string[]} segments @param {string} fileName @param {Record<string, string>} [parameters] */
+export function createDownloadButton(text, segments, fileName, parameters) {
   return createActionButton(text, async () => {
-    const url = URL.createObjectURL(new Blob([JSON.stringify(await fetchResource(segments), null, 2)]));
+    const url = URL.createObjectURL(new Blob([JSON.stringify(await fetchResource(segments, parameters), null, 2)]));
     createElement("a", { href: url, download: fileName }).click();
     URL.revokeObjectURL(url);
   });

@@ -60,7 +60,15 @@ export function createLink(page, argument, content) {
   return createElement("a", { href: formatLocation(page, argument) }, content);
 }
 
-/** @param {"receipt" | "order"} page @param {string} id */
+/** @param {"order" | "receipt" | `receipt/${string}`} page @param {string} id */
 export function createIdLink(page, id) {
   return createLink(page, id, createElement("code", { title: id }, shortenId(id)));
+}
+
+/**
+ * Links to the copy of a receipt that a row shows, which need not be the one that a search for its ID finds.
+ * @param {{id: string, controller: number | null}} receipt @param {boolean} isSuspect whether the row is tainted or disputed
+ */
+export function createCopyLink({ id, controller }, isSuspect) {
+  return createIdLink(controller === null ? "receipt" : `receipt/${controller}${isSuspect ? "-suspect" : ""}`, id);
 }

@@ -1,6 +1,7 @@
 import { fetchResource } from "./api.js";
-import { createBadge, createElement, createHint, createIdLink, createSection } from "./elements.js";
+import { createBadge, createCopyLink, createElement, createHint, createSection } from "./elements.js";
 import { createFailureNotice, listFailures } from "./errors.js";
+import { areOutagesKnown, listFaultyLedgers } from "./faults.js";
 import { formatLedger, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 import { createTotals } from "./totals.js";
@@ -33,7 +34,7 @@ function sumByKind(classTotals) {
 /** @param {ExposurePage} page @returns {Content[][]} */
 function createRows(page) {
   return page.receipts.map((receipt) => [
-    createIdLink("receipt", receipt.id),
+    createCopyLink(receipt, listFaultyLedgers().includes(page.ledger)),
     formatQuantity(receipt.quantity),
     receipt.kind,
     formatOwner(receipt.owner_address),
@@ -72,5 +73,7 @@ function renderExposure(ledger, firstPage) {
 /** @param {string} ledger @returns {Promise<View>} */
 export async function loadExposure(ledger) {
   const firstPage = await fetchExposure(ledger);
-  return { state: firstPage.totals_by_kind, isSnapshot: true, render: () => renderExposure(ledger, firstPage) };
+  const failures = listFailures(firstPage);
+  const state = [firstPage.totals_by_kind, failures.map((failure) => failure.ledger)];
+  return { state, isSnapshot: areOutagesKnown(failures), render: () => renderExposure(ledger, firstPage) };
 }

@@ -72,16 +72,19 @@ function drawGraph(graphNodes, edges, maxWidth) {
 }
 
 /**
- * Returns an element that draws the graph for its current width, and scrolls if no layout fits.
- * @param {GraphNode[]} nodes @param {Edge[]} edges @param {string} description
+ * Returns an element that draws the graph for its current width, or shows fallback if no layout fits.
+ * @param {GraphNode[]} nodes @param {Edge[]} edges @param {string} description @param {HTMLElement} fallback
  */
-export function createGraph(nodes, edges, description) {
+export function createGraph(nodes, edges, description, fallback) {
   const viewport = createElement("div", { className: "graph", role: "img", ariaLabel: description });
   // Drawing changes the viewport's height, so an empty sibling reports the width.
   const widthProbe = createElement("div", {});
   const observer = new ResizeObserver(() => {
-    if (widthProbe.isConnected) viewport.replaceChildren(drawGraph(nodes, edges, widthProbe.clientWidth));
-    else observer.disconnect();
+    if (!widthProbe.isConnected) return observer.disconnect();
+    const drawing = drawGraph(nodes, edges, widthProbe.clientWidth);
+    const isTooWide = Number(drawing.getAttribute("width")) > widthProbe.clientWidth;
+    viewport.replaceChildren(drawing);
+    widthProbe.nextSibling?.replaceWith(isTooWide ? fallback : viewport);
   });
   observer.observe(widthProbe);
   return createElement("div", {}, widthProbe, viewport);

@@ -12,9 +12,9 @@ const EVENT_SEVERITIES = {
   disputed: "bad",
 };
 
-/** @param {string} id @returns {Promise<HistoryPage>} */
-export function fetchHistory(id, cursor = "") {
-  return fetchResource(["receipts", id, "history"], { cursor, limit: "500" });
+/** @param {string} id @param {string} ledger selects a copy, unless it is empty @returns {Promise<HistoryPage>} */
+export function fetchHistory(id, ledger = "", cursor = "") {
+  return fetchResource(["receipts", id, "history"], { ledger, cursor, limit: "500" });
 }
 
 /** @param {string[]} ids */
@@ -48,8 +48,8 @@ function createEventRow({ inputs = [], receipts = [], ...event }, id) {
   ];
 }
 
-/** @param {string} id @param {HistoryPage} firstPage @returns {Content[]} */
-function renderHistory(id, firstPage) {
+/** @param {string} id @param {string} ledger @param {HistoryPage} firstPage @returns {Content[]} */
+function renderHistory(id, ledger, firstPage) {
   const { pruned_ledgers: pruned, retired_ledgers: retired = [], retired_steps: retiredSteps = [], truncated } = firstPage;
   const failures = listFailures(firstPage);
   return [
@@ -62,17 +62,17 @@ function renderHistory(id, firstPage) {
       columns: ["Event", "Time (UTC)", "Ledger", "Details", "Owner", "Other receipts", "Order"],
       firstPage,
       emptyText: describeEmptyList(failures),
-      fetchPage: (cursor) => fetchHistory(id, cursor),
+      fetchPage: (cursor) => fetchHistory(id, ledger, cursor),
       createRows: (page) => page.events.map((event) => createEventRow(event, id)),
     }),
   ];
 }
 
-/** A long history loads after the rest of the page. @param {string} id @param {HistoryPage | Promise<HistoryPage>} firstPage */
-export function createHistorySection(id, firstPage = fetchHistory(id)) {
+/** A long history loads after the rest of the page. @param {string} id @param {string} ledger @param {HistoryPage | Promise<HistoryPage>} firstPage */
+export function createHistorySection(id, ledger, firstPage = fetchHistory(id, ledger)) {
   const placeholder = createHint("Loading…");
   Promise.resolve(firstPage).then(
-    (page) => placeholder.replaceWith(...renderHistory(id, page)),
+    (page) => placeholder.replaceWith(...renderHistory(id, ledger, page)),
     (error) => placeholder.replaceWith(createErrorNotice(error)),
   );
   return createSection("History", placeholder);

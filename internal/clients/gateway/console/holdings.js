@@ -1,7 +1,8 @@
 import { fetchResource } from "./api.js";
 import { createBadge, createElement, createHint, createLink, createNotice, createSection } from "./elements.js";
 import { createFailureNotice, listFailures } from "./errors.js";
-import { formatOwner, formatQuantity, formatReceiptCount, keyNames, operatorNames } from "./names.js";
+import { areOutagesKnown, listRemainingLedgers } from "./faults.js";
+import { formatOwner, formatQuantity, formatReceiptCount, keyNames } from "./names.js";
 import { createReceiptRow } from "./receipt_row.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 import { createTotals } from "./totals.js";
@@ -23,7 +24,7 @@ function fetchHoldings(owner, cursor = "") {
 /** @param {string} owner @param {HoldingsPage} firstPage @returns {Content[]} */
 function renderHoldings(owner, firstPage) {
   // An operator without the owner's key lists only its own ledger.
-  const unlisted = [...operatorNames.keys()].filter((ledger) => !firstPage.ledgers.includes(ledger));
+  const unlisted = listRemainingLedgers().filter((ledger) => !firstPage.ledgers.includes(ledger));
   const failures = [...listFailures(firstPage), ...unlisted.map((ledger) => ({ ledger, code: "permission_denied" }))];
   const suspectCount = firstPage.totals_by_kind.reduce((sum, total) => sum + total.suspect_count, 0);
   const table = createPagedTable({
@@ -55,5 +56,7 @@ function renderHoldings(owner, firstPage) {
 export async function loadHoldings(owner) {
   if (owner === "") return { isSnapshot: true, render: renderKeys };
   const firstPage = await fetchHoldings(owner);
-  return { state: firstPage.totals_by_kind, isSnapshot: true, render: () => renderHoldings(owner, firstPage) };
+  const failures = listFailures(firstPage);
+  const state = [firstPage.totals_by_kind, failures.map((failure) => failure.ledger)];
+  return { state, isSnapshot: areOutagesKnown(failures), render: () => renderHoldings(owner, firstPage) };
 }

@@ -1,8 +1,8 @@
 import { createDownloadButton } from "./buttons.js";
 import { createElement, createLink, createNotice, createSection } from "./elements.js";
 import { createFailureNotice } from "./errors.js";
-import { incidentReport } from "./faults.js";
-import { formatLedger, operatorNames, summarizeLedgers } from "./names.js";
+import { incidentReport, listRemainingLedgers } from "./faults.js";
+import { formatLedger, summarizeLedgers } from "./names.js";
 
 /** @param {Incident} incident */
 function createIncidentSection({ accused, description, committed_by: committedBy = [] }) {
@@ -13,7 +13,7 @@ function createIncidentSection({ accused, description, committed_by: committedBy
     createElement(
       "p",
       {},
-      `${committedBy.length} of ${operatorNames.length} ledgers show the taint. `,
+      `${committedBy.length} of ${listRemainingLedgers().length} ledgers show the taint. `,
       createLink("holdings", "", "Check your receipts"),
       " · ",
       createLink("exposure", ledger, "Show the exposure"),

@@ -50,11 +50,12 @@ export function createLabelFigure(receipt, trusted) {
     ledgers.length === 1
       ? "The receipt is real if this operator is honest."
       : `The receipt is real if these ${ledgers.length} operators are honest. It has moved between them as shown.`;
+  const table = createLabelTable(nodes, edges);
   return createElement(
     "div",
     {},
     createHint(caption),
     groupBadges(...legend),
-    edges.length > MAX_DRAWN_EDGES ? createLabelTable(nodes, edges) : createGraph(nodes, edges, `Label graph of ${formatLedgers(ledgers)}`),
+    edges.length > MAX_DRAWN_EDGES ? table : createGraph(nodes, edges, `Label graph of ${formatLedgers(ledgers)}`, table),
   );
 }

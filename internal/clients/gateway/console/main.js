@@ -9,7 +9,7 @@ import { showLiveView } from "./refresh.js";
 import { loadSearch, selectSearchLocation } from "./search.js";
 import { createSignInSection } from "./sign_in.js";
 
-/** The location #/PAGE/ARGUMENT selects a page. @type {Map<string, (argument: string) => Promise<View>>} */
+/** The location #/PAGE/[SCOPE/]ARGUMENT selects a page. @type {Map<string, (argument: string, scope: string) => Promise<View>>} */
 const PAGES = new Map(
   Object.entries({
     receipt: loadReceipt,
@@ -33,12 +33,13 @@ function showPage(wasTokenRejected = false) {
     main.replaceChildren(createSignInSection(wasTokenRejected, signIn));
     return;
   }
-  const [, page, argument = ""] = location.hash.split("/");
+  const [, page, ...segments] = location.hash.split("/");
+  const [argument = "", scope = ""] = segments.filter(Boolean).reverse();
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${page || "network"}` ? "page" : null;
   }
   const loadPage = PAGES.get(page) ?? loadNetwork;
-  showLiveView(main, async () => loadPage(decodeURIComponent(argument)), pageController.signal);
+  showLiveView(main, async () => loadPage(decodeURIComponent(argument), scope), pageController.signal);
 }
 
 /** @param {string} token */

@@ -1,6 +1,6 @@
-import { fetchResource } from "./api.js";
 import { createBadge, createElement, createHint, createIdLink, createLink, createNotice, createSection, groupBadges } from "./elements.js";
 import { createFailureNotice, describeOutage, OUTAGE_ADVICE } from "./errors.js";
+import { loadStatus, networkStatus } from "./faults.js";
 import { formatLedger, formatLedgers, formatNumber } from "./names.js";
 import { createTable, describeEmptyList } from "./tables.js";
 
@@ -12,20 +12,18 @@ const LEDGER_PROBLEMS = [
   { name: "no quorum", isActive: (status) => !status.ready },
 ];
 
-/** @typedef {{ledgers: LedgerStatus[], retired: number[], timeMs: number}} Sample */
-
 /** A rate since an older sample would not be current. */
 const MAX_SAMPLE_AGE_MS = 30_000;
-/** @type {Sample | undefined} */
+/** @type {NetworkStatus | undefined} */
 let latestSample;
 
 /**
  * Returns the median rate of the replicas that were ready in both samples.
- * @param {LedgerStatus} status @param {number} timeMs @param {Sample} [previous]
+ * @param {LedgerStatus} status @param {number} timeMs @param {NetworkStatus} [previous]
  */
 function formatRate(status, timeMs, previous) {
-  const before = previous?.ledgers[status.ledger]?.replicas;
-  if (!before || timeMs - previous.timeMs > MAX_SAMPLE_AGE_MS) return "…";
+  const before = previous?.ledgers.find(({ ledger }) => ledger === status.ledger)?.replicas;
+  if (!previous || !before || timeMs - previous.timeMs > MAX_SAMPLE_AGE_MS) return "…";
   const counts = status.replicas
     .filter(({ ready, replica }) => ready && before[replica].ready)
     .map(({ requests_committed, replica }) => Math.max(0, requests_committed - before[replica].requests_committed))
@@ -94,7 +92,7 @@ function renderBacklogs(ledgers) {
   return [...notices, createElement("div", { className: "columns" }, ...sections)];
 }
 
-/** @param {Sample} sample @param {Sample} [previous] @returns {Content[]} */
+/** @param {NetworkStatus} sample @param {NetworkStatus} [previous] @returns {Content[]} */
 function renderSample({ ledgers, retired, timeMs }, previous) {
   const rows = ledgers.map((status) => [
     createElement("span", {}, status.operator, createElement("span", { className: "muted" }, `\u00a0(${status.ledger})`)),
@@ -120,10 +118,9 @@ function renderSample({ ledgers, retired, timeMs }, previous) {
 
 /** @returns {Promise<View>} */
 export async function loadNetwork() {
-  const [previous, timeMs] = [latestSample, performance.now()];
-  /** @type {{ledgers: LedgerStatus[], retired?: number[]}} */
-  const { ledgers, retired = [] } = await fetchResource(["status"]);
-  const sample = { ledgers, retired, timeMs };
+  if (latestSample === networkStatus) await loadStatus();
+  const [previous, sample] = [latestSample, networkStatus];
+  const { ledgers, timeMs } = sample;
   latestSample = sample;
   return { state: [ledgers, ledgers.map((status) => formatRate(status, timeMs, previous))], render: () => renderSample(sample, previous) };
 }

@@ -4,6 +4,7 @@ import { describeOutage } from "./errors.js";
 import { listUnavailableLedgers } from "./faults.js";
 import { fetchHistory } from "./history.js";
 import { createReceiptRow } from "./receipt_row.js";
+import { createWarrantMatches } from "./search.js";
 import { createTable } from "./tables.js";
 
 const OUTPUT_COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Owner", "Controller", "Must trust"];
@@ -33,7 +34,12 @@ export async function loadOrder(id) {
   const history = redeemed && outcome.receipts.length === 1 ? await fetchHistory(redeemed.id) : undefined;
   const render = () => {
     const [badge, explanation] = renderOutcome(outcome, history?.last_state);
-    return [createElement("h1", {}, "Order", badge), createHint(createElement("code", {}, id)), explanation];
+    return [
+      createElement("h1", {}, "Order", badge),
+      createHint(createElement("code", {}, id)),
+      explanation,
+      outcome.recorded === false ? createWarrantMatches(id) : "",
+    ];
   };
   return { state: [outcome.outcome, outcome.recorded], isSnapshot: outcome.outcome !== "PENDING", render };
 }

@@ -1,10 +1,13 @@
-import { fetchResource } from "./api.js";
+import { ignoreErrorCode } from "./api.js";
 import { createDownloadButton } from "./buttons.js";
+import { findCopy, loadCopies } from "./copies.js";
 import { createElement, createFieldList, createIdLink, createNotice, createSection } from "./elements.js";
 import { describeOutage, listFailures } from "./errors.js";
+import { isSuspect } from "./faults.js";
 import { createHistorySection, fetchHistory } from "./history.js";
 import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
 import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
+import { createWarrantMatches } from "./search.js";
 import { createTable } from "./tables.js";
 import { createTrustElements } from "./trust.js";
 
@@ -19,8 +22,19 @@ const STATUS_EXPLANATIONS = {
   REDEEMED: "This receipt was redeemed at its issuer, and can no longer be traded.",
 };
 
-/** @param {Receipt} receipt @param {Receipt} state its last live state, if that is known */
-function createDetailsSection(receipt, state) {
+/** Reports whether the last steps of receipt were at a retired ledger, whose events are missing. @param {Receipt} receipt */
+function hasEndedAtRetiredLedger({ status, retired_ledgers: retired = [] }) {
+  return status === "RECLAIMED" || retired.length > 0;
+}
+
+/** @param {Receipt} receipt */
+function explainStatus({ status, retired_ledgers: retired = [] }) {
+  if (retired.length === 0 || !["MOVED", "CONSUMED"].includes(status)) return STATUS_EXPLANATIONS[status];
+  return `This receipt's trail ends at a retired ledger: ${formatLedgers(retired)}. Its last owner's holdings list any replacement.`;
+}
+
+/** @param {Copy} copy @param {Receipt} state its last live state, if that is known */
+function createDetailsSection({ receipt, ledger }, state) {
   /** @type {[string, Content][]} */
   const fields = [
     ["ID", createElement("code", {}, receipt.id)],
@@ -28,15 +42,17 @@ function createDetailsSection(receipt, state) {
   ];
   if (state.controller !== null) {
     const backing = state.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
-    fields.push(
-      [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
-      [state === receipt ? "Controller" : "Last controller", formatLedger(state.controller)],
-      ["Backing", backing.join("\n")],
-    );
+    if (state === receipt || !hasEndedAtRetiredLedger(receipt)) {
+      fields.push(
+        [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
+        [state === receipt ? "Controller" : "Last controller", formatLedger(state.controller)],
+      );
+    }
+    fields.push(["Backing", backing.join("\n")]);
   }
   if (receipt.moved_to !== undefined) fields.push(["Destination", formatLedger(receipt.moved_to)]);
   if (receipt.open_order_id) fields.push(["Open order", createIdLink("order", receipt.open_order_id)]);
-  const download = createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`);
+  const download = createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`, { ledger });
   return createSection("Receipt", createFieldList(fields), download);
 }
 
@@ -46,44 +62,58 @@ function createWarrantSection({ warrant }) {
   return createSection(`Warrant ${warrant.number}`, createFieldList((warrant.attributes ?? []).map(({ name, value }) => [name, value])));
 }
 
-/** @param {Receipt} receipt @param {Receipt} state @returns {Content[]} */
-function renderSummary(receipt, state) {
+/** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
+function renderSummary({ receipt, ledger, hasOtherCopy }, state) {
   const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
   const { status, unavailable_ledgers: unavailable } = receipt;
   return [
     createElement("h1", {}, title, createStatusBadges(receipt)),
-    status in STATUS_EXPLANATIONS ? createNotice(STATUS_EXPLANATIONS[status], "") : "",
+    status in STATUS_EXPLANATIONS ? createNotice(explainStatus(receipt), "") : "",
+    hasOtherCopy
+      ? createNotice(
+          `Another ledger has a conflicting copy. This is the one at ${formatLedger(Number(ledger))}.`,
+          "bad",
+          "Search all ledgers for ",
+          createIdLink("receipt", receipt.id),
+        )
+      : "",
     unavailable
       ? createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.")
       : "",
   ];
 }
 
-/** @param {Receipt} receipt @returns {Content[]} */
-function renderLiveReceipt(receipt) {
+/** @param {Copy} copy @param {boolean} wasSuspect in the row that linked here @returns {Content[]} */
+function renderLiveReceipt(copy, wasSuspect) {
+  const { receipt, ledger } = copy;
   const { verdict, labelSection, listSection } = createTrustElements(receipt);
-  const columns = [
-    labelSection,
-    createElement("div", {}, createDetailsSection(receipt, receipt), createWarrantSection(receipt), listSection),
-  ];
+  const columns = [labelSection, createElement("div", {}, createDetailsSection(copy, receipt), createWarrantSection(receipt), listSection)];
   return [
-    ...renderSummary(receipt, receipt),
+    ...renderSummary(copy, receipt),
+    wasSuspect && !isSuspect(receipt)
+      ? createNotice(
+          "The row that you opened had a problem that this record lacks.",
+          "warning",
+          "The problem has been resolved, or that row is a forgery with this ID. Compare the owner and quantity, and reload the list.",
+        )
+      : "",
     verdict,
     createElement("div", { className: "columns" }, ...columns),
-    createHistorySection(receipt.id),
+    createHistorySection(receipt.id, ledger),
   ];
 }
 
-/** @param {Receipt} receipt @param {HistoryPage} history @returns {Content[]} */
-function renderEndedReceipt(receipt, history) {
+/** @param {Copy} copy @param {HistoryPage} history @returns {Content[]} */
+function renderEndedReceipt(copy, history) {
+  const { receipt, ledger } = copy;
   const { last_state: state = receipt, successors = [] } = history;
   const rows = successors.map((successor) => createReceiptRow(SUCCESSOR_COLUMNS, successor));
   return [
-    ...renderSummary(receipt, state),
+    ...renderSummary(copy, state),
     rows.length > 0 ? createSection("Successors, as created", createTable(SUCCESSOR_COLUMNS, rows)) : "",
-    createDetailsSection(receipt, state),
+    createDetailsSection(copy, state),
     createWarrantSection(receipt),
-    createHistorySection(receipt.id, history),
+    createHistorySection(receipt.id, ledger, history),
   ];
 }
 
@@ -94,14 +124,16 @@ function createUnknownNotice(id, retired = []) {
   return createNotice(`No remaining ledger knows the receipt ${id}.`, "warning", advice);
 }
 
-/** @param {string} id @returns {Promise<View>} */
-export async function loadReceipt(id) {
-  /** @type {Receipt} */
-  const receipt = await fetchResource(["receipts", id]);
-  if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers)] };
-  if (receipt.controller !== null) return { state: receipt, render: () => renderLiveReceipt(receipt) };
-  const history = await fetchHistory(id);
+/** @param {string} id @param {string} scope empty, or as createCopyLink writes it @returns {Promise<View>} */
+export async function loadReceipt(id, scope) {
+  const [ledger, flag] = scope.split("-");
+  const copy = await findCopy(id, ledger).catch(ignoreErrorCode("duplicate_receipt"));
+  if (!copy) return loadCopies(id);
+  const { receipt } = copy;
+  if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers), createWarrantMatches(id)] };
+  if (receipt.controller !== null) return { state: copy, render: () => renderLiveReceipt(copy, flag === "suspect") };
+  const history = await fetchHistory(id, copy.ledger);
   const failures = listFailures(history);
   const isSnapshot = receipt.status !== "MOVED" && failures.length === 0;
-  return { state: [receipt, failures], isSnapshot, render: () => renderEndedReceipt(receipt, history) };
+  return { state: [copy, failures], isSnapshot, render: () => renderEndedReceipt(copy, history) };
 }

@@ -1,5 +1,5 @@
-import { createBadge, createIdLink, groupBadges } from "./elements.js";
-import { listTaintingLedgers } from "./faults.js";
+import { createBadge, createCopyLink, groupBadges } from "./elements.js";
+import { isSuspect, listTaintingLedgers } from "./faults.js";
 import { formatLedger, formatOwner, formatQuantity, summarizeLedgers } from "./names.js";
 
 /** A tainted or disputed receipt gets no green badge, whatever its issuers confirmed. @param {Receipt} receipt */
@@ -32,7 +32,7 @@ const STATE_FORMATTERS = {
  */
 export function createReceiptRow(columns, receipt, state = receipt) {
   return columns.map((column) => {
-    if (column === "Receipt") return createIdLink("receipt", receipt.id);
+    if (column === "Receipt") return createCopyLink(receipt, isSuspect(receipt));
     if (column === "Status") return createStatusBadges(receipt);
     return state.controller === null ? "" : STATE_FORMATTERS[column](state);
   });

@@ -4,6 +4,8 @@ import { computeFaultKey, listFaultyLedgers, loadIncidents } from "./faults.js";
 import { formatLedgers, loadNames } from "./names.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+/** The effects of an incident, such as replacements after a retirement, follow its report. A snapshot is loaded again after these delays. */
+const FOLLOW_UP_DELAYS_MS = [5000, 20_000, 60_000];
 
 function createFaultBanner() {
   const faulty = listFaultyLedgers();
@@ -36,6 +38,8 @@ export async function showLiveView(container, loadView, signal) {
   let [shownKey, hasNames] = ["", false];
   /** The fault key at which the snapshot in view was loaded. @type {string | undefined} */
   let snapshotKey;
+  /** @type {number[]} */
+  let followUpTimesMs = [];
 
   /**
    * An unchanged page keeps its elements, and so the user's focus and selection.
@@ -50,14 +54,13 @@ export async function showLiveView(container, loadView, signal) {
   }
 
   async function refreshView() {
-    const incidents = loadIncidents();
-    if (snapshotKey !== undefined) {
-      await incidents;
-      if (snapshotKey === computeFaultKey()) return;
-    }
-    const faultKey = computeFaultKey();
-    const [view] = await Promise.all([loadView().catch(createErrorView), incidents, hasNames || loadNames()]);
+    await Promise.all([loadIncidents(), hasNames || loadNames()]);
     hasNames = true;
+    const [faultKey, nowMs] = [computeFaultKey(), performance.now()];
+    if (snapshotKey === faultKey && followUpTimesMs.every((timeMs) => timeMs > nowMs)) return;
+    if (snapshotKey !== undefined && snapshotKey !== faultKey) followUpTimesMs = FOLLOW_UP_DELAYS_MS.map((delayMs) => nowMs + delayMs);
+    followUpTimesMs = followUpTimesMs.filter((timeMs) => timeMs > nowMs);
+    const view = await loadView().catch(createErrorView);
     if (!signal.aborted) showView(view, faultKey);
   }
 

@@ -1,7 +1,8 @@
 import { fetchResource } from "./api.js";
 import { createElement, createIdLink, createLink, createNotice, createSection, createTime, formatLocation } from "./elements.js";
 import { createErrorNotice, createFailureNotice } from "./errors.js";
-import { formatLedger, keyNames, operatorNames } from "./names.js";
+import { areOutagesKnown, networkStatus } from "./faults.js";
+import { formatLedger, formatLedgers, keyNames, operatorNames } from "./names.js";
 import { expandShortId } from "./short_ids.js";
 import { createTable, describeEmptyList } from "./tables.js";
 
@@ -41,7 +42,23 @@ function renderWarrants({ events, failures }) {
     event.description,
     createTime(event.time),
   ]);
-  return [createFailureNotice(failures), createTable(["Receipt", "Issuer", "Details", "Time (UTC)"], rows, describeEmptyList(failures))];
+  const { retired } = networkStatus;
+  const unsearched = [...failures, ...retired.map((ledger) => ({ ledger, code: "ledger_retired" }))];
+  return [
+    createFailureNotice(failures),
+    retired.length > 0 ? createNotice(`Retired ledgers were not searched: ${formatLedgers(retired)}.`, "warning") : "",
+    createTable(["Receipt", "Issuer", "Details", "Time (UTC)"], rows, describeEmptyList(unsearched)),
+  ];
+}
+
+/** Returns an element that fills itself if an unknown ID is a warrant number. @param {string} number */
+export function createWarrantMatches(number) {
+  const container = createElement("div", {});
+  fetchResource(["warrants"], { number }).then(
+    (result) => container.append(result.events.length > 0 ? createSection("Warrants with this number", ...renderWarrants(result)) : ""),
+    () => container.append(createLink("warrant", number, "Search for a warrant with this number")),
+  );
+  return container;
 }
 
 /** @param {string} text @returns {Promise<View>} */
@@ -56,5 +73,5 @@ export async function loadSearch(text) {
       ...(warrants.status === "fulfilled" ? renderWarrants(warrants.value) : [createErrorNotice(warrants.reason)]),
     ),
   ];
-  return { state: warrants, isSnapshot: warrants.status === "fulfilled", render };
+  return { state: warrants, isSnapshot: warrants.status === "fulfilled" && areOutagesKnown(warrants.value.failures), render };
 }

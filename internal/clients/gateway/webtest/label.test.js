@@ -100,6 +100,15 @@ for (const [device, viewport] of Object.entries(VIEWPORTS)) {
   });
 }
 
+test("a label whose graph is too wide is a table", async () => {
+  const edges = createRange(11).flatMap((from) => [1, 3, 4, 7].map((step) => ({ from, to: (from + step) % 11 })));
+  const tab = await openLabel(edges, "phone", VIEWPORTS.phone);
+  await tab.getSection("Whom must I trust?").locator("tbody tr").nth(10).waitFor();
+  await tab.checkLayout("wide-11");
+  assert.deepEqual(tab.errors, []);
+  await tab.page.close();
+});
+
 test("the measurement finds a misplaced node and a scaled drawing", async () => {
   const { page } = await openLabel(LABELS["tour-12"], "phone", VIEWPORTS.phone);
   await page

@@ -141,6 +141,20 @@ interface ExposurePage extends Page {
 
 type Content = Node | string;
 
+interface NetworkStatus {
+  ledgers: LedgerStatus[];
+  retired: number[];
+  timeMs: number;
+}
+
+/** One of the records under a receipt ID. */
+interface Copy {
+  receipt: Receipt;
+  /** Empty if a search of all ledgers finds this record. */
+  ledger: string;
+  hasOtherCopy?: boolean;
+}
+
 /** A loaded page. */
 interface View {
   render(): Content[];
