@@ -24,7 +24,9 @@ const (
 	overloadedLedger label.LedgerID = 0
 	// overloadCallInterval separates the recorded requests that share the client of the overload.
 	overloadCallInterval = 50 * time.Millisecond
-	overloadSyncDelay    = 700 * time.Millisecond
+	// fullWindowCallCount of them, the last ones, follow fillWindow.
+	fullWindowCallCount = 10
+	overloadSyncDelay   = 700 * time.Millisecond
 )
 
 // recordOverload sends transfers through the client of burst, which sheds them like its own. It repeats
@@ -46,8 +48,16 @@ func (r *recorder) recordOverload(cluster *chaos.Cluster, burst *unrecordedLoad)
 		return err
 	}
 	group.Go(func() error { return r.runBurst(cluster, burst) })
-	for _, signed := range transfers {
+	fillerIndex := len(transfers) - fullWindowCallCount - 1
+	for index, signed := range transfers {
 		time.Sleep(overloadCallInterval)
+		if index == fillerIndex {
+			group.Go(func() error { r.submitUntilFinal(signed, callTimeout); return nil })
+			continue
+		}
+		if index > fillerIndex {
+			fillWindow(r.ctx, burst.sdk, transfers[fillerIndex].request)
+		}
 		group.Go(func() error {
 			if !r.submitThrough(burst.sdk, signed).IsShed {
 				r.submitUntilFinal(signed, callTimeout)
@@ -58,7 +68,16 @@ func (r *recorder) recordOverload(cluster *chaos.Cluster, burst *unrecordedLoad)
 	return group.Wait()
 }
 
-// runBurst also slows the disks of overloadedLedger in its second half, so that the burst exceeds the capacity of any machine.
+// fillWindow repeats a pending request until sdk sheds orders on its route. Slow disks raise the latency
+// but hardly lower the capacity, so the burst alone is shed only for moments, which all recorded calls can miss.
+func fillWindow(ctx context.Context, sdk *client.Client, pending *client.Request) {
+	const maxCopyCount = 20_000
+	for count := 0; count < maxCopyCount && sdk.CheckLoad(pending) == nil; count++ {
+		sdk.SubmitAsync(ctx, pending, func(client.Outcome, error) {})
+	}
+}
+
+// runBurst also slows the disks of overloadedLedger in its second half, so that its orders queue on any machine.
 func (r *recorder) runBurst(cluster *chaos.Cluster, burst *unrecordedLoad) error {
 	const halfDuration = overloadSeconds * time.Second / 2
 	burst.startLoad()

@@ -1,0 +1,12 @@
+# B112: tests that failed now and then
+
+**Found by** 12 repeated runs of the test suite.
+
+**Symptom.** `TestOperationsOnAnAgedNetwork` failed in 4 of them with `rule overload was checked 0 times`, and in 2 of 12 later runs on 4 cores each.
+
+**Cause.** The test was wrong. It assumed that syncs of 700 ms put the burst above any machine's capacity, but a slow sync only makes blocks larger. In one failed run
+the SDK shed 81 of 35,000 orders, and none of the 240 recorded ones. The rule needs a recorded order that was shed.
+
+**Fix.** The rates, the fault and the checks are unchanged. Before each of the last 10 recorded orders, the test fills the SDK's window with copies of one pending order.
+
+**Still open.** Eight other tests timed out while four copies of the suite and their builds shared one machine. They are unchanged, and that cause is not established.
