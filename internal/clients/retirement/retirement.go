@@ -1,5 +1,5 @@
 // Package retirement returns the metal that is stranded at retired ledgers to its owners, in
-// the steps of docs/retirement.md. It keeps no state of its own, so a run can be interrupted
+// the steps of docs/retirement.md. It keeps only copies of the claims, so a run can be interrupted
 // at any point and repeated.
 package retirement
 
@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxScanCount bounds the scans of one run. Each further one follows progress at an issuer.
+	// maxScanCount bounds the successive scans that find no new statement to relay.
 	maxScanCount = 64
 	// maxRelayBytes bounds the messages of one AuthorityRelay request, and leaves room for their framing.
 	maxRelayBytes = message.MaxPayloadSize - 8*proof.MaxRelayStatements
@@ -68,8 +68,10 @@ type run struct {
 	progress  [label.MaxLedgers]reclaim.Progress
 	scans     [label.MaxLedgers]*archiveScan
 	scanCount int
-	report    reportBuilder
-	isDryRun  bool
+	// relayedHashes identifies the statements that the run has relayed.
+	relayedHashes map[receipt.Digest]bool
+	report        reportBuilder
+	isDryRun      bool
 
 	claims
 	sealedExports []reclaim.SealedExport
@@ -82,7 +84,7 @@ type run struct {
 func newRun(config Config, retired label.Set) *run {
 	remaining := label.NewRangeSet(config.Keyring.LedgerCount()).Subtract(retired)
 	return &run{
-		Config: config, retired: retired, remaining: remaining,
+		Config: config, retired: retired, remaining: remaining, relayedHashes: map[receipt.Digest]bool{},
 		report: reportBuilder{holdings: map[holdingKey]*Holding{}}, suppliedStates: map[receipt.Digest]receipt.State{},
 	}
 }
@@ -141,6 +143,11 @@ func (r *run) runRound(ctx context.Context, changed label.Set) (label.Set, error
 	relays, err := r.planRelays(ctx, changed)
 	if err != nil {
 		return changed, err
+	}
+	for _, relayed := range slices.Concat(slices.Collect(maps.Values(relays))...) {
+		if hash := relayed.ComputeHash(); !r.relayedHashes[hash] {
+			r.relayedHashes[hash], r.scanCount = true, 0
+		}
 	}
 	if len(relays) > 0 {
 		changed = label.NewSet(slices.Collect(maps.Keys(relays))...)

@@ -132,6 +132,14 @@ func TestPlantedRetirementBugs(t *testing.T) {
 		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(&record)", ""},
 		{"concurrent_relay", "TestRetirementRescans", command + "scan.go", "return record.IsAuthorized", "return false"},
 		{"old_settle_is_missed", "TestRetirementCompletes", command + "scan.go", "max(s.droppedHeight, highestHeight, found.requestHeight)", "min(0, highestHeight)"},
+		{"seal_drops_states", "TestRetirementReturnsOutgoing", "seal.go", "l.keepSealedExport(receipt.OrderID(orderID))", ""},
+		{"retired_ledger_settles", "TestRetiredLedgerSettlesNo", "export_check.go", "l.isRetired()", "false"},
+		{"no_restore", "TestRetirementAppliesAClaimAfter", command + "refusals.go", "p.applyStatement(restore)", ""},
+		{"applied_step_blocks_claim", "TestRetirementCompletesASwap", command + "claims.go", ".Union(trade.appliedAt)", ""},
+		{"unapplied_claim_is_dropped", "TestRetirementStopsAtAClaim", command + "retirement.go", "len(r.report.UnappliedClaims) > 0", "false"},
+		{"nothing_is_deferred", "TestRetirementKeepsMetal", command + "scan.go", " && s.selectDeferred(preimage).IsEmpty()", ""},
+		{"pruning_is_fatal", "TestRetirementContinues", command + "reader.go", "return height <= s.heights.After", "return false"},
+		{"one_id_per_digest", "TestRetirementIgnoresRejected", command + "reader.go", "range exports {", "range exports[:1] {"},
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, ExpectedOutput: "--- FAIL: " + bug.test,

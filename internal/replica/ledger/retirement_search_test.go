@@ -4,13 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // submitMismatchedOrder leaves a rejected order to F in A's archive. One input has id and the digest
-// of state. The other has the ID of state and the digest of alice's receipt.
+// of state. Unless state is alice's receipt, another has the ID of state and that receipt's digest.
 func (c *retirementCase) submitMismatchedOrder(id receipt.ID, state receipt.State) {
 	order := receipt.Order{
 		Header: receipt.OrderHeader{Destination: ledgerF, Deadline: c.now.Add(time.Minute), Mode: receipt.ModeFast},
@@ -18,6 +20,9 @@ func (c *retirementCase) submitMismatchedOrder(id receipt.ID, state receipt.Stat
 	}
 	first, second := &order.Items[0].Inputs[0], &order.Items[1].Inputs[0]
 	first.ID, first.Owner, second.Digest, second.Owner = id, bob, c.ofAlice.Digest(), bob
+	if state.ID == c.ofAlice.ID {
+		order.Items = order.Items[:1]
+	}
 	_, request := signOrder(&order)
 	c.requireNoError(c.submitRequest(ledgerA, request, true))
 }
@@ -89,4 +94,30 @@ func TestRetirementSkipsAStatementThatFitsNoRequest(t *testing.T) {
 	c.deliverMessages()
 	c.retireF()
 	c.requireOwner(ledgerA, alice)
+}
+
+// Each relayed Export releases the statements of C that the issuer has parked, and so takes another scan.
+func TestRetirementFollowsManyUnconfirmedRoundTrips(t *testing.T) {
+	c := newRetirementCase(t)
+	c.moveBothToF()
+	c.blockRoutesFromF(ledgerA)
+	for range 70 {
+		c.transferReceipt(&c.ofAlice, ledgerC, alice)
+		c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	}
+	c.retireF()
+	c.requireOwner(ledgerA, alice)
+}
+
+func TestRetirementEstimateOmitsAReceiptThatHasLeft(t *testing.T) {
+	knownbug.ExpectFailure(t, "the dry run counts 1 receipts", func(t *testing.T) {
+		c := newRetirementCase(t)
+		c.transferReceipt(&c.ofAlice, ledgerF, alice)
+		c.blockRoutesFromF(ledgerA)
+		c.transferReceipt(&c.ofAlice, ledgerC, alice)
+		estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig(nil), ledgerF)
+		if err != nil || estimate.ReclaimedCount != 0 {
+			t.Errorf("the dry run counts %d receipts with error %v, expected neither", estimate.ReclaimedCount, err)
+		}
+	})
 }

@@ -35,5 +35,13 @@ func TestRetirementPlantedBugs(t *testing.T) {
 			Name: "own_states_are_not_found", File: "../../replica/query/retirement.go", Old: "events, parameters.Filter)", New: "events, nil)",
 			TestArguments: arguments, ExpectedOutput: "live receipts hold",
 		},
+		{
+			Name: "ledger_is_not_drained", File: "../../clients/retirement/drain.go", Old: "receivers.IsEmpty():", New: "true:",
+			TestArguments: []string{".", "-run", "^TestRetirementDrains"}, ExpectedOutput: "the holdings differ",
+		},
+		{
+			Name: "retirement_is_not_sent", File: "../../replica/detection/retirement.go", Old: "host{d}.sendFrame(receiver, componentRetirement, retirement)", New: "",
+			TestArguments: []string{".", "-run", "^TestLedgerLearnsOfARetirement"}, ExpectedOutput: "has saved an order",
+		},
 	})
 }
