@@ -8,6 +8,6 @@
 archive, the channel's clock. Without a claim, a registered or proven output settles the order at the other issuers. If some input is no longer in transit and an archive may
 have pruned the decision, the order's inputs are held until a claim or `--undecided return` decides it.
 
-**Cost.** In a network that prunes, a refused order or an interrupted run can also lead to that hold: about 5 of 25 such simulator seeds did.
+**Cost.** In a network that prunes, a refused order or an interrupted run can also lead to that hold: 5 of 25 simulator seeds with a destroyed ledger did.
 
 **Tests.** `TestRetirementCompletesASwapThatAnIssuerHasPruned`, `TestRetirementSettlesAnOrderWhoseOutputIsProven`. `TestHonestRetirementSeeds` retires with pruning and after refusals, and checks each owner's metal.

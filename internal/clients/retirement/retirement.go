@@ -83,6 +83,7 @@ type run struct {
 
 func newRun(config Config, retired label.Set) *run {
 	remaining := label.NewRangeSet(config.Keyring.LedgerCount()).Subtract(retired)
+	config.Network = &retryingNetwork{Network: config.Network, reportProgress: config.ReportProgress}
 	return &run{
 		Config: config, retired: retired, remaining: remaining, relayedHashes: map[receipt.Digest]bool{},
 		report: reportBuilder{holdings: map[holdingKey]*Holding{}}, suppliedStates: map[receipt.Digest]receipt.State{},

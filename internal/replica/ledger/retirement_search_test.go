@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
@@ -84,7 +85,8 @@ func TestRetirementSkipsAStatementThatFitsNoRequest(t *testing.T) {
 	for index := range 1020 {
 		invented := receipt.State{ID: receipt.ID{1, byte(index), byte(index >> 8)}, Kind: "copper/A", Owner: alice, Controller: ledgerF, Backing: whole}
 		item := receipt.NewSplit(&invented, []receipt.Output{{Owner: alice, Backing: half}, {Owner: alice, Backing: half}})
-		if states = append(states, invented); index < 510 {
+		states = append(states, invented)
+		if index < 510 {
 			items = append(items, item)
 		}
 	}
@@ -120,4 +122,20 @@ func TestRetirementEstimateOmitsAReceiptThatHasLeft(t *testing.T) {
 			t.Errorf("the dry run counts %d receipts with error %v, expected neither", estimate.ReclaimedCount, err)
 		}
 	})
+}
+
+func TestRetirementKeepsALongSearchThroughAnOutage(t *testing.T) {
+	c, callCount := newRetirementCase(t), 0
+	c.moveBothToF()
+	for range 20000 {
+		c.executeBlock(ledgerA, nil, nil)
+	}
+	c.beforeCall = func(message.RequestKind) error {
+		callCount++
+		if callCount == 1200 {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	c.retireF()
 }
