@@ -117,7 +117,6 @@ func (c *retirementCase) requireOwner(issuer label.LedgerID, expected receipt.Pu
 
 func TestRetirementIgnoresSettleThatArrivesAfterCollection(t *testing.T) {
 	c := newRetirementCase(t)
-	c.moveBothToF()
 	c.blockRoutesFromF(ledgerA, ledgerB)
 	c.swapAtF()
 	c.beforeCall = func(kind message.RequestKind) error {
