@@ -31,8 +31,7 @@ func (c *retirementCase) submitMismatchedOrder(id receipt.ID, state receipt.Stat
 func TestRetirementIgnoresRejectedOrdersWithMismatchedInputs(t *testing.T) {
 	t.Run("unknown ID", func(t *testing.T) {
 		c := newRetirementCase(t)
-		c.transferReceipt(&c.ofAlice, ledgerF, alice) // A then knows the rules of F, and gets only a SettleNotice.
-		c.transferReceipt(&c.ofAlice, ledgerA, alice)
+		c.transferReceipt(&c.issueStates(ledgerA, 1)[0], ledgerF, bob) // A then knows the rules of F, and gets only a SettleNotice.
 		c.swapAtF()
 		c.submitMismatchedOrder(receipt.ID{7}, c.ofAlice)
 		c.retireF()
