@@ -93,7 +93,7 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: selectPhase("-compaction"), ExpectedOutput: "violation of compaction",
 		},
 		{
-			Name: "retirement_misses_own_exports", File: "../../internal/clients/retirement/reader.go", Old: "a.awaitInputs(record.Request)", New: "",
+			Name: "retirement_misses_own_exports", File: "../../internal/clients/retirement/reader.go", Old: "a.awaitInputs(&record)", New: "",
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
 		},
 		{
