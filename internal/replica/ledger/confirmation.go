@@ -124,7 +124,14 @@ func (l *Ledger) countConfirmations(orderID receipt.OrderID, count uint32) {
 
 func (l *Ledger) handleDispute(dispute *preparedMessage) {
 	holder := &l.record
-	if !l.findRecord(dispute.ReceiptID, holder, dispute.isAwaitedBy) || holder.label.DisputedBy.Contains(dispute.Author) {
+	// The receipt may have been transferred since. The issuer's Confirm of its current version clears the dispute.
+	mayHaveSettled := l.block.Time > dispute.OrderID.Deadline() || l.orderDecisions.getDecision(&dispute.OrderID).state == DecisionSettled
+	mayBeSuccessor := func(candidate *record) bool {
+		return mayHaveSettled && candidate.pendingIssuers.Contains(dispute.Author)
+	}
+	isFound := l.findRecord(dispute.ReceiptID, holder, dispute.isAwaitedBy) ||
+		l.rulesVersion >= rulesVersion3 && l.findRecord(dispute.ReceiptID, holder, mayBeSuccessor)
+	if !isFound || holder.label.DisputedBy.Contains(dispute.Author) {
 		return
 	}
 	holder.label.DisputedBy.Add(dispute.Author)

@@ -62,7 +62,8 @@ func (l *Ledger) sendHeldReturns(held *heldReturn) (remaining label.Set) {
 		return remaining
 	}
 	export := exports[0].preparedMessage
-	if remaining = held.receivers; remaining.IsEmpty() {
+	remaining = held.receivers
+	if remaining.IsEmpty() {
 		remaining = export.issuers.Union(source)
 	}
 	issuers := remaining.Intersect(l.knownLedgers).Subtract(source).Members()

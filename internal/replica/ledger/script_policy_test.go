@@ -14,7 +14,7 @@ import (
 var scriptsThatNeedFast = map[string][]string{
 	"an honest ledger must save a state that its issuer never confirms": {
 		"backlog_restarts_silence_timeout", "backlogged_issuer", "backlogged_issuer_version0", "edited_label",
-		"fake_item_in_statement", "forged_id_upgrade", "id_squatting", "lies_under_require_confirmed",
+		"fake_item_in_statement", "forged_id_upgrade", "id_squatting", "lies_under_require_confirmed", "moving_forgery",
 		"probe_before_dispute", "probe_version0", "taint", "theft",
 		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow",
 	},
