@@ -27,6 +27,12 @@ func NormalizeWarrantNumber(number string) string {
 	return number
 }
 
+// ComputeWarrantSkeleton is NormalizeWarrantNumber, and also replaces Cyrillic and Greek letters
+// with the Latin ones that they look like. From rules version 3 on, numbers with one skeleton are one warrant.
+func ComputeWarrantSkeleton(number string) string {
+	return identifier.ComputeSkeleton(NormalizeWarrantNumber(number))
+}
+
 // CheckNewWarrantNumber rejects a blank number. Warrant.Validate cannot do so,
 // because logged blocks may have one.
 func CheckNewWarrantNumber(number string) error {

@@ -200,7 +200,7 @@ func (p *parser) registerNumber(number string, rowNumber int) error {
 	if err := spreadsheet.CheckIdentifier(number, p.options.LiteralNumbers, "--literal-numbers"); err != nil {
 		return err
 	}
-	normalized := message.NormalizeWarrantNumber(number)
+	normalized := message.ComputeWarrantSkeleton(number)
 	if firstRow, isDuplicate := p.rowsByWarrant[normalized]; isDuplicate {
 		return fmt.Errorf("%q is also in row %d", number, firstRow)
 	}

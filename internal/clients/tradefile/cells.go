@@ -53,7 +53,8 @@ func (c *rowConverter) convertValue(name, value string) (string, error) {
 		number, err := c.convention.ParseNumber(number)
 		return number + unit, err
 	case strings.HasSuffix(name, "ledger") || name == "trust" || name == "expected_version":
-		return strings.TrimSuffix(value, ".0"), nil // Data frames write an integer column that has gaps as floats.
+		// Data frames write an integer column that has gaps as floats.
+		return strings.TrimSuffix(value, ".0"), spreadsheet.CheckMissingValue(value)
 	}
 	return value, nil
 }

@@ -37,6 +37,7 @@ func TestAmbiguousRowsRejectTheFile(t *testing.T) {
 		issueHeader + "1;issue;0;a;tin/A;1t;2.02701E+11\n":           "scientific notation",
 		issueHeader + "1;issue;0;a;tin/A;1t;n/a\n":                   "placeholder",
 		issueHeader + "1;issue;0;a;tin/A;1t;nan\n":                   "missing value",
+		issueHeader + "1;issue;NaN;a;tin/A;1t;W\n":                   "missing value",
 		issueHeader + "1;issue;0;a;tin/nan;1t;W\n":                   "missing value",
 		splitHeader + "1;split;$X;1t" + strings.Repeat(";", 5<<20):   "exceeds the limit",
 	} {

@@ -45,6 +45,7 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 		}
 		numbers, numberHash := l.selectWarrantRecord(&issued.warrant)
 		numbers.Put(numberHash[:warrantKeySize], nil)
+		l.maybeRecordSkeleton(&issued.warrant)
 		l.registry.Put(issued.digest[:], nil)
 		created.setState(issued.state)
 		l.storeRecord(&created)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
@@ -28,7 +29,7 @@ var gapsAcceptedKey = []byte{0}
 type warrantTables struct {
 	raw        *table.Table // hash of a number as written, until it is migrated
 	normalized *table.Table // hash of a normalized number
-	spellings  *table.Table // hash of a normalized number -> archive index keys of its other migrated spellings
+	spellings  *table.Table // hash of a normalized number -> archive index keys of its other spellings
 	migration  *table.Table // gapsAcceptedKey
 }
 
@@ -41,15 +42,19 @@ func declareWarrantTables(store *table.Store, hotBytes int) warrantTables {
 	}
 }
 
-// warrantHashes has the hashes of both forms of one warrant number.
-type warrantHashes struct{ raw, normalized receipt.Digest }
+// warrantHashes has the hashes of the forms of one warrant number.
+type warrantHashes struct {
+	raw, normalized receipt.Digest
+	// homoglyphs starts with the skeleton. The others find numbers from before rulesVersion3, which recorded none.
+	homoglyphs []receipt.Digest
+}
 
 func hashWarrantNumber(number string) warrantHashes {
-	raw, normalized := message.HashWarrantNumber(number), message.NormalizeWarrantNumber(number)
-	if normalized == number {
-		return warrantHashes{raw, raw}
+	hashes := warrantHashes{raw: message.HashWarrantNumber(number), normalized: message.HashWarrantNumber(message.NormalizeWarrantNumber(number))}
+	for _, spelling := range identifier.ListHomoglyphSpellings(message.ComputeWarrantSkeleton(number)) {
+		hashes.homoglyphs = append(hashes.homoglyphs, message.HashWarrantNumber(spelling))
 	}
-	return warrantHashes{raw, message.HashWarrantNumber(normalized)}
+	return hashes
 }
 
 // selectWarrantRecord returns where the rules in effect record a new number.
@@ -64,8 +69,18 @@ func (l *Ledger) isWarrantIssued(hashes *warrantHashes) bool {
 	if hasKey(l.warrants.raw, hashes.raw[:warrantKeySize]) {
 		return true
 	}
-	key := hashes.normalized[:warrantKeySize]
-	return l.rulesVersion >= rulesVersion2 && (hasKey(l.warrants.normalized, key) || hasKey(l.warrants.raw, key))
+	return l.rulesVersion >= rulesVersion2 && l.warrants.hasHash(hashes.normalized) ||
+		l.rulesVersion >= rulesVersion3 && slices.ContainsFunc(hashes.homoglyphs, l.warrants.hasHash)
+}
+
+func (w *warrantTables) hasHash(hash receipt.Digest) bool {
+	return hasKey(w.normalized, hash[:warrantKeySize]) || hasKey(w.raw, hash[:warrantKeySize])
+}
+
+func (l *Ledger) maybeRecordSkeleton(hashes *warrantHashes) {
+	if skeleton := hashes.homoglyphs[0]; l.rulesVersion >= rulesVersion3 && skeleton != hashes.normalized {
+		l.warrants.recordSpelling(skeleton, hashes.normalized)
+	}
 }
 
 // handleMigrateWarrants need not trust the sender. A number has an effect only if its
@@ -83,12 +98,16 @@ func (w *warrantTables) migrateNumber(number string) {
 	if !wasRecorded {
 		return
 	}
-	normalized := message.HashWarrantNumber(message.NormalizeWarrantNumber(number))
+	w.recordSpelling(message.HashWarrantNumber(message.NormalizeWarrantNumber(number)), raw)
+}
+
+// recordSpelling records normalized as issued, and that the archive has its issuance under indexed.
+func (w *warrantTables) recordSpelling(normalized, indexed receipt.Digest) {
 	key := normalized[:warrantKeySize]
 	w.normalized.Put(key, nil)
 	indexKeys, _ := w.spellings.Get(key)
-	if raw != normalized && len(indexKeys) < maxWarrantSpellings*indexKeySize {
-		w.spellings.Put(key, binary.BigEndian.AppendUint64(slices.Clone(indexKeys), indexkey.ForWarrantHash(raw)))
+	if indexed != normalized && len(indexKeys) < maxWarrantSpellings*indexKeySize {
+		w.spellings.Put(key, binary.BigEndian.AppendUint64(slices.Clone(indexKeys), indexkey.ForWarrantHash(indexed)))
 	}
 }
 
@@ -139,10 +158,13 @@ func (l *Ledger) ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, 
 // issued a spelling of number.
 func (l *Ledger) ListWarrantIndexKeys(number string) []uint64 {
 	hashes := hashWarrantNumber(number)
-	indexKeys := []uint64{indexkey.ForWarrantHash(hashes.raw), indexkey.ForWarrantHash(hashes.normalized)}
-	spellings, _ := l.warrants.spellings.Get(hashes.normalized[:warrantKeySize])
-	for encoded := range slices.Chunk(spellings, indexKeySize) {
-		indexKeys = append(indexKeys, binary.BigEndian.Uint64(encoded))
+	indexKeys := []uint64{indexkey.ForWarrantHash(hashes.raw)}
+	for _, hash := range slices.Compact(slices.Insert(hashes.homoglyphs, 0, hashes.normalized)) {
+		indexKeys = append(indexKeys, indexkey.ForWarrantHash(hash))
+		spellings, _ := l.warrants.spellings.Get(hash[:warrantKeySize])
+		for encoded := range slices.Chunk(spellings, indexKeySize) {
+			indexKeys = append(indexKeys, binary.BigEndian.Uint64(encoded))
+		}
 	}
 	return slices.Compact(indexKeys)
 }

@@ -78,7 +78,7 @@ func newEventsResponse(search func(*api.EventsResult) error) response {
 // access to the whole outcome, with all other receipts of a basket or an import.
 func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKeys []uint64, showsOrderIDs bool, result *api.EventsResult) error {
 	firstHeight, _ := store.FirstHeight()
-	warrantNumber := message.NormalizeWarrantNumber(parameters.Warrant)
+	warrantNumber := message.ComputeWarrantSkeleton(parameters.Warrant)
 	heights, isSelected, err := findReceiptHeights(store, parameters.ReceiptIDs, warrantKeys)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return isSelected[view.State.ID] }) ||
 			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return isSelected[input.ID] }) ||
 			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
-			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.NormalizeWarrantNumber(part.Warrants[0].Number) == warrantNumber
+			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.ComputeWarrantSkeleton(part.Warrants[0].Number) == warrantNumber
 	}
 	for _, height := range heights {
 		// Blocks below firstHeight precede a gap, so their events would hide the missing ones.

@@ -21,9 +21,9 @@ func (s *Service) handleWarrantMigration(request) (response, error) {
 }
 
 func findIssuanceDigests(store archive.Store, number string, indexKeys []uint64) (digests []byte, _ error) {
-	normalized := message.NormalizeWarrantNumber(number)
+	normalized := message.ComputeWarrantSkeleton(number)
 	for _, key := range indexKeys {
-		warrants, err := archive.FindIssuingBlock(store, key, func(issued string) bool { return message.NormalizeWarrantNumber(issued) == normalized })
+		warrants, err := archive.FindIssuingBlock(store, key, func(issued string) bool { return message.ComputeWarrantSkeleton(issued) == normalized })
 		if err != nil {
 			return nil, err
 		}

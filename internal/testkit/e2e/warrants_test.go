@@ -18,8 +18,9 @@ func TestUpgradedLedgerIssuesNoOtherSpellingOfAWarrant(t *testing.T) {
 	requireContains(t, issueWarrant(3, "w1").stdout, "warrant_issued")
 	requireContains(t, issueWarrant(0, "n-1").stdout, `"copper/A"`)
 	requireContains(t, issueWarrant(1, " \u200b").stderr, "no visible character")
+	issueWarrant(0, "ТΟPЕKΑ-1") // It mixes Cyrillic, Greek and Latin letters.
 	sdk := operator.openClient()
-	for spelling, expected := range map[string]string{"W1 ": "W1", "w\u200b3": "W3", "N-1": "n-1", "Ｎ–1": "n-1"} {
+	for spelling, expected := range map[string]string{"TOPEKA-1": "ТΟPЕKΑ-1", "\u039d-1": "n-1", "W1 ": "W1", "w\u200b3": "W3", "N-1": "n-1", "Ｎ–1": "n-1"} {
 		requireContains(t, issueWarrant(3, spelling).stdout, "warrant_issued")
 		event, err := sdk.FindWarrant(newContext(t), 0, spelling)
 		requireNoError(t, err)
