@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestLeaderWithSlowUplinkIsReplaced(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the view changed 0 times", func(t *testing.T) {
+		runWhileBusy(t, "source", func(s *busyScenario) {
+			// Only a proposal is large enough to queue on such a link.
+			leader := s.FindLeader(source)
+			s.delayPackets(func() time.Duration { return 300 * time.Millisecond }, func(p *Packet) bool { return p.From == leader && carries[*consensus.Proposal](p) })
+			s.measureWorstLatency(20 * time.Second)
+			s.expectViewChanges(1)
+		})
+	})
+}
+
+func TestLedgerRecoversFromFirstStartWithClocksAhead(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "no issuance is saved after the correction", func(t *testing.T) {
+		options := DefaultOptions(1)
+		options.LedgerCount = 1
+		runScenario(t, options, func(s scenario) {
+			ApplyToNodes(s.Nodes, func(node *Node) { node.SetClockOffset(24 * time.Hour) })
+			s.AwaitReplicas()
+			read := message.Request{Kind: message.RequestRead, Deadline: s.Now().Add(24*time.Hour + time.Minute), ReceiptIDs: make([]receipt.ID, 1)}
+			batch, tag := s.Client.addEntry(s.Nodes[0], func(response) {})
+			batch.Submits = append(batch.Submits, &api.Submit{Tag: tag, Request: read.AppendTo(nil)})
+			s.expect(s.RunUntil(time.Minute, func() bool { return s.Height(issuer) > 0 }), "no block was committed")
+			ApplyToNodes(s.Nodes, func(node *Node) { node.SetClockOffset(0) })
+			s.expect(s.Await(s.submitIssue(issuer, 1)).IsSaved(), "no issuance is saved after the correction")
+		})
+	})
+}
