@@ -52,11 +52,17 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 // serveReadiness tells an operator when to go on to the next replica, so it also waits for the history.
 func (s *server) serveReadiness(response http.ResponseWriter, _ *http.Request) {
 	status, _ := s.sampleReplica()
+	writeReadiness(response, &status)
+}
+
+func writeReadiness(response http.ResponseWriter, status *replicaSample) {
 	switch {
 	case !status.Ready:
 		http.Error(response, "not ready: "+status.Cause, http.StatusServiceUnavailable)
 	case status.CopyingHistory:
 		http.Error(response, fmt.Sprintf("not ready: copying the history up to block %d", status.MissingHeight), http.StatusServiceUnavailable)
+	case status.isIndexIncomplete:
+		http.Error(response, "not ready: rebuilding the index of the history", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(response, "ready")
 	}
