@@ -9,4 +9,7 @@ the SDK shed 81 of 35,000 orders, and none of the 240 recorded ones. The rule ne
 
 **Fix.** The rates, the fault and the checks are unchanged. Before each of the last 10 recorded orders, the test fills the SDK's window with copies of one pending order.
 
+**A second test.** `TestOverloadIsRejectedAndDrains` hung once on an overloaded machine, with all of its 83,000 requests answered. It sent only in proportion to
+the accepted ones, so it waited for a response with nothing in flight. It now sends another batch in that state. Its limits and checks are unchanged.
+
 **Still open.** Eight other tests timed out while four copies of the suite and their builds shared one machine. They are unchanged, and that cause is not established.

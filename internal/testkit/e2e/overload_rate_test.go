@@ -36,7 +36,9 @@ type overloadRun struct {
 func (o *overloadRun) submitAll(stream service.Replica_ExchangeClient, onError func()) error {
 	o.isAccepted = make([]bool, len(o.requests))
 	for len(o.acceptLatencies)+len(o.errorLatencies) < len(o.requests) {
-		for len(o.sendTimes) < min(len(o.requests), overloadBatchSize+overloadFactor*len(o.acceptLatencies)) {
+		// One batch stays in flight, or the run would wait forever once all the open requests are shed.
+		answeredCount := len(o.acceptLatencies) + len(o.errorLatencies)
+		for len(o.sendTimes) < min(len(o.requests), max(answeredCount+1, overloadBatchSize+overloadFactor*len(o.acceptLatencies))) {
 			batch := new(api.RequestBatch)
 			for _, request := range o.requests[len(o.sendTimes):][:overloadBatchSize] {
 				batch.Submits = append(batch.Submits, &api.Submit{Tag: uint64(len(o.sendTimes)), Request: request.AppendTo(nil)})
