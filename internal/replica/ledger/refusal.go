@@ -45,12 +45,15 @@ func (l *Ledger) collectAwaitedIssuers(order *receipt.Order, inputs []record) (a
 		}
 		return awaited
 	}
-	isSold := func(input *record) bool {
-		return changesOwner(&order.Items[input.outgoing.position.Item], &input.state.Owner)
+	var isItemSold [receipt.MaxInputs]bool
+	for index := range inputs {
+		itemIndex := inputs[index].outgoing.position.Item
+		isItemSold[itemIndex] = isItemSold[itemIndex] || changesOwner(&order.Items[itemIndex], &inputs[index].state.Owner)
 	}
-	soldIssuers := collectRecordIssuers(inputs, isSold)
+	isSold := func(input *record) bool { return isItemSold[input.outgoing.position.Item] }
+	soldIssuers, sources := collectRecordIssuers(inputs, isSold), order.Sources()
 	return collectRecordIssuers(inputs, func(input *record) bool {
-		return l.needsLocalConfirmation(header.Mode, localInput{input.isConfirmed(), isSold(input)}, soldIssuers)
+		return l.needsLocalConfirmation(header.Mode, localInput{input.isConfirmed(), isSold(input)}, soldIssuers, sources)
 	})
 }
 

@@ -102,7 +102,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		isAwaited := l.needsConfirmation(s.mode, input.Source, l.id)
 		if input.Source == l.id {
 			isConfirmed := l.findOutgoingRecord(input.ID, &s.orderID, &l.record) && l.record.isConfirmed()
-			isAwaited = l.needsLocalConfirmation(s.mode, localInput{isConfirmed, transit.changesOwner}, soldIssuers)
+			isAwaited = l.needsLocalConfirmation(s.mode, localInput{isConfirmed, transit.changesOwner}, soldIssuers, waiting.sources)
 			if isConfirmed && !isAwaited {
 				pendingIssuers = label.Set{}
 			}

@@ -36,7 +36,7 @@ type inputTransit struct {
 	issuers label.Set
 	// variant is that of the input at the destination.
 	variant receipt.Variant
-	// changesOwner is false in the plan of a pending order, which has no local input.
+	// changesOwner is equal for all inputs of an item. It is false in the plan of a pending order, which has no local input.
 	changesOwner bool
 }
 
@@ -44,7 +44,7 @@ func (p *planLists) reset() {
 	p.inputs, p.transits, p.outputs, p.groups = p.inputs[:0], p.transits[:0], p.outputs[:0], p.groups[:0]
 }
 
-// collectSoldIssuers returns the issuers of the inputs that change their owner.
+// collectSoldIssuers returns the issuers of the items that change an owner.
 func (p *planLists) collectSoldIssuers() (issuers label.Set) {
 	for index := range p.transits {
 		if transit := &p.transits[index]; transit.changesOwner {
@@ -158,6 +158,13 @@ func (p *planLists) appendInput(export *heldExport, stateIndex uint16, firstOutp
 	transit.issuers = state.Backing.Issuers()
 	transit.changesOwner = changesOwner(export.Steps[stateIndex].Item, &state.Owner)
 	transit.variant = state.ComputeVariant(export.Order.Header.Destination)
+	// No issuer can apply a merge without the Exports of all its inputs.
+	for index := len(p.inputs) - 1; index > 0 && p.inputs[index-1].FirstOutput == firstOutput; index-- {
+		if p.transits[index-1].changesOwner == p.transits[index].changesOwner {
+			break
+		}
+		p.transits[index-1].changesOwner, p.transits[index].changesOwner = true, true
+	}
 }
 
 // joinLabels turns the label of an item's first input into that of its outputs, and returns it.
