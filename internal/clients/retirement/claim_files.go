@@ -18,14 +18,12 @@ import (
 // ClaimFiles loads claims, and keeps copies of them until a run has applied them. Every
 // run works on all retired ledgers, so it needs the claims of the unfinished runs before it.
 //
-// Directory has a subdirectory for each ledger whose claims the authority has given. Other retired ledgers are deferred.
+// Directory has the copies, and an empty subdirectory for each ledger for which the authority awaits no more claims. Other retired ledgers are deferred.
 type ClaimFiles struct {
 	Directory string
 	Config    *Config
 	// Ledger is the one that this run retires.
 	Ledger label.LedgerID
-	// ledgers holds, by path, the ledger that has certified each loaded file, or Ledger for an order file.
-	ledgers map[string]label.LedgerID
 	// paths holds the first path of each loaded file, by the name of its copy.
 	paths map[string]string
 }
@@ -37,12 +35,12 @@ func (c *ClaimFiles) getLedgerDirectory(ledger label.LedgerID) string {
 // LoadClaims verifies the copies and every file in or under paths, except hidden ones that are no claims, and
 // adds them to c.Config. It also sets c.Config.Deferred.
 func (c *ClaimFiles) LoadClaims(paths []string) error {
-	c.ledgers, c.paths = map[string]label.LedgerID{}, map[string]string{}
-	for retired := range c.Config.Keyring.RetiredLedgers().Union(label.NewSet(c.Ledger)).All() {
-		_, err := os.Stat(c.getLedgerDirectory(retired))
-		if !errors.Is(err, fs.ErrNotExist) {
-			paths = append(paths, c.getLedgerDirectory(retired))
-		} else if retired != c.Ledger {
+	c.paths = map[string]string{}
+	if _, err := os.Stat(c.getCopyPath("")); !errors.Is(err, fs.ErrNotExist) {
+		paths = append(paths, c.getCopyPath(""))
+	}
+	for retired := range c.Config.Keyring.RetiredLedgers().Subtract(label.NewSet(c.Ledger)).All() {
+		if _, err := os.Stat(c.getLedgerDirectory(retired)); err != nil {
 			c.Config.Deferred.Add(retired)
 		}
 	}
@@ -74,9 +72,9 @@ func (c *ClaimFiles) loadFile(path string) error {
 	if err != nil || c.paths[copyName] != "" {
 		return err
 	}
-	ledger, err := c.addClaim(path, contents)
+	err = c.addClaim(path, contents)
 	if err == nil {
-		c.paths[copyName], c.ledgers[path] = path, ledger
+		c.paths[copyName] = path
 	}
 	if strings.HasPrefix(filepath.Base(path), ".") && !client.IsTradeProof(contents) {
 		return nil // File managers and interrupted writes leave such files.
@@ -84,34 +82,30 @@ func (c *ClaimFiles) loadFile(path string) error {
 	return err
 }
 
-func (c *ClaimFiles) addClaim(path string, contents []byte) (label.LedgerID, error) {
+func (c *ClaimFiles) addClaim(path string, contents []byte) error {
 	manifest := c.Config.Keyring.Manifest()
 	if client.IsTradeProof(contents) {
 		trade, err := client.VerifyTradeProof(manifest, contents)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		c.Config.ProvenTrades = append(c.Config.ProvenTrades, ProvenTrade{path, &trade.Request.Request, trade.Request.InputStates, trade.Time})
-		return trade.Request.Order.Header.Destination, nil
+		return nil
 	}
 	if request, err := client.ParseOrderFile(manifest, contents); err == nil && request.Kind == message.RequestOrder {
 		c.Config.SuppliedOrders = append(c.Config.SuppliedOrders, SuppliedOrder{&request.Request, request.InputStates})
-		return c.Ledger, nil
+		return nil
 	}
 	held, err := client.VerifyProof(manifest, contents)
 	if err == nil {
 		c.Config.HeldStates = append(c.Config.HeldStates, HeldState{path, held.State})
 	}
-	return held.Ledger, err
+	return err
 }
 
-// SaveCopies must precede the seal of c.Ledger. It copies the loaded claims that it or another retired ledger has certified.
+// SaveCopies must precede the seal of c.Ledger. It also copies the claims of other ledgers, since the run may fail because one of them is dead too.
 func (c *ClaimFiles) SaveCopies() error {
-	included := c.Config.Keyring.RetiredLedgers().Subtract(c.Config.Deferred).Union(label.NewSet(c.Ledger))
 	for copyName, path := range c.paths {
-		if !included.Contains(c.ledgers[path]) {
-			continue
-		}
 		contents, err := os.ReadFile(path)
 		if err == nil {
 			err = durable.ReplaceFile(c.getCopyPath(copyName), contents, 0o600)
@@ -120,11 +114,15 @@ func (c *ClaimFiles) SaveCopies() error {
 			return fmt.Errorf("keep a copy of claim %s: %w", path, err)
 		}
 	}
+	// Otherwise the run for another ledger would return the orders that this run, if it fails, was to hold.
+	if c.Config.Undecided == UndecidedHold {
+		return os.RemoveAll(c.getLedgerDirectory(c.Ledger))
+	}
 	return durable.CreateDirectory(c.getLedgerDirectory(c.Ledger))
 }
 
 func (c *ClaimFiles) getCopyPath(copyName string) string {
-	return filepath.Join(c.getLedgerDirectory(c.ledgers[c.paths[copyName]]), copyName)
+	return filepath.Join(c.Directory, "copies", copyName)
 }
 
 // deleteCopies deletes the copies of the loaded files whose paths isSelected accepts.
@@ -151,6 +149,9 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 		return runErr
 	}
 	err := c.deleteCopies(func(string, string) bool { return true })
+	if !report.AwaitingClaims.Contains(c.Ledger) {
+		err = errors.Join(err, durable.CreateDirectory(c.getLedgerDirectory(c.Ledger)))
+	}
 	for ledger := range report.AwaitingClaims.All() {
 		err = errors.Join(err, os.RemoveAll(c.getLedgerDirectory(ledger)))
 	}

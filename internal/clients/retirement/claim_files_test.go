@@ -23,14 +23,19 @@ const (
 // startRun loads and saves the claims of a run for ledger, in a network where claimLedger is retired.
 func startRun(t *testing.T, directory string, ledger label.LedgerID, paths ...string) *ClaimFiles {
 	t.Helper()
+	return startRunAfterRetirement(t, claimLedger, &ClaimFiles{Directory: directory, Config: &Config{}, Ledger: ledger}, paths...)
+}
+
+func startRunAfterRetirement(t *testing.T, retired label.LedgerID, files *ClaimFiles, paths ...string) *ClaimFiles {
+	t.Helper()
 	encoded, readErr := os.ReadFile(fixtureDirectory + "manifest.json")
 	manifest, err := proof.ParseManifest(encoded)
 	if err != nil {
 		t.Fatal(readErr, err)
 	}
 	keyring := proof.NewKeyring(manifest, symbolic.Verifier{})
-	signed := proof.NewRetirement(symbolic.Signer(manifest.AuthorityKey), manifest.Network, claimLedger, "test")
-	files := &ClaimFiles{Directory: directory, Config: &Config{Keyring: keyring}, Ledger: ledger}
+	signed := proof.NewRetirement(symbolic.Signer(manifest.AuthorityKey), manifest.Network, retired, "test")
+	files.Config.Keyring = keyring
 	err = errors.Join(keyring.AddRetirement(signed.AppendTo(nil)), files.LoadClaims(paths), files.SaveCopies())
 	if err != nil {
 		t.Fatal(err)
@@ -82,5 +87,22 @@ func TestClaimsInHiddenEntriesAreLoaded(t *testing.T) {
 		if states := startRun(t, t.TempDir(), claimLedger, directory).Config.HeldStates; err != nil || len(states) != 1 {
 			t.Errorf("%s gives %d claims and error %v, expected 1 and none", name, len(states), err)
 		}
+	}
+}
+
+func TestFailedRunKeepsTheClaimsOfTheLedgerThatIsRetiredNext(t *testing.T) {
+	directory := t.TempDir()
+	startRunAfterRetirement(t, otherLedger, &ClaimFiles{Directory: directory, Config: &Config{}, Ledger: otherLedger}, claimPath)
+	if states := startRun(t, directory, claimLedger).Config.HeldStates; len(states) != 1 {
+		t.Errorf("the second run has %d claims, expected 1", len(states))
+	}
+}
+
+func TestInterruptedRunThatHoldsOrdersDefersItsLedger(t *testing.T) {
+	directory := t.TempDir()
+	startRun(t, directory, claimLedger)
+	startRunAfterRetirement(t, claimLedger, &ClaimFiles{Directory: directory, Config: &Config{Undecided: UndecidedHold}, Ledger: claimLedger})
+	if deferred := startRun(t, directory, otherLedger).Config.Deferred; deferred != label.NewSet(claimLedger) {
+		t.Errorf("the run for another ledger defers %v, expected ledger %d", deferred, claimLedger)
 	}
 }
