@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -62,6 +63,22 @@ func TestRetirementStopsUnlessTheLedgerIsDrained(t *testing.T) {
 	s.expect(err == nil, "the forced call has error %v, expected none", err)
 }
 
+func (s *retirementScenario) retireWithoutDrain(t *testing.T) {
+	config, signed := s.authority.newCommand(source)
+	for err := errInterrupted; errors.Is(err, errInterrupted); {
+		_, err = retirement.RetireLedger(t.Context(), config, signed)
+	}
+}
+
+func TestRetiredLedgerThatStaysCutOffSavesNoOrder(t *testing.T) {
+	knownbug.ExpectFailure(t, "the retired ledger has saved an order", func(t *testing.T) {
+		s := newRetirementScenario(t)
+		s.isCutOff = true
+		s.retireWithoutDrain(t)
+		s.expect(!s.Await(s.sellAtSource(Owner(1))).IsSaved(), "the retired ledger has saved an order")
+	})
+}
+
 func TestLedgerLearnsOfARetirementThatItMissed(t *testing.T) {
 	for name, isKilled := range map[string]bool{"after a restart": true, "after a partition": false} {
 		t.Run(name, func(t *testing.T) {
@@ -70,10 +87,7 @@ func TestLedgerLearnsOfARetirementThatItMissed(t *testing.T) {
 			if isKilled {
 				ApplyToNodes(s.Replicas(source), (*Node).Kill)
 			}
-			config, signed := s.authority.newCommand(source)
-			for err := errInterrupted; errors.Is(err, errInterrupted); {
-				_, err = retirement.RetireLedger(t.Context(), config, signed)
-			}
+			s.retireWithoutDrain(t)
 			s.isCutOff = false
 			if isKilled {
 				ApplyToNodes(s.Replicas(source), (*Node).Start)
