@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -87,7 +88,10 @@ func (m *MarkFile) loadMark() error {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case identity == expectedIdentity:
-		m.fileIdentity = identity
+		// Otherwise WriteMark replaces the anchor, because a copy of this mark would match it forever.
+		if hasStamp(content) {
+			m.fileIdentity = identity
+		}
 	default:
 		m.bindingErr = fmt.Errorf("it or its high-water mark %s was copied, overwritten or given another owner or mode", m.location.Name)
 	}
@@ -137,6 +141,7 @@ func (m *MarkFile) writeFile() error {
 	}
 	var sector [markFileBytes]byte
 	copy(sector[:], envelope)
+	setStamp(sector[:], math.MaxInt64) // A stampedFile lowers it.
 	_, err := m.file.WriteAt(sector[:], 0)
 	err = errors.Join(err, m.file.Sync())
 	m.isSynced = err == nil

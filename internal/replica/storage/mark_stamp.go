@@ -15,13 +15,17 @@ const (
 	stampMargin = 500 * time.Millisecond
 )
 
-// isChangedAfterStamp is false for the marks of earlier releases, which have no stamp.
+func getStamp(sector []byte) int64 { return int64(binary.BigEndian.Uint64(sector[stampOffset:])) }
+
+func setStamp(sector []byte, stamp int64) {
+	binary.BigEndian.PutUint64(sector[stampOffset:], uint64(stamp))
+}
+
+// hasStamp is false for the marks of earlier releases.
+func hasStamp(sector []byte) bool { return len(sector) >= markFileBytes && getStamp(sector) != 0 }
+
 func isChangedAfterStamp(sector []byte, changeTime int64) bool {
-	if len(sector) < markFileBytes {
-		return false
-	}
-	stamp := int64(binary.BigEndian.Uint64(sector[stampOffset:]))
-	return stamp != 0 && changeTime > stamp
+	return hasStamp(sector) && changeTime > getStamp(sector)
 }
 
 // stampedFS is a directory of the operating system whose files are marks.
@@ -44,7 +48,7 @@ type stampedFile struct {
 // WriteAt sets the stamp of sector, and repeats a write that was delayed past it.
 func (f *stampedFile) WriteAt(sector []byte, offset int64) (int, error) {
 	for {
-		binary.BigEndian.PutUint64(sector[stampOffset:], uint64(time.Now().Add(f.clockLead+stampMargin).UnixNano()))
+		setStamp(sector, time.Now().Add(f.clockLead+stampMargin).UnixNano())
 		count, err := f.directoryFile.WriteAt(sector, offset)
 		var status unix.Stat_t
 		if err := errors.Join(err, unix.Fstat(int(f.Fd()), &status)); err != nil {

@@ -66,6 +66,23 @@ func TestMarkBindingDetectsCopies(t *testing.T) {
 	}
 }
 
+func TestUnstampedMarkIsAcceptedOnlyUntilFirstWrite(t *testing.T) {
+	root := t.TempDir()
+	marks, markPath := openMarkIn(t, root), filepath.Join(root, "replica/mark")
+	requireNoError(t, errors.Join(marks.WriteMark([]byte("1")), marks.Close()))
+	unstamped, err := os.ReadFile(markPath)
+	requireNoError(t, err)
+	clear(unstamped[len(unstamped)-8:]) // Earlier releases write no stamp.
+	for _, expectedBound := range []bool{true, false} {
+		requireNoError(t, os.WriteFile(markPath, unstamped, 0o600))
+		marks = openMarkIn(t, root)
+		if err := marks.CheckBinding(); (err == nil) != expectedBound {
+			t.Errorf("CheckBinding returned %v, expected bound to be %t", err, expectedBound)
+		}
+		requireNoError(t, errors.Join(marks.WriteMark([]byte("2")), marks.Close()))
+	}
+}
+
 func TestPowerLossKeepsMarkBound(t *testing.T) {
 	for seed := range uint64(200) {
 		disks := []*memfs.FS{memfs.New(seed), memfs.New(seed + 1)}
