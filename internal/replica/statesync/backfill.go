@@ -39,7 +39,7 @@ type backfill struct {
 	round      *backfillRound
 	// Each set has the peers whose latest answer in that form was empty, or had entries.
 	peersWithoutWhole, peersWithoutCompact, peersWithCompact proof.SignerSet
-	// silentPeers have not answered since a round that ended without them.
+	// silentPeers did not confirm the entries of the last successful round.
 	silentPeers proof.SignerSet
 
 	verified      []storagetypes.Entry // descending
@@ -68,7 +68,6 @@ func (b *backfill) selectKind(kind Kind) Kind {
 
 func (b *backfill) handleResponse(from uint8, response *Message) {
 	round := b.round
-	b.silentPeers &^= 1 << from
 	switch {
 	case round == nil || response.Height != round.height:
 		return
@@ -93,13 +92,16 @@ func (b *backfill) handleResponse(from uint8, response *Message) {
 	}
 }
 
-// hasTooFewSources reports whether the peers lack the next entry in both forms.
+// hasTooFewSources reports whether all peers lack the next entry in both forms, or all but one that keeps failing as the source.
 func (b *backfill) hasTooFewSources() bool {
 	lacking := b.peersWithoutWhole & b.peersWithoutCompact
 	if b.timeout == maxRequestTimeout {
 		lacking = b.peersWithoutWhole &^ b.peersWithCompact // A peer that does not compact never answers in that form.
 	}
-	return b.failureCount > 0 && lacking.Len() >= attestationQuorum
+	if lacking.Len() == proof.ReplicaCount-1 {
+		return b.failureCount > 0
+	}
+	return lacking.Len() == attestationQuorum && b.hasTriedAllPeers() && b.timeout == maxRequestTimeout
 }
 
 // GetMissingHistory returns the highest block that the archive lacks, or 0. isCopying is
@@ -128,6 +130,16 @@ func (r *backfillRound) selectAttestedEntries(source uint8) []storagetypes.Entry
 	return r.entries
 }
 
+func (r *backfillRound) listResponders() proof.SignerSet {
+	responders := r.lackingPeers
+	for peer, digests := range r.digests {
+		if len(digests) > 0 {
+			responders |= 1 << peer
+		}
+	}
+	return responders
+}
+
 func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	if b.isBusy {
 		return clock.Never
@@ -135,14 +147,16 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 	round := b.round
 	if round != nil {
 		entries := round.selectAttestedEntries(b.source)
+		// A liar could otherwise end each round early with a single digest.
+		isComplete := len(entries) == len(round.entries) || round.listResponders().Len() == proof.ReplicaCount-1 || now >= b.computeDeadline()
 		switch {
-		case len(entries) > 0:
+		case len(entries) > 0 && isComplete:
 			b.verifyEntries(entries, now.Sub(round.startTime))
 			return clock.Never
 		case b.shouldRequestCompactForm():
 			b.round, b.isCompact = nil, true
 		case b.shouldProveEntries(now):
-			b.proveEntries()
+			b.proveEntries(now.Sub(round.startTime))
 			return clock.Never
 		case now < b.computeDeadline():
 			return b.computeDeadline()
@@ -194,7 +208,7 @@ func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
 
 // handleTimeout tries the other form once each peer has failed as the source.
 func (b *backfill) handleTimeout() {
-	b.finishRound(maxRequestTimeout)
+	b.failRound()
 	b.failureCount++
 	if b.hasTriedAllPeers() {
 		b.timeout = min(2*b.timeout, maxRequestTimeout)
@@ -206,16 +220,27 @@ func (b *backfill) handleTimeout() {
 
 func (b *backfill) hasTriedAllPeers() bool { return b.failureCount >= proof.ReplicaCount-1 }
 
-// finishRound selects the fastest peer as the next source. One that sent fewer entries than
-// another could have counts as the slowest, so that a liar cannot slow the backfill either way.
-func (b *backfill) finishRound(duration time.Duration) {
-	entryCount := len(b.round.selectAttestedEntries(b.source))
-	if entryCount == 0 || slices.ContainsFunc(b.round.digests[:], func(digests [][32]byte) bool { return len(digests) > entryCount }) {
-		b.roundDurations[b.source], b.source = maxRequestTimeout, b.selectNextPeer(b.source)
-	} else {
-		b.roundDurations[b.source] = duration
-		b.selectFastestSource()
+func (b *backfill) failRound() {
+	b.roundDurations[b.source], b.source, b.round = maxRequestTimeout, b.selectNextPeer(b.source), nil
+}
+
+// finishRound keeps the verified entries, and selects the fastest peer as the next source. One that sent
+// fewer entries than another could have counts as the slowest, so that a liar cannot slow the backfill either way.
+func (b *backfill) finishRound(entries []storagetypes.Entry, duration time.Duration) {
+	b.addVerifiedEntries(entries)
+	b.timeout, b.silentPeers = min(max(4*duration, minRequestTimeout), maxRequestTimeout), 0
+	// No honest peer has more digests than a full response has entries.
+	isFull := len(entries) == b.round.count || (&Message{Entries: entries}).countEntryBytes() >= entryBytesPerFetch
+	for peer := range b.iteratePeers {
+		digests := b.round.digests[peer]
+		if len(digests) == 0 || digests[0] != b.round.digests[b.source][0] {
+			b.silentPeers |= 1 << peer
+		} else if !isFull && len(digests) > len(entries) {
+			duration = maxRequestTimeout
+		}
 	}
+	b.roundDurations[b.source] = duration
+	b.selectFastestSource()
 	b.round = nil
 }
 
@@ -224,7 +249,7 @@ func (b *backfill) selectFastestSource() {
 	const decayRounds = 256
 	for peer := range b.iteratePeers {
 		b.roundDurations[peer] -= b.roundDurations[peer] / decayRounds
-		if b.roundDurations[peer] < b.roundDurations[b.source] {
+		if b.roundDurations[peer] < b.roundDurations[b.source] && !b.round.lackingPeers.Contains(peer) {
 			b.source = peer
 		}
 	}
@@ -236,12 +261,10 @@ func (b *backfill) verifyEntries(entries []storagetypes.Entry, roundDuration tim
 	b.host.RunInBackground(func() { err = b.host.VerifyCertificates(entries) }, func(clock.Instant) {
 		b.isBusy = false
 		if err != nil {
-			b.round.entries = nil
+			b.failRound()
 		} else {
-			b.timeout = min(max(4*roundDuration, minRequestTimeout), maxRequestTimeout)
-			b.addVerifiedEntries(entries)
+			b.finishRound(entries, roundDuration)
 		}
-		b.finishRound(roundDuration)
 	})
 }
 

@@ -23,6 +23,66 @@ func TestSlowSourceIsReplaced(t *testing.T) {
 	c.requireRebuilt(3*time.Second, lastHeight)
 }
 
+// sendSurplusDigests claims more entries than any response has, and starts a fragmented response that never ends.
+func sendSurplusDigests(message *Message) {
+	switch message.Kind {
+	case KindDigests, KindCompactDigests:
+		message.Digests = make([][32]byte, maxEntriesPerFetch)
+	case KindEntries, KindCompactEntries:
+		*message = Message{Kind: KindFragment, Height: uint64(message.Kind), Digests: [][32]byte{{1}}, Count: 2}
+	default:
+	}
+}
+
+// commitLargeBlocks adds blocks that fill responseCount responses, and returns the last height.
+func (c *cluster) commitLargeBlocks(responseCount int) (height uint64) {
+	const blocksPerResponse = 16
+	for _, peer := range c.nodes[1:] {
+		for range responseCount * blocksPerResponse {
+			height = peer.store.CommittedHeight() + 1
+			peer.store.AppendBlock(height, make([]byte, entryBytesPerFetch/blocksPerResponse), nil)
+			peer.store.AppendCommit(height, int64(height), []byte("signed"), nil, nil)
+		}
+	}
+	c.commitAndSnapshot(height)
+	return height
+}
+
+func TestSurplusDigestsDoNotReplaceHonestSource(t *testing.T) {
+	c := newCluster(t, 1)
+	c.filter = func(from uint8, message *Message) bool {
+		if from == 1 {
+			sendSurplusDigests(message)
+		}
+		return true
+	}
+	c.requireRebuilt(2*maxRequestTimeout, c.commitLargeBlocks(8))
+}
+
+func TestEarlyShortDigestsDoNotShortenRounds(t *testing.T) {
+	const responseCount = 4
+	c, roundCount := newCluster(t, 1), 0
+	c.filter = func(from uint8, message *Message) bool {
+		switch {
+		case message.Kind == KindEntriesRequest:
+			roundCount++
+		case from == 1:
+			message.Entries, message.Digests = nil, message.Digests[:min(len(message.Digests), 1)]
+		case message.Kind == KindDigests:
+			c.scheduleEvent(50*time.Millisecond, func() {
+				c.nodes[0].syncer.HandleMessage(c.now, from, message.AppendTo(nil))
+				c.nodes[0].advanceSyncer()
+			})
+			return false
+		}
+		return true
+	}
+	c.requireRebuilt(10*time.Minute, c.commitLargeBlocks(responseCount))
+	if roundCount > 2*responseCount {
+		t.Fatalf("round count is %d, expected at most %d", roundCount, 2*responseCount)
+	}
+}
+
 func TestPaddingOfResponsesIsNotRetained(t *testing.T) {
 	c := newCluster(t, 1)
 	syncer := c.nodes[0].syncer

@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"time"
+
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -12,11 +14,11 @@ import (
 // shouldProveEntries reports whether to stop waiting for a second peer. A proof costs more than a comparison of digests.
 func (b *backfill) shouldProveEntries(now clock.Instant) bool {
 	round := b.round
-	return len(round.entries) > 0 && !round.isUnproven && ((round.lackingPeers|b.silentPeers).Len() >= attestationQuorum || now >= b.computeDeadline())
+	return len(round.entries) > 0 && !round.isUnproven && ((round.listResponders()|b.silentPeers).Len() == proof.ReplicaCount-1 || now >= b.computeDeadline())
 }
 
 // proveEntries accepts those entries of the round that their certified headers prove.
-func (b *backfill) proveEntries() {
+func (b *backfill) proveEntries(roundDuration time.Duration) {
 	round, later := b.round, b.verified
 	entries := round.entries
 	readLaterEntry := func(height uint64) (storagetypes.Entry, error) {
@@ -29,25 +31,9 @@ func (b *backfill) proveEntries() {
 	b.host.RunInBackground(func() { entries = b.host.SelectProvenEntries(round.height, entries, readLaterEntry) }, func(clock.Instant) {
 		b.isBusy, round.isUnproven = false, len(entries) == 0
 		if !round.isUnproven {
-			b.addVerifiedEntries(entries)
-			b.finishProvenRound()
+			b.finishRound(entries, roundDuration)
 		}
 	})
-}
-
-// finishProvenRound keeps the source, which may lie about its speed, only while no other peer claims to have the entries.
-func (b *backfill) finishProvenRound() {
-	nextSource := b.source
-	for peer := range b.iteratePeers {
-		switch {
-		case peer == b.source || b.round.lackingPeers.Contains(peer):
-		case len(b.round.digests[peer]) == 0:
-			b.silentPeers |= 1 << peer
-		default:
-			nextSource = peer
-		}
-	}
-	b.source, b.round = nextSource, nil
 }
 
 func (h syncerHost) SelectProvenEntries(height uint64, entries []storagetypes.Entry, readLaterEntry ReadEntryFunc) []storagetypes.Entry {
