@@ -119,7 +119,10 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	signed := proof.NewRetirement(authority, sdk.Network(), ledger, options.reason)
 	err = claims.SaveCopies()
 	if err == nil {
-		err = prepareSeal(ctx, config, clientConfig, authority, signed, options.isForced)
+		err = prepareSeal(ctx, config, clientConfig, authority, signed, retirement.DrainConfig{IsForced: options.isForced, SaveExports: claims.SaveExports})
+	}
+	if err == nil {
+		err = claims.LoadExports()
 	}
 	if err == nil {
 		err = env.getProfile().SaveRetirement(ledger, signed.AppendTo(nil))
@@ -135,14 +138,17 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	return errors.Join(env.printRetirement(sdk.Manifest(), &report, false), checkRetirementIsComplete(sdk.Manifest(), &report, config.Undecided))
 }
 
-func prepareSeal(ctx context.Context, config retirement.Config, clientConfig client.Config, authority client.Signer, signed *proof.Retirement, isForced bool) error {
+func prepareSeal(ctx context.Context, config retirement.Config, clientConfig client.Config, authority client.Signer, signed *proof.Retirement,
+	drainConfig retirement.DrainConfig,
+) error {
 	clientConfig.IgnoreRetirements = true
 	sdk, err := client.New(clientConfig)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	return retirement.PrepareSeal(ctx, config, retirement.DrainConfig{Network: retirement.ClientNetwork{Client: sdk, Authority: authority}, IsForced: isForced}, signed)
+	drainConfig.Network = retirement.ClientNetwork{Client: sdk, Authority: authority}
+	return retirement.PrepareSeal(ctx, config, drainConfig, signed)
 }
 
 func addRetirementAdvice(err error) error {

@@ -42,11 +42,14 @@ type DrainConfig struct {
 	Network DrainNetwork
 	// IsForced skips every check and wait, so that a dishonest ledger cannot prevent a seal.
 	IsForced bool
+	// SaveExports durably keeps the open exports of a source on rules version 2, for Config.SavedExports. Calls can be concurrent.
+	SaveExports func([]reclaim.SealedExport) error
 }
 
 type drain struct {
 	*run
-	network DrainNetwork
+	network     DrainNetwork
+	saveExports func([]reclaim.SealedExport) error
 	// answers holds each remaining ledger's progress according to its replicas.
 	answers [label.MaxLedgers][]reclaim.Progress
 }
@@ -56,6 +59,7 @@ type drain struct {
 func PrepareSeal(ctx context.Context, config Config, drainConfig DrainConfig, retirement *proof.Retirement) error {
 	config.Network = drainConfig.Network
 	d := &drain{run: newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(retirement.Declaration.Ledger))), network: drainConfig.Network}
+	d.saveExports = drainConfig.SaveExports
 	if drainConfig.IsForced {
 		d.network.NotifyRetiredLedger(ctx, retirement.Declaration.Ledger, retirement.AppendTo(nil))
 		return nil
@@ -108,7 +112,7 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 	return unsealed
 }
 
-// checkExportsAreKept fails if a seal could delete the last copy of a state that is OUTGOING at source.
+// checkExportsAreKept saves the states that are OUTGOING at source if a seal would delete them, and fails if some may be pruned.
 func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) error {
 	err := d.pollProgress(ctx, source)
 	wouldDelete := func(answer reclaim.Progress) bool { return !answer.KeepsExports && len(answer.Seals) < d.retired.Len() }
@@ -116,10 +120,18 @@ func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) 
 		return err
 	}
 	heights, err := d.network.GetArchivedHeights(ctx, source)
-	if err == nil && heights.After > 0 {
+	if err != nil {
+		return err
+	}
+	if heights.After > 0 {
 		return fmt.Errorf("%w: it has pruned its archive and is not on rules version 3; upgrade it first", ErrUnsafeSeal)
 	}
-	return err
+	d.ReportProgress("Searching the open exports of ledger %d, which is not on rules version 3.", source)
+	exports, err := d.fetchOpenExports(ctx, source, heights)
+	if err != nil || len(exports) == 0 {
+		return err
+	}
+	return d.saveExports(exports)
 }
 
 func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {

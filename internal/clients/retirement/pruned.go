@@ -34,7 +34,7 @@ func (r *run) collectSuppliedStates(ctx context.Context) error {
 		}
 		return err
 	})
-	for _, exports := range bySource {
+	for _, exports := range append(bySource[:], r.SavedExports) {
 		r.sealedExports = append(r.sealedExports, exports...)
 	}
 	for _, export := range r.sealedExports {

@@ -1,5 +1,5 @@
 // Package retirement returns the metal that is stranded at retired ledgers to its owners, in
-// the steps of docs/retirement.md. It keeps only copies of the claims, so a run can be interrupted
+// the steps of docs/retirement.md. It keeps only copies of its inputs, so a run can be interrupted
 // at any point and repeated.
 package retirement
 
@@ -52,6 +52,8 @@ type Config struct {
 	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
 	HeldStates     []HeldState
 	SuppliedOrders []SuppliedOrder
+	// SavedExports holds all that DrainConfig.SaveExports has received.
+	SavedExports []reclaim.SealedExport
 	// Deferred holds retired ledgers whose claims the run may lack. It reclaims no digest that they hold or have produced.
 	Deferred  label.Set
 	Undecided UndecidedPolicy
