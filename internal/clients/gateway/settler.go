@@ -133,7 +133,7 @@ func (s *settler) selectBinding(operation *keyedOperation, key string, records [
 		switch {
 		case mismatch == nil && denial == nil:
 			return &binding{key: key, record: record, request: request, isReplayed: true}, nil
-		case mismatch == nil || denial == nil:
+		case mismatch == nil || denial == nil || key == "": // A file of format version 1 cannot take a second binding.
 			conflict = cmp.Or(mismatch, denial)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -78,7 +79,9 @@ func isDataRow(getCell func(column string) string) bool {
 		return false
 	}
 	_, _, unitError := receipt.ConvertQuantity("1", getCell(columnNames[columnUnit]))
-	return unitError == nil || spreadsheet.IsNumber(getCell(columnNames[columnQuantity]))
+	// A title can have a page number or a year in the quantity's column.
+	isTitle := getCell(columnNames[columnUnit])+getCell(columnNames[columnOwner]) == "" && !strings.ContainsFunc(getCell(columnNames[columnWarrant]), unicode.IsDigit)
+	return unitError == nil || !isTitle && spreadsheet.IsNumber(getCell(columnNames[columnQuantity]))
 }
 
 // File is a fully validated file.

@@ -34,7 +34,7 @@ func writeTestStore(t *testing.T) (directory string, records map[string]Record) 
 func readFiles(t *testing.T, directory string) map[string][]byte {
 	files := map[string][]byte{}
 	checkError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && path != "lock" {
+		if err == nil && entry.Type().IsRegular() && path != lockName {
 			files[path], err = os.ReadFile(filepath.Join(directory, path))
 		}
 		return err

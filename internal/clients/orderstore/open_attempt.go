@@ -43,7 +43,10 @@ func openBackend(fileSystem vfs.FS, directory string, reportError func(error)) (
 	if err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(directory, "lock"))
+	if err := createLockDirectory(directory); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(directory, lockName))
 	isLocked, err := lock.TryLock()
 	switch {
 	case err != nil:

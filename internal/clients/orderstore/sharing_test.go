@@ -15,7 +15,8 @@ func TestPausedLockHolderDoesNotBlockOtherStores(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, ErrUnavailable.Error(), func(t *testing.T) {
 		directory := t.TempDir()
-		lock := flock.New(filepath.Join(directory, "lock"))
+		checkError(t, createLockDirectory(directory))
+		lock := flock.New(filepath.Join(directory, lockName))
 		checkError(t, lock.Lock())
 		defer lock.Close()
 		listener, err := listenPrivately(directory)

@@ -33,7 +33,8 @@ var (
 	namedMonthPattern = compileAlternatives(
 		dayPattern+`[-./ ]+`+localizedMonths+`([-./ ]+\d{2,4})?`,
 		localizedMonths+`[-./ ]+(\d\d|(`+dayPattern+`,? )?`+yearPattern+`)`, `\d\d-`+localizedMonths)
-	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `.*$`)
+	// timeSuffixPattern does not match a time before a counter, which no spreadsheet writes.
+	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `(:\d\d([.,]\d+)?)?( ?[+-]\d\d|[\pL. ]*([+-]\d\d:?\d\d)?)$`)
 	// placeholderPattern matches text that may be a grade, but is no identifier.
 	placeholderPattern = compileAlternatives(`n/a`, `none`, `true`, `false`, `[^\pL\pN]*`)
 )

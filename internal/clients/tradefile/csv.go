@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 )
@@ -21,7 +22,7 @@ var (
 	schema     = spreadsheet.Schema{Required: []string{"id", "op"}, ErrEncoding: errEncoding, IsTruncatable: isTruncatable, IsDataRow: isDataRow}
 	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
 	// inputPattern finds a receipt ID, or the name of a trade's output.
-	inputPattern = regexp.MustCompile(`[[:xdigit:]]{32}|\S#\d`)
+	inputPattern = regexp.MustCompile(`\b[[:xdigit:]]{32}\b|\S#\d`)
 )
 
 // isTruncatable is also true for an empty cell, whose field would be omitted.
@@ -33,7 +34,10 @@ func isTruncatable(column, cell string) bool {
 
 func isDataRow(getCell func(column string) string) bool {
 	number, unit := splitQuantity(getCell("quantity"))
-	return operationDecoders[strings.ToLower(getCell("op"))] != nil || inputPattern.MatchString(getCell("receipts")) || unit != "" && spreadsheet.IsNumber(number)
+	hasOperand := inputPattern.MatchString(getCell("receipts")) || unit != "" && spreadsheet.IsNumber(number)
+	// An operand alone may be part of a title, or one line of a cell that lists receipts.
+	op := strings.ToLower(getCell("op"))
+	return operationDecoders[op] != nil || hasOperand && getCell("id")+op != "" && !strings.ContainsFunc(op, unicode.IsDigit)
 }
 
 // field is a cell that is neither empty nor ignored.
