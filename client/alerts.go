@@ -192,16 +192,13 @@ func (r *AlertReader) maybeStartPoll() <-chan struct{} {
 	return r.pollEnded
 }
 
-// pollLedger prefers the ledger's own faulty set to the client's, because only from then on do its events
-// show the taint. The client's counts for a ledger that is faulty itself, or too old to know the query.
+// pollLedger adds the client's proven faults to the ledger's own, because the ledger may lack or hide the evidence.
 func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
 	defer cancel()
 	suspects, err := queryMatchingJSON[api.Suspects](ctx, r.client, ledger, api.QuerySuspects, nil)
-	proven, isUnknownQuery := r.client.faults.getProvenFaults(), errors.Is(err, ErrInvalidRequest)
-	if isUnknownQuery || proven.Contains(ledger) {
-		suspects.Faulty = suspects.Faulty.Union(proven)
-	}
+	isUnknownQuery := errors.Is(err, ErrInvalidRequest)
+	suspects.Faulty = suspects.Faulty.Union(r.client.faults.getProvenFaults())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.polling = r.polling.Subtract(label.NewSet(ledger))

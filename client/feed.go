@@ -193,6 +193,7 @@ func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.Le
 		return FeedPage{}, fmt.Errorf("events of ledger %d: %w", ledger, err)
 	}
 	events, err := appendEvents(nil, ledger, result.Events)
+	c.faults.addEventTaint(events)
 	if result.NextHeight != 0 {
 		height = result.NextHeight - 1
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/strictjson"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -57,6 +58,12 @@ func decodeFile(encoded []byte, file any) error {
 	return boundedjson.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), file)
 }
 
+// checkFileKeys rejects unknown, repeated and wrongly cased keys, with which another JSON reader
+// would show unverified values. decodeFile, which bounds the memory, must have accepted encoded.
+func checkFileKeys[File any](encoded []byte) error {
+	return strictjson.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), new(File))
+}
+
 // ParseOrderFile decodes a file from an untrusted party, offline. It checks that
 // the input states are those that the request names and that each signature is
 // valid, so the result shows exactly what a further signature agrees to.
@@ -94,6 +101,9 @@ func parseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) 
 		}
 	}
 	if err := request.checkFileContent(manifest.Network); err != nil {
+		return nil, err
+	}
+	if err := checkFileKeys[orderFile](encoded); err != nil {
 		return nil, err
 	}
 	return request, request.addVerifiedSignatures(file.Signatures)

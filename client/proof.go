@@ -29,8 +29,8 @@ type ProvenReceipt struct {
 }
 
 // ExportProof makes ledger certify its current view of id, and returns a file
-// that VerifyProof checks offline. It returns ErrDishonestLedger if ledger is
-// known to be faulty and omits that taint, and ErrTaintUnverified as Read does.
+// that VerifyProof checks offline. It returns ErrDishonestLedger if ledger omits
+// a taint that the client has verified, and ErrTaintUnverified as Read does.
 func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id receipt.ID) ([]byte, error) {
 	views, err := c.Read(ctx, ledger, id)
 	if err != nil {
@@ -44,10 +44,19 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 		return nil, c.newTimeoutError(ctx, ledger, outcome.Cause)
 	case outcome.Status == Refused:
 		return nil, fmt.Errorf("%w: ledger %d did not certify the read: %s", ErrUnavailable, ledger, outcome.Reason.Describe())
-	case views[0].TaintedBy.Contains(ledger) && (len(outcome.Receipts) != 1 || !outcome.Receipts[0].TaintedBy.Contains(ledger)):
-		return nil, fmt.Errorf("%w: ledger %d is faulty, but certifies receipt %v without that taint", ErrDishonestLedger, ledger, id)
+	case views[0].TaintedBy.Subtract(outcome.getCertifiedTaint()).Len() > 0:
+		return nil, fmt.Errorf("%w: receipt %v is tainted by %v, but ledger %d certifies it without that taint; it hides the evidence or has yet to receive it",
+			ErrDishonestLedger, id, views[0].TaintedBy, ledger)
 	}
 	return encodeFile(c.newProofFile(proofFileFormat, &outcome))
+}
+
+// getCertifiedTaint returns the taint in the certified event, without what the client has added to o.Receipts.
+func (o *Outcome) getCertifiedTaint() (taint label.Set) {
+	for _, view := range o.Event().Receipts {
+		taint = taint.Union(view.TaintedBy)
+	}
+	return taint
 }
 
 func (c *Client) newProofFile(format string, outcome *Outcome) proofFile {
@@ -99,6 +108,10 @@ func verifyProofFile(manifest *proof.Manifest, encoded []byte) (proven ProvenRec
 	}
 	if event.Kind != message.EventReadResult || len(event.Receipts) != 1 {
 		return proven, fmt.Errorf("event is %v with %d receipts, expected ReadResult with 1", event.Kind, len(event.Receipts))
+	}
+	err = checkFileKeys[proofFile](encoded)
+	if err != nil {
+		return proven, err
 	}
 	record := Receipt{ReceiptView: event.Receipts[0], Ledger: header.Ledger}
 	return ProvenReceipt{record, header.Height, header.Time}, checkView(header.Ledger, &event.Receipts[0])

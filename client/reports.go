@@ -86,10 +86,13 @@ func (c *Client) waitForReport(ctx context.Context, controller label.LedgerID) e
 		}
 	case <-ctx.Done():
 	}
-	return newTaintError(label.NewSet(controller))
+	return c.newTaintError(label.NewSet(controller))
 }
 
-func newTaintError(controllers label.Set) error {
+func (c *Client) newTaintError(controllers label.Set) error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
 	return fmt.Errorf("%w: no ledger other than the controller %v answered", ErrTaintUnverified, controllers)
 }
 

@@ -42,7 +42,10 @@ func (r *Request) ListMissingSigners() []receipt.PublicKey {
 
 // listSignatures returns the signatures of an order or a redemption. The result is never nil.
 func (r *Request) listSignatures() []message.OwnerSignature {
-	signatures := append([]message.OwnerSignature{}, r.Signatures...)
+	owners := r.Order.AppendOwners(nil)
+	// A file with the signature of a key that owns no input would not verify.
+	signatures := slices.DeleteFunc(append([]message.OwnerSignature{}, r.Signatures...),
+		func(signed message.OwnerSignature) bool { return !slices.Contains(owners, signed.Owner) })
 	for _, required := range r.listRedemptionSigners() {
 		if required.Signature != (receipt.Signature{}) {
 			signatures = append(signatures, required)

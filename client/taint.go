@@ -81,7 +81,7 @@ func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable labe
 			gracePeriod = time.After(recordGracePeriod)
 		}
 	}
-	return newTaintError(unverified)
+	return c.newTaintError(unverified)
 }
 
 // ListFaultyLedgers returns the ledgers against which any ledger that answers has valid evidence.
@@ -100,6 +100,15 @@ func (c *Client) ListFaultyLedgers(ctx context.Context) label.Set {
 func (m *faultMonitor) addTaint(view *message.ReceiptView) {
 	if proven := m.proven.Load(); proven != nil {
 		view.TaintedBy = view.TaintedBy.Union(view.Label.Ledgers().Intersect(*proven))
+	}
+}
+
+// addEventTaint calls addTaint for each receipt of events.
+func (m *faultMonitor) addEventTaint(events []Event) {
+	for _, event := range events {
+		for index := range event.Details.Receipts {
+			m.addTaint(&event.Details.Receipts[index])
+		}
 	}
 }
 

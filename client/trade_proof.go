@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -80,19 +81,29 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 	case event.Kind != message.EventSettled || len(event.Inputs) == 0:
 		return nil, fmt.Errorf("%w: request %v is %v, expected an order that is SAVED", ErrInvalidRequest, id, outcome.Status)
 	}
-	idsBySource := map[label.LedgerID][]receipt.ID{}
+	var sources label.Set
+	exportHeights := map[label.LedgerID]uint64{outcome.certified.Header.Ledger: outcome.certified.Header.Height}
 	for _, input := range event.Inputs {
-		idsBySource[input.Source] = append(idsBySource[input.Source], input.ID)
+		sources.Add(input.Source)
+		exportHeights[input.Source] = max(exportHeights[input.Source], input.SourceHeight)
 	}
-	request, states := &Request{ID: id}, map[receipt.Digest]receipt.State{}
-	for source, ids := range idsBySource {
-		err = c.fetchSignedOrder(ctx, source, request)
-		if err != nil {
-			return nil, err
+	request, err := c.collectSignatures(ctx, sources, id)
+	if err != nil {
+		return nil, err
+	}
+	states := map[receipt.Digest]receipt.State{}
+	for source := range sources.All() {
+		var inputs []receipt.Input
+		for _, input := range request.Order.Inputs {
+			if input.Source == source {
+				inputs = append(inputs, *input)
+			}
 		}
-		err = c.collectArchivedStates(ctx, source, ids, states)
-		if err != nil {
-			return nil, err
+		for chunk := range slices.Chunk(inputs, api.MaxHistoryReceipts) {
+			err = c.collectArchivedStates(ctx, source, exportHeights[source], chunk, states)
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, input := range request.Order.Inputs {
@@ -103,6 +114,20 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 		request.InputStates = append(request.InputStates, state)
 	}
 	return c.EncodeTradeProof(request, outcome)
+}
+
+// collectSignatures returns order id with all its signatures. Any source may have those that another lacks.
+func (c *Client) collectSignatures(ctx context.Context, sources label.Set, id receipt.OrderID) (*Request, error) {
+	request := &Request{ID: id}
+	var firstError error
+	for source := range sources.All() {
+		err := c.fetchSignedOrder(ctx, source, request)
+		if err == nil && request.checkSignersComplete() == nil {
+			return request, nil
+		}
+		firstError = cmp.Or(firstError, err)
+	}
+	return nil, cmp.Or(firstError, request.checkSignersComplete())
 }
 
 // fetchSignedOrder sets the order of request from its ID, and adds the signatures for the inputs at source.
@@ -125,14 +150,37 @@ func (c *Client) fetchSignedOrder(ctx context.Context, source label.LedgerID, re
 	})
 }
 
-func (c *Client) collectArchivedStates(ctx context.Context, ledger label.LedgerID, ids []receipt.ID, states map[receipt.Digest]receipt.State) error {
-	history, err := c.readHistory(ctx, ledger, ids)
-	for _, event := range history.events {
-		for _, view := range event.Details.Receipts {
-			states[view.State.Digest()] = view.State
+// collectArchivedStates adds the states of inputs, which it modifies, to states. It reads growing ranges of
+// blocks backward from exportHeight, so that its cost does not depend on the receipts' earlier trades.
+func (c *Client) collectArchivedStates(ctx context.Context, ledger label.LedgerID, exportHeight uint64, inputs []receipt.Input, states map[receipt.Digest]receipt.State) error {
+	const rangeGrowth = 4
+	for endHeight, blockCount := exportHeight, uint64(rangeGrowth); endHeight > 0 && len(inputs) > 0; blockCount = max(blockCount, blockCount*rangeGrowth) {
+		startHeight := endHeight - min(blockCount, endHeight)
+		query := api.HistoryQuery{MinHeight: endHeight}
+		for _, input := range inputs {
+			query.ReceiptIDs = append(query.ReceiptIDs, input.ID)
 		}
+		for readHeight := startHeight; readHeight < endHeight; {
+			query.FromHeight = readHeight + 1
+			page, err := c.queryHistoryPage(ctx, ledger, query, selectHistoryPageTimeout(ctx))
+			if err != nil {
+				return err
+			}
+			events, err := appendEvents(nil, ledger, page.events)
+			if err != nil {
+				return err
+			}
+			for _, event := range events {
+				for _, view := range event.Details.Receipts {
+					states[view.State.Digest()] = view.State
+				}
+			}
+			readHeight = page.lastHeight
+		}
+		inputs = slices.DeleteFunc(inputs, func(input receipt.Input) bool { return states[input.Digest].ID == input.ID })
+		endHeight = startHeight
 	}
-	return err
+	return nil
 }
 
 // IsTradeProof reports whether encoded names the format of EncodeTradeProof. It verifies nothing.
@@ -159,6 +207,10 @@ func verifyTradeProofFile(manifest *proof.Manifest, encoded []byte) (ProvenTrade
 		return ProvenTrade{}, err
 	}
 	event, header, err := file.verifyEvent(manifest, tradeProofFormat)
+	if err != nil {
+		return ProvenTrade{}, err
+	}
+	err = checkFileKeys[tradeProofFile](encoded)
 	if err != nil {
 		return ProvenTrade{}, err
 	}

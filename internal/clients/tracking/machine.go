@@ -74,10 +74,12 @@ func (m *Machine) Len() int { return m.trackers.count }
 // AddOperation submits or watches operation under tag, which the host must not reuse.
 // Call it on the Machine of decider and of each of sources.
 func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.Set, decider label.LedgerID) {
+	hasOneSource := sources.Len() == 1
 	t := m.trackers.insertTracker(tracker{
 		Operation: operation, tag: tag, startedAt: m.now,
-		isDecider: m.ledger == decider, isOnlySource: sources.Len() == 1 && sources.Contains(m.ledger),
-		isWatch: operation.Encoded == nil || !sources.Contains(m.ledger),
+		isDecider: m.ledger == decider, isOnlySource: hasOneSource && sources.Contains(m.ledger),
+		isWatch:      operation.Encoded == nil || !sources.Contains(m.ledger),
+		awaitsSource: hasOneSource && !sources.Contains(m.ledger) && m.now >= operation.ExpiresAt,
 	})
 	m.Pacer.addRetryBudget(retryBudgetPerRequest)
 	m.advanceTracker(t)

@@ -110,7 +110,7 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 	switch {
 	case t.isExpired() && isShed && t.isOnlySource:
 		m.endTracker(t, Shed)
-	case t.isExpired() && isShed:
+	case t.isExpired() && (isShed || t.awaitsSource):
 		t.retryAt = m.now + sourceProofTimeout
 	case t.isExpired():
 		m.endTracker(t, Expired)

@@ -56,6 +56,8 @@ type tracker struct {
 	isDecider    bool // this ledger's outcome is the operation's
 	isWatch      bool // the request is not submitted to this ledger
 	isOnlySource bool // a rejection or an expiry at this ledger is final, as at the decider
+	// awaitsSource is set if the operation started after its deadline, so that the only source must search its archive for a rejection.
+	awaitsSource bool
 
 	sent      ReplicaSet // have the entry, or have given a final answer
 	submitted ReplicaSet // were ever sent the request

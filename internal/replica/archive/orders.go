@@ -109,26 +109,30 @@ func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]
 	if err != nil {
 		return nil, err
 	}
+	var unsigned []byte
 	for _, height := range heights {
-		encoded, err := findRequestInBlock(store, height, network, id)
-		if encoded != nil || err != nil {
+		encoded, isSigned, err := findRequestInBlock(store, height, network, id)
+		if isSigned || err != nil {
 			return encoded, err
 		}
+		if encoded != nil { // A later block may have the client's request, with the signatures.
+			unsigned = encoded
+		}
 	}
-	return nil, nil
+	return unsigned, nil
 }
 
 // findRequestInBlock returns the encoded request id if the block at height has it, from
 // a client or in a source's message, and otherwise nil.
-func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
+func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, id receipt.OrderID) (_ []byte, isSigned bool, _ error) {
 	payload, err := ReadPayload(store, height)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var request message.Request
 	for _, encoded := range payload.Requests {
 		if request.Parse(encoded) == nil && request.ComputeID(network) == id {
-			return bytes.Clone(encoded), nil
+			return bytes.Clone(encoded), true, nil
 		}
 	}
 	deliveries, err := payload.ParseDeliveries()
@@ -138,10 +142,10 @@ func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, i
 				received, err := message.ParseMessage(encoded)
 				if order := &received.Order.Order; err == nil && len(order.Items) > 0 && order.ComputeID(network) == id {
 					request = message.Request{Kind: message.RequestOrder, Order: *order}
-					return request.AppendTo(nil), nil
+					return request.AppendTo(nil), false, nil
 				}
 			}
 		}
 	}
-	return nil, err
+	return nil, false, err
 }

@@ -120,11 +120,13 @@ func (s *Set) finishSearch(w *watch, result archive.SearchResult, err error) {
 	switch {
 	case err != nil:
 		s.failWatch(w, fmt.Errorf("search the archive: %w", err))
+	case result.Events == nil && !result.IsCovered && s.isCopyingHistory():
+		s.failWatch(w, fmt.Errorf("the history below height %d is still being copied", result.FirstHeight))
 	case result.Events == nil:
 		s.respondWithNotFound(w, result)
 	default:
 		s.resolveWatches(result.Events)
-		// An export to this ledger itself does not end w, and can no longer settle.
-		s.respondWithNotFound(w, result)
+		// An export to this ledger itself does not end w. NotFound would deny that it has locked the inputs.
+		s.failWatch(w, fmt.Errorf("order %v has expired, and its refusal is not yet recorded", w.id))
 	}
 }

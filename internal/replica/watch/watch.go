@@ -65,6 +65,32 @@ type watch struct {
 	isComplete bool
 	// isSearching is set while the archive is searched for the decision.
 	isSearching bool
+	// isExported is set once this ledger has exported the order to itself, so that it will certify an outcome.
+	isExported bool
+}
+
+// maxSessionWaiters bounds one session's waiters for one request, because a client cannot cancel those that it abandons.
+const maxSessionWaiters = 4
+
+// addWaiter ignores a repeated tag. At maxSessionWaiters, it makes the session's oldest waiter ask again.
+func (w *watch) addWaiter(to session.Reply) {
+	waiterCount, oldestIndex := 0, 0
+	for index, waiter := range slices.Backward(w.waiters) {
+		if waiter.Session != to.Session {
+			continue
+		}
+		if waiter.Tag == to.Tag {
+			to.Session.ChargeMemory(-session.EntryOverheadBytes)
+			return
+		}
+		waiterCount, oldestIndex = waiterCount+1, index
+	}
+	if waiterCount >= maxSessionWaiters {
+		to.Session.ChargeMemory(-session.EntryOverheadBytes)
+		w.waiters[oldestIndex].SendError(api.ErrorCode_UNAVAILABLE, fmt.Errorf("the stream has %d newer watches of request %v", maxSessionWaiters, w.id))
+		w.waiters = slices.Delete(w.waiters, oldestIndex, oldestIndex+1)
+	}
+	w.waiters = append(w.waiters, to)
 }
 
 // HandleWatches answers each of a client's entries with the decision on its request.
@@ -92,7 +118,7 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 // charged session.EntryOverheadBytes.
 func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
 	if existing := s.byID[id]; existing != nil {
-		existing.waiters = append(existing.waiters, to)
+		existing.addWaiter(to)
 		return
 	}
 	w := &watch{id: id}
@@ -163,7 +189,11 @@ func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
 
 func (s *Set) respondWithAcceptance(event []byte) {
 	id, destination := wire.PeekExported(event)
-	if w := s.byID[id]; w != nil && destination != s.loop.ID().Ledger {
+	switch w := s.byID[id]; {
+	case w == nil:
+	case destination == s.loop.ID().Ledger:
+		w.isExported = true
+	default:
 		s.endWatch(w, func(to session.Reply) {
 			batch := to.Session.GetResponse(binary.MaxVarintLen64)
 			batch.AcceptedTags = append(batch.AcceptedTags, to.Tag)
@@ -194,6 +224,7 @@ func (s *Set) FailAll(cause error) {
 func (s *Set) maybeExpireWatch(w *watch) {
 	switch {
 	case w.isSearching || s.engine.CommittedTime() <= w.id.Deadline():
+	case w.isComplete && w.isExported: // The refusal follows.
 	case w.isComplete:
 		s.respondWithNotFound(w, archive.SearchResult{IsCovered: true})
 	default:
