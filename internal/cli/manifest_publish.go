@@ -17,6 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -143,8 +144,24 @@ func checkPredecessor(ctx context.Context, s *session, manifest *proof.Manifest,
 	if err != nil {
 		return err
 	}
+	return checkSuccession(s.profile, manifest, published)
+}
+
+// isFromAuthority reports whether published has the signature of a valid authority key of manifest, or of a successor of its current one.
+func isFromAuthority(manifest, published *proof.Manifest) bool {
+	hasValidKey := slices.Contains(manifest.ListValidAuthorityKeys(), published.AuthorityKey) ||
+		slices.Contains(published.ListKeys(proof.AuthorityHolder), manifest.AuthorityKey)
+	return hasValidKey && published.Network == manifest.Network && published.Verify(signature.NewVerifier()) == nil
+}
+
+// checkSuccession returns errManifestConflict if the authority has signed published, and it is neither manifest nor
+// an earlier version in profile. It ignores a forgery, with which a dishonest ledger could block every revocation.
+func checkSuccession(profile identity.Profile, manifest, published *proof.Manifest) (err error) {
+	if !isFromAuthority(manifest, published) {
+		return nil
+	}
 	if published.Version < manifest.Version {
-		manifest, err = identity.ReadManifestFile(s.profile.GetManifestVersionPath(published.Version))
+		manifest, err = identity.ReadManifestFile(profile.GetManifestVersionPath(published.Version))
 	}
 	if err != nil || manifest.Digest() != published.Digest() {
 		return errors.Join(fmt.Errorf("%w, of version %d", errManifestConflict, published.Version), err)

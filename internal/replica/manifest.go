@@ -30,7 +30,11 @@ func (r *Replica) adoptManifest() {
 	r.comparedManifests = pair
 	switch {
 	case pair.committed.Version > pair.local.Version:
-		if err := r.config.Keyring.UpdateManifest(pair.committed); err != nil {
+		err := r.config.Keyring.UpdateManifest(pair.committed)
+		// A start loads only an update of the genesis manifest.
+		if err != nil && r.config.Genesis.CheckUpdate(pair.committed) == nil {
+			r.loop.Halt(&ManifestConflictError{pair.committed, err})
+		} else if err != nil {
 			r.loop.Logger().Error("the committed manifest conflicts with the local one", "error", err)
 		}
 	case pair.committed.Digest() != pair.local.Digest():

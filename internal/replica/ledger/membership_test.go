@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -10,6 +12,19 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// No keyring would accept a later epoch, so committing one would halt the ledger.
+func TestKeyChangePastLimitIsRejected(t *testing.T) {
+	s := &script{network: &network{t: t}, names: map[any]string{}}
+	s.runCommand("create-ledgers", parseArguments(t, []string{"A"}))
+	for epoch := 1; epoch <= proof.MaxEpochs; epoch++ {
+		s.runCommand("change-keys", parseArguments(t, []string{"ledger=A", fmt.Sprint("epoch=", epoch)}))
+	}
+	expected := fmt.Sprintf("A: KeysChanged epoch=%d\nA: Rejected stale_version\n", proof.MaxEpochs-1)
+	if actual := s.text.String(); !strings.HasSuffix(actual, expected) {
+		t.Errorf("events are:\n%sexpected the suffix:\n%s", actual, expected)
+	}
+}
 
 func TestManifestCannotUndoARevocation(t *testing.T) {
 	for rulesVersion, expectedVersion := range map[uint8]uint64{2: 101, ledger.LatestRulesVersion: 100} {

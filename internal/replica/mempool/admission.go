@@ -112,7 +112,7 @@ func (p *Pool) selectBatch() int {
 	batchBytes := map[sender]int{}
 	p.arrivals = slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
 		switch key := entry.getSender(); {
-		case !entry.Session.IsReplica() && p.invalidBudget.isExhausted(key, p.loop.Now()):
+		case !entry.Session.IsReplica() && !entry.isReverified && p.invalidBudget.isExhausted(key, p.loop.Now()):
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
 			entry.SendError(api.ErrorCode_OVERLOADED, errTooManyInvalid)
 		case batchBytes[key] >= maxBatchBytesPerSender:
@@ -132,13 +132,17 @@ func (p *Pool) selectBatch() int {
 // an expiry can invalidate a verified proof, and followers would reject every block that has it until its deadline.
 func (p *Pool) ReverifyProofs() {
 	hasProof := func(request *pooledRequest) bool { return request.Request().Kind.HasPayload() }
-	// The clients' watches remain, so the new arrivals need no response.
-	ownSession := p.replicaSessions[p.loop.ID().Index]
 	for _, request := range p.queue {
-		if hasProof(request) {
-			ownSession.ChargeMemory(measureRequest(request.Encoded))
-			p.arrivals = append(p.arrivals, arrival{Reply: session.Reply{Session: ownSession}, encoded: request.Encoded, arrivedAt: p.loop.Now()})
+		if !hasProof(request) {
+			continue
 		}
+		// The request keeps its sender, or a liar's would get the priority of this replica's own.
+		entry := arrival{Reply: session.Reply{Session: request.session}, encoded: request.Encoded, arrivedAt: p.loop.Now(), isReverified: true}
+		if index := slices.Index(p.replicaSessions[:], request.session); index >= 0 && !request.isOwn() {
+			entry.isForwarded, entry.forwarder = true, uint8(index)
+		}
+		entry.Session.ChargeMemory(measureRequest(request.Encoded))
+		p.arrivals = append(p.arrivals, entry)
 	}
 	p.removeRequests(hasProof)
 }
@@ -176,7 +180,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 	err := p.checkRequest(request)
 	switch {
 	case err == nil:
-		code, err := p.checkSender(entry.Session, request.Request().Kind)
+		code, err := p.checkSender(entry, request.Request().Kind)
 		if err != nil {
 			entry.SendError(code, err)
 			return false
@@ -192,7 +196,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 		p.refuseInvalid(entry, err)
 		return false
 	}
-	if entry.Session.IsOpen() {
+	if entry.needsResponse() {
 		entry.Session.ChargeMemory(session.EntryOverheadBytes)
 		p.config.AddWatch(entry.Reply, request.ID)
 	}
@@ -209,10 +213,10 @@ func (p *Pool) checkRequest(request *ledger.PreparedRequest) error {
 	return p.config.Ledger.CheckRequest(request, p.config.Engine.NextBlockTime())
 }
 
-func (p *Pool) checkSender(sender *session.Session, kind message.RequestKind) (api.ErrorCode, error) {
-	if !sender.IsOpen() {
+func (p *Pool) checkSender(entry *arrival, kind message.RequestKind) (api.ErrorCode, error) {
+	if !entry.needsResponse() {
 		// A follower that has forwarded a request suspects the leader unless it gets a block.
 		return 0, nil
 	}
-	return p.config.CheckAdmission(sender.Client(), kind)
+	return p.config.CheckAdmission(entry.Session.Client(), kind)
 }

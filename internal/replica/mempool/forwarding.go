@@ -21,7 +21,7 @@ const (
 	repeatInterval = 500 * time.Millisecond
 	// repeatsPerWindow scales repeatBytes down with a smaller congestion window.
 	repeatsPerWindow = forwardWindowBytes / repeatBytes
-	// forwardReserveBytes holds one follower's window even if clients have used
+	// forwardReserveBytes lets a leader hold one follower's window even if clients have used
 	// up the sessions' memory, since the follower would take a drop for censorship.
 	forwardReserveBytes = forwardWindowBytes + blockdata.MaxRequests*session.EntryOverheadBytes
 )
@@ -82,10 +82,18 @@ func (p *Pool) fillWindow(forwarder uint8) {
 			return
 		}
 	}
-	// The oldest request comes next, so that smaller ones cannot starve it.
+	// The oldest request and that of a light client alternate, so that neither starves if the other fills the window.
+	if p.isLightClientNext {
+		index := slices.IndexFunc(p.queue, func(request *pooledRequest) bool { return p.needsForward(request) && request.isOfLightClient() })
+		if index >= 0 && !tryAdd(p.queue[index], 0) {
+			return
+		}
+		p.isLightClientNext = index < 0
+	}
 	if !tryAdd(p.queue[first], 0) {
 		return
 	}
+	p.isLightClientNext = true
 	reservedBytes := freeBytes / 2
 	for _, request := range p.queue[first:] {
 		if request.isOfLightClient() && !tryAdd(request, reservedBytes) {
@@ -158,7 +166,7 @@ func (p *Pool) HandleForwardedRequests(from uint8, body []byte) {
 		if storageCode == api.ErrorCode_OVERLOADED && !p.tryChargeReserve(entry.getSender(), entry.encoded) {
 			continue
 		}
-		if entry.Session.PendingBytes() >= forwardReserveBytes {
+		if !p.config.Consensus.IsLeader() || entry.Session.PendingBytes() >= forwardReserveBytes {
 			p.enqueueArrival(entry)
 			continue
 		}

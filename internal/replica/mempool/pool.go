@@ -74,6 +74,17 @@ type arrival struct {
 	// isForwarded is set if the follower at index forwarder sent the request and is timing it.
 	isForwarded bool
 	forwarder   uint8
+	// isReverified marks a request that was in the queue before. Its client has a watch already.
+	isReverified bool
+}
+
+func (a *arrival) needsResponse() bool { return a.Session.IsOpen() && !a.isReverified }
+
+// SendError is that of the Reply, which a reverified request lacks the tag of.
+func (a *arrival) SendError(code api.ErrorCode, cause error) {
+	if !a.isReverified {
+		a.Reply.SendError(code, cause)
+	}
 }
 
 // pooledRequest is a verified request that waits for a block.
@@ -120,6 +131,8 @@ type Pool struct {
 	committedAt    clock.Instant
 	large          largeRequestLimit
 	invalidCount   uint64
+	// isLightClientNext gives a light client the next free space of the forward window.
+	isLightClientNext bool
 	// oldestTimerStart is the least timerStart of queue, on a follower.
 	oldestTimerStart clock.Instant
 	// committedQuotaCount is CountCommittedQuotas of the last block.

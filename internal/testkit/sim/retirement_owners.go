@@ -24,7 +24,6 @@ func RunHonestRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, e
 	const retired = 0
 	options := drawOptions(seed).WithFrequentCompactions()
 	options.Trace, options.Storage.RetentionBytes = trace, int64(seed%2)
-	options.Replica.MaxPendingBytes = DefaultOptions(seed).Replica.MaxPendingBytes
 	options.Policies = slices.Repeat([]proof.Policies{proof.DefaultPolicies()}, dishonestLedgerCount)
 	d, targets := startDishonestRun(options, label.Set{})
 	defer d.Close()
