@@ -1,13 +1,14 @@
 package incident
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/big"
 	"slices"
-	"time"
 	"unique"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -16,9 +17,11 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// maxCutRounds stops dishonest ledgers from citing each other's new blocks without end.
+const maxCutRounds = 64
 
 // account is one issuer's metal of one kind.
 type account struct {
@@ -35,71 +38,74 @@ type holding struct {
 	isSuspect bool
 }
 
-// ledgerCut is one replica's view of its ledger at height: a scan, which
-// spans many blocks, corrected by the events of those blocks.
+// ledgerCut is a ledger's state at height: a scan, which spans many blocks, corrected
+// by the events of those blocks. No part of it rests on a single replica.
 type ledgerCut struct {
-	client  *client.Client
-	replica proof.ReplicaID
-	height  uint64
+	source *exposureSource
+	ledger label.LedgerID
+	height uint64
+	// scanHeight is the height that the scanned replicas had committed.
+	scanHeight uint64
 	// holdings has every version that was scanned or created; some are in consumed of some ledger.
 	holdings []holding
 	consumed []listing.HeldVersion
-	// scannedCount is the number of holdings that the scan found.
-	scannedCount int
-	// outgoing holds the versions that have been OUTGOING, by destination and order.
-	outgoing map[label.LedgerID]map[receipt.OrderID][]listing.HeldVersion
-	// destinations holds the destination of each version in outgoing.
+	// outgoing holds the states that the scan found OUTGOING, by destination and order.
+	outgoing map[label.LedgerID]map[receipt.OrderID][]receipt.State
+	// destinations holds the destination of each version that has been OUTGOING.
 	destinations map[message.ReceiptVersion]label.LedgerID
-	// decided holds the orders that were settled or refused since the start of the scan.
-	decided map[receipt.OrderID]bool
 	// sourceHeights holds, by ledger, the highest block that the cut depends on.
 	sourceHeights [label.MaxLedgers]uint64
 
-	totals auditquery.Totals
-	// redeemed holds the redemptions after totals.Height, whose events have no quantity.
-	redeemed map[message.ReceiptVersion]bool
+	// totals holds the claims of single replicas, each at its own height.
+	totals []auditquery.Totals
+	// redeemed holds the heights of the redemptions, whose events have no quantity.
+	redeemed map[message.ReceiptVersion]uint64
 }
 
-func newLedgerCut(c *client.Client, replica proof.ReplicaID) *ledgerCut {
+func newLedgerCut(c ledgerClient, ledger label.LedgerID) *ledgerCut {
 	return &ledgerCut{
-		client: c, replica: replica, outgoing: map[label.LedgerID]map[receipt.OrderID][]listing.HeldVersion{},
-		destinations: map[message.ReceiptVersion]label.LedgerID{}, redeemed: map[message.ReceiptVersion]bool{}, decided: map[receipt.OrderID]bool{},
+		source: &exposureSource{ledgerClient: c, scansAllReceipts: true}, ledger: ledger, outgoing: map[label.LedgerID]map[receipt.OrderID][]receipt.State{},
+		destinations: map[message.ReceiptVersion]label.LedgerID{}, redeemed: map[message.ReceiptVersion]uint64{},
 	}
 }
 
-// scanLedger starts a cut from the first replica, counting from firstIndex, that completes a scan.
-func scanLedger(ctx context.Context, c *client.Client, ledger label.LedgerID, firstIndex uint8) (cut *ledgerCut, err error) {
-	for offset := range uint8(proof.ReplicaCount) {
-		cut = newLedgerCut(c, proof.ReplicaID{Ledger: ledger, Index: (firstIndex + offset) % proof.ReplicaCount})
-		cut.height, err = scanReceipts(ctx, c, cut.replica, cut.addScannedView)
-		if err == nil {
-			cut.scannedCount = len(cut.holdings)
-			return cut, nil
+func (l *ledgerCut) readStartHeight(ctx context.Context) (err error) {
+	l.height, err = l.source.GetHeight(ctx, l.ledger)
+	return err
+}
+
+func (l *ledgerCut) scanTable(ctx context.Context) (err error) {
+	l.scanHeight, err = l.source.GetHeight(ctx, l.ledger)
+	for rangeIndex, isLastRange := uint32(0), false; err == nil && !isLastRange; rangeIndex++ {
+		if err := listing.CheckRangeIndex(l.ledger, rangeIndex); err != nil {
+			return err
 		}
+		isLastRange, err = l.source.ScanRange(ctx, l.ledger, l.scanHeight, rangeIndex, l.addScannedView)
 	}
-	return nil, fmt.Errorf("scan ledger %d: %w", ledger, err)
+	return err
 }
 
 func (l *ledgerCut) addScannedView(view *message.ReceiptView) {
+	if !view.Status.IsLive() {
+		return
+	}
 	l.addView(view)
-	if view.Status == message.StatusOutgoing {
-		l.addOutgoing(view.MovedTo, view.OrderID, listing.GetVersion(view))
+	if view.Status != message.StatusOutgoing {
+		return
 	}
-}
-
-func (l *ledgerCut) addOutgoing(destination label.LedgerID, order receipt.OrderID, version message.ReceiptVersion) {
-	l.destinations[version] = destination
-	if l.outgoing[destination] == nil {
-		l.outgoing[destination] = map[receipt.OrderID][]listing.HeldVersion{}
+	l.destinations[listing.GetVersion(view)] = view.MovedTo
+	if l.outgoing[view.MovedTo] == nil {
+		l.outgoing[view.MovedTo] = map[receipt.OrderID][]receipt.State{}
 	}
-	l.outgoing[destination][order] = append(l.outgoing[destination][order], listing.HeldVersion{ReceiptVersion: version, Controller: l.replica.Ledger})
+	copied, _ := message.ParseReceiptView(view.AppendTo(nil)) // The scan reuses the memory of view, which it has decoded.
+	l.outgoing[view.MovedTo][view.OrderID] = append(l.outgoing[view.MovedTo][view.OrderID], copied.State)
 }
 
 // mayBeConsumedBy reports whether ledger controls version or is its destination.
 // A settlement by any other ledger is invented.
 func (l *ledgerCut) mayBeConsumedBy(ledger label.LedgerID, version message.ReceiptVersion) bool {
 	destination, isExported := l.destinations[version]
-	return ledger == l.replica.Ledger || isExported && ledger == destination
+	return ledger == l.ledger || isExported && ledger == destination
 }
 
 func (l *ledgerCut) addView(view *message.ReceiptView) {
@@ -111,28 +117,12 @@ func (l *ledgerCut) addView(view *message.ReceiptView) {
 
 func isSuspect(view *message.ReceiptView) bool { return !view.Confirmed || !view.TaintedBy.IsEmpty() }
 
-// advanceTo applies the events up to height, waiting for the replica to commit them.
-func (l *ledgerCut) advanceTo(ctx context.Context, height uint64) error {
-	for progressTime := time.Now(); l.height < height; {
-		page, err := QueryPage(ctx, l.client, l.replica, auditquery.QueryEvents, auditquery.HeightRange{After: l.height, Through: height})
-		switch {
-		case err != nil:
-			return err
-		case len(page.Items) > 0:
-			progressTime = time.Now()
-		case time.Since(progressTime) > queryTimeout:
-			return fmt.Errorf("replica %s is at height %d, but another ledger cites its height %d", l.replica, page.Height, height)
-		default:
-			time.Sleep(overloadDelay)
-		}
-		for _, block := range page.Items {
-			l.height++
-			if err := visitEvents(block, l.applyEvent); err != nil {
-				return err
-			}
-		}
+// advanceTo applies the events up to a committed height.
+func (l *ledgerCut) advanceTo(ctx context.Context, height uint64) (err error) {
+	for err == nil && l.height < height {
+		l.height, err = l.source.ReadEvents(ctx, l.ledger, l.height, height, l.applyEvent)
 	}
-	return nil
+	return err
 }
 
 // visitEvents decodes the events of one block. An event is valid only during the call of visit.
@@ -148,96 +138,136 @@ func visitEvents(block []byte, visit func(*message.Event)) error {
 	return nil
 }
 
-func (l *ledgerCut) applyEvent(event *message.Event) {
-	if event.Kind == message.EventSettled || event.Kind == message.EventRefused {
-		l.decided[event.ID] = true
-	}
+func (l *ledgerCut) applyEvent(height uint64, event *message.Event) {
 	if event.Kind == message.EventExported {
 		for _, version := range event.Versions {
-			l.addOutgoing(event.Ledger, event.ID, version)
+			l.destinations[version] = event.Ledger
 		}
 	}
-	l.consumed = listing.AppendConsumedVersions(l.consumed, l.replica.Ledger, event)
+	l.consumed = listing.AppendConsumedVersions(l.consumed, l.ledger, event)
 	for _, input := range event.Inputs {
 		l.sourceHeights[input.Source] = max(l.sourceHeights[input.Source], input.SourceHeight)
 	}
 	for index := range event.Receipts {
 		view := &event.Receipts[index]
 		switch event.Kind {
-		case message.EventSettled, message.EventRestored, message.EventReclaimed:
-			l.addView(view)
-		case message.EventIssued:
-			l.addView(view)
-			if l.height > l.totals.Height {
-				l.addOutstanding(view.State.Kind, new(big.Int).SetUint64(view.State.Backing.Total()))
+		case message.EventIssued, message.EventSettled, message.EventRestored, message.EventReclaimed:
+			if height > l.scanHeight { // The scan has the earlier outputs that were still live.
+				l.addView(view)
+			}
+			if event.Kind == message.EventIssued {
+				l.addOutstanding(height, view.State.Kind, new(big.Int).SetUint64(view.State.Backing.Total()))
 			}
 		case message.EventRedeemed:
-			l.redeemed[listing.GetVersion(view)] = l.height > l.totals.Height
+			l.redeemed[listing.GetVersion(view)] = height
 		default:
 		}
 	}
 }
 
-func (l *ledgerCut) addOutstanding(kind string, quantity *big.Int) {
-	if previous := l.totals.Outstanding[kind]; previous != nil {
-		quantity.Add(quantity, previous)
+// removeRepeatedHoldings keeps one of each holding that was both scanned and created, or scanned in two ranges.
+func (l *ledgerCut) removeRepeatedHoldings() {
+	compareHoldings := func(a, b holding) int {
+		if order := bytes.Compare(a.ID[:], b.ID[:]); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.issuer, b.issuer), cmp.Compare(a.quantity, b.quantity), cmp.Compare(a.kind.Value(), b.kind.Value()))
 	}
-	if l.totals.Outstanding == nil {
-		l.totals.Outstanding = map[string]*big.Int{}
-	}
-	l.totals.Outstanding[kind] = quantity
+	slices.SortFunc(l.holdings, compareHoldings)
+	l.holdings = slices.CompactFunc(l.holdings, func(a, b holding) bool { return compareHoldings(a, b) == 0 })
 }
 
-// completeCut advances scanned ledgers to heights at which every settlement's
-// export is included, so that each receipt in motion is counted exactly once. It
-// does not wait for a faulty source, whose cited block may be on another fork.
-func completeCut(ctx context.Context, c *client.Client, cuts []*ledgerCut, remaining, faulty label.Set) error {
-	targets, errs := CallLedgers(remaining, func(ledger label.LedgerID) (height uint64, err error) {
-		cut := cuts[ledger]
-		cut.totals, err = queryJSON[auditquery.Totals](ctx, c, cut.replica, auditquery.QueryTotals, nil)
-		// These heights include each settlement that removed a receipt before the scan reached it.
-		copy(cut.sourceHeights[:], cut.totals.PeerHeights)
-		return cut.totals.Height, err
-	})
-	for isClosed := false; !isClosed && errors.Join(errs...) == nil; {
-		_, errs = CallLedgers(remaining, func(ledger label.LedgerID) (none struct{}, err error) {
-			return none, cuts[ledger].advanceTo(ctx, targets[ledger])
-		})
-		isClosed = true
-		for _, cut := range cuts {
-			for source := range remaining.Subtract(faulty).All() {
-				if height := cut.sourceHeights[source]; height > targets[source] {
-					targets[source], isClosed = height, false
-				}
-			}
+// networkCut holds the cuts of the remaining ledgers.
+type networkCut map[label.LedgerID]*ledgerCut
+
+// readNetworkCut reads ledgers at heights at which each receipt in motion is counted exactly once.
+func readNetworkCut(ctx context.Context, c ledgerClient, ledgers label.Set) (networkCut, error) {
+	cuts := networkCut{}
+	for ledger := range ledgers.All() {
+		cuts[ledger] = newLedgerCut(c, ledger)
+	}
+	// Each phase ends at all ledgers before the next starts. The events then include the consumption of each
+	// version that is created after a scanHeight, and each settlement that a scan or a read has seen.
+	for _, phase := range []func(*ledgerCut) error{
+		func(cut *ledgerCut) error { return cut.readStartHeight(ctx) },
+		func(cut *ledgerCut) error { return cut.scanTable(ctx) },
+		func(cut *ledgerCut) error { return cut.findEarlierSettlements(ctx, cuts) },
+		func(cut *ledgerCut) error { return cut.readTotals(ctx) },
+	} {
+		if err := cuts.runPhase(phase); err != nil {
+			return nil, err
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
-		return err
-	}
-	_, errs = CallLedgers(remaining, func(ledger label.LedgerID) (none struct{}, err error) {
-		return none, cuts[ledger].findEarlierSettlements(ctx, cuts)
-	})
-	return errors.Join(errs...)
+	return cuts, cuts.includeCitedBlocks(ctx)
 }
 
-// findEarlierSettlements consumes the receipts that sources still had OUTGOING
-// although this destination had settled them before its own scan.
-func (l *ledgerCut) findEarlierSettlements(ctx context.Context, sources []*ledgerCut) error {
-	for _, source := range sources {
-		inputs := source.outgoing[l.replica.Ledger]
-		maps.DeleteFunc(inputs, func(order receipt.OrderID, _ []listing.HeldVersion) bool { return l.decided[order] })
-		for orders := range slices.Chunk(slices.Collect(maps.Keys(inputs)), auditquery.MaxSettlementOrders) {
-			heights, err := queryJSON[[]uint64](ctx, l.client, l.replica, auditquery.QuerySettlements, orders)
+func (n networkCut) runPhase(phase func(*ledgerCut) error) error {
+	_, errs := CallLedgers(label.NewSet(slices.Collect(maps.Keys(n))...), func(ledger label.LedgerID) (none struct{}, err error) {
+		if err := phase(n[ledger]); err != nil {
+			return none, fmt.Errorf("scan ledger %d: %w", ledger, err)
+		}
+		return none, nil
+	})
+	return cmp.Or(errs...)
+}
+
+// includeCitedBlocks advances the cuts until they include the export of every settlement. It does not wait for
+// a cited block above its ledger's current height, which is invented or on another fork.
+func (n networkCut) includeCitedBlocks(ctx context.Context) error {
+	for range maxCutRounds {
+		var cited, none [label.MaxLedgers]uint64
+		for _, cut := range n {
+			for source, height := range cut.sourceHeights {
+				cited[source] = max(cited[source], height)
+			}
+			cut.sourceHeights = none
+		}
+		if cited == none {
+			return nil
+		}
+		err := n.runPhase(func(cut *ledgerCut) error {
+			if cited[cut.ledger] <= cut.height {
+				return nil
+			}
+			currentHeight, err := cut.source.GetHeight(ctx, cut.ledger)
 			if err != nil {
 				return err
 			}
-			for index, height := range heights[:min(len(heights), len(orders))] {
-				if height > 0 && height <= l.height {
-					l.consumed = append(l.consumed, inputs[orders[index]]...)
+			return cut.advanceTo(ctx, min(cited[cut.ledger], currentHeight))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: newer blocks are still cited after %d rounds", listing.ErrLimitExceeded, maxCutRounds)
+}
+
+// findEarlierSettlements consumes the receipts that sources still had OUTGOING although this destination
+// had settled them. The archive may lack the settlement, so the destination's records decide the other orders.
+func (l *ledgerCut) findEarlierSettlements(ctx context.Context, sources networkCut) error {
+	for _, source := range sources {
+		inputs := source.outgoing[l.ledger]
+		var undecided []receipt.State
+		for orders := range slices.Chunk(slices.Collect(maps.Keys(inputs)), auditquery.MaxSettlementOrders) {
+			heights, err := queryMatchingJSON[[]uint64](ctx, l.source, l.ledger, auditquery.QuerySettlements, orders)
+			if err != nil && !errors.Is(err, client.ErrPruned) {
+				return err
+			}
+			for index, order := range orders {
+				if index >= len(heights) || heights[index] == 0 {
+					undecided = append(undecided, inputs[order]...)
+					continue
+				}
+				for _, state := range inputs[order] {
+					l.consumed = append(l.consumed, listing.HeldVersion{ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version}, Controller: source.ledger})
 				}
 			}
 		}
+		arrived, err := listing.FindArrivedVersions(ctx, l.source, source.ledger, l.ledger, undecided)
+		if err != nil {
+			return err
+		}
+		l.consumed = append(l.consumed, arrived...)
 	}
 	return nil
 }

@@ -11,16 +11,22 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// maxReplicaLag is how long a scan waits for a replica to commit a block that others have.
+const maxReplicaLag = 500 * time.Millisecond
+
 // exposureSource implements listing.Source for the receipts whose labels name ledger.
 type exposureSource struct {
 	ledgerClient
 	ledger label.LedgerID
+	// scansAllReceipts makes ScanRange ignore ledger.
+	scansAllReceipts bool
 	// spareReplicas holds, by controller, the replica that is asked last: the
 	// first leader, and later the one that failed last.
 	spareReplicas [label.MaxLedgers]atomic.Uint32
@@ -59,11 +65,29 @@ func (s *exposureSource) ScanRange(ctx context.Context, controller label.LedgerI
 		return false, err
 	}
 	common, differing := compareViews(first.encodedViews, second.encodedViews)
-	views, err := s.ReadClaims(ctx, controller, differing...)
+	views, err := s.readAllCopies(ctx, controller, differing)
 	for index := range views {
 		visit(&views[index])
 	}
 	return first.isLastRange, cmp.Or(err, visitViews(common, visit))
+}
+
+// readAllCopies returns the records of ids in every slot, so that a replica cannot hide one behind another. It may repeat a record.
+func (s *exposureSource) readAllCopies(ctx context.Context, controller label.LedgerID, ids []receipt.ID) ([]message.ReceiptView, error) {
+	views, err := s.ReadClaims(ctx, controller, ids...)
+	for index := 0; err == nil && index < len(ids); index++ {
+		if views[index].Slot == receipt.NoSlot {
+			continue
+		}
+		keys := []receipt.ID{ids[index].ComputeSlotKey(receipt.PrimarySlot)}
+		for issuer := range label.MaxLedgers {
+			keys = append(keys, ids[index].ComputeSlotKey(receipt.GetIssuerSlot(label.LedgerID(issuer))))
+		}
+		var copies []message.ReceiptView
+		copies, err = s.ReadClaims(ctx, controller, keys...)
+		views = append(views, slices.DeleteFunc(copies, func(view message.ReceiptView) bool { return !view.Status.IsLive() })...)
+	}
+	return views, err
 }
 
 // compareViews returns the encoded views that both lists have, and the IDs of the others.
@@ -129,9 +153,16 @@ func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	scan := auditquery.ReceiptScan{Cursor: uint64(rangeIndex) * auditquery.ScanRangeSize, Ledger: &s.ledger}
+	if s.scansAllReceipts {
+		scan.Ledger = nil
+	}
+	startedAt := time.Now()
 	for end := scan.Cursor + auditquery.ScanRangeSize; scan.Cursor < end && !answer.isLastRange; {
 		page, err := queryReceipts(ctx, s.ledgerClient, replica, scan)
 		if err == nil && page.Height < minHeight {
+			if timing.Sleep(ctx, overloadDelay); time.Since(startedAt) < maxReplicaLag {
+				continue
+			}
 			err = fmt.Errorf("replica %s is at height %d, expected at least %d", replica, page.Height, minHeight)
 		}
 		if err != nil {

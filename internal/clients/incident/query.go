@@ -69,6 +69,23 @@ func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.Replica
 	return result, err
 }
 
+// queryMatchingJSON returns the answer that two replicas of ledger give. parameters of type []byte are sent unencoded.
+func queryMatchingJSON[T any](ctx context.Context, c ledgerClient, ledger label.LedgerID, kind string, parameters any) (result T, err error) {
+	body, isEncoded := parameters.([]byte)
+	if !isEncoded {
+		if body, err = json.Marshal(parameters); err != nil {
+			return result, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	answer, err := c.QueryMatching(ctx, ledger, kind, body)
+	if err == nil {
+		err = boundedjson.Unmarshal(answer, &result)
+	}
+	return result, err
+}
+
 // QueryPage returns one replica's answer to a query of package auditfeed.
 func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
@@ -85,23 +102,6 @@ func queryReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID,
 		err = fmt.Errorf("replica %s: cursor is %d, expected at least %d", replica, page.Cursor, minCursor)
 	}
 	return page, err
-}
-
-// scanReceipts visits one replica's live receipts, and returns its height at the start of the scan.
-func scanReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, visit func(*message.ReceiptView)) (startHeight uint64, err error) {
-	for scan := (auditquery.ReceiptScan{}); ; {
-		page, err := queryReceipts(ctx, c, replica, scan)
-		if err != nil {
-			return 0, err
-		}
-		if scan.Cursor == 0 {
-			startHeight = page.Height
-		}
-		if err := visitViews(page.Items, visit); err != nil || page.IsLast {
-			return startHeight, err
-		}
-		scan.Cursor = page.Cursor
-	}
 }
 
 // visitViews decodes encodedViews. A view is valid only during the call of visit.

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,11 +10,11 @@ import (
 	"slices"
 	"unique"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -63,53 +62,52 @@ func (r *Reconciliation) deductVoidCopies() {
 	}
 }
 
+// maxPassCount bounds the attempts of Reconcile.
+const maxPassCount = 4
+
+var errLedgersChanged = fmt.Errorf("%w: ledgers were admitted or retired during the scan", client.ErrUnavailable)
+
+// networkClient is the part of client.Client that a reconciliation uses.
+type networkClient interface {
+	ledgerClient
+	ListLedgers(ctx context.Context) label.Set
+	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+}
+
 // Reconcile compares what each issuer has outstanding with what the controllers
-// hold, while orders keep settling. A pass reads one replica of each ledger, so
-// it repeats with other replicas until two passes find the same differences.
-func Reconcile(ctx context.Context, c *client.Client) (Reconciliation, error) {
-	var faulty label.Set
-	for _, incident := range ListIncidents(ctx, c).Incidents {
-		faulty.Add(incident.Accused)
+// hold, while orders keep settling. One lying replica in each ledger cannot change the result.
+func Reconcile(ctx context.Context, c *client.Client) (result Reconciliation, err error) {
+	for range maxPassCount {
+		result, err = reconcileLedgers(ctx, c, c.ListLedgers(ctx), c.Keyring().RetiredLedgers())
+		if !errors.Is(err, errLedgersChanged) && !errors.Is(err, client.ErrPruned) {
+			break
+		}
 	}
-	remaining := c.Keyring().RemainingLedgers()
-	nextReplicas, summaries := make([]uint8, len(c.Manifest().Ledgers)), map[string]bool{}
-	err := errors.New("each pass found other differences")
-	for range proof.ReplicaCount {
-		cuts, errs := CallLedgers(remaining, func(ledger label.LedgerID) (*ledgerCut, error) {
-			cut, err := scanLedger(ctx, c, ledger, nextReplicas[ledger]+1)
-			if err == nil {
-				nextReplicas[ledger] = cut.replica.Index
-			}
-			return cut, err
-		})
-		cuts = cuts[:len(nextReplicas)]
-		retired := label.NewRangeSet(len(cuts)).Subtract(remaining)
-		for ledger := range retired.All() {
-			cuts[ledger] = newLedgerCut(c, proof.ReplicaID{Ledger: ledger})
-		}
-		if failure := cmp.Or(errs...); failure != nil {
-			return Reconciliation{}, failure
-		}
-		if failure := completeCut(ctx, c, cuts, remaining, faulty); failure != nil {
-			err = failure
-			continue
-		}
-		balances := sumCuts(cuts)
-		maps.DeleteFunc(balances, func(key account, _ *Balance) bool { return retired.Contains(key.issuer) })
-		result, summary := sortBalances(balances)
-		if summaries[summary] {
-			result.Retired = retired
-			err = findSuspects(ctx, c, cuts, balances)
-			result.deductVoidCopies()
-			return result, err
-		}
-		summaries[summary] = true
+	return result, err
+}
+
+func reconcileLedgers(ctx context.Context, c networkClient, remaining, retired label.Set) (Reconciliation, error) {
+	cuts, err := readNetworkCut(ctx, c, remaining)
+	if c.ListLedgers(ctx) != remaining {
+		err = errLedgersChanged
 	}
-	return Reconciliation{}, fmt.Errorf("no two of %d passes agree: %w", proof.ReplicaCount, err)
+	if err != nil {
+		return Reconciliation{}, err
+	}
+	balances, err := sumCuts(cuts)
+	if err != nil {
+		return Reconciliation{}, err
+	}
+	maps.DeleteFunc(balances, func(key account, _ *Balance) bool { return retired.Contains(key.issuer) })
+	result := sortBalances(balances)
+	result.Retired = retired
+	err = findSuspects(ctx, c, cuts, balances, retired)
+	result.deductVoidCopies()
+	return result, err
 }
 
 // sumCuts reduces the holdings of each cut to the live ones, and sums them.
-func sumCuts(cuts []*ledgerCut) map[account]*Balance {
+func sumCuts(cuts networkCut) (map[account]*Balance, error) {
 	balances, consumed := map[account]*Balance{}, map[listing.HeldVersion]bool{}
 	getBalance := func(key account) *Balance {
 		if balances[key] == nil {
@@ -119,51 +117,51 @@ func sumCuts(cuts []*ledgerCut) map[account]*Balance {
 	}
 	for _, cut := range cuts {
 		for _, held := range cut.consumed {
-			if int(held.Controller) < len(cuts) && cuts[held.Controller].mayBeConsumedBy(cut.replica.Ledger, held.ReceiptVersion) {
+			if cuts[held.Controller] != nil && cuts[held.Controller].mayBeConsumedBy(cut.ledger, held.ReceiptVersion) {
 				consumed[held] = true
 			}
 		}
 	}
 	for _, cut := range cuts {
-		ledger, created, live := cut.replica.Ledger, map[message.ReceiptVersion]bool{}, cut.holdings[:0]
-		for _, held := range cut.holdings[cut.scannedCount:] {
-			created[held.ReceiptVersion] = true
-		}
-		for index, held := range cut.holdings {
-			switch {
-			case index < cut.scannedCount && created[held.ReceiptVersion]:
-			case cut.redeemed[held.ReceiptVersion]:
+		cut.removeRepeatedHoldings()
+		ledger, live := cut.ledger, cut.holdings[:0]
+		for _, held := range cut.holdings {
+			switch height := cut.redeemed[held.ReceiptVersion]; {
+			case height > 0:
 				quantity := new(big.Int).SetUint64(held.quantity)
-				cut.addOutstanding(held.kind.Value(), quantity.Neg(quantity))
+				cut.addOutstanding(height, held.kind.Value(), quantity.Neg(quantity))
 			case !consumed[listing.HeldVersion{ReceiptVersion: held.ReceiptVersion, Controller: ledger}]:
 				live = append(live, held)
 				getBalance(held.account).Held.addUint64(held.quantity)
 			}
 		}
 		cut.holdings = live
-		for kind, quantity := range cut.totals.Outstanding {
-			getBalance(account{unique.Make(kind), ledger}).Outstanding.Set(cmp.Or(quantity, new(big.Int)))
+		outstanding, err := cut.selectOutstanding()
+		if err != nil {
+			return nil, err
+		}
+		for kind, quantity := range outstanding {
+			getBalance(account{unique.Make(kind), ledger}).Outstanding.Set(quantity)
 		}
 	}
-	return balances
+	return balances, nil
 }
 
-// sortBalances computes the differences, and a summary that is equal for equal ones.
-func sortBalances(balances map[account]*Balance) (result Reconciliation, summary string) {
+// sortBalances computes the differences.
+func sortBalances(balances map[account]*Balance) (result Reconciliation) {
 	result.Balances = slices.AppendSeq([]*Balance{}, maps.Values(balances))
 	slices.SortFunc(result.Balances, func(a, b *Balance) int { return cmp.Or(cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Kind, b.Kind)) })
 	for _, balance := range result.Balances {
 		if balance.Difference.Sub(&balance.Held.Int, &balance.Outstanding.Int).Sign() != 0 {
 			result.DifferenceCount++
-			summary += fmt.Sprintf("%d %q %s\n", balance.Issuer, balance.Kind, &balance.Difference.Int)
 		}
 	}
-	return result, summary
+	return result
 }
 
 // findSuspects names the receipts behind each difference. It reads them again,
 // since honest receipts are also unconfirmed for a moment after each transfer.
-func findSuspects(ctx context.Context, c *client.Client, cuts []*ledgerCut, balances map[account]*Balance) error {
+func findSuspects(ctx context.Context, c networkClient, cuts networkCut, balances map[account]*Balance, retired label.Set) error {
 	type share struct {
 		id     receipt.ID
 		issuer label.LedgerID
@@ -177,29 +175,38 @@ func findSuspects(ctx context.Context, c *client.Client, cuts []*ledgerCut, bala
 			copyCounts[share{held.ID, held.issuer}]++
 		}
 	}
-	for _, cut := range cuts {
+	for _, ledger := range slices.Sorted(maps.Keys(cuts)) {
+		cut := cuts[ledger]
 		candidates := slices.DeleteFunc(cut.holdings, func(held holding) bool { return !held.isSuspect && copyCounts[share{held.ID, held.issuer}] == 1 })
 		if len(candidates) == 0 {
 			continue
 		}
-		slices.SortFunc(candidates, func(a, b holding) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 		ids := make([]receipt.ID, len(candidates))
 		for index := range candidates {
 			ids[index] = candidates[index].ID
 		}
-		views, err := c.Read(ctx, cut.replica.Ledger, ids...)
+		views, err := c.Read(ctx, cut.ledger, ids...)
 		if err != nil {
 			return err
 		}
 		for index, held := range candidates {
-			suspect := Suspect{ID: held.ID, Version: held.Version, Controller: cut.replica.Ledger, Quantity: held.quantity}
-			switch view := &views[index]; {
-			case view.Status.IsLive() && !view.Confirmed && view.Label.Ledgers().Intersects(c.Keyring().RetiredLedgers()):
+			suspect := Suspect{ID: held.ID, Version: held.Version, Controller: cut.ledger, Quantity: held.quantity}
+			view := &views[index]
+			// A retired ledger confirms nothing, so only the issuer's registry tells a real receipt from a void copy.
+			needsRegistry, isRegistered := view.Status.IsLive() && !view.Confirmed && view.Label.Ledgers().Intersects(retired), false
+			if needsRegistry {
+				digest := view.State.Digest()
+				if isRegistered, err = queryMatchingJSON[bool](ctx, c, held.issuer, api.QueryRegistration, digest[:]); err != nil {
+					return err
+				}
+			}
+			switch {
+			case needsRegistry && !isRegistered:
 				suspect.Reason = "void"
 				balances[held.account].Void.addUint64(held.quantity)
 			case copyCounts[share{held.ID, held.issuer}] > 1:
 				suspect.Reason = "duplicate"
-			case view.Status.IsLive() && view.State.Version == held.Version && !view.Confirmed:
+			case view.Status.IsLive() && view.State.Version == held.Version && !view.Confirmed && !isRegistered:
 				suspect.Reason = "unconfirmed"
 			case !view.TaintedBy.IsEmpty():
 				suspect.Reason = "tainted"

@@ -60,7 +60,7 @@ func (l *listing[T]) findSettledExports(ctx context.Context) {
 	var mutex sync.Mutex
 	queryDestination := func(ctx context.Context, destination label.LedgerID) error {
 		return readVersions(ctx, l.source, destination, exports[destination], func(exported HeldVersion, view *message.ReceiptView) {
-			if view.State.Version > exported.Version || view.State.Version == exported.Version && view.Status > message.StatusOutgoing {
+			if hasArrived(exported, view) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				l.scans[exported.Controller].getChange(exported.ReceiptVersion).consumers.Add(destination)

@@ -22,6 +22,12 @@ const maxEventRounds = 16
 // ErrLimitExceeded matches the error of a ledger whose scan or events do not end.
 var ErrLimitExceeded = errors.New("listing limit exceeded")
 
+// ClaimReader reads receipts from a quorum.
+type ClaimReader interface {
+	// ReadClaims returns the current views of ids, in order.
+	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+}
+
 // Source queries the ledgers for one listing. No result may rest on a single
 // replica. All methods are called concurrently.
 type Source[T any] interface {
@@ -33,8 +39,7 @@ type Source[T any] interface {
 	// ReadEvents visits at least the events of selected receipts in the blocks
 	// after afterHeight, up to a lastHeight that is at most maxHeight.
 	ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(height uint64, event *message.Event)) (lastHeight uint64, err error)
-	// ReadClaims returns the current views of ids, in order.
-	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	ClaimReader
 	// SelectReceipt reports whether a live view belongs in the listing, and converts it.
 	SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (T, bool)
 }

@@ -96,9 +96,17 @@ func (s *ledgerScan[T]) scanTable(ctx context.Context) (err error) {
 	return workers.Wait()
 }
 
-func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page []entry[T], isLastRange bool, err error) {
+// CheckRangeIndex returns ErrLimitExceeded if no honest ledger has a range with rangeIndex.
+func CheckRangeIndex(ledger label.LedgerID, rangeIndex uint32) error {
 	if rangeIndex >= maxRangeCount {
-		return nil, false, fmt.Errorf("%w: ledger %d has over %d ranges of receipts", ErrLimitExceeded, s.ledger, maxRangeCount)
+		return fmt.Errorf("%w: ledger %d has over %d ranges of receipts", ErrLimitExceeded, ledger, maxRangeCount)
+	}
+	return nil
+}
+
+func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page []entry[T], isLastRange bool, err error) {
+	if err := CheckRangeIndex(s.ledger, rangeIndex); err != nil {
+		return nil, false, err
 	}
 	isLastRange, err = s.source.ScanRange(ctx, s.ledger, s.scanHeight, rangeIndex, func(view *message.ReceiptView) {
 		if selected, isSelected := s.selectEntry(view); isSelected {
@@ -109,7 +117,7 @@ func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page 
 }
 
 // readVersions visits the view that ledger now has of the ID and variant of each of versions.
-func readVersions[T any](ctx context.Context, source Source[T], ledger label.LedgerID, versions []heldRecord, visit func(HeldVersion, *message.ReceiptView)) error {
+func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID, versions []heldRecord, visit func(HeldVersion, *message.ReceiptView)) error {
 	for chunk := range slices.Chunk(versions, readChunkSize) {
 		ids := make([]receipt.ID, len(chunk))
 		for index := range chunk {

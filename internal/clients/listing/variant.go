@@ -31,7 +31,7 @@ func (r *heldRecord) matchesView(view message.ReceiptView) bool {
 }
 
 // selectVariant replaces view, the answer of ledger for the ID of expected, by the record with its variant.
-func selectVariant[T any](ctx context.Context, source Source[T], ledger label.LedgerID, expected *heldRecord, view *message.ReceiptView) (err error) {
+func selectVariant(ctx context.Context, source ClaimReader, ledger label.LedgerID, expected *heldRecord, view *message.ReceiptView) (err error) {
 	candidates := []message.ReceiptView{*view}
 	if view.Slot != receipt.NoSlot {
 		issuerSlot := receipt.GetIssuerSlot(expected.variant.FirstIssuer())
