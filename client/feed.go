@@ -17,7 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// feedTimeout is how long one page of a feed waits for a ledger.
+// feedTimeout is how long one page of a feed waits for a ledger. A slower read continues for the next call.
 const feedTimeout = 3 * time.Second
 
 // maxLedgerFeedReads bounds a client's concurrent feed reads of one ledger. A replica would queue further ones.
@@ -139,7 +139,7 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
-		return c.readLedgerFeed(ctx, owner, ledger, cursor[ledger])
+		return c.waitForLedgerFeed(ctx, owner, ledger, cursor[ledger])
 	})
 	for range cap(responses) {
 		response := <-responses
@@ -158,9 +158,6 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {
-	if err := c.checkLedger(ledger); err != nil {
-		return FeedPage{}, err
-	}
 	slots := c.getSession(ledger).feedSlots
 	err := slots.Acquire(ctx, 1)
 	if err != nil {
@@ -182,8 +179,6 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
 	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height, LastReason: uint8(message.LastReason)}
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
 	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))
 	if err != nil {
 		return FeedPage{}, err

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -20,6 +22,9 @@ import (
 // emptyReadPause paces a waiting reader whose ledgers are reported as changed without an event.
 const emptyReadPause = 300 * time.Millisecond
 
+// cursorAdvanceInterval is how often a waiting reader moves its cursor past the blocks without its events.
+const cursorAdvanceInterval = 2 * time.Second
+
 // WaitForFeed is ResumeFeed, but waits up to wait for an event. All waiting calls of a
 // Client share one query per replica, so it can follow thousands of owners.
 func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set, position *FeedPosition, limit int, wait time.Duration) (FeedPage, error) {
@@ -32,10 +37,16 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 		if err != nil {
 			break
 		}
-		changed := c.feedWatcher.WaitForChange(waitContext, follower, ledgers, position.Heights)
+		changed, advanced := c.waitForChange(waitContext, follower, ledgers, position.Heights)
 		unavailable := page.Unavailable.Subtract(changed)
 		page, err = c.advanceFeed(owner, ledgers, position, limit, func(page *FeedPage) error {
+			maps.Copy(page.Next, advanced)
 			c.readLedgerFeeds(ctx, owner, changed, page)
+			// A retirement during the wait does not end the feed of the other ledgers.
+			if remaining := ledgers.Subtract(c.keyring.RetiredLedgers()); !remaining.IsEmpty() {
+				ledgers, page.Unavailable = remaining, page.Unavailable.Intersect(remaining)
+				maps.DeleteFunc(page.errs, func(ledger label.LedgerID, _ error) bool { return !remaining.Contains(ledger) })
+			}
 			return nil
 		})
 		page.Unavailable = page.Unavailable.Union(unavailable)
@@ -44,6 +55,26 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 		}
 	}
 	return page, err
+}
+
+// waitForChange also returns a copy of cursor that has followed the quiet ledgers, so that their pruning does not overtake it.
+func (c *Client) waitForChange(ctx context.Context, follower *following.Follower, ledgers label.Set, cursor FeedCursor) (changed label.Set, advanced FeedCursor) {
+	advanced = maps.Clone(cursor)
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ctx.Err() == nil {
+			// All readers wake at the same time, and so share a round.
+			timing.Sleep(ctx, cursorAdvanceInterval-time.Since(clockOrigin)%cursorAdvanceInterval)
+			roundContext, cancelRound := context.WithTimeout(ctx, feedTimeout)
+			c.feedWatcher.AdvanceCursor(roundContext, follower, ledgers, advanced)
+			cancelRound()
+		}
+	})
+	changed = c.feedWatcher.WaitForChange(ctx, follower, ledgers, cursor)
+	cancel()
+	group.Wait()
+	return changed, advanced
 }
 
 // readChangedFeeds reads only those of ledgers that may have an event after page.Next, and advances that cursor on the others.

@@ -93,6 +93,8 @@ func (s holdingsSource) SelectReceipt(ledger label.LedgerID, view *message.Recei
 }
 
 func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
+	ctx, cancel := s.newPageContext(ctx, ledger)
+	defer cancel()
 	page, err := s.readFeedRange(ctx, s.owner, ledger, afterHeight, maxHeight)
 	for index := range page.Events {
 		visit(page.Events[index].Height, &page.Events[index].Details)
@@ -101,7 +103,7 @@ func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, a
 }
 
 func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := s.newPageContext(ctx, ledger)
 	defer cancel()
 	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight}
 	ids, isLastRange, err := s.listCandidates(ctx, ledger, query)

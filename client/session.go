@@ -46,6 +46,7 @@ type session struct {
 	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
 	readinessCheck  singleflight.Group
 	feedSlots       *semaphore.Weighted
+	pendingReads    pendingReads
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,10 @@ const flowControlWindowBytes = 16 << 20
 const (
 	// keepaliveInterval is the silence after which gRPC sends a ping. It permits no less.
 	keepaliveInterval = 10 * time.Second
-	keepaliveTimeout  = 3 * time.Second
+	// stallTimeout is the time without progress after which a progressConn closes itself.
+	stallTimeout = keepaliveInterval + 3*time.Second
+	// keepaliveTimeout is long, because on a slow link the ping waits behind an upload.
+	keepaliveTimeout = 5 * time.Minute
 	// connectTimeout covers the TCP, TLS and HTTP/2 handshakes.
 	connectTimeout = 8 * time.Second
 )
@@ -50,6 +54,8 @@ type stream struct {
 	err     error
 	queued  api.EncodedRequests
 	flushed chan struct{} // signals that queued is due
+	// receivedBytes counts all connections to the replica. It needs no lock.
+	receivedBytes atomic.Uint64
 }
 
 func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQueuedBytes }
@@ -67,20 +73,22 @@ func (r *stream) takeBatch() (batch api.EncodedRequests) {
 // sets its TCP options only on a plain connection.
 type rawSocketCredentials struct {
 	credentials.TransportCredentials
+	receivedBytes *atomic.Uint64
 }
 
 func (c rawSocketCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	sampleUpload := newUploadSampler(connection)
 	socket, err := rawsocket.New(connection)
 	if err == nil { // The plain connection only costs more CPU time.
 		connection = socket
 	}
-	return c.TransportCredentials.ClientHandshake(ctx, authority, connection)
+	return c.TransportCredentials.ClientHandshake(ctx, authority, monitorProgress(connection, c.receivedBytes, sampleUpload))
 }
 
 // runStream exchanges batches with replica until the connection fails or ctx ends.
 func (s *session) runStream(ctx context.Context, replica *stream, target endpoint) error {
 	connection, err := grpc.NewClient("passthrough:///"+target.address,
-		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id))}),
+		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id)), &replica.receivedBytes}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(),

@@ -1,4 +1,4 @@
-# Prometheus alert rules. They assume a scrape job named "tessera".
+# Prometheus alert rules. They assume a scrape job named "tessera", with an interval of at most one minute.
 groups:
   - name: tessera
     rules:
@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.peer }} does not acknowledge ledger {{ $labels.ledger }}; 'tessera status' lists the stuck orders."
       - alert: TesseraOverloaded
-        expr: rate(tessera_replica_events_total{kind="entries_overloaded"}[1m]) > 0
+        expr: rate(tessera_replica_events_total{kind="entries_overloaded"}[4m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -43,6 +43,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of replica {{ $labels.ledger }}/{{ $labels.replica }} has under 4 GiB free, or will fill within a day."
+      - alert: TesseraArchiveDiskFilling
+        expr: predict_linear(tessera_archive_free_bytes[1h], 24 * 3600) < 0 or tessera_archive_free_bytes < 2^32
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive volume of replica {{ $labels.ledger }}/{{ $labels.replica }} has under 4 GiB free, or will fill within a day."
       - alert: TesseraStorageShedding
         expr: tessera_storage_shedding == 1
         labels: { severity: critical }

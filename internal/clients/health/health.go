@@ -14,7 +14,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
-	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -133,13 +132,13 @@ func (l *Ledger) CountReadyReplicas() (count int) {
 	return count
 }
 
-// FindLatestReplica returns the reachable replica with the greatest height.
+// FindLatestReplica returns the reachable replica with the greatest height that a second one has reached too, or the only one.
 func (l *Ledger) FindLatestReplica() (latest Replica, found bool) {
 	reachable := l.listReachableReplicas()
 	if len(reachable) == 0 {
 		return Replica{}, false
 	}
-	return reachable[0], true
+	return reachable[min(proof.MaxFaultyReplicas, len(reachable)-1)], true
 }
 
 // listReachableReplicas orders them by descending height.
@@ -147,41 +146,6 @@ func (l *Ledger) listReachableReplicas() []Replica {
 	reachable := slices.DeleteFunc(slices.Clone(l.Replicas[:]), func(replica Replica) bool { return !replica.Reachable })
 	slices.SortStableFunc(reachable, func(a, b Replica) int { return cmp.Compare(b.Height, a.Height) })
 	return reachable
-}
-
-// collectBacklog asks the replicas in turn, because a starting or recovering one does not answer.
-func (l *Ledger) collectBacklog(ctx context.Context, connection *client.Client, minAge time.Duration) error {
-	var firstError error
-	for _, replica := range l.listReachableReplicas() {
-		err := l.queryBacklog(ctx, connection, proof.ReplicaID{Ledger: l.Ledger, Index: replica.Index}, minAge)
-		if err == nil {
-			return nil
-		}
-		firstError = cmp.Or(firstError, err)
-	}
-	return cmp.Or(firstError, fmt.Errorf("no replica of ledger %d is reachable: %w", l.Ledger, l.Replicas[0].err))
-}
-
-func (l *Ledger) queryBacklog(ctx context.Context, connection *client.Client, source proof.ReplicaID, minAge time.Duration) error {
-	backlog, err := queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
-	if err != nil {
-		return err
-	}
-	wasOpen := make(map[api.OpenOrder]bool)
-	for _, order := range backlog.OpenOrders {
-		wasOpen[order] = true
-	}
-	if len(wasOpen) > 0 && minAge > 0 {
-		timing.Sleep(ctx, minAge)
-		backlog, err = queryReplica[api.BacklogResult](ctx, connection, source, api.QueryBacklog)
-		if err != nil {
-			return err
-		}
-	}
-	l.StuckOrders = append(l.StuckOrders, slices.DeleteFunc(backlog.OpenOrders, func(order api.OpenOrder) bool { return !wasOpen[order] })...)
-	l.Channels, l.OpenOrderCount = append(l.Channels, backlog.Channels...), backlog.OpenOrderCount
-	l.ParkedStepCount, l.FaultyLedgers = backlog.ParkedStepCount, backlog.FaultyLedgers
-	return nil
 }
 
 // DescribeWait says in words what order waits for.

@@ -86,6 +86,9 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 
 // AppendEventOwnerKeys appends the keys of the owners that event names.
 func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
+	if event.Kind == message.EventReadResult { // Anyone can cause one, and no feed has it.
+		return keys
+	}
 	for index := range event.Receipts {
 		keys = append(keys, ForOwner(event.Receipts[index].State.Owner[:]))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/signing"
 )
 
@@ -27,6 +28,10 @@ func (s *Service) handleActivity(q request) (response, error) {
 		return response{}, errNoSubscription
 	}
 	current.nextSequence = 0
+	if s.hasExpiredFollower(q.meter, current) {
+		s.EndSubscription(q.client.ID)
+		return response{}, errNoSubscription
+	}
 	for _, owner := range parameters.Removed {
 		s.removeFollower(current, owner)
 	}
@@ -46,6 +51,20 @@ func (s *Service) handleActivity(q request) (response, error) {
 	}, nil
 }
 
+// hasExpiredFollower reports whether current depends on an expired signature. A client renews or removes each one earlier.
+func (s *Service) hasExpiredFollower(m *meter, current *subscription) bool {
+	now := s.loop.WallTime()
+	if now <= current.minExpiry || current.client.CanSeeLedger(s.loop.ID().Ledger) {
+		return false
+	}
+	m.addWork(len(current.followers), recordCost)
+	current.minExpiry = now.Add(message.MaxLifetime)
+	for _, f := range current.followers {
+		current.minExpiry = min(current.minExpiry, f.access.Expiry)
+	}
+	return current.minExpiry < now
+}
+
 // addFollowers returns the followers whose earlier activity only the index knows, and the owners that it does not follow.
 func (s *Service) addFollowers(current *subscription, owners []api.FollowedOwner) (unknown []*follower, refused []api.OwnerActivity) {
 	seesAllOwners := current.client.CanSeeLedger(s.loop.ID().Ledger)
@@ -58,7 +77,7 @@ func (s *Service) addFollowers(current *subscription, owners []api.FollowedOwner
 			refused = append(refused, api.OwnerActivity{Owner: access.Owner, Height: api.ActivityUnknown})
 			continue
 		}
-		f.isAuthorized = seesAllOwners
+		f.isAuthorized, current.minExpiry = seesAllOwners, min(current.minExpiry, access.Expiry)
 		if !s.isKnownQuiet(&access) {
 			unknown = append(unknown, f)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -58,7 +59,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 	if err != nil {
 		return err
 	}
-	filter, blockCount := ownerFilter{owner: parameters.Owner, lastReason: message.Reason(parameters.LastReason)}, 0
+	filter, blockCount := ownerFilter{ledger: s.loop.ID().Ledger, owner: parameters.Owner, lastReason: message.Reason(parameters.LastReason)}, 0
 	for index, height := range heights {
 		if height > parameters.ToHeight {
 			break
@@ -115,6 +116,7 @@ func (s *Service) readFeedBlock(store *meter, height uint64) (*feedBlock, error)
 
 // ownerFilter selects the events of one block that concern an owner.
 type ownerFilter struct {
+	ledger     label.LedgerID
 	owner      receipt.PublicKey
 	lastReason message.Reason
 	// inputs holds the owner's inputs of each request in the block, because the
@@ -131,7 +133,8 @@ func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byt
 		}
 		var ids []receipt.ID
 		for input := range archive.IterateInputs(&request, encoded) {
-			if input.Owner == f.owner {
+			// This ledger has verified only the signatures for its own inputs.
+			if input.Owner == f.owner && (request.Kind == message.RequestRedeem || input.Source == f.ledger) {
 				ids = append(ids, input.ID)
 			}
 		}

@@ -55,6 +55,8 @@ type subscription struct {
 	nextSequence uint64
 	followers    map[receipt.PublicKey]*follower
 	active       []*follower
+	// minExpiry is a lower bound of the expiries of followers.
+	minExpiry receipt.Timestamp
 }
 
 // ownerReport is the activity of a follower that may not be authorized.

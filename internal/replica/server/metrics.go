@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 )
@@ -20,14 +21,17 @@ var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
 // collector reads a server's counters at each scrape, so that metrics cost
 // nothing between scrapes.
 type collector struct {
-	server        *server
-	dataDirectory string
+	server                          *server
+	dataDirectory, archiveDirectory string
+	// archiveMeasurements keeps a stalled archive volume from blocking one thread per scrape.
+	archiveMeasurements *singleflight.Group
 }
 
 func (s *server) newMetricsHandler(config Config) http.Handler {
 	registry := prometheus.NewRegistry()
 	labels := prometheus.Labels{"ledger": strconv.Itoa(config.Ledger), "replica": strconv.Itoa(config.Replica)}
-	prometheus.WrapRegistererWith(labels, registry).MustRegister(collector{server: s, dataDirectory: config.DataDirectory}, s.loop.roundSeconds)
+	prometheus.WrapRegistererWith(labels, registry).MustRegister(
+		collector{server: s, dataDirectory: config.DataDirectory, archiveDirectory: config.getArchiveDirectory(), archiveMeasurements: new(singleflight.Group)}, s.loop.roundSeconds)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
@@ -99,6 +103,7 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 	if err == nil {
 		output.writeGauge("disk_free_bytes", "Free space for the data directory.", float64(freeBytes))
 	}
+	c.writeArchiveSpace(output)
 }
 
 type metricWriter chan<- prometheus.Metric

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	progressSampleInterval = 500 * time.Millisecond
+	// A page outlasts pageTimeout, up to maxPageDuration, while two replicas each send minPageProgressBytes in that time.
+	minPageProgressBytes = 32 << 10
+	maxPageDuration      = 10 * time.Minute
+)
+
+// uploadSample is the state of a socket's send queue.
+type uploadSample struct {
+	acknowledgedBytes uint64
+	hasBacklog        bool
+}
+
+// stallDetector tells a slow connection from a dead one.
+type stallDetector struct {
+	receivedBytes uint64
+	upload        uploadSample
+	idleTime      time.Duration
+}
+
+// addSample is called once per progressSampleInterval. Acknowledgements count only while the link limits the
+// upload, because a proxy that drops all bytes acknowledges them too.
+func (d *stallDetector) addSample(receivedBytes uint64, upload uploadSample) (isStalled bool) {
+	d.idleTime += progressSampleInterval
+	if receivedBytes != d.receivedBytes || d.upload.hasBacklog && upload.acknowledgedBytes > d.upload.acknowledgedBytes {
+		d.idleTime = 0
+	}
+	d.receivedBytes, d.upload = receivedBytes, upload
+	return d.idleTime >= stallTimeout
+}
+
+// progressConn counts the bytes that it reads.
+type progressConn struct {
+	net.Conn
+	receivedBytes *atomic.Uint64
+	stopMonitor   context.CancelFunc
+}
+
+// monitorProgress wraps connection, and closes it after stallTimeout without progress in either direction.
+func monitorProgress(connection net.Conn, receivedBytes *atomic.Uint64, sampleUpload func() uploadSample) net.Conn {
+	ctx, cancel := context.WithCancel(context.Background())
+	monitored := &progressConn{connection, receivedBytes, cancel}
+	go func() {
+		ticker := time.NewTicker(progressSampleInterval)
+		defer ticker.Stop()
+		for detector := new(stallDetector); !detector.addSample(receivedBytes.Load(), sampleUpload()); {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+		_ = monitored.Close() // It fails only if the connection is already closed.
+	}()
+	return monitored
+}
+
+func (c *progressConn) Read(data []byte) (int, error) {
+	byteCount, err := c.Conn.Read(data)
+	c.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+func (c *progressConn) Close() error {
+	c.stopMonitor()
+	return c.Conn.Close()
+}
+
+// newPageContext returns a context that ends after a pageTimeout in which ledger sent too little.
+func (c *Client) newPageContext(ctx context.Context, ledger label.LedgerID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, maxPageDuration)
+	if c.checkLedger(ledger) != nil {
+		return ctx, cancel // The call reports that error.
+	}
+	var previousBytes [proof.ReplicaCount]uint64
+	countSendingReplicas := func() (count int) {
+		for index, replica := range c.getSession(ledger).streams {
+			receivedBytes := replica.receivedBytes.Load()
+			if receivedBytes-previousBytes[index] >= minPageProgressBytes {
+				count++
+			}
+			previousBytes[index] = receivedBytes
+		}
+		return count
+	}
+	countSendingReplicas()
+	go func() {
+		defer cancel()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(pageTimeout):
+			}
+			if countSendingReplicas() <= proof.MaxFaultyReplicas {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
