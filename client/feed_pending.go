@@ -74,7 +74,8 @@ func (p *pendingReads) startRead(ctx context.Context, key feedReadKey, readPage 
 	})
 	go func() {
 		defer close(read.done)
-		if read.page, read.err = readPage(read.ctx); read.err != nil {
+		read.page, read.err = readPage(read.ctx)
+		if read.err != nil {
 			read.cancel()
 		}
 	}()

@@ -29,7 +29,8 @@ func (l *Ledger) collectBacklog(ctx context.Context, connection *client.Client, 
 			claim, err := queryBacklog(ctx, connection, proof.ReplicaID{Ledger: l.Ledger, Index: replica.Index}, minAge)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if firstError = cmp.Or(firstError, err); err == nil {
+			firstError = cmp.Or(firstError, err)
+			if err == nil {
 				claims = append(claims, claim)
 			}
 		})

@@ -160,7 +160,8 @@ func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID
 	for end := scan.Cursor + auditquery.ScanRangeSize; scan.Cursor < end && !answer.isLastRange; {
 		page, err := queryReceipts(ctx, s.ledgerClient, replica, scan)
 		if err == nil && page.Height < minHeight {
-			if timing.Sleep(ctx, overloadDelay); time.Since(startedAt) < maxReplicaLag {
+			timing.Sleep(ctx, overloadDelay)
+			if time.Since(startedAt) < maxReplicaLag {
 				continue
 			}
 			err = fmt.Errorf("replica %s is at height %d, expected at least %d", replica, page.Height, minHeight)

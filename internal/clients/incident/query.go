@@ -73,7 +73,8 @@ func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.Replica
 func queryMatchingJSON[T any](ctx context.Context, c ledgerClient, ledger label.LedgerID, kind string, parameters any) (result T, err error) {
 	body, isEncoded := parameters.([]byte)
 	if !isEncoded {
-		if body, err = json.Marshal(parameters); err != nil {
+		body, err = json.Marshal(parameters)
+		if err != nil {
 			return result, err
 		}
 	}

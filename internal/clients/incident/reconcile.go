@@ -196,7 +196,8 @@ func findSuspects(ctx context.Context, c networkClient, cuts networkCut, balance
 			needsRegistry, isRegistered := view.Status.IsLive() && !view.Confirmed && view.Label.Ledgers().Intersects(retired), false
 			if needsRegistry {
 				digest := view.State.Digest()
-				if isRegistered, err = queryMatchingJSON[bool](ctx, c, held.issuer, api.QueryRegistration, digest[:]); err != nil {
+				isRegistered, err = queryMatchingJSON[bool](ctx, c, held.issuer, api.QueryRegistration, digest[:])
+				if err != nil {
 					return err
 				}
 			}

@@ -17,7 +17,7 @@ func TestRepeatedWatchesHoldBoundedMemory(t *testing.T) {
 			set.HandleWatches(client.Reply.Session, []*api.Watch{{Tag: index % tagCount, OrderId: make([]byte, len(receipt.OrderID{}))}})
 		}
 		client.TakeResponse()
-		if pendingBytes, limit := int(client.Sessions.PendingBytes()), int(min(tagCount, 4))*session.EntryOverheadBytes; pendingBytes > limit {
+		if pendingBytes, limit := client.Sessions.PendingBytes(), int(min(tagCount, 4))*session.EntryOverheadBytes; pendingBytes > limit {
 			t.Errorf("watches with %d tags hold %d bytes, expected at most %d", tagCount, pendingBytes, limit)
 		}
 	}

@@ -1,0 +1,13 @@
+# B62: a participant could put a rejection into another owner's feed
+
+**Found by** an independent test of the clients.
+
+**Symptom.** An order that named the victim as the owner of another source's input appeared in the victim's feed, with a chosen reference.
+
+**Cause.** A source verifies only the signatures for its own inputs, but the feed counted all inputs.
+
+**Fix.** A feed counts only the inputs of that source.
+
+**Tests.** `TestFeedIgnoresInputsWhoseSignatureAnotherSourceChecks`.
+
+**Cost.** None.
