@@ -15,8 +15,11 @@
 | The first evidence on a subject | Evidence against each author |
 | 64 queued conflicts, 3 attempts | 65,536 per author, repeated until every other ledger has answered |
 
+By reading, one stalled replica could make each decoy conflict take 6 s. An investigation now ends once a quorum of every other
+ledger has answered (`TestStalledReplicaDelaysNoInvestigation`).
+
 **Cost.** An investigation reads all moves of a receipt, and pauses between pages for three times their duration. This was not measured at the peak.
 
-**Not fixed.** Each decoy conflict delays that liar's real one by about a second (B93). 255 real refusals within one gap still leave one as an arrival.
+**Not fixed.** Each decoy conflict delays that liar's real one by about a second, or up to 18 s while another ledger is silent (B93). 255 real refusals within one gap still leave one as an arrival.
 
 **Tests.** `TestDecoysHideNoEvidence`, `TestDecisionsIncludeTheExportOfTheAuthorsOwnMetal`, `TestNothingHidesAVersionGap`, `TestLaterChallengesDisplaceNoWaitingOne`.

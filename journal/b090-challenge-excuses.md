@@ -1,16 +1,18 @@
-# B90: an issuer escaped a challenge with an excuse
+# B90: an issuer escapes a challenge with an excuse
 
-**Found by** a review of the journal and the docs. One replica's signed "pruned" closed any challenge, so the copies were never marked.
+**Found by** a review of the journal and the docs. One replica's signed "pruned" closes any challenge, so the copies are never marked. **Open.**
 
-**Fix.** An auditor follows the first copy from holder to holder, and attaches a witness: a holder's certified event that shows that both copies exist.
-Under rules version 3, an excuse extends such a challenge from 12 to 24 s, and only the arrival closes it.
+**Improved.** An auditor follows the first copy from holder to holder to find a witness: a holder's certified event that shows that both copies exist.
+An excuse then raises an alarm at once, also if the copies have been split.
 
-**Rejected.** If excuses closed no challenge at all, any auditor could get every ledger that prunes disputed. No witness exists among honest ledgers,
-so an excuse still closes a challenge without one. The `Export` that proves its last arrival (challenges.md) was not built.
+**Failed attempt.** Ledgers accepted the witness with the challenge, and an excuse only extended it from 12 to 24 s. That marked the liar in 28 s.
+By reading, it also works against an honest issuer: a buyer sends the receipt back and keeps a copy, and the issuer prunes that arrival.
+All of that issuer's receipts are then disputed, with no end if an honest ledger holds the copy. That is worse than the bug, so it was undone.
 
-**Cost.** If an earlier holder lies as a witness and the honest issuer has pruned the arrival, the issuer is disputed until that holder is faulty.
-challenges.md shows that nobody else can tell this run from the issuer's lie.
+**Why no deadline works.** Only the issuer and that buyer have seen the arrival, so everyone else gets the same messages whichever of them lies
+(challenges.md). An `Export` that proves its last arrival would avoid this. It was not built.
 
-**Not fixed.** A liar can still show an arrival from a colluder or of another variant, or invent one in its feed to the auditors.
+A liar can also show an arrival from a colluder or of another variant, or invent one in its feed to the auditors.
 
-**Tests.** `TestExcuseOnlyExtendsAChallengeWithAWitness`, `TestOnlyASecondCopyIsAWitness`.
+**Tests.** `TestExcuseRaisesAnAlarmOnlyWithAWitness`, `TestOnlyASecondCopyIsAWitness`. Expected to fail: `TestFalseExcuseClosesNoChallenge`,
+`TestForgedArrivalHidesNoVersionGap`, `TestInventedArrivalInAFeedHidesNoVersionGap`.

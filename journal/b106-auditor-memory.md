@@ -2,5 +2,8 @@
 
 **Found by** a review of the journal: 5.5 GiB after an hour at the peak. **Not reproduced, and not changed.**
 
-By reading, the tables of receipts, orders and paths are bounded by count. The default bound is reached only after 20 million receipts have moved,
-for which the manual gives 13 GiB, so growth at 5.5 GiB is expected. No run has shown that it stops there.
+The tables of receipts, orders and paths are bounded by count. They fill up to `--max-receipts`, by default 40 million, so growth at 5.5 GiB is expected.
+
+An independent check fed 9 million moves of 3 million receipts to those tables alone, with a bound of 400,000. The live heap reached 120 MiB once the
+table of orders was full too, and stayed there. At about 140 bytes per receipt, the default bound gives 5 to 6 GiB, or twice that before a collection.
+The manual says 13 GiB. No auditor process has been run up to the default bound.

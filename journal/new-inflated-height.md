@@ -9,4 +9,4 @@
 **Not fixed.** `reconcile` still waits for the liar to reach that height. A liar that follows each branch at once with another inflated header
 can still keep the fork's headers from being compared.
 
-**Test.** `TestInflatedHeightHidesNoLaterFork`.
+**Test.** `TestInflatedHeightHidesNoLaterFork`. `TestRepeatedInflatedHeightHidesNoFork` is expected to fail.

@@ -3,6 +3,7 @@ package auditor
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/resolver"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -48,6 +50,8 @@ type fakeNetwork struct {
 	// The ledgers in unlisted list no moves.
 	unlisted         label.Set
 	unreachableUntil [fakeLedgerCount]time.Time
+	// The ledgers in pruned have deleted all their blocks. Replica 0 of those in stalled never answers.
+	pruned, stalled label.Set
 
 	mutex      sync.Mutex
 	accused    label.Set
@@ -90,8 +94,11 @@ func (n *fakeNetwork) newArchive(ledger label.LedgerID) resolver.Archive {
 	for index := range n.blocks[ledger] {
 		heights = append(heights, uint64(index+1))
 	}
+	if n.pruned.Contains(ledger) {
+		heights = nil
+	}
 	return resolver.Archive{
-		Keyring: n.ledgerKeyring, RestoreProof: compaction.RestoreProof, CoversSince: func(receipt.Timestamp) bool { return true },
+		Keyring: n.ledgerKeyring, RestoreProof: compaction.RestoreProof, CoversSince: func(receipt.Timestamp) bool { return !n.pruned.Contains(ledger) },
 		FindHeights:      func(uint64) ([]uint64, error) { return heights, nil },
 		FindHeightsSince: func(uint64, int64) ([]uint64, error) { return heights, nil },
 		ReadBlock: func(height uint64) ([]*proof.Delivery, []proof.StatementProof, error) {
@@ -116,6 +123,10 @@ func (*fakeNetwork) Read(context.Context, label.LedgerID, ...receipt.ID) ([]mess
 }
 
 func (n *fakeNetwork) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+	if replica.Index == 0 && n.stalled.Contains(replica.Ledger) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return n.QueryMatching(ctx, replica.Ledger, kind, body)
 }
 
@@ -133,7 +144,8 @@ func (n *fakeNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, ki
 	case kind == auditquery.QueryEpochChain:
 		return n.ledgerKeyring.EncodeEpochChain(decodeParameters[label.LedgerID](body)), nil
 	case kind == auditquery.QueryAnswer:
-		if answer := (&resolver.Challenges{Archive: archive}).FindAnswer(decodeParameters[challenge.Gap](body)); answer != nil {
+		signer := symbolic.NewSigner(fmt.Sprintf("replica %d/0, epoch 0", ledger))
+		if answer := (&resolver.Challenges{Archive: archive, Signer: signer}).FindAnswer(decodeParameters[challenge.Gap](body)); answer != nil {
 			return answer.AppendTo(nil), nil
 		}
 		return nil, nil

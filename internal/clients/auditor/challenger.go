@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -51,7 +49,6 @@ func newChallenger(connection archiveClient, logger *slog.Logger) *challenger {
 
 type queuedChallenge struct {
 	gap      challenge.ProvenGap
-	witness  *proof.EventProof
 	queuedAt time.Time
 	cancel   context.CancelFunc
 
@@ -61,12 +58,12 @@ type queuedChallenge struct {
 }
 
 // submitChallenge submits the challenge of gap in the background to every ledger but the exporter. Ledgers
-// do not forward it, so this continues for those that are down or admitted later. witness may be nil.
-func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGap, witness *proof.EventProof) (isNew, isQueued bool) {
+// do not forward it, so this continues for those that are down or admitted later.
+func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGap) (isNew, isQueued bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	queue := c.queues[gap.Exporter]
-	hash := sha256.Sum256(codec.AppendBool(gap.AppendTo(nil), witness != nil))
+	hash := sha256.Sum256(gap.AppendTo(nil))
 	key := binary.BigEndian.Uint64(hash[:])
 	if queuedHash, _ := c.queuedHashes.getValue(key); queuedHash == hash {
 		return false, true
@@ -80,7 +77,7 @@ func (c *challenger) submitChallenge(ctx context.Context, gap challenge.ProvenGa
 	}
 	c.queuedHashes.setValue(key, hash, false)
 	ctx, cancel := context.WithCancel(ctx)
-	added := &queuedChallenge{gap: gap, witness: witness, queuedAt: time.Now(), cancel: cancel, committedBy: label.NewSet(gap.Exporter)}
+	added := &queuedChallenge{gap: gap, queuedAt: time.Now(), cancel: cancel, committedBy: label.NewSet(gap.Exporter)}
 	added.waitingAt = c.client.Keyring().RemainingLedgers().Subtract(added.committedBy)
 	c.queues[gap.Exporter] = append(queue, added)
 	c.submissions.Go(func() {
@@ -107,13 +104,7 @@ func (c *challenger) listReceivers(queued *queuedChallenge) label.Set {
 func (c *challenger) submitToLedgers(ctx context.Context, queued *queuedChallenge) {
 	receivers := c.listReceivers(queued)
 	outcomes, errs := incident.CallLedgers(receivers, func(ledger label.LedgerID) (client.Outcome, error) {
-		outcome, err := c.submitToLedger(ctx, ledger, &queued.gap, queued.witness)
-		if queued.witness != nil && outcome.Status != client.Saved && outcome.Reason != message.ReasonChallengeOpen {
-			// Rules version 2 takes only this form. The other is repeated until that ledger has upgraded.
-			_, plainErr := c.submitToLedger(ctx, ledger, &queued.gap, nil)
-			err = errors.Join(err, plainErr)
-		}
-		return outcome, err
+		return c.submitToLedger(ctx, ledger, &queued.gap)
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -130,13 +121,13 @@ func (c *challenger) submitToLedgers(ctx context.Context, queued *queuedChalleng
 	}
 }
 
-func (c *challenger) submitToLedger(ctx context.Context, ledger label.LedgerID, gap *challenge.ProvenGap, witness *proof.EventProof) (client.Outcome, error) {
+func (c *challenger) submitToLedger(ctx context.Context, ledger label.LedgerID, gap *challenge.ProvenGap) (client.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
 	defer cancel()
 	network := c.client.Keyring().Network()
 	certificate, signer := c.client.Identity()
 	submission := challenge.Submission{
-		Challenge: challenge.New(network, gap.Gap, certificate, signer), Statements: proof.Relay{Statements: gap.Statements}, Witness: witness,
+		Challenge: challenge.New(network, gap.Gap, certificate, signer), Statements: proof.Relay{Statements: gap.Statements},
 	}
 	request := message.Request{
 		Kind: message.RequestChallenge, Ledger: ledger, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)), Payload: submission.AppendTo(nil),

@@ -131,22 +131,26 @@ func removeLargest(statements, candidates []proof.StatementProof) []proof.Statem
 	return slices.DeleteFunc(statements, func(statement proof.StatementProof) bool { return bytes.Equal(statement.Message, largest.Message) })
 }
 
-// maybeChallenge handles a gap without an arrival. An honest exporter can be down or have
-// pruned its archive, so it is then challenged only if a witness shows that a second copy exists.
+// maybeChallenge handles a gap without an arrival. An honest exporter can be down or have pruned its archive, so it is then
+// challenged only if a witness shows a second copy. The same excuse can close that challenge, so it also raises an alarm.
 func (c *gapCheck) maybeChallenge(ctx context.Context, gap challenge.ProvenGap, isExcused bool, logger *slog.Logger) {
-	witness, err := c.findWitness(ctx, &gap)
-	c.needsRetry = c.needsRetry || err != nil || c.isUnreachable && witness == nil
-	if witness == nil && (isExcused || c.isUnreachable) {
-		if isExcused {
-			c.prunedGapCount.Inc()
-			logger.Warn("a ledger exported two versions of a receipt, and says that it has pruned the blocks between them")
-		}
-		return
+	if isExcused {
+		c.prunedGapCount.Inc()
+		logger.Warn("a ledger exported two versions of a receipt, and says that it has pruned the blocks between them")
 	}
-	if witness != nil {
+	if isExcused || c.isUnreachable {
+		witness, err := c.findWitness(ctx, &gap)
+		if witness == nil {
+			c.needsRetry = c.needsRetry || err != nil || c.isUnreachable
+			return
+		}
 		logger = logger.With("witness_ledger", witness.Certified.Header.Ledger)
 	}
-	isNew, isQueued := c.challenger.submitChallenge(ctx, gap, witness)
+	if isExcused && c.alarms.addReceipt(c.id) {
+		c.alarmCount.Inc()
+		logger.Error("alarm: a receipt has a second copy, made by its issuer or by a former holder; run tessera reconcile")
+	}
+	isNew, isQueued := c.challenger.submitChallenge(ctx, gap)
 	c.needsRetry = c.needsRetry || !isQueued
 	if isNew {
 		c.hasChallenged = true

@@ -75,7 +75,7 @@ func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (obser
 // investigateObservation reports whether it has proven the author dishonest, or every other ledger has answered.
 func (a *auditor) investigateObservation(ctx context.Context, observation auditquery.Observation) (isFinished bool) {
 	for attempt := 0; attempt < maxInvestigationAttempts && !isFinished; attempt++ {
-		_, silent := a.collectEvidence(ctx, observation.Subject)
+		_, silent := a.collectEvidence(ctx, observation.Subject, label.NewSet(observation.Author))
 		if a.submitter.isAccused(observation.Author) {
 			return true
 		}
@@ -90,7 +90,8 @@ func (a *auditor) investigateObservation(ctx context.Context, observation auditq
 
 // collectEvidence asks every replica for the statements that decide subject, and reports the evidence against each
 // author as it arrives. isFirst is as for reportEvidence. silent holds the ledgers of which no honest replica may have answered.
-func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (isFirst bool, silent label.Set) {
+// It returns once a quorum of each ledger outside optional has answered, so that no single replica delays every search.
+func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject, optional label.Set) (isFirst bool, silent label.Set) {
 	attempt, cancel := context.WithTimeout(ctx, investigationTimeout)
 	defer cancel()
 	silent = a.archives.Keyring().RemainingLedgers()
@@ -102,7 +103,8 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (i
 		return a.newStatementVerifier(replica).verifyStatements(attempt, statements)
 	})
 	decisions, answerCounts := decisionTable{}, map[label.LedgerID]int{}
-	for range cap(results) {
+	awaited := silent.Subtract(optional)
+	for index := 0; index < cap(results) && !awaited.IsEmpty(); index++ {
 		result := <-results
 		for _, statement := range result.value {
 			parsed, err := transition.ParseStatement(statement.Network(), statement.Author(), statement.Message)
@@ -114,6 +116,9 @@ func (a *auditor) collectEvidence(ctx context.Context, subject proof.Subject) (i
 		answerCounts[result.replica.Ledger]++
 		if answerCounts[result.replica.Ledger] > proof.MaxFaultyReplicas {
 			silent.Remove(result.replica.Ledger)
+		}
+		if answerCounts[result.replica.Ledger] == proof.QuorumSize {
+			awaited.Remove(result.replica.Ledger)
 		}
 	}
 	return isFirst, silent

@@ -51,7 +51,7 @@ func (a *auditor) checkLiveCopies(ctx context.Context, ids ...receipt.ID) {
 	}
 	ids = slices.Collect(maps.Keys(duplicates))
 	lowestVersion := slices.Min(slices.Collect(maps.Values(duplicates[ids[0]])))
-	hasNewEvidence, _ := a.collectEvidence(ctx, proof.Subject{Receipt: ids[0], Version: max(lowestVersion, 1) - 1})
+	hasNewEvidence, _ := a.collectEvidence(ctx, proof.Subject{Receipt: ids[0], Version: max(lowestVersion, 1) - 1}, label.Set{})
 	if hasNewEvidence {
 		return
 	}

@@ -11,8 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Answer is the payload of an Answer request. With an Arrival, it ends the challenges of a Gap.
-// Otherwise it is an excuse, which ends only those without a witness.
+// Answer ends the challenges of a Gap. It is the payload of an Answer request.
 type Answer struct {
 	Gap Gap
 	// Arrival is nil if the exporter's archive lacks blocks that could hold it.

@@ -3,7 +3,6 @@
 package challenge
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -66,8 +65,6 @@ func (c *Challenge) Decode(reader *codec.Reader) {
 type Submission struct {
 	Challenge  Challenge
 	Statements proof.Relay
-	// Witness, unless nil, keeps an excuse from ending the challenge. It needs rules version 3.
-	Witness *proof.EventProof
 }
 
 // Verify checks the challenge, and that the statements prove its gap.
@@ -77,43 +74,19 @@ func (s *Submission) Verify(keyring *proof.Keyring, verifyAuditor AuditorVerifie
 	}
 	gap, statements := &s.Challenge.Gap, s.Statements.Statements
 	isGap := func(proven ProvenGap) bool { return proven.Equal(gap) && len(proven.Statements) == len(statements) }
-	gaps := FindGaps(gap.Receipt, statements)
-	index := slices.IndexFunc(gaps, isGap)
-	if index < 0 {
+	if !slices.ContainsFunc(FindGaps(gap.Receipt, statements), isGap) {
 		return fmt.Errorf("%w: the statements do not show the gap of receipt %v at ledger %d", proof.ErrInvalidProof, gap.Receipt, gap.Exporter)
 	}
-	if s.Witness == nil {
-		return s.Statements.Verify(keyring)
-	}
-	// As in evidence, a later key change that claims a lower height revokes no statement.
-	epochChain := keyring.EncodeEpochChain(gap.Exporter)
-	for _, statement := range statements {
-		if err := cmp.Or(statement.VerifyInclusion(), keyring.VerifyCertificateWithEpochs(&statement.Certified, epochChain)); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(keyring.CheckKeyConflict(gap.Exporter), gaps[index].VerifyWitness(keyring, s.Witness))
+	return s.Statements.Verify(keyring)
 }
 
 // AppendTo appends the canonical encoding of s.
 func (s *Submission) AppendTo(buffer []byte) []byte {
-	buffer = s.Statements.AppendTo(s.Challenge.AppendTo(buffer))
-	if s.Witness != nil {
-		buffer = codec.AppendBytes(buffer, s.Witness.AppendTo(nil))
-	}
-	return buffer
+	return s.Statements.AppendTo(s.Challenge.AppendTo(buffer))
 }
 
 // Decode reads s from reader.
 func (s *Submission) Decode(reader *codec.Reader) {
 	s.Challenge.Decode(reader)
 	reader.Advance(s.Statements.DecodeAt(reader.Position()))
-	s.Witness = nil
-	if reader.Len() > 0 {
-		witness, err := proof.ParseEventProof(reader.ReadBytes())
-		s.Witness = &witness
-		if err != nil {
-			reader.Failf("witness: %v", err)
-		}
-	}
 }

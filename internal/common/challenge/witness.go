@@ -14,6 +14,7 @@ import (
 
 // A witness is another ledger's event that shows that the exporter of a Gap did not hold
 // SecondVersion alone. None exists while all ledgers are honest, whatever they have pruned.
+// It does not show which ledger has lied, so only auditors use it.
 
 func (g *Gap) isActiveWithBacking(view message.ReceiptView) bool {
 	return view.Status == message.StatusActive && view.State.Backing.Contains(g.Exporter)

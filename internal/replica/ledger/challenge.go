@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,14 +18,11 @@ const (
 	// ChallengeTimeout is how long an exporter that replies to each Probe has to answer a challenge.
 	// It covers a leader of this ledger that censors the answer and dates its blocks ahead.
 	ChallengeTimeout = 12 * time.Second
-	// ExcusedChallengeTimeout replaces it once the exporter has given an excuse for a challenge with a witness.
-	ExcusedChallengeTimeout = 2 * ChallengeTimeout
 	// The periods of the checks of a challenge, while its exporter is reachable and while it is not.
 	challengeCheckInterval     = time.Second
 	idleChallengeCheckInterval = 10 * time.Second
 
 	maxChallengeReplyCount  = byte(ChallengeTimeout / challengeCheckInterval)
-	maxExcusedReplyCount    = byte(ExcusedChallengeTimeout / challengeCheckInterval)
 	maxChallengeSilentCount = byte(SilenceTimeout / challengeCheckInterval)
 )
 
@@ -34,9 +30,6 @@ const (
 // block time, so that the time for which either ledger was down does not count.
 type OpenChallenge struct {
 	Challenge challenge.Challenge
-	// HasWitness means that an excuse only sets IsExcused. witness is the ledger that certified it.
-	HasWitness, IsExcused bool
-	witness               label.LedgerID
 	// openedHeight tells its timer from that of an earlier challenge under the same key.
 	openedHeight uint64
 	// countedHeight is that of the last Probe whose reply was counted.
@@ -48,7 +41,7 @@ type OpenChallenge struct {
 
 // IsOverdue reports whether the challenge disputes the receipts whose labels name its exporter.
 func (o *OpenChallenge) IsOverdue() bool {
-	return o.replyCount >= maxExcusedReplyCount || !o.IsExcused && o.replyCount >= maxChallengeReplyCount || o.silentCount >= maxChallengeSilentCount
+	return o.replyCount >= maxChallengeReplyCount || o.silentCount >= maxChallengeSilentCount
 }
 
 func (o *OpenChallenge) makeKey() []byte {
@@ -61,20 +54,13 @@ func decodeOpenChallenge(value []byte) *OpenChallenge {
 		replyCount: reader.ReadUint8(), silentCount: reader.ReadUint8(), openedHeight: reader.ReadUint64(), countedHeight: reader.ReadUint64(),
 	}
 	open.Challenge.Decode(&reader)
-	if reader.Len() > 0 {
-		open.HasWitness, open.witness, open.IsExcused = true, label.LedgerID(reader.ReadUint8()), reader.ReadBool()
-	}
 	checkStoredValue("challenge", reader.Finish())
 	return open
 }
 
 func (l *Ledger) putChallenge(open *OpenChallenge) {
 	value := binary.BigEndian.AppendUint64([]byte{open.replyCount, open.silentCount}, open.openedHeight)
-	value = open.Challenge.AppendTo(binary.BigEndian.AppendUint64(value, open.countedHeight))
-	if open.HasWitness {
-		value = codec.AppendBool(append(value, byte(open.witness)), open.IsExcused)
-	}
-	l.challenges.Put(open.makeKey(), value)
+	l.challenges.Put(open.makeKey(), open.Challenge.AppendTo(binary.BigEndian.AppendUint64(value, open.countedHeight)))
 }
 
 // ListChallenges returns the open challenges, sorted by exporter and auditor.
@@ -104,71 +90,39 @@ func (l *Ledger) loadDisputedLedgers() {
 
 // handleChallenge opens a verified challenge. An auditor has one open challenge per
 // exporter, which limits its rate and leaves the other auditors unaffected.
-func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Submission) {
-	gap := &submitted.Challenge.Gap
-	open := &OpenChallenge{Challenge: submitted.Challenge, openedHeight: l.block.Height, countedHeight: l.block.Height - 1}
+func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Challenge) {
+	open := &OpenChallenge{Challenge: *submitted, openedHeight: l.block.Height, countedHeight: l.block.Height - 1}
 	value, found := l.challenges.Get(open.makeKey())
-	if found {
-		open = decodeOpenChallenge(value)
-	}
-	if !open.Challenge.Gap.Equal(gap) {
+	if found && !decodeOpenChallenge(value).Challenge.Gap.Equal(&submitted.Gap) {
 		l.rejectRequest(id, message.ReasonChallengeOpen)
 		return
 	}
-	isAnswered := l.getAnswerDeadline(hashGap(gap, anyAnswerTag)) >= l.block.Time
-	addsWitness := submitted.Witness != nil && !open.HasWitness
-	if addsWitness {
-		open.HasWitness, open.witness, open.IsExcused = true, submitted.Witness.Certified.Header.Ledger, isAnswered
-		isAnswered = l.getAnswerDeadline(hashGap(gap, arrivalTag)) >= l.block.Time || isAnswered && !l.needsArrival(open)
-	}
-	if (!found || addsWitness) && gap.Exporter != l.id && !isAnswered {
+	if !found && submitted.Gap.Exporter != l.id && l.getAnswerDeadline(hashGap(&submitted.Gap)) < l.block.Time {
 		l.putChallenge(open)
-		if !found {
-			l.scheduleChallengeCheck(open)
-		}
+		l.scheduleChallengeCheck(open)
 	}
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
 }
 
-// needsArrival reports whether only an arrival closes the challenge. A faulty ledger is no witness.
-func (l *Ledger) needsArrival(open *OpenChallenge) bool {
-	return open.HasWitness && !l.faulty.Contains(open.witness)
-}
-
-// handleAnswer closes the challenges of a gap whose answer is verified, and so ends their dispute. An
-// excuse only extends those with a witness, once.
-func (l *Ledger) handleAnswer(id receipt.OrderID, answer *challenge.Answer, deadline receipt.Timestamp) {
-	l.recordAnswer(hashGap(&answer.Gap, anyAnswerTag), deadline)
-	if l.rulesVersion >= rulesVersion3 && answer.Arrival != nil {
-		l.recordAnswer(hashGap(&answer.Gap, arrivalTag), deadline)
+// handleAnswer closes the challenges of a gap whose answer is verified, and so ends their dispute.
+// A request executes only once, so the answer also covers the challenges that arrive until its deadline.
+func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap, deadline receipt.Timestamp) {
+	key := hashGap(gap)
+	if deadline > l.getAnswerDeadline(key) {
+		l.answeredGaps.Put(key, binary.BigEndian.AppendUint64(nil, uint64(deadline)))
+		l.retention.addTimer(deadline+1, timerAnsweredGap, key)
 	}
 	for _, open := range l.ListChallenges() {
-		switch {
-		case !open.Challenge.Gap.Equal(&answer.Gap):
-		case answer.Arrival != nil || !l.needsArrival(open):
+		if open.Challenge.Gap.Equal(gap) {
 			l.challenges.Delete(open.makeKey())
-		case !open.IsOverdue():
-			open.IsExcused = true
-			l.putChallenge(open)
 		}
 	}
 	l.loadDisputedLedgers()
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
 }
 
-// recordAnswer makes an answer cover the challenges that arrive until its deadline, because a request executes only once.
-func (l *Ledger) recordAnswer(gapHash []byte, deadline receipt.Timestamp) {
-	if deadline > l.getAnswerDeadline(gapHash) {
-		l.answeredGaps.Put(gapHash, binary.BigEndian.AppendUint64(nil, uint64(deadline)))
-		l.retention.addTimer(deadline+1, timerAnsweredGap, gapHash)
-	}
-}
-
-// The tags of the two keys of a gap in answeredGaps.
-const anyAnswerTag, arrivalTag = "", "arrival"
-
-func hashGap(gap *challenge.Gap, tag string) []byte {
-	hash := sha256.Sum256(append(gap.AppendTo(nil), tag...))
+func hashGap(gap *challenge.Gap) []byte {
+	hash := sha256.Sum256(gap.AppendTo(nil))
 	return hash[:]
 }
 
@@ -219,10 +173,7 @@ func (l *Ledger) checkChallenge(argument []byte) {
 	case !l.canAnswerChallenge(exporter):
 		open.silentCount = 0
 	case repliedHeight > open.countedHeight:
-		open.countedHeight = repliedHeight
-		if !open.HasWitness { // Otherwise one reply a minute would postpone the dispute.
-			open.silentCount = 0
-		}
+		open.countedHeight, open.silentCount = repliedHeight, 0
 		open.replyCount++
 	default:
 		open.silentCount++
@@ -239,24 +190,16 @@ func (l *Ledger) checkChallenge(argument []byte) {
 func (p *preparer) openChallengePayload(body *requestBody, verify bool) error {
 	if body.Kind == message.RequestAnswer {
 		answer, err := codec.Parse[challenge.Answer](body.Payload)
-		body.answer = &answer
+		body.answeredGap = &answer.Gap
 		if err != nil || !verify {
 			return err
 		}
 		return answer.Verify(p.keyring)
 	}
 	submission, err := codec.Parse[challenge.Submission](body.Payload)
-	body.challenge = &submission
+	body.challenge = &submission.Challenge
 	if err != nil || !verify {
 		return err
 	}
 	return submission.Verify(p.keyring, p.verifyAuditor)
-}
-
-// checkWitnessRules rejects a challenge with a witness under the rules of a binary that cannot decode it.
-func (l *Ledger) checkWitnessRules(submission *challenge.Submission) error {
-	if submission.Witness != nil && !l.supportsRules(rulesVersion3) {
-		return fmt.Errorf("%w: a challenge with a witness needs newer rules than version %d; upgrade all replicas", ErrRulesTooOld, l.rulesVersion)
-	}
-	return nil
 }

@@ -81,8 +81,6 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 		return fmt.Errorf("%w: deadline is %v, ledger time is %v, limit is %v", ErrDeadlineTooFar, deadline, now, message.MaxLifetime)
 	case !l.knownLedgers.Contains(request.highestLedger):
 		return fmt.Errorf("%w: ledger is %d, expected less than %d", ErrUnknownLedger, request.highestLedger, l.knownLedgers.Len())
-	case request.body.Kind == message.RequestChallenge:
-		return l.checkWitnessRules(request.body.challenge)
 	case request.body.Kind != message.RequestOrder:
 		return l.checkKeyChanges(request)
 	}

@@ -221,7 +221,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 	case message.RequestChallenge:
 		l.handleChallenge(id, request.challenge)
 	case message.RequestAnswer:
-		l.handleAnswer(id, request.answer, request.Deadline)
+		l.handleAnswer(id, request.answeredGap, request.Deadline)
 	case message.RequestUpdateManifest:
 		l.handleUpdateManifest(id, request)
 	case message.RequestSetPolicy:

@@ -50,8 +50,8 @@ type requestBody struct {
 	relayed  []*preparedMessage
 	manifest *proof.Manifest
 
-	challenge *challenge.Submission
-	answer    *challenge.Answer
+	challenge   *challenge.Challenge
+	answeredGap *challenge.Gap
 
 	retirement *proof.Retirement
 	preimages  []preparedPreimage

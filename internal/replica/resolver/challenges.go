@@ -54,10 +54,8 @@ type Challenges struct {
 
 	sentAt     clock.Instant
 	roundCount int
-	// awaited holds the challenges that have had no arrival in this round, and isExcused the encoded
-	// gaps that have had an excuse. One replica's excuse must not suppress another's arrival.
-	awaited   []*ledger.OpenChallenge
-	isExcused map[string]bool
+	// awaited holds the challenges that have had no answer in this round.
+	awaited []*ledger.OpenChallenge
 	// searches lets the replicas of all other ledgers share one search per gap.
 	searches []*arrivalSearch
 }
@@ -86,7 +84,7 @@ func (c *Challenges) Advance(now clock.Instant, listChallenges func() []*ledger.
 	if len(c.awaited) == 0 {
 		return clock.Never
 	}
-	c.sentAt, c.isExcused = now, map[string]bool{}
+	c.sentAt = now
 	c.roundCount++
 	for _, open := range c.awaited {
 		if open.IsOverdue() && c.roundCount%overdueRoundCount != 0 {
@@ -117,21 +115,13 @@ func (c *Challenges) handleAnswer(from proof.ReplicaID, encoded []byte) error {
 	if err != nil || from.Ledger != answer.Gap.Exporter || !slices.ContainsFunc(c.awaited, isAnswered) {
 		return err
 	}
-	key := string(answer.Gap.AppendTo(nil))
-	if answer.Arrival == nil && c.isExcused[key] {
-		return nil
-	}
 	if len(encoded) > message.MaxPayloadSize {
 		return fmt.Errorf("answer has %d bytes, limit is %d", len(encoded), message.MaxPayloadSize)
 	}
 	if err := answer.Verify(c.Archive.Keyring); err != nil {
 		return err
 	}
-	if answer.Arrival == nil {
-		c.isExcused[key] = true
-	} else {
-		c.awaited = slices.DeleteFunc(c.awaited, isAnswered)
-	}
+	c.awaited = slices.DeleteFunc(c.awaited, isAnswered)
 	c.Host.SubmitPayload(message.RequestAnswer, encoded)
 	return nil
 }
