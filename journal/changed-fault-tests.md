@@ -110,3 +110,12 @@ and only on a disk with injected damage. The seed, the schedule and the other ch
 
 `TestBackupOfAReplicaThatPrunes` failed once without a snapshot in its log. The checkpoint interval now follows the state's size, so its four segments need not
 make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. Nobody else has checked this change.
+
+## Changes with rules version 3 that await an independent check
+
+- The planted bug `no_pace_timeout` survived, because a request's own timer now also replaces a crawling leader. It now raises the allowance that both use.
+  `TestBacklogPace` still fails with the earlier substitution.
+- The planted bug `no_follower_quota` survived, probably because forwards now overtake the leader's backlog during verification. `TestBacklogs` has a
+  further case, which forwards later and catches it. The other cases are unchanged.
+- `TestReleasedNetworks` failed once, with `status` and `policy show` in disagreement. The new rules can turn the policy on between the two commands,
+  so the test now compares them only if the policy is the same before and after.

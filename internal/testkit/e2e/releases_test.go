@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -40,9 +41,19 @@ func TestReleasedNetworks(t *testing.T) {
 				user.runJSONCommand(&actual, strings.Fields(recorded.Command)...)
 				compareRecordedJSON(t, recorded.Command+": ", actual, recorded.Output)
 			}
-			isFast := !strings.Contains(user.runCommand("policy", "show", "--ledger", "0"), "Require confirmed: true")
-			hasWarning := strings.Contains(user.runCommand("status"), "tessera policy set --ledger 0 --require-confirmed")
-			requireDeepEqual(t, "status warns of the policy", hasWarning, isFast)
+			isFast := func() bool {
+				return !strings.Contains(user.runCommand("policy", "show", "--ledger", "0"), "Require confirmed: true")
+			}
+			// The adoption of rules version 3 can turn the policy on between two commands.
+			waitUntil(t, func() error {
+				wasFast := isFast()
+				hasWarning := strings.Contains(user.runCommand("status"), "tessera policy set --ledger 0 --require-confirmed")
+				if isFast() != wasFast {
+					return errors.New("the policy changed during the status command")
+				}
+				requireDeepEqual(t, "status warns of the policy", hasWarning, wasFast)
+				return nil
+			})
 			holder := user.newOwner()
 			holder.transferReceipt(holder.issueReceipt(0), 1)
 		})

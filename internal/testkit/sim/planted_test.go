@@ -32,7 +32,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"slow_watcher_stays", "TestThreeHealthyReplicas", "../../clients/tracking/machine.go", "m.maybeSampleWatch(t)", ""},
 		{"leader_blamed_for_distance", "TestEquallySlowReplicas", "../../replica/consensus/leader_monitor.go", "roundTripMultiple = 4", "roundTripMultiple = 0"},
 		{"no_disk_probe", "TestEquallySlowReplicas", "../../replica/consensus/own_stall.go", "c.syncState()", ""},
-		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../../replica/consensus/view.go", "c.pace.excess >= c.getCensorshipTimeout()", "false"},
+		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../../replica/consensus/pace.go", "blockAllowance = 125 * time.Millisecond", "blockAllowance = time.Hour"},
 		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../../replica/consensus/ping.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
 		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},

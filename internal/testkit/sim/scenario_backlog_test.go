@@ -47,6 +47,7 @@ func TestBacklogs(t *testing.T) {
 	runWithLeader(t, "honest_leader/requests", 1, 0, func(s scenario) { runRequestBacklog(s, linkBytesPerSecond) })
 	// This backlog outlasts the censorship timeout, with its allowance for the followers' own slow syncs.
 	runWithLeader(t, "honest_leader/requests_on_slow_links", 1, 0, func(s scenario) { runRequestBacklog(s, linkBytesPerSecond/2) })
+	runWithLeader(t, "honest_leader/requests_behind_verified_backlog", 1, 0, runVerifiedBacklog)
 	runWithLeader(t, "honest_leader/channels", 4, 0, func(s scenario) {
 		remove := s.Partition(s.Replicas(issuer)...)
 		isDrained := s.submitBaskets(30)
@@ -186,6 +187,20 @@ func runRequestBacklog(s scenario, bytesPerSecond int) {
 	for _, follower := range s.Nodes[1:] {
 		s.submitPadding(2<<20, follower)
 	}
+	s.expectDrain(30*time.Second, 0, s.hasEmptyPools)
+}
+
+// runVerifiedBacklog forwards requests only once the leader has queued its backlog, so that they cannot overtake it during verification.
+func runVerifiedBacklog(s scenario) {
+	s.LimitBandwidth(linkBytesPerSecond/2, matchAll)
+	s.submitPadding(30<<20, s.Nodes[0])
+	s.RunFor(500 * time.Millisecond)
+	ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = time.Second / 2 })
+	for _, follower := range s.Nodes[1:] {
+		s.submitPadding(1, follower)
+	}
+	s.expectDrain(4*time.Second, 0, func() bool { return s.Nodes[1].Status().PendingRequests == 0 })
+	s.expect(s.Nodes[0].Status().PendingRequests > 0, "the leader has no backlog left")
 	s.expectDrain(30*time.Second, 0, s.hasEmptyPools)
 }
 
