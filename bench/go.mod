@@ -11,6 +11,7 @@ require (
 
 require (
 	github.com/btcsuite/btcd/btcutil v1.2.0 // indirect
+	github.com/go-json-experiment/json v1.27.2 // indirect
 	github.com/gofrs/flock v0.13.2 // indirect
 )
 
