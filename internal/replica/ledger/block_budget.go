@@ -3,7 +3,9 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // A small input can release much stored work, such as a Confirm that settles a waiting order. So from
@@ -31,6 +33,19 @@ func (l *Ledger) isOverBudget() bool {
 // deferWork sets a timer that is already due. It follows all others that are, so a backlog starves none of them.
 func (l *Ledger) deferWork(kind timerKind, argument []byte) {
 	l.deadlines.addTimer(l.block.Time.Add(-deadlineResolution), kind, argument)
+}
+
+// deferStatement is deferWork for a statement of author. It also delays this ledger's Sealed for author.
+func (l *Ledger) deferStatement(author label.LedgerID, kind timerKind, argument []byte) {
+	l.addToLedgerCounter(settingDeferredStatements, author, 1)
+	l.deferWork(timerDeferredStatement, append([]byte{byte(author), byte(kind)}, argument...))
+}
+
+func (l *Ledger) handleDeferredStatement(argument []byte, due receipt.Timestamp) {
+	author := label.LedgerID(argument[0])
+	l.handleTimer(timerKind(argument[1]), argument[2:], due)
+	l.addToLedgerCounter(settingDeferredStatements, author, -1)
+	l.sendSealed(l.retired.Intersect(label.NewSet(author)), l.knownLedgers)
 }
 
 // isDeferrable is true for the requests whose events can far exceed their size, and for those that may depend on an earlier one of them.

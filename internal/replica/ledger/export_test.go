@@ -42,3 +42,6 @@ func (l *Ledger) CountPendingBytes() (byteCount int) {
 
 // CountHeldExports returns the number of Exports that wait for a decision or for their Returns.
 func (l *Ledger) CountHeldExports() int { return l.heldExports.Len() }
+
+// ExhaustBudget simulates the work that the last timers of a committed or reverted block leave counted.
+func (l *Ledger) ExhaustBudget() { l.chargeWork(maxPhaseWorkBytes) }

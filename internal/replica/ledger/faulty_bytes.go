@@ -1,21 +1,10 @@
 package ledger
 
-import (
-	"encoding/binary"
-
-	"github.com/tevora-clearing/tessera/label"
-)
-
-// byteCountSize is the size of each ledger's entry in settingFaultyBytes.
-const byteCountSize = 8
+import "github.com/tevora-clearing/tessera/label"
 
 // CountFaultyBytes returns the size of the messages that sender has delivered since it became faulty, and of their Returns.
 func (l *Ledger) CountFaultyBytes(sender label.LedgerID) int {
-	counts, offset := l.getSetting(settingFaultyBytes), int(sender)*byteCountSize
-	if offset >= len(counts) {
-		return 0
-	}
-	return int(binary.BigEndian.Uint64(counts[offset:]))
+	return l.getLedgerCounter(settingFaultyBytes, sender)
 }
 
 // maybeAddFaultyBytes keeps the use of a faulty ledger's quota in replicated state, where it outlasts restarts and leaders.
@@ -31,10 +20,5 @@ func (l *Ledger) maybeChargeFaultyBytes(sender label.LedgerID, byteCount int) {
 	if !l.faulty.Contains(sender) || l.rulesVersion < rulesVersion2 {
 		return
 	}
-	byteCount += l.CountFaultyBytes(sender)
-	previous, offset := l.getSetting(settingFaultyBytes), int(sender)*byteCountSize
-	counts := make([]byte, max(len(previous), offset+byteCountSize))
-	copy(counts, previous)
-	binary.BigEndian.PutUint64(counts[offset:], uint64(byteCount))
-	l.settings.Put([]byte{settingFaultyBytes}, counts)
+	l.addToLedgerCounter(settingFaultyBytes, sender, byteCount)
 }

@@ -35,7 +35,7 @@ func decodeHeldReturn(argument []byte) heldReturn {
 // Nothing would acknowledge the outbox of an invented issuer.
 func (l *Ledger) returnHeldExport(held heldReturn) {
 	if l.isOverBudget() {
-		l.deferWork(timerHeldReturn, held.encode())
+		l.deferStatement(held.source, timerHeldReturn, held.encode())
 		return
 	}
 	if held.receivers.IsEmpty() || held.receivers.Contains(held.source) || held.receivers.Intersects(l.knownLedgers) {
@@ -43,7 +43,7 @@ func (l *Ledger) returnHeldExport(held heldReturn) {
 	}
 	switch {
 	case held.receivers.Intersects(l.knownLedgers):
-		l.deferWork(timerHeldReturn, held.encode())
+		l.deferStatement(held.source, timerHeldReturn, held.encode())
 	case held.receivers.IsEmpty() || held.retryCount == maxReturnRetries || l.faulty.Contains(held.source):
 		l.heldExports.Delete(makeHeldExportKey(&held.orderID, held.source)[:])
 	default:

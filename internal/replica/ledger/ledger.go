@@ -114,6 +114,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.refreshCache()
 	l.block, l.output, l.ownerKeys = block, output, l.ownerKeys[:0]
+	l.workBytes = 0
 	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
 	l.maybeRaiseRulesVersion(block.RulesVersion)
 	l.advanceChannelClock(l.id, block.Time)

@@ -44,7 +44,7 @@ func (l *Ledger) retryReadySteps() {
 		}
 		// Every chain of steps passes through Exports. A retired ledger's must apply before a Reclaim takes its input.
 		if l.isOverBudget() && l.step.kind == message.KindExport && !l.retired.Contains(l.step.author) {
-			l.deferWork(timerReadyStep, key[:])
+			l.deferStatement(l.step.author, timerReadyStep, key[:])
 			continue
 		}
 		missing := l.applyStep(&l.step)

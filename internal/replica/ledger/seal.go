@@ -141,9 +141,13 @@ func (l *Ledger) refuseOrdersFrom(sources label.Set, reason message.Reason) {
 	}
 }
 
+// sendSealed skips a ledger that has deferred statements, because a Reclaim relies on Sealed following their effects.
 func (l *Ledger) sendSealed(retiredLedgers, receivers label.Set) {
 	receivers.Remove(l.id)
 	for retired := range retiredLedgers.All() {
+		if l.getLedgerCounter(settingDeferredStatements, retired) > 0 {
+			continue
+		}
 		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: l.GetRetirement(retired)}
 		for receiver := range receivers.All() {
 			l.sendMessage(receiver, &sealed, true)

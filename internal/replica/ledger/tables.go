@@ -41,6 +41,7 @@ const (
 	settingRetired
 	settingFaultyBytes
 	settingVersion1PeersUntil
+	settingDeferredStatements
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

@@ -25,21 +25,22 @@ type timerKind byte
 
 // The timer kinds, with their arguments.
 const (
-	timerWaitingOrder     timerKind = iota // order ID
-	timerDispute                           // postponement count, StepKey
-	timerTick                              // destination
-	timerRequestDecision                   // request ID
-	timerOrderDecision                     // order ID, the sources that exported
-	timerEarlyConfirm                      // key of the record
-	timerStepCheck                         // stepCheck
-	timerWaitingOrderScan                  // scan cursor
-	timerChallengeCheck                    // height that opened the challenge, its key
-	timerPendingSweep                      // none
-	timerRequestGroup                      // end of a group of requestDecisions
-	timerOrderGroup                        // end of a group of orderDecisions
-	timerAnsweredGap                       // key in answeredGaps
-	timerHeldReturn                        // heldReturn
-	timerReadyStep                         // StepKey
+	timerWaitingOrder      timerKind = iota // order ID
+	timerDispute                            // postponement count, StepKey
+	timerTick                               // destination
+	timerRequestDecision                    // request ID
+	timerOrderDecision                      // order ID, the sources that exported
+	timerEarlyConfirm                       // key of the record
+	timerStepCheck                          // stepCheck
+	timerWaitingOrderScan                   // scan cursor
+	timerChallengeCheck                     // height that opened the challenge, its key
+	timerPendingSweep                       // none
+	timerRequestGroup                       // end of a group of requestDecisions
+	timerOrderGroup                         // end of a group of orderDecisions
+	timerAnsweredGap                        // key in answeredGaps
+	timerHeldReturn                         // heldReturn
+	timerReadyStep                          // StepKey
+	timerDeferredStatement                  // author, then the kind and argument of another timer
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -87,6 +88,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 	case timerHeldReturn:
 		l.chargeWork(timerWorkBytes)
 		l.returnHeldExport(decodeHeldReturn(argument))
+	case timerDeferredStatement:
+		l.handleDeferredStatement(argument, due)
 	case timerReadyStep:
 		l.readySteps = append(l.readySteps, argument...)
 		l.retryReadySteps()

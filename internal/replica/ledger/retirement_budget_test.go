@@ -1,0 +1,89 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// submitIncompleteSplits leaves one order for each of states waiting at destination, for an input from ledger B.
+func (c *retirementCase) submitIncompleteSplits(destination label.LedgerID, states []receipt.State) {
+	for index := range states {
+		_, request := c.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs-1), receipt.NewTransfer(&c.ofBob, bob))
+		c.requireNoError(c.submitRequest(states[index].Controller, request, true))
+	}
+	c.deliverMessages()
+}
+
+// countMessagesBeforeSealed runs the due timers, and fails the test unless the blocked channel then has a Sealed.
+func (c *retirementCase) countMessagesBeforeSealed(channel route, kind message.Kind) (count int) {
+	c.advanceTime(0, label.Set{}, func() {})
+	for _, sent := range c.queues[channel] {
+		switch message.Kind(sent.encoded[0]) {
+		case message.KindSealed:
+			return count
+		case kind:
+			count++
+		default:
+		}
+	}
+	c.t.Fatalf("channel %v has no Sealed", channel)
+	return 0
+}
+
+func TestSealedFollowsDeferredReturns(t *testing.T) {
+	const orderCount = 160
+	c := newRetirementCase(t)
+	clear(c.honest)
+	c.submitIncompleteSplits(ledgerC, c.settleOrder(ledgerF, c.issueStates(ledgerA, orderCount)))
+	c.submitRetirementOfF(ledgerC)
+	if count := c.countMessagesBeforeSealed(route{ledgerC, ledgerA}, message.KindReturn); count != orderCount {
+		t.Errorf("%d Returns precede Sealed, expected %d", count, orderCount)
+	}
+}
+
+func TestSealedFollowsDeferredStepsOfTheRetiredLedger(t *testing.T) {
+	const orderCount = 130
+	c := newRetirementCase(t)
+	clear(c.honest)
+	state := c.settleOrder(ledgerC, []receipt.State{c.ofAlice})[0]
+	c.blocked[route{ledgerC, ledgerA}] = true
+	for range orderCount {
+		header := receipt.OrderHeader{Destination: ledgerF, Deadline: c.now.Add(time.Minute), Mode: receipt.ModeFast}
+		orderID, request := signOrder(&receipt.Order{Header: header, Items: []receipt.Item{buildLargeSplit(&state, receipt.MaxOutputs)}})
+		c.requireNoError(c.submitRequest(state.Controller, request, true))
+		c.deliverMessages()
+		state = c.nodes[ledgerF].ReadReceipt(receipt.DeriveID(orderID, receipt.Position{})).State
+	}
+	// Ledger A seals F in the block that starts to apply F's parked steps.
+	c.submitRetirementOfF(ledgerC)
+	hasSentSealed := false
+	c.onBlock = func(output *blockOutput) {
+		for _, sent := range output.messages {
+			hasSentSealed = hasSentSealed || message.Kind(sent.encoded[0]) == message.KindSealed
+		}
+		if count := c.nodes[ledgerA].CountRecords().ParkedSteps; hasSentSealed && count > 0 {
+			t.Fatalf("%d steps are parked after Sealed, expected none", count)
+		}
+	}
+	c.deliverRoute(route{ledgerC, ledgerA}, len(c.queues[route{ledgerC, ledgerA}]))
+	c.advanceTime(0, label.Set{}, func() {})
+	if !hasSentSealed {
+		t.Error("ledger A has sent no Sealed")
+	}
+}
+
+func TestOwnRetirementIgnoresTheWorkOfEarlierBlocks(t *testing.T) {
+	c := newRetirementCase(t)
+	clear(c.honest) // The checker does not know the orders of signItems.
+	c.submitIncompleteSplits(ledgerF, []receipt.State{c.ofAlice})
+	c.nodes[ledgerF].ExhaustBudget()
+	c.submitRetirementOfF(ledgerF) // It compares two executions of the block.
+	c.deliverMessages()
+	if view := c.nodes[ledgerA].ReadReceipt(c.ofAlice.ID); view.Status != message.StatusActive {
+		t.Errorf("the input has status %v, expected ACTIVE", view.Status)
+	}
+}
