@@ -227,7 +227,7 @@ func (r *Replica) checkStorage() error {
 
 // adoptState updates what is derived from replicated state, after a commit or a snapshot's installation.
 func (r *Replica) adoptState() {
-	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.Ledger().NextTimer(), clock.Never
+	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.GetNextTimer(), clock.Never
 	r.updateLedgerTimer()
 	r.adoptManifest()
 	if r.engine.CommittedHeight() > 0 {

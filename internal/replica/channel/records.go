@@ -18,7 +18,7 @@ type peerState struct {
 	acknowledgedCount, acknowledgedBytes uint64
 	// acknowledgedHeight is the height of the block that sent the last acknowledged batch.
 	acknowledgedHeight uint64
-	// waitingSince is when the outbox last shrank or ceased to be empty.
+	// waitingSince is when the outbox last shrank or ceased to be empty, plus the gaps of ExcludeOutage.
 	waitingSince                 receipt.Timestamp
 	receivedCount, receivedBytes uint64
 	// linkedHeight is the peer's highest header that delivered batches, and

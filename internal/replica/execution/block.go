@@ -68,8 +68,12 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		Inputs: inputs, Events: events, time: block.Time, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
 
+	excludesOutages := ledger.HasHeartbeats(e.ledger.RulesVersion())
 	e.beginTransaction(inputs)
 	e.channels.BeginBlock(&e.committed.Header, block.Time)
+	if excludesOutages {
+		e.channels.ExcludeOutage(e.CommittedTime())
+	}
 	e.prepareBatches(inputs, func() {
 		batches := e.applyDeliveries(inputs)
 		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: inputs.RulesVersion}
@@ -93,6 +97,14 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		contents.StoreIn(&header)
 	}
 	return header
+}
+
+// GetNextTimer returns the earliest block time at which a block without inputs is due, or receipt.Never.
+func (e *Engine) GetNextTimer() receipt.Timestamp {
+	if !ledger.HasHeartbeats(e.ledger.RulesVersion()) {
+		return e.ledger.NextTimer()
+	}
+	return min(e.ledger.NextTimer(), e.channels.GetNextHeartbeatTime(e.CommittedTime()))
 }
 
 // applyDeliveries advances the channels and returns the batches that no earlier delivery had.

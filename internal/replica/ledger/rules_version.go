@@ -46,6 +46,9 @@ func getRequiredRulesVersion(kind message.RequestKind) uint8 {
 	}
 }
 
+// HasHeartbeats reports whether rulesVersion excludes a ledger's own outages from its peers' time to acknowledge.
+func HasHeartbeats(rulesVersion uint8) bool { return rulesVersion >= rulesVersion3 }
+
 // RulesVersion returns the version of the rules in effect.
 func (l *Ledger) RulesVersion() uint8 {
 	l.refreshCache()
