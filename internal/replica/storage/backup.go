@@ -113,11 +113,13 @@ func (c *directoryCopy) stagePinnedFile(pinned *pinnedDirectory, expected fileRe
 }
 
 func (c *directoryCopy) commitBackup(previous, next backupRecord) error {
+	// The next call refuses files without a record. With one, it copies those that are missing.
+	if previous.formatVersion == 0 {
+		previous = next
+	}
 	// The record of an earlier release lists no files, so the new ones would count as its own.
-	if previous.formatVersion > 0 {
-		if err := writeBackupRecord(c.target, previous); err != nil {
-			return err
-		}
+	if err := writeBackupRecord(c.target, previous); err != nil {
+		return err
 	}
 	if err := c.publishFiles(); err != nil {
 		return err

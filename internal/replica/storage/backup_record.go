@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// backupFileName holds a backupRecord. Replacing it commits a backup or its update.
+	// backupFileName holds a backupRecord. It precedes the files of a first backup, and replacing it commits an update.
 	backupFileName = "BACKUP"
 	backupMagic    = "TSRB"
 )

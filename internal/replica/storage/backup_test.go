@@ -86,3 +86,24 @@ func TestCloneIsCompleteOrHasNoState(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedFirstBackupCanBeRepeated(t *testing.T) {
+	source, _ := createCompactedSource(t)
+	expected, err := storage.Backup(source, memfs.New(1), ignoreProgress)
+	requireNoError(t, err)
+	for operationCount, err := 0, memfs.ErrInjected; err != nil; operationCount++ {
+		requireError(t, err, memfs.ErrInjected)
+		backup := memfs.New(uint64(operationCount))
+		backup.FailAfter(operationCount)
+		_, err = storage.Backup(source, backup, ignoreProgress)
+		backup.Crash()
+		actual, restoreErr := storage.Restore(backup, memfs.New(2), expected.Identity, ignoreProgress)
+		if restoreErr == nil && actual != expected {
+			t.Fatalf("after %d operations: restored %+v, expected an error or %+v", operationCount, actual, expected)
+		}
+		actual, restoreErr = storage.Restore(takeBackup(t, source, backup), memfs.New(2), expected.Identity, ignoreProgress)
+		if restoreErr != nil || actual != expected {
+			t.Fatalf("after %d operations and a repetition: restored %+v with error %v, expected %+v", operationCount, actual, restoreErr, expected)
+		}
+	}
+}
