@@ -75,11 +75,14 @@ post_order() {
   curl --silent --fail-with-body --header "Authorization: Bearer $(<profile/gateway/token)" --header "Idempotency-Key: $2" \
     --data "$3" "$gateway_url/v1/$1" | jq -c '{outcome, order_id, id: .receipts[0].id, version: .receipts[0].version}'
 }
+# Release b3ceb6e rejects from_owner, and later ones require it. A repeated idempotency key needs the same body.
+seller_fields='{}'
+if [[ $("$old_binary" transfer --help) == *--from-owner* ]]; then seller_fields='{from_owner: "alice"}'; fi
 post_orders() {
   for index in $(seq 20); do
     issued=$(post_order issue "issue-$index" '{"ledger": 0, "owner": "alice", "kind": "zinc/A", "quantity": "1t", "warrant": "G-'"$index"'"}')
     echo "$issued"
-    post_order transfer "trade-$index" "$(jq -c '{receipts: [.id], to_ledger: 1, to_owner: "bob"}' <<<"$issued")"
+    post_order transfer "trade-$index" "$(jq -c '{receipts: [.id], to_ledger: 1, to_owner: "bob"} + '"$seller_fields" <<<"$issued")"
   done
 }
 
