@@ -1,4 +1,4 @@
-# B87: the archive cannot rebuild the state (open)
+# B87: the archive could not rebuild the state
 
 **Found by:** a review of the documented limits.
 
@@ -8,9 +8,14 @@ simulator.
 **Cause:** Execution reads each delivery's acknowledgement, size, and its certificate's height and view. A compaction deletes them, along with every delivery
 that only acknowledges.
 
-**Fix:** None yet, and none was attempted. Existing archives lack those inputs. New ones could keep them, under the header's contents digest. The replay would
-then have to be a last resort, after the peers have shown that they have no snapshot.
+**Fix:** A compact entry keeps an outline of each delivery: the numbers and list lengths of its proof. A block of the original size follows from them, with
+zeros for hashes and signatures. A repair executes such blocks in short steps once peers have supplied no snapshot for 5 s, and compares each result with its
+header. Under rules version 3 the contents digest covers the outlines, so one peer can supply a missing block. Outlines of earlier rules are stored but not sent,
+so all releases still agree on those entries' digests.
 
-**Cost:** Not known.
+**What remains:** Release 9fe2ba7 has deleted these inputs from the blocks that it compacted, and a pruned archive lacks the first blocks. Both need a backup.
+A replay writes no snapshot at a compact block, because peers could not verify it. So a restart begins it again, and old data files stay until it ends.
 
-**Test:** `TestArchiveReplacesLostSnapshots` is expected to fail.
+**Cost:** About 16 bytes per delivery before compression, and a hash of each compact block that is sent to a peer. Neither was measured.
+
+**Test:** `TestArchiveReplacesLostSnapshots`, `TestExpandedBlockHasOriginalSizeAndContents`, and "hidden outlines" in `TestOneReplicaCannotForgeHistory`.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -14,30 +16,53 @@ import (
 // which keeps the header's format for other ledgers and clients. The start still detects a divergence.
 const writesDigestBytes = 8
 
-// ContentsDigest covers a block without its delivery proofs and acknowledgements. It is equal for its whole and compact forms.
+// ContentsDigest covers a block without the hashes and signatures of its delivery proofs. It is equal for its whole and compact forms.
 type ContentsDigest [len(proof.Hash{}) - writesDigestBytes]byte
 
 // ErrUnprovenBlock reports a compact block that its header does not prove.
 var ErrUnprovenBlock = errors.New("compact block is not proven by its header")
 
-// ComputeContentsDigest returns the digest of an encoded block.
-func ComputeContentsDigest(block []byte) ContentsDigest {
+// ComputeContentsDigest returns the digest of an encoded block that is whole, or a result of ExpandBlock.
+func ComputeContentsDigest(block []byte) ContentsDigest { return hashContents(removeAllProofs(block)) }
+
+func removeAllProofs(block []byte) (parts [][]byte, outlines []byte) {
 	var remover proofRemover
-	hasher := sha256.New()
-	hasher.Write([]byte("tessera/contents\x00"))
-	for _, part := range rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
+	parts = rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
 		delivery, err := proof.ParseDelivery(encoded)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, encoded
-		case len(delivery.Batches) == 0:
+		}
+		outlines = appendOutline(outlines, delivery)
+		if len(delivery.Batches) == 0 {
 			return nil, nil
 		}
 		return remover.removeProof(delivery)
-	}) {
+	})
+	return parts, outlines
+}
+
+func hashContents(parts [][]byte, outlines []byte) ContentsDigest {
+	hasher := sha256.New()
+	hasher.Write(codec.AppendBytes([]byte("tessera/contents\x00"), outlines))
+	for _, part := range parts {
 		hasher.Write(part)
 	}
 	return ContentsDigest(hasher.Sum(nil))
+}
+
+// HasCertifiedContents reports whether the header of a compact entry commits to its requests, messages
+// and ProofOutlines. It does not verify the certificate.
+func HasCertifiedContents(entry *storagetypes.Entry) bool {
+	certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+	parts, _ := removeAllProofs(entry.Block)
+	return err == nil && hashContents(parts, entry.ProofOutlines) == ContentsDigest(certified.Header.WritesDigest[writesDigestBytes:])
+}
+
+// RemoveUncertifiedOutlines gives an entry from before rules version 3 the form on which all releases agree.
+func RemoveUncertifiedOutlines(entry *storagetypes.Entry) {
+	if len(entry.ProofOutlines) > 0 && !HasCertifiedContents(entry) {
+		entry.ProofOutlines = nil
+	}
 }
 
 // StoreIn stores d in header, whose WritesDigest must be set.
@@ -64,14 +89,14 @@ func (v *BlockVerifier) AddTrustedBlock(height uint64, block []byte) {
 	v.remover.compactBlock(block)
 }
 
-// VerifyBlock checks that block has exactly the requests and messages of a verified header, and that
+// VerifyBlock checks that the block of entry has exactly the requests and messages of a verified header, and that
 // RestoreProof can prove each message. After an error, v must not be used again.
-func (v *BlockVerifier) VerifyBlock(header *proof.Header, block []byte) (err error) {
-	if ComputeContentsDigest(block) != ContentsDigest(header.WritesDigest[writesDigestBytes:]) {
+func (v *BlockVerifier) VerifyBlock(header *proof.Header, entry *storagetypes.Entry) (err error) {
+	if !HasCertifiedContents(entry) {
 		return fmt.Errorf("%w: height %d has other contents, or precedes the rules that commit to them", ErrUnprovenBlock, header.Height)
 	}
 	v.maybeStartWindow(header.Height)
-	rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
+	rewriteDeliveries(entry.Block, func(encoded []byte) (prefix, suffix []byte) {
 		// The digest covers every byte of a delivery that does not decode.
 		if delivery, parseErr := proof.ParseDelivery(encoded); parseErr == nil && !v.isProven(delivery, header) {
 			err = fmt.Errorf("%w: height %d has an unproven delivery", ErrUnprovenBlock, header.Height)

@@ -24,8 +24,8 @@ func sumBytes(parts [][]byte) (sizeBytes int) {
 func (e *SplitEntry) countBytes() int { return e.SizeBytes() + sumBytes(e.BlockParts) }
 
 // IterateSplitEntries yields the compact entries from lastHeight down to firstHeight, which
-// is at least 1, or up to the first error. They are equal on all replicas, whichever form
-// readEntry returns. It also reads the heights up to GetWindowEnd(lastHeight).
+// is at least 1, or up to the first error. After RemoveUncertifiedOutlines they are equal on all
+// replicas, whichever form readEntry returns. It also reads the heights up to GetWindowEnd(lastHeight).
 func IterateSplitEntries(firstHeight, lastHeight uint64, readEntry func(height uint64) (storagetypes.Entry, error)) iter.Seq2[SplitEntry, error] {
 	return func(yield func(SplitEntry, error) bool) {
 		var remover proofRemover
@@ -39,6 +39,9 @@ func IterateSplitEntries(firstHeight, lastHeight uint64, readEntry func(height u
 				remover.startWindow()
 			}
 			parts := remover.compactBlock(entry.Block)
+			if !entry.IsCompact {
+				entry.ProofOutlines = remover.outlines
+			}
 			entry.IsCompact, entry.Block = true, nil
 			entry.Fingerprints = nil // The index derives its keys from the contents.
 			if height <= lastHeight && !yield(SplitEntry{entry, parts}, nil) {

@@ -94,7 +94,7 @@ func (e *FrameEncoder) encodeEntry(entry *SplitEntry) {
 	e.fields.encodeOrderIDs(&e.hasher)
 	e.orderIDs = append(e.orderIDs, e.fields.text[start:]...)
 	e.encodeRecord((*fieldScanner).scanEvents, entry.Events)
-	e.encodeRecord(func(s *fieldScanner) { s.scanOpaque(s.end - s.offset) }, entry.Fingerprints)
+	e.encodeRecord(func(s *fieldScanner) { s.skipFixed(s.end - s.offset) }, entry.ProofOutlines)
 }
 
 func (e *FrameEncoder) encodeRecord(scan func(*fieldScanner), record []byte, furtherParts ...[]byte) {
@@ -199,7 +199,7 @@ func (d *FrameDecoder) DecodeInto(decoded *DecodedFrame, frame []byte) error {
 		entry := storagetypes.Entry{Height: reader.ReadUvarint(), Time: int64(reader.ReadUvarint()), IsCompact: true}
 		entry.CertifiedHeader, entry.Block = reader.ReadBytes(), reader.ReadBytes()
 		reader.ReadBytes() // the derived order IDs
-		entry.Events, entry.Fingerprints = reader.ReadBytes(), reader.ReadBytes()
+		entry.Events, entry.ProofOutlines = reader.ReadBytes(), reader.ReadBytes()
 		decoded.Entries = append(decoded.Entries, entry)
 	}
 	slices.Reverse(decoded.Entries)

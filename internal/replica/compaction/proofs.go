@@ -51,6 +51,8 @@ type proofRemover struct {
 	// successors has the start of each sender's next delivery, if the previous one may depend on it.
 	successors map[label.LedgerID]channelPosition
 	prefix     []byte
+	// outlines are those of the deliveries in the last input of compactBlock.
+	outlines []byte
 }
 
 func (r *proofRemover) startWindow() { r.successors = map[label.LedgerID]channelPosition{} }
@@ -58,6 +60,7 @@ func (r *proofRemover) startWindow() { r.successors = map[label.LedgerID]channel
 // compactBlock returns the parts of the compact block. It keeps a block that does not decode, which was executed as an empty one.
 func (r *proofRemover) compactBlock(encoded []byte) [][]byte {
 	loadIntoCache(encoded)
+	r.outlines = nil
 	return rewriteDeliveries(encoded, r.compactDelivery)
 }
 
@@ -111,6 +114,7 @@ func (r *proofRemover) compactDelivery(encoded []byte) (prefix, suffix []byte) {
 		clear(r.successors) // RestoreProof cannot read past this block.
 		return nil, encoded
 	}
+	r.outlines = appendOutline(r.outlines, delivery)
 	if len(delivery.Batches) == 0 {
 		return nil, nil
 	}

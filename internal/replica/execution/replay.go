@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -56,12 +58,32 @@ func (e *Engine) PreparePayload(encoded []byte) *Inputs {
 // ReplayBlock executes and commits a certified block, and releases inputs. If the parent
 // or the result differs from certified, it halts the loop and returns nil.
 func (e *Engine) ReplayBlock(block *consensus.Block, inputs *Inputs, certified *proof.CertifiedHeader) *Result {
+	return e.replayWithDigest(block, block.Hash(), inputs, certified)
+}
+
+// ReplayCompactEntry is ReplayBlock for a trusted entry of the archive. It returns an error,
+// and changes nothing, if entry lacks inputs of the execution.
+func (e *Engine) ReplayCompactEntry(entry *storagetypes.Entry) error {
+	certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+	if err != nil {
+		return err
+	}
+	block, err := compaction.ExpandBlock(&certified.Header, entry.Block, entry.ProofOutlines)
+	if err != nil {
+		return err
+	}
+	e.replayWithDigest(block, certified.Header.InputsDigest, e.DecodePayload(block.Payload), &certified)
+	return nil
+}
+
+func (e *Engine) replayWithDigest(block *consensus.Block, inputsDigest proof.Hash, inputs *Inputs, certified *proof.CertifiedHeader) *Result {
 	if e.CommittedHeight() > 0 && certified.Header.Parent != e.committed.Header.Hash() {
 		e.loop.Halt(fmt.Errorf("%w: the replayed block %d has parent %x, expected %x",
 			consensus.ErrForked, block.Height, certified.Header.Parent, e.committed.Header.Hash()))
 		return nil
 	}
 	header := e.ExecuteBlock(block, inputs)
+	header.InputsDigest = inputsDigest
 	if header != certified.Header {
 		e.loop.Halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, block.Height))
 		return nil

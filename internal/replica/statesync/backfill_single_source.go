@@ -60,7 +60,7 @@ func SelectProvenEntries(keyring *proof.Keyring, height uint64, entries []storag
 		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
 		header, events := &certified.Header, blockdata.Events{Encoded: entry.Events}
 		if err != nil || entry.Height != height-uint64(index) || entry.Time != int64(header.Time) || !hasPlausibleEventCount(entry.Events) ||
-			events.BuildTree() != nil || events.Root() != header.EventsRoot || entry.IsCompact && verifier.VerifyBlock(header, entry.Block) != nil {
+			events.BuildTree() != nil || events.Root() != header.EventsRoot || entry.IsCompact && verifier.VerifyBlock(header, &entry) != nil {
 			break
 		}
 		entry.Fingerprints = nil // No header covers them, and the index derives its keys from the contents.

@@ -18,6 +18,7 @@ type Replayer interface {
 	CommittedHeight() uint64
 	PreparePayload(encoded []byte) *execution.Inputs
 	ReplayBlock(block *consensus.Block, inputs *execution.Inputs, certified *proof.CertifiedHeader) *execution.Result
+	ReplayCompactEntry(entry *storagetypes.Entry) error
 	ReplayLog(store archive.Store, lastHeight uint64) error
 }
 
@@ -25,13 +26,15 @@ type Replayer interface {
 type RepairStore interface {
 	archive.Store
 	CommittedHeight() uint64
+	ReadEntry(height uint64) (storagetypes.Entry, error)
 	FillGap(entries []storagetypes.Entry) error
 	// NextTask returns slow work for a background thread, or nil.
 	NextTask() func()
 	Err() error
 }
 
-// LogRepair is a replay that waits for peers to supply blocks that the log has lost.
+// LogRepair is a replay that waits for peers to supply blocks that the log has lost,
+// and executes the archive if they have no snapshot.
 // The log still has the replica's last vote, so the repair needs no quorum, unlike a
 // recovery. Until it ends, the replica only exchanges blocks and snapshots.
 type LogRepair struct {
@@ -45,11 +48,16 @@ type LogRepair struct {
 	// fetched holds the executed entries that are not stored yet, in ascending order.
 	fetched      []storagetypes.Entry
 	fetchedBytes int
+
+	startTime clock.Instant
+	// isReplayingArchive reports that the last step has executed compact blocks, and archiveErr why it could not.
+	isReplayingArchive bool
+	archiveErr         error
 }
 
 // NewLogRepair starts a repair after the committed block of replayer.
 func NewLogRepair(loop *eventloop.Loop, replayer Replayer, store RepairStore, loader *Loader) *LogRepair {
-	return &LogRepair{loop: loop, replayer: replayer, store: store, loader: loader}
+	return &LogRepair{loop: loop, replayer: replayer, store: store, loader: loader, startTime: loop.Now()}
 }
 
 // CheckReady returns what the repair waits for, or nil if r is nil.
@@ -57,7 +65,14 @@ func (r *LogRepair) CheckReady() error {
 	if r == nil {
 		return nil
 	}
-	return fmt.Errorf("recovering a damaged log: waiting for a peer that has block %d of %d", r.getNextHeight(), r.store.CommittedHeight())
+	if r.isReplayingArchive {
+		return fmt.Errorf("recovering without a snapshot: replaying the archive at block %d of %d", r.getNextHeight(), r.store.CommittedHeight())
+	}
+	err := fmt.Errorf("recovering a damaged log: waiting for a peer that has block %d of %d", r.getNextHeight(), r.store.CommittedHeight())
+	if r.archiveErr != nil {
+		return fmt.Errorf("%w: %w", err, r.archiveErr)
+	}
+	return err
 }
 
 func (r *LogRepair) getNextHeight() uint64 { return r.replayer.CommittedHeight() + 1 }
@@ -70,6 +85,9 @@ func (r *LogRepair) FetchMissing() clock.Instant {
 	}
 	retryTime, err := r.loader.syncer.AdvanceRepair(r.loop.Now(), r.missingHeight, r.loader.config.MaxLagBlocks)
 	r.loop.Halt(err)
+	if r.isReplayingArchive {
+		return r.loop.Now()
+	}
 	return retryTime
 }
 
@@ -82,7 +100,8 @@ func (r *LogRepair) ContinueReplay() (isComplete bool) {
 		r.loop.Halt(r.executeFetchedEntry(entry))
 	}
 	height := r.getNextHeight()
-	if r.loop.Err() != nil || height == r.missingHeight {
+	r.isReplayingArchive = r.maybeReplayArchive()
+	if r.loop.Err() != nil || r.getNextHeight() == r.missingHeight {
 		return false
 	}
 	err := r.replayUntilGap()

@@ -120,7 +120,9 @@ func ParseMessage(encoded []byte) (*Message, error) {
 	m.Entries = make([]storagetypes.Entry, r.ReadCount("entry", maxEntriesPerFetch))
 	for index := range m.Entries {
 		m.Entries[index].Decode(&r)
-		m.Entries[index].IsCompact = m.Kind == KindCompactEntries
+		if m.Kind == KindCompactEntries {
+			m.Entries[index].MarkCompact()
+		}
 	}
 	m.Digests, m.Data = r.ReadHashes(nil, "digest", maxEntriesPerFetch), r.ReadBytes()
 	return m, r.Finish()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -18,6 +19,9 @@ type entryRepair struct {
 	// responders have answered the last request; each gets one verification per request.
 	responders proof.SignerSet
 	entry      *storagetypes.Entry
+	// The same for the compact form, which is requested after a timeout. Its events and delivery proofs are not verified.
+	compactResponders proof.SignerSet
+	compactEntry      *storagetypes.Entry
 }
 
 // AdvanceRepair replaces Advance while the replica's log lacks the block at height.
@@ -46,21 +50,31 @@ func (s *Syncer) AdvanceRepair(now clock.Instant, height, maxLagBlocks uint64) (
 }
 
 func (s *Syncer) requestRepairEntry(now clock.Instant, height uint64, timeout time.Duration) {
+	needsCompactForm := timeout > minRequestTimeout || s.repair.compactEntry != nil
 	s.repair = entryRepair{height: height, requestTime: now, timeout: timeout}
 	for peer := range s.iteratePeers {
 		s.sendRequest(peer, &Message{Kind: KindEntriesRequest, Height: height, Count: 1})
+		if needsCompactForm {
+			s.sendRequest(peer, &Message{Kind: KindCompactEntriesRequest, Height: height, Count: 1})
+		}
 	}
 }
 
 func (s *Syncer) handleRepairResponse(from uint8, response *Message) {
 	repair := &s.repair
-	if repair.height == 0 || repair.entry != nil || repair.responders.Contains(from) ||
-		len(response.Entries) != 1 || response.Entries[0].Height != repair.height {
+	if repair.height == 0 || len(response.Entries) != 1 || response.Entries[0].Height != repair.height {
 		return
 	}
-	repair.responders |= 1 << from
-	if s.host.VerifyCertificates(response.Entries) == nil {
-		repair.entry = &response.Entries[0]
+	entry, responders, accepted := &response.Entries[0], &repair.responders, &repair.entry
+	if entry.IsCompact {
+		responders, accepted = &repair.compactResponders, &repair.compactEntry
+	}
+	if *accepted != nil || responders.Contains(from) {
+		return
+	}
+	*responders |= 1 << from
+	if s.host.VerifyCertificates(response.Entries) == nil && (!entry.IsCompact || compaction.HasCertifiedContents(entry)) {
+		*accepted = entry
 	}
 }
 

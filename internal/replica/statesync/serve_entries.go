@@ -40,6 +40,7 @@ func collectEntries(source iter.Seq2[storagetypes.Entry, error]) (entries []stor
 		if err != nil {
 			break
 		}
+		compaction.RemoveUncertifiedOutlines(&entry)
 		entries, sizeBytes = append(entries, entry), sizeBytes+entry.SizeBytes()
 		if sizeBytes >= entryBytesPerFetch {
 			break

@@ -129,6 +129,10 @@ func (t *snapshotTask) writeSnapshotFile(writeChunks func(write func([]byte) err
 	if err != nil {
 		return err
 	}
+	if entry.IsCompact { // Peers could not check it against its header.
+		t.skipCause = errors.New("the block is compacted")
+		return nil
+	}
 	file, err := t.config.Store.CreateSnapshot(entry, t.config.Keyring.EncodeEpochChain(t.ledger))
 	if err != nil {
 		return err

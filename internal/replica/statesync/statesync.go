@@ -99,13 +99,10 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 		s.fetcher.handleDescription(now, message)
 	case KindChunk:
 		s.fetcher.handleChunk(now, from, message)
-	case KindEntries, KindDigests:
+	case KindEntries, KindDigests, KindCompactEntries, KindCompactDigests:
 		s.backfill.handleResponse(from, message)
 		s.handleForkCheckResponse(from, message)
 		s.handleRepairResponse(from, message)
-	case KindCompactEntries, KindCompactDigests:
-		s.backfill.handleResponse(from, message)
-		s.handleForkCheckResponse(from, message)
 	case KindFragmentRequest:
 		s.handleFragmentRequest(now, from, message)
 	case KindFragment:

@@ -93,7 +93,7 @@ func copyEntry(frame *compaction.DecodedFrame, height uint64, parts entryParts) 
 		entry.Block = bytes.Clone(source.Block)
 	}
 	if parts&partCommit != 0 {
-		entry.CertifiedHeader, entry.Events, entry.Fingerprints = bytes.Clone(source.CertifiedHeader), bytes.Clone(source.Events), bytes.Clone(source.Fingerprints)
+		entry.CertifiedHeader, entry.Events, entry.ProofOutlines = bytes.Clone(source.CertifiedHeader), bytes.Clone(source.Events), bytes.Clone(source.ProofOutlines)
 	}
 	return entry
 }

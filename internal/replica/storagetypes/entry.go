@@ -30,15 +30,30 @@ type Entry struct {
 	Events          []byte
 	// Fingerprints is the stored form of the index keys.
 	Fingerprints []byte
-	// IsCompact reports that Block may lack delivery proofs, so that it can be neither
-	// executed nor checked against its header. It is not encoded.
+	// ProofOutlines replaces Fingerprints in a compact entry. It has what execution needs of the
+	// delivery proofs, from the last one on. Before rules version 3, a replica may lack it.
+	ProofOutlines []byte
+	// IsCompact reports that Block may lack delivery proofs, so that its hash is not that
+	// of its header. It is not encoded.
 	IsCompact bool
+}
+
+// MarkCompact follows the Decode of a compact entry.
+func (e *Entry) MarkCompact() {
+	e.IsCompact, e.ProofOutlines, e.Fingerprints = true, e.Fingerprints, nil
+}
+
+func (e *Entry) getLastField() []byte {
+	if e.IsCompact {
+		return e.ProofOutlines
+	}
+	return e.Fingerprints
 }
 
 // AppendTo appends the canonical encoding.
 func (e *Entry) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), uint64(e.Time))
-	for _, field := range [...][]byte{e.Block, e.CertifiedHeader, e.Events, e.Fingerprints} {
+	for _, field := range [...][]byte{e.Block, e.CertifiedHeader, e.Events, e.getLastField()} {
 		buffer = codec.AppendBytes(buffer, field)
 	}
 	return buffer
@@ -46,24 +61,27 @@ func (e *Entry) AppendTo(buffer []byte) []byte {
 
 // Decode reads the canonical encoding, aliasing the input.
 func (e *Entry) Decode(r *codec.Reader) {
-	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), false}
+	*e = Entry{r.ReadUvarint(), int64(r.ReadUvarint()), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), r.ReadBytes(), nil, false}
 }
 
 // Clone returns a copy that shares no memory with e.
 func (e *Entry) Clone() Entry {
-	return Entry{e.Height, e.Time, slices.Clone(e.Block), slices.Clone(e.CertifiedHeader), slices.Clone(e.Events), slices.Clone(e.Fingerprints), e.IsCompact}
+	return Entry{
+		e.Height, e.Time, slices.Clone(e.Block), slices.Clone(e.CertifiedHeader), slices.Clone(e.Events),
+		slices.Clone(e.Fingerprints), slices.Clone(e.ProofOutlines), e.IsCompact,
+	}
 }
 
 // SizeBytes returns the total length of the variable fields.
 func (e *Entry) SizeBytes() int {
-	return len(e.Block) + len(e.CertifiedHeader) + len(e.Events) + len(e.Fingerprints)
+	return len(e.Block) + len(e.CertifiedHeader) + len(e.Events) + len(e.getLastField())
 }
 
 // Digest covers the fields on which replicas agree.
 func (e *Entry) Digest() [32]byte {
 	hash := sha256.New()
 	hash.Write(binary.AppendUvarint(binary.AppendUvarint([]byte("tessera/entry"), e.Height), uint64(e.Time)))
-	for _, field := range [...][]byte{e.Block, e.Events, e.Fingerprints} {
+	for _, field := range [...][]byte{e.Block, e.Events, e.getLastField()} {
 		hash.Write(codec.AppendCount(nil, len(field)))
 		hash.Write(field)
 	}

@@ -123,6 +123,7 @@ func (s *Simulation) checkArchives(ledger label.LedgerID) {
 				continue // The monitor reports an unreadable block.
 			}
 			s.Coverage["archive.CompactEntry"]++
+			compaction.RemoveUncertifiedOutlines(&entry)
 			expected, isChecked := digests[height]
 			digests[height] = entry.Digest()
 			if isChecked && expected != digests[height] {

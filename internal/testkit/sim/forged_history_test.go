@@ -39,6 +39,7 @@ var historyForgeries = map[string]func(*storagetypes.Entry){
 	"time":              func(entry *storagetypes.Entry) { entry.Time++ },
 	"height":            func(entry *storagetypes.Entry) { entry.Height-- },
 	"hidden events":     func(entry *storagetypes.Entry) { entry.Events = nil },
+	"hidden outlines":   func(entry *storagetypes.Entry) { entry.ProofOutlines = nil },
 	"repeated events":   func(entry *storagetypes.Entry) { entry.Events = bytes.Repeat(entry.Events, 2) },
 	"hidden requests":   forgePayload(func(p *blockdata.Payload) { p.Requests = nil }),
 	"added request":     forgePayload(func(p *blockdata.Payload) { p.Requests = append(p.Requests, []byte{1}) }),

@@ -5,13 +5,16 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // restartWithoutFiles removes the node's files whose names end in suffix.
 func (s scenario) restartWithoutFiles(nodes []*Node, suffix string) {
 	ApplyToNodes(nodes, (*Node).Kill)
+	s.removeFiles(nodes, suffix)
+	ApplyToNodes(nodes, (*Node).Start)
+}
+
+func (s scenario) removeFiles(nodes []*Node, suffix string) {
 	for _, node := range nodes {
 		names, _ := node.Disk.List()
 		for _, name := range names {
@@ -20,7 +23,6 @@ func (s scenario) restartWithoutFiles(nodes []*Node, suffix string) {
 			}
 		}
 	}
-	ApplyToNodes(nodes, (*Node).Start)
 }
 
 func TestHistoryOfOneReplicaIsCopied(t *testing.T) {
@@ -43,13 +45,29 @@ func TestHistoryOfOneReplicaIsCopied(t *testing.T) {
 }
 
 func TestArchiveReplacesLostSnapshots(t *testing.T) {
-	knownbug.ExpectFailure(t, "waiting for a peer that has block 1 ", func(t *testing.T) {
-		runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
-			s.issueToSource()
-			s.compactHistory(source)
-			s.restartWithoutFiles(s.Replicas(source), ".snapshot")
-			s.RunFor(time.Minute)
-			s.expect(s.Replicas(source)[0].Status().Ready, "the ledger has not replayed its archive")
-		})
-	})
+	for _, suffix := range []string{".snapshot", ".data"} {
+		for _, hasGaps := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s gaps=%t", suffix, hasGaps), func(t *testing.T) {
+				runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
+					s.issueToSource()
+					s.compactHistory(source)
+					nodes := s.Replicas(source)
+					ApplyToNodes(nodes, (*Node).Kill)
+					s.removeFiles(nodes, suffix)
+					if hasGaps {
+						s.removeFiles(nodes[1:], ".archive")
+					}
+					ApplyToNodes(nodes, (*Node).Start)
+					s.WaitUntil(time.Minute, func() error {
+						for _, node := range nodes {
+							if !node.Status().Ready {
+								return fmt.Errorf("replica %s has not replayed the archive", node)
+							}
+						}
+						return nil
+					})
+				})
+			})
+		}
+	}
 }
