@@ -9,8 +9,9 @@ Found by an independent test with disk and process faults. After one bit changed
 to `last-commit` before the write is acknowledged. A read-only open compares the three before anything changes. A plain counter would not
 do: the newest log can survive while older tables are lost. A store without numbers must have a manifest that reads to its end.
 
-**Cost and limits.** Two syncs in sequence per group of writes, and the log is replayed twice at a start. Damage to the end of a log that
-9fe2ba7 wrote cannot be told from a torn write. The way out of a damaged store is a backup; there is no repair.
+**Cost and limits.** Two syncs in sequence per group of writes, and the log is replayed twice at a start. In a log that 9fe2ba7
+wrote, an invalid record counts as damage if it was written completely. A truncation, a zeroed sector, or damage to a record's length or log
+number near the end still passes for a torn write. A power loss that leaves old data inside such a record causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
 
-**Tests.** `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`,
+**Tests.** `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`, `TestDamagedLogTailOfFirstReleaseUnbindsNoKey`,
 `TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.

@@ -48,26 +48,50 @@ func writeFirstReleaseFiles(t *testing.T, record Record, isFlushed bool) map[str
 }
 
 func TestDamagedLogTailOfFirstReleaseUnbindsNoKey(t *testing.T) {
+	record := newRecord(time.Now())
+	files := writeFirstReleaseFiles(t, record, false)
+	for path, content := range files {
+		if offset := bytes.LastIndex(content, record.OrderID[:]); filepath.Ext(path) == ".log" && offset >= 0 {
+			files[path] = flipBit(content, offset)
+		}
+	}
+	expectRecordsOrErrors(t, files, map[string]Record{"key": record})
+}
+
+func TestDamagedTableFooterOfFirstReleaseCausesNoPanic(t *testing.T) {
+	const versionOffsetFromEnd = 12
+	record := newRecord(time.Now())
+	files := writeFirstReleaseFiles(t, record, true)
+	for path, content := range files {
+		if filepath.Ext(path) == ".sst" {
+			files[path] = flipBit(content, len(content)-versionOffsetFromEnd)
+		}
+	}
+	expectRecordsOrErrors(t, files, map[string]Record{"key": record})
+}
+
+func TestTornLogTailOfFirstReleaseOpens(t *testing.T) {
+	record := newRecord(time.Now())
+	for _, zeroCount := range []int{0, 4096} {
+		files := writeFirstReleaseFiles(t, record, false)
+		for path, content := range files {
+			offset := bytes.LastIndex(content, record.OrderID[:])
+			if filepath.Ext(path) == ".log" && offset >= 0 {
+				files[path] = append(content[:offset], make([]byte, zeroCount)...)
+			}
+		}
+		store := New(writeFiles(t, files))
+		checkError(t, errors.Join(store.CheckHealth(t.Context()), store.Close()))
+	}
+}
+
+func TestTruncatedLogOfFirstReleaseUnbindsNoKey(t *testing.T) {
 	knownbug.ExpectFailure(t, `key has the records \[\]`, func(t *testing.T) {
 		record := newRecord(time.Now())
 		files := writeFirstReleaseFiles(t, record, false)
 		for path, content := range files {
-			if offset := bytes.LastIndex(content, record.OrderID[:]); filepath.Ext(path) == ".log" && offset >= 0 {
-				files[path] = flipBit(content, offset)
-			}
-		}
-		expectRecordsOrErrors(t, files, map[string]Record{"key": record})
-	})
-}
-
-func TestDamagedTableFooterOfFirstReleaseCausesNoPanic(t *testing.T) {
-	knownbug.ExpectFailure(t, `panic|fatal error`, func(t *testing.T) {
-		const versionOffsetFromEnd = 12
-		record := newRecord(time.Now())
-		files := writeFirstReleaseFiles(t, record, true)
-		for path, content := range files {
-			if filepath.Ext(path) == ".sst" {
-				files[path] = flipBit(content, len(content)-versionOffsetFromEnd)
+			if filepath.Ext(path) == ".log" {
+				files[path] = content[:len(content)/2]
 			}
 		}
 		expectRecordsOrErrors(t, files, map[string]Record{"key": record})

@@ -48,6 +48,10 @@ func readCommitSummary(directory string, options *pebble.Options) (summary commi
 	case !description.Exists:
 		return summary, checkNoDataFiles(options.FS, directory)
 	}
+	err = checkFiles(options.FS, directory, ".sst", checkTableVersion)
+	if err != nil {
+		return summary, err
+	}
 	options = options.Clone()
 	options.ReadOnly = true
 	db, err := pebble.Open(directory, options)
@@ -57,7 +61,7 @@ func readCommitSummary(directory string, options *pebble.Options) (summary commi
 	value, err := readValue(db, []byte{prefixCommitSummary})
 	err = errors.Join(err, summary.MergeNewer(value), db.Close())
 	if err == nil && summary.count == 0 { // The first release of the store did not number its commits.
-		err = checkManifest(options.FS, description.ManifestFilename)
+		err = errors.Join(checkManifest(options.FS, description.ManifestFilename), checkFiles(options.FS, directory, ".log", checkLogTail))
 	}
 	return summary, err
 }
@@ -72,6 +76,14 @@ func checkNoDataFiles(fileSystem vfs.FS, directory string) error {
 	return err
 }
 
+func skipRecord(reader *record.Reader) error {
+	content, err := reader.Next()
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	return err
+}
+
 // checkManifest returns an error unless each record of the manifest at path is valid.
 func checkManifest(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.Open(path)
@@ -80,11 +92,7 @@ func checkManifest(fileSystem vfs.FS, path string) error {
 	}
 	defer file.Close()
 	for reader := record.NewReader(file, 0); err == nil; {
-		var content io.Reader
-		content, err = reader.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, content)
-		}
+		err = skipRecord(reader)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

@@ -1,0 +1,125 @@
+package orderstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
+)
+
+// The store's first release wrote neither commit numbers nor checksums of table footers. These checks replace them.
+
+const (
+	// A table ends with its version (4 bytes) and a magic number (8).
+	tableVersionOffsetFromEnd = 12
+	// A chunk of a log starts with its checksum (4 bytes), length (2), type (1) and log number (4).
+	chunkLengthOffset, chunkTypeOffset, chunkLogNumberOffset, shortHeaderBytes = 4, 6, 7, 11
+	// The types from minLongHeaderType on add a synced offset (8). A new database's first log does not use them.
+	minLongHeaderType, longHeaderBytes = 9, 19
+	logBlockBytes                      = 32 << 10
+	sectorBytes                        = 512
+)
+
+// checkFiles calls check for each file in directory that has extension.
+func checkFiles(fileSystem vfs.FS, directory, extension string, check func(name string, content *io.SectionReader) error) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if filepath.Ext(name) != extension {
+			continue
+		}
+		file, err := fileSystem.Open(filepath.Join(directory, name))
+		if err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if err == nil {
+			err = check(name, io.NewSectionReader(file, 0, info.Size()))
+		}
+		err = errors.Join(err, file.Close())
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// checkTableVersion refuses a version that no release has written, because Pebble would misread the blocks and panic.
+// It accepts an unfinished table, which a crash can leave.
+func checkTableVersion(name string, content *io.SectionReader) error {
+	var tail [tableVersionOffsetFromEnd]byte
+	_, _ = content.ReadAt(tail[:], content.Size()-tableVersionOffsetFromEnd) // Pebble reports an unreadable footer.
+	magic, minVersion := sstable.TableFormatPebblev5.AsTuple()
+	version := binary.LittleEndian.Uint32(tail[:])
+	if bytes.HasSuffix(tail[:], []byte(magic)) && version < minVersion {
+		return fmt.Errorf("%s has table version %d, expected at least %d", name, version, minVersion)
+	}
+	return nil
+}
+
+// checkLogTail returns an error if the log's first invalid record was written completely, which an interrupted write cannot explain.
+func checkLogTail(name string, content *io.SectionReader) error {
+	logNumber, _, isLog := wal.ParseLogFilename(name)
+	data, err := io.ReadAll(content)
+	if !isLog || err != nil {
+		return err
+	}
+	offset := 0
+	for reader := newLogReader(record.NewReader, data, logNumber); err == nil; {
+		offset = int(reader.Offset())
+		err = skipRecord(reader)
+	}
+	if !errors.Is(err, io.EOF) && isRecordComplete(data, offset, uint32(logNumber)) {
+		return fmt.Errorf("%s has an invalid record at offset %d", name, offset)
+	}
+	return nil
+}
+
+// newLogReader is generic because Pebble does not export the type of the log number that newReader takes.
+func newLogReader[N ~uint64](newReader func(io.Reader, N) *record.Reader, log []byte, logNumber wal.NumWAL) *record.Reader {
+	return newReader(bytes.NewReader(log), N(logNumber))
+}
+
+// isRecordComplete reports whether the log has all chunks of the record at offset, with no unwritten sector.
+// A reused file has old data instead of zeros, so the record must also end the file or precede a header of this log.
+func isRecordComplete(log []byte, offset int, logNumber uint32) bool {
+	chunkHeaderBytes := shortHeaderBytes
+	if len(log) > chunkTypeOffset && log[chunkTypeOffset] >= minLongHeaderType {
+		chunkHeaderBytes = longHeaderBytes
+	}
+	hasLogNumber := func(offset int, expected uint32) bool {
+		return bytes.HasPrefix(log[min(offset+chunkLogNumberOffset, len(log)):], binary.LittleEndian.AppendUint32(nil, expected))
+	}
+	skipPadding := func(offset int) int {
+		return max(offset, (offset+chunkHeaderBytes-1)/logBlockBytes*logBlockBytes)
+	}
+	offset = skipPadding(offset)
+	for hasLogNumber(offset, logNumber) {
+		end := offset + chunkHeaderBytes + int(binary.LittleEndian.Uint16(log[offset+chunkLengthOffset:]))
+		if end > len(log) || hasZeroSector(log[offset/sectorBytes*sectorBytes:end]) {
+			return false
+		}
+		offset = skipPadding(end)
+		if offset%logBlockBytes != 0 { // Only a chunk that fills its block can have a continuation.
+			// A closed log ends with a header that has the next log number.
+			return offset == len(log) || hasLogNumber(offset, logNumber) || hasLogNumber(offset, logNumber+1)
+		}
+	}
+	return false
+}
+
+func hasZeroSector(data []byte) bool {
+	for sector := range slices.Chunk(data, sectorBytes) {
+		if slices.Max(sector) == 0 {
+			return true
+		}
+	}
+	return false
+}
