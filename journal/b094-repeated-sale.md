@@ -1,11 +1,14 @@
-# B94: the command line signs a repeated sale with the first buyer's key (open)
+# B94: the command line signed a repeated sale with the first buyer's key
 
 **Found by** a review of the manual.
 
-**Symptom.** In a profile with several keys, a second `transfer --to-owner` without `--from-owner` is `SAVED`, and takes the first buyer's receipt.
+**Symptom.** In a profile with several keys, a second `transfer --to-owner` without `--from-owner` was `SAVED`, and took the first buyer's receipt.
+`merge` and `order sign --yes` did the same.
 
-**Cause.** The command line sets the wallet's `InfersSeller`.
+**Cause.** The command line was exempt from the gateway's rule that a sale names its seller.
 
-**State.** Not yet attempted. The fix is the gateway's rule, which breaks scripts that omit the flag.
+**Fix.** The exemption is gone.
 
-**Test.** `TestRepeatedSaleIsNotSignedWithTheBuyersKey` shows it on real processes, and is expected to fail.
+**Test.** `TestRepeatedSaleIsNotSignedWithTheBuyersKey`, on real processes.
+
+**Cost.** Scripts that sell from a profile with several keys must add `--from-owner`, or `--key` to `order sign`.

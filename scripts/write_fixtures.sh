@@ -36,7 +36,7 @@ redeemed=$(issue_copper 0 W3)
 merged=$(run_tessera merge "$(issue_copper 0 W4)" "$(issue_copper 1 W5)" --to-ledger 1 --quiet)
 parts=$(run_tessera split "$merged" --quantity 30t --quiet)
 run_tessera transfer "$endorsed" --to-ledger 2
-run_tessera transfer "$endorsed" --to-ledger 1 --to-owner bob --confirmed
+run_tessera transfer "$endorsed" --to-ledger 1 --from-owner alice --to-owner bob --confirmed
 run_tessera endorse "$endorsed"
 run_tessera transfer "$tainted" --to-ledger 0 --confirmed
 run_tessera redeem "$redeemed"

@@ -80,7 +80,6 @@ func (d *demo) runOnTemporaryNetwork(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.Close()
-	d.wallet.InfersSeller = true
 	for _, name := range []string{"alice", "bob", "carol"} {
 		if _, err := d.profile.CreateKey(name); err != nil {
 			return err
@@ -98,8 +97,10 @@ func (d *demo) getName(ledger label.LedgerID) string {
 	return d.client.Manifest().DescribeLedger(ledger)
 }
 
-func (d *demo) newTransfer(destination label.LedgerID, owner string) *wallet.Transfer {
-	return &wallet.Transfer{Receipts: []string{d.receiptID}, ToLedger: wallet.LedgerName(fmt.Sprint(destination)), ToOwner: wallet.OwnerName(owner)}
+func (d *demo) newTransfer(destination label.LedgerID, seller, buyer string) *wallet.Transfer {
+	transfer := &wallet.Transfer{Receipts: []string{d.receiptID}, ToLedger: wallet.LedgerName(fmt.Sprint(destination)), ToOwner: wallet.OwnerName(buyer)}
+	transfer.FromOwner = []string{seller}
+	return transfer
 }
 
 // submitStep submits request, prints one line and checks the outcome's status.
@@ -156,10 +157,10 @@ func (d *demo) showRoundTrip(ctx context.Context) error {
 	if err := d.issueCopper(ctx, 0); err != nil {
 		return err
 	}
-	if err := d.saveOperation(ctx, "alice transfers it to bob at "+d.getName(1), d.newTransfer(1, "bob")); err != nil {
+	if err := d.saveOperation(ctx, "alice transfers it to bob at "+d.getName(1), d.newTransfer(1, "alice", "bob")); err != nil {
 		return err
 	}
-	if err := d.saveOperation(ctx, "bob transfers it back to alice at "+d.getName(0), d.newTransfer(0, "alice")); err != nil {
+	if err := d.saveOperation(ctx, "bob transfers it back to alice at "+d.getName(0), d.newTransfer(0, "bob", "alice")); err != nil {
 		return err
 	}
 	return d.explainLabel(ctx, label.NewSet(0))
@@ -167,7 +168,7 @@ func (d *demo) showRoundTrip(ctx context.Context) error {
 
 func (d *demo) showMerge(ctx context.Context) error {
 	fmt.Fprintf(d.output, "\n2. One atomic merge of receipts from %d ledgers\n", demoLedgerCount)
-	merge := (*wallet.Merge)(d.newTransfer(2, "alice"))
+	merge := (*wallet.Merge)(d.newTransfer(2, "alice", "alice"))
 	for ledger := label.LedgerID(1); ledger < demoLedgerCount; ledger++ {
 		if err := d.issueCopper(ctx, ledger); err != nil {
 			return err
@@ -182,11 +183,11 @@ func (d *demo) showMerge(ctx context.Context) error {
 
 func (d *demo) showDoubleSpend(ctx context.Context) error {
 	fmt.Fprintln(d.output, "\n3. A double spend is refused: alice signs two orders for the merged receipt")
-	second, err := d.newTransfer(4, "carol").BuildRequest(ctx, d.wallet)
+	second, err := d.newTransfer(4, "alice", "carol").BuildRequest(ctx, d.wallet)
 	if err != nil {
 		return err
 	}
-	if err := d.saveOperation(ctx, "the first gives it to bob at "+d.getName(3), d.newTransfer(3, "bob")); err != nil {
+	if err := d.saveOperation(ctx, "the first gives it to bob at "+d.getName(3), d.newTransfer(3, "alice", "bob")); err != nil {
 		return err
 	}
 	return d.submitStep(ctx, "the second gives it to carol at "+d.getName(4), second, client.Refused)
@@ -201,5 +202,5 @@ func (d *demo) showLeaderFailure(ctx context.Context) error {
 	if err := d.network.KillReplica(leader); err != nil {
 		return err
 	}
-	return d.saveOperation(ctx, "bob transfers it to carol at "+d.getName(4), d.newTransfer(4, "carol"))
+	return d.saveOperation(ctx, "bob transfers it to carol at "+d.getName(4), d.newTransfer(4, "bob", "carol"))
 }

@@ -35,7 +35,6 @@ func (env *environment) addQuietFlag(command *cobra.Command) {
 }
 
 func (s *session) submitOperation(ctx context.Context, operation wallet.Operation) error {
-	s.wallet.InfersSeller = true
 	request, err := operation.BuildRequest(ctx, s.wallet)
 	if err != nil {
 		return err
@@ -60,7 +59,8 @@ func addListFlag[List ~[]Value, Value ~string](command *cobra.Command, target *L
 }
 
 func addPreconditionFlags(command *cobra.Command, preconditions *wallet.Preconditions) {
-	addListFlag(command, &preconditions.FromOwner, "from-owner", "sign nothing unless the inputs belong to this `owner` (or a comma-separated one per input)")
+	addListFlag(command, &preconditions.FromOwner, "from-owner",
+		"sign nothing unless the inputs belong to this `owner` (or a comma-separated one per input); a sale needs it if the profile has several keys")
 	addListFlag(command, &preconditions.ExpectedVersion, "expected-version", "sign nothing unless the inputs have this `version` (or a comma-separated one per input)")
 }
 
@@ -110,7 +110,7 @@ func newTransferCommand(env *environment) *cobra.Command {
 	var transfer wallet.Transfer
 	command := &cobra.Command{
 		Use: "transfer ID...", Short: "Move receipts to a ledger or an owner, all or none", Args: cobra.MinimumNArgs(1),
-		Example: "  tessera transfer $ID --to-ledger 1 --to-owner bob",
+		Example: "  tessera transfer $ID --to-ledger 1 --from-owner alice --to-owner bob",
 	}
 	addTransferFlags(command, &transfer)
 	return env.setOperationAction(command, &transfer, func(ids []string) { transfer.Receipts = ids })

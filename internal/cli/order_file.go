@@ -70,7 +70,7 @@ func newOrderShowCommand(env *environment) *cobra.Command {
 
 func newOrderSignCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "sign FILE", Short: "Add an owner's or operator's signature to an order file (offline)", Args: cobra.ExactArgs(1)}
-	keyName := command.Flags().String("key", "", "key to sign with (default: the only one in the profile that the order needs)")
+	keyName := command.Flags().String("key", "", "key to sign with; a sale needs it if the profile has several keys")
 	path := command.Flags().String("output", "", "file to write (default: FILE)")
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -83,7 +83,7 @@ func newOrderSignCommand(env *environment) *cobra.Command {
 				return err
 			}
 		}
-		keys := wallet.Wallet{Profile: env.getProfile(), InfersSeller: true}
+		keys := wallet.Wallet{Profile: env.getProfile()}
 		if err := keys.SignDraft(manifest, request, *keyName); err != nil {
 			return err
 		}

@@ -109,7 +109,7 @@ func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, ke
 	if len(signers) > 1 {
 		return NewInputError("the keys of %d signers of order %v are available, expected 1: name the key to sign with", len(signers), request.ID)
 	}
-	if err := w.checkSellerIsImplied(&request.Order, "key"); err != nil {
+	if err := w.checkSellerIsImplied(&request.Order, "key", "--key"); err != nil {
 		return err
 	}
 	for _, signer := range signers {

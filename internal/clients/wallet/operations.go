@@ -139,7 +139,7 @@ func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request
 func (t *Transfer) signAsSellers(w *Wallet, request *client.Request) (*client.Request, error) {
 	var err error
 	if len(t.FromOwner) == 0 {
-		err = w.checkSellerIsImplied(&request.Order, "from_owner")
+		err = w.checkSellerIsImplied(&request.Order, "from_owner", "--from-owner")
 	}
 	return w.signOrder(request, err)
 }

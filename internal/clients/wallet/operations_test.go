@@ -97,8 +97,6 @@ func testRequiredSeller(t *testing.T, f *fixture) {
 	f.requireBuildError(f.buyer.RestrictSigners(erin), sale, client.ErrPermissionDenied, "may not sign")
 	requireBuilt(f.buyer.RestrictSigners(f.dave), sale)
 	requireBuilt(f.buyer, &Transfer{Receipts: sale.Receipts, ToLedger: "1"})
-	f.buyer.InfersSeller = true
-	requireBuilt(f.buyer, sale)
 }
 
 // Both sales of each chain from alice through bob to carol start at once. The second may not overtake the first.

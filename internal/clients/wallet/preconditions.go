@@ -68,14 +68,14 @@ func (p *Preconditions) parseVersions() (versions []uint64, _ error) {
 
 // checkSellerIsImplied returns an error if order changes an owner while w could
 // sign for several. A second sale of one receipt would then be signed with its
-// first buyer's key. fieldName is how the caller can name the seller.
-func (w *Wallet) checkSellerIsImplied(order *receipt.Order, fieldName string) error {
-	if w.InfersSeller || !changesOwner(order) {
+// first buyer's key. fieldName and flagName are how the caller can name the seller.
+func (w *Wallet) checkSellerIsImplied(order *receipt.Order, fieldName, flagName string) error {
+	if !changesOwner(order) {
 		return nil
 	}
 	hasSeveral, err := w.hasSeveralSigners()
 	if hasSeveral {
-		return NewInputError("%s is required, because the owner changes and the token can sign for several owners", fieldName)
+		return NewInputError("%s is required, because the owner changes and several owners' keys are available (on the command line: %s)", fieldName, flagName)
 	}
 	return err
 }

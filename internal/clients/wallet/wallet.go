@@ -24,9 +24,6 @@ type Locator interface {
 type Wallet struct {
 	Client  *client.Client
 	Profile identity.Profile
-	// InfersSeller lets an order change an owner without from_owner, even if the
-	// profile has several keys. The command line sets it; a shared service must not.
-	InfersSeller bool
 	// Locator, unless nil, searches for the inputs of operations.
 	Locator Locator
 	// AuthorizeSigning, unless nil, is called before each use of a key, and prevents it with an error.

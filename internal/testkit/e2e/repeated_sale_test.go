@@ -1,22 +1,22 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
-
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 func TestRepeatedSaleIsNotSignedWithTheBuyersKey(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the second sale took the first buyer's receipt", func(t *testing.T) {
-		user, _ := startDevnet(t, "--ledgers", "1")
-		for _, name := range []string{"alice", "bob", "carol"} {
-			user.createKey(name)
-		}
-		id := user.issueCopper("0", "alice")
-		user.runCommand("transfer", id, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", "bob")
-		if user.tryCommand("transfer", id, "--to-ledger", "0", "--to-owner", "carol").exitCode == 0 {
-			t.Error("the second sale took the first buyer's receipt")
-		}
-	})
+	user, _ := startDevnet(t, "--ledgers", "1")
+	for _, name := range []string{"alice", "bob", "carol"} {
+		user.createKey(name)
+	}
+	id, otherID := user.issueCopper("0", "alice"), user.issueCopper("0", "alice")
+	user.runCommand("transfer", id, otherID, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", "bob")
+	path := filepath.Join(t.TempDir(), "order.json")
+	user.runCommand("order", "create", "--transfer", id+"=carol", "--to-ledger", "0", "--output", path)
+	requireContains(t, user.requireExitCode(1, "transfer", id, "--to-ledger", "0", "--to-owner", "carol").stderr, "--from-owner")
+	requireContains(t, user.requireExitCode(1, "merge", id, otherID, "--to-ledger", "0", "--to-owner", "carol").stderr, "--from-owner")
+	requireContains(t, user.requireExitCode(1, "order", "sign", path, "--yes").stderr, "--key")
+	user.runCommand("transfer", id, otherID, "--to-ledger", "0", "--from-owner", "bob", "--to-owner", "carol")
 }

@@ -78,7 +78,7 @@ func testMistypedRecipient(t *testing.T, p parties) {
 		dave.Address.String()[:30] + p.keys["bob"].Address.String()[30:]: "fails its checksum",
 	} {
 		for _, result := range []commandResult{
-			p.broker.tryCommand("transfer", id, "--to-ledger", "0", "--to-owner", recipient),
+			p.broker.tryCommand("transfer", id, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", recipient),
 			p.broker.tryCommand("order", "create", "--transfer", id+"="+recipient, "--to-ledger", "0", "--output", "mistyped.json"),
 			p.operator.tryCommand("issue", "--ledger", "0", "--owner", recipient, "--kind", "copper/A", "--quantity", "1t", "--warrant", "MISTYPED"),
 		} {
@@ -87,7 +87,7 @@ func testMistypedRecipient(t *testing.T, p parties) {
 		}
 	}
 	p.requireOwner(id, "alice")
-	requireContains(t, p.broker.runCommand("transfer", id, "--to-ledger", "0", "--to-owner", dave.Address.String()), dave.Address.String())
+	requireContains(t, p.broker.runCommand("transfer", id, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", dave.Address.String()), dave.Address.String())
 	requireContains(t, p.broker.runCommand("history", id), dave.Address.String())
 	requireContains(t, p.buyer.runCommand("key", "list"), dave.Address.String())
 	requireContains(t, p.operator.runCommand("holdings", "--owner", dave.PublicKey.String(), "--ledger", "0"), id)
@@ -100,11 +100,11 @@ func testContacts(t *testing.T, p parties) {
 	p.broker.runCommand("contact", "add", "erin", erin.Address.String())
 	requireContains(t, p.broker.runCommand("contact", "list"), erin.Address.String())
 	for _, recipient := range []string{"erin", erin.PublicKey.String()} {
-		output := p.broker.runCommand("transfer", p.issueTo("alice"), "--to-ledger", "0", "--to-owner", recipient)
+		output := p.broker.runCommand("transfer", p.issueTo("alice"), "--to-ledger", "0", "--from-owner", "alice", "--to-owner", recipient)
 		requireContains(t, strings.Join(strings.Fields(output), " "), "Owner erin "+erin.Address.String())
 	}
 	p.broker.runCommand("contact", "remove", "erin")
-	p.broker.requireExitCode(1, "transfer", p.issueTo("alice"), "--to-ledger", "0", "--to-owner", erin.PublicKey.String())
+	p.broker.requireExitCode(1, "transfer", p.issueTo("alice"), "--to-ledger", "0", "--from-owner", "alice", "--to-owner", erin.PublicKey.String())
 }
 
 func testInvalidManifestKeys(t *testing.T, p parties) {
@@ -249,7 +249,7 @@ func testExposureOfZeroKey(t *testing.T, p parties) {
 }
 
 func testSavedTradeProofs(t *testing.T, p parties) {
-	sale := runForResult[display.Outcome](p.broker, "transfer", p.issueTo("alice"), "--to-ledger", "0", "--to-owner", p.keys["dave"].Address.String())
+	sale := runForResult[display.Outcome](p.broker, "transfer", p.issueTo("alice"), "--to-ledger", "0", "--from-owner", "alice", "--to-owner", p.keys["dave"].Address.String())
 	orderID := sale.OrderID.String()
 	p.buyer.runCommand("order", "status", orderID)
 	for _, party := range []profile{p.broker, p.buyer} {

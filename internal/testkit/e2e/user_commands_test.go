@@ -63,7 +63,7 @@ func testReceiptLifecycle(t *testing.T, user profile) {
 	seller, buyer := user.createKey("seller"), user.createKey("buyer")
 	id := user.issueCopper("Antwerp", "seller", "--attribute", "brand=a,b=\x1b[2J")
 	user.runCommand("transfer", id, "--to-ledger", "1")
-	saved := runForResult[display.Outcome](user, "transfer", id, "--to-ledger", "chicago", "--to-owner", buyer, "--confirmed")
+	saved := runForResult[display.Outcome](user, "transfer", id, "--to-ledger", "chicago", "--from-owner", seller, "--to-owner", buyer, "--confirmed")
 	requireDeepEqual(t, "order status", runForResult[display.Outcome](user, "order", "status", saved.OrderID.String()), saved)
 	requireDeepEqual(t, "seller's receipt count", len(runForResult[display.Outcome](user, "holdings", "--owner", seller).Receipts), 0)
 	requireDeepEqual(t, "buyer's holdings", runForResult[display.Outcome](user, "holdings", "--owner", buyer).Receipts, saved.Receipts)
