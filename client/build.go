@@ -22,8 +22,8 @@ type Options struct {
 	Reference string
 	// Lifetime sets the deadline, at most message.MaxLifetime from now.
 	Lifetime time.Duration
-	// Confirmed makes the destination wait for the issuers. Merges, splits and
-	// orders of several owners do so anyway.
+	// Confirmed makes the destination wait for the issuers. Merges, splits by
+	// quantity and orders of several owners do so anyway.
 	Confirmed bool
 	// Trusted, unless empty, refuses the order if a label or the destination is outside it.
 	Trusted label.Set

@@ -18,7 +18,8 @@ const (
 	Pending Status = iota
 	// Saved means that a quorum of the deciding ledger has persisted the request's effect.
 	Saved
-	// Refused means that the request has no effect and never will.
+	// Refused means that the request is not saved and never will be. Inputs that
+	// had left their source return with a higher version and the destination in their label.
 	Refused
 )
 

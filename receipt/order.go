@@ -34,7 +34,8 @@ type Mode uint8
 const (
 	// ModeConfirmed settles once the issuers have confirmed every input.
 	ModeConfirmed Mode = iota
-	// ModeFast settles without the issuers. It allows no Merge and only one signing owner.
+	// ModeFast waits for the issuers only if the destination's policy requires it,
+	// as the default does. It allows no Merge and only one signing owner.
 	ModeFast
 )
 
