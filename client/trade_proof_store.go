@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -35,6 +36,17 @@ func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *
 	}
 	path = c.profile.TradeProofPath(outcome.certified.Header.Ledger, outcome.OrderID)
 	return path, durable.ReplaceFile(path, encoded, 0o600)
+}
+
+// FindEncodedOutcome returns the outcome, as EncodeOutcome would, in the proof that SaveTradeProof
+// has written for order id, or nil. It sends nothing.
+func (c *Client) FindEncodedOutcome(id receipt.OrderID) []byte {
+	var file proofFile
+	_, encoded := c.findSavedTradeProof(id)
+	if encoded == nil || decodeFile(encoded, &file) != nil {
+		return nil
+	}
+	return append(codec.AppendBytes([]byte{byte(Saved), byte(message.ReasonNone)}, file.EpochChain), file.EventProof...)
 }
 
 // findSavedTradeProof returns a nil proof unless the profile has a valid one of order id.

@@ -25,6 +25,19 @@ func testReusedTradeIDs(_ *testing.T, f *fixture) {
 	f.requireResult(f.postBatch(first)["T2"], "SAVED")
 }
 
+func testIDsWithoutLeadingZeros(t *testing.T, f *fixture) {
+	for first, second := range map[string]string{"0017": "17", "18": "00018", "00": "0"} {
+		fields := formatSale(f.issueCopper(f.alice), f.alice, f.bob)
+		original := f.requireResult(f.postBatch(formatTrade(first, "transfer", fields))[first], "SAVED")
+		repeated := f.requireResult(f.postBatch(formatTrade(second, "transfer", fields))[second], "SAVED")
+		if repeated.OrderID != original.OrderID {
+			t.Errorf("id %q has order %s, expected %s of id %q", second, repeated.OrderID, original.OrderID, first)
+		}
+	}
+	other := f.requireResult(f.postBatch(formatTrade("017", "issue", formatIssue(f.bob)))["017"], "SAVED")
+	f.requireResult(f.postBatch(formatTrade("019", "split", formatSplit(other.Receipts[0].ID)), formatTrade("20", "transfer", formatSale("19#1", f.bob, f.carol)))["20"], "SAVED")
+}
+
 func testTwoNamesOfOneReceipt(t *testing.T, f *fixture) {
 	for op, fields := range map[string]string{"issue": formatIssue(f.alice), "split": formatSplit(f.issueCopper(f.alice))} {
 		file := formatTrade(op, op, fields)

@@ -50,8 +50,9 @@ func TestWithLedger(t *testing.T) {
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { log.observeRequest(mux, response, request) })
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"refusal is final": testRefusalIsFinal, "lookup stores proof": testLookupStoresProof, "proof without store": testProofWithoutStore,
-		"reused trade IDs": testReusedTradeIDs, "two names of one receipt": testTwoNamesOfOneReceipt, "keys of two desks": testKeysOfTwoDesks,
-		"limited history": testLimitedHistory, "revocation": testRevocationOfOpenRequests,
+		"proof file needs no ledger": testProofFileNeedsNoLedger,
+		"reused trade IDs":           testReusedTradeIDs, "two names of one receipt": testTwoNamesOfOneReceipt, "keys of two desks": testKeysOfTwoDesks,
+		"IDs without leading zeros": testIDsWithoutLeadingZeros, "limited history": testLimitedHistory, "revocation": testRevocationOfOpenRequests,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)

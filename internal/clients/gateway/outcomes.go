@@ -116,6 +116,17 @@ func (s *settler) maybeWatchOrder(request *client.Request, isStored bool) {
 	}()
 }
 
+// maybeLoadProofFile sets record.Outcome if saveOutcome had to write the proof of request to a file.
+func (s *settler) maybeLoadProofFile(ctx context.Context, record *orderstore.Record, request *client.Request) {
+	if record.Outcome != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	// If the disk is stalled, the ledger is asked instead.
+	record.Outcome, _ = timing.AwaitCall(ctx, func() ([]byte, error) { return s.client.FindEncodedOutcome(request.ID), nil })
+}
+
 // findOutcome returns a nil request unless the store has request id. If that has no outcome, it waits for one and keeps it.
 func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID) (request *client.Request, outcome client.Outcome, _ error) {
 	readContext, cancel := context.WithTimeout(ctx, readinessTimeout)
@@ -125,6 +136,9 @@ func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID) (request 
 		return nil, outcome, err
 	}
 	request, err = parseStoredRequest(s.client.Network(), record.Request)
+	if err == nil {
+		s.maybeLoadProofFile(ctx, &record, request)
+	}
 	switch {
 	case err != nil:
 	case record.Outcome != nil:

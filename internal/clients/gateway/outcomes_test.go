@@ -62,6 +62,34 @@ func testProofWithoutStore(t *testing.T, f *fixture) {
 	}
 }
 
+func testProofFileNeedsNoLedger(t *testing.T, f *fixture) {
+	const key = "proof-in-file"
+	request := f.storeTransfer(key, formatSale(f.issueCopper(f.alice), f.alice, f.bob))
+	outcome, err := f.client.Submit(f.ctx, request)
+	requireNoError(t, err)
+	_, err = f.client.SaveTradeProof(f.ctx, request, &outcome)
+	requireNoError(t, err)
+	config, err := client.LoadConfig(f.wallet.Profile.Directory)
+	requireNoError(t, err)
+	offline := *f.settler
+	offline.client, err = client.New(config)
+	requireNoError(t, err)
+	offline.client.Close()
+
+	stored, found, err := offline.findOutcome(f.ctx, request.ID)
+	requireNoError(t, err)
+	encoded, err := offline.client.EncodeTradeProof(stored, &found)
+	requireNoError(t, err)
+	_, err = client.VerifyTradeProof(f.client.Manifest(), encoded)
+	requireNoError(t, err)
+	records, err := offline.store.FindByKey(f.ctx, key)
+	requireNoError(t, err)
+	retried, _, err := offline.settleOnce(f.ctx, newFailingOperation(key, records[0].Fingerprint))
+	if err != nil || retried.Status != client.Saved {
+		t.Errorf("outcome of the retry is %v with error %v, expected SAVED", retried.Status, err)
+	}
+}
+
 // newUnansweredTransfer returns a transfer from ledger 0 to ledger 1, neither of which runs.
 func newUnansweredTransfer(t *testing.T) (*gateway, *client.Request) {
 	sdk, profile := newProfileWithLedgerCount(t, 2)

@@ -34,9 +34,11 @@ type settler struct {
 // keyedOperation is an operation with an idempotency key.
 type keyedOperation struct {
 	// header is the key as the client has spelled it.
-	header      string
-	fingerprint receipt.Digest
-	limits      *TokenLimits
+	header string
+	// otherHeaders are keys under which the same operation may have been sent. They are only read.
+	otherHeaders []string
+	fingerprint  receipt.Digest
+	limits       *TokenLimits
 	// build is the only step that validates the operation: an error for a retry would hide that its order was sent.
 	build func() (*client.Request, error)
 	// checkInputs, unless nil, tells apart operations with equal fingerprints. It returns errKeyReused for the request of another one.
@@ -60,6 +62,9 @@ func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (ou
 	if err := cmp.Or(operation.limits.checkRevocation(), err); err != nil {
 		return client.Outcome{}, false, err
 	}
+	if bound.isReplayed {
+		s.maybeLoadProofFile(ctx, &bound.record, bound.request)
+	}
 	if bound.record.Outcome == nil {
 		outcome, err = s.submitRequest(ctx, bound.request, bound.key != "")
 	} else {
@@ -73,7 +78,7 @@ func (s *settler) bindKey(ctx context.Context, operation *keyedOperation) (*bind
 	var signed *client.Request
 	// A further iteration follows if another call has meanwhile bound the key, or stored an equal request.
 	for err == nil {
-		bound, selectError := s.selectBinding(operation, key, records, signed)
+		bound, selectError := s.resolveBinding(ctx, operation, key, records, signed)
 		if bound != nil || selectError != nil {
 			return bound, selectError
 		}
@@ -101,7 +106,26 @@ func (s *settler) findBinding(ctx context.Context, operation *keyedOperation) (*
 	if err != nil {
 		return nil, err
 	}
-	return s.selectBinding(operation, key, records, nil)
+	return s.resolveBinding(ctx, operation, key, records, nil)
+}
+
+// resolveBinding is selectBinding, but also finds an equal operation under one of otherHeaders.
+func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation, key string, records []orderstore.Record, signed *client.Request) (*binding, error) {
+	bound, conflict := s.selectBinding(operation, key, records, signed)
+	if bound != nil || signed != nil {
+		return bound, conflict
+	}
+	for _, header := range operation.otherHeaders {
+		otherKey, otherRecords, err := s.findRecords(ctx, header)
+		if err != nil {
+			return nil, err
+		}
+		bound, err = s.selectBinding(operation, otherKey, otherRecords, nil)
+		if !errors.Is(err, errKeyReused) && (bound != nil || err != nil) {
+			return bound, err
+		}
+	}
+	return nil, conflict
 }
 
 // findRecords returns an empty key for a file of format version 1.

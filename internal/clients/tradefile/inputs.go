@@ -48,11 +48,12 @@ type inputResolver struct {
 func newInputResolver(trades []*Trade, parseOwner func(string) (receipt.PublicKey, error)) (*inputResolver, error) {
 	r := &inputResolver{parseOwner, make(map[string]*Trade, len(trades)), map[chainKey]*chain{}, map[string]ownerIndex{"": 0}, map[receipt.PublicKey]ownerIndex{}}
 	for _, trade := range trades {
-		first := r.tradesByID[trade.ID]
+		id, _ := trimLeadingZeros(trade.ID)
+		first := r.tradesByID[id]
 		if first != nil {
-			return nil, fmt.Errorf("line %d: id %q is also in line %d", trade.Line, trade.ID, first.Line)
+			return nil, fmt.Errorf("line %d: id %q is also in line %d, as %q", trade.Line, trade.ID, first.Line, first.ID)
 		}
-		r.tradesByID[trade.ID] = trade
+		r.tradesByID[id] = trade
 	}
 	for _, trade := range trades {
 		err := r.parseInputs(trade)
@@ -107,7 +108,8 @@ func (r *inputResolver) parseReceipt(current *input, text string) error {
 		return err
 	}
 	number, err := strconv.Atoi(text[separatorIndex+1:])
-	current.producer, current.outputIndex = r.tradesByID[text[:separatorIndex]], number-1
+	producerID, _ := trimLeadingZeros(text[:separatorIndex])
+	current.producer, current.outputIndex = r.tradesByID[producerID], number-1
 	if err != nil || number < 1 || current.producer == nil {
 		return fmt.Errorf("receipt is %.64q, expected the id of a trade in this file, '#' and an output number from 1", text)
 	}

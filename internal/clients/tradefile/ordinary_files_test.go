@@ -3,8 +3,6 @@ package tradefile
 import (
 	"strings"
 	"testing"
-
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 func TestOrdinaryFilesLoad(t *testing.T) {
@@ -29,12 +27,6 @@ func TestTimestampAsWholeIDRejectsTheFile(t *testing.T) {
 	}
 }
 
-func TestIDWithoutItsLeadingZerosIsNoNewKey(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected one key or an error", func(t *testing.T) {
-		original, originalError := readTrades(header + "0017,transfer,$X,a,b\n")
-		rewritten, rewrittenError := readTrades(header + "17,transfer,$X,a,b\n")
-		if originalError == nil && rewrittenError == nil && original[0].ID != rewritten[0].ID {
-			t.Errorf("keys are %q and %q, expected one key or an error", original[0].ID, rewritten[0].ID)
-		}
-	})
+func TestIDsThatDifferInLeadingZerosRejectTheFile(t *testing.T) {
+	requireInvalidFile(t, header+"0017,transfer,$X,a,b\n17,transfer,$X,b,c\n", `also in line 2, as "0017"`)
 }

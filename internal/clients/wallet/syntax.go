@@ -22,8 +22,14 @@ func CheckSyntax(operation Operation) error {
 		if count := len(typed.Receipts); count == 0 || count > receipt.MaxInputs {
 			return NewInputError("receipts has %d values, expected 1 to %d", count, receipt.MaxInputs)
 		}
+		if len(slices.Compact(slices.Sorted(slices.Values(typed.Receipts)))) < len(typed.Receipts) {
+			return NewInputError("receipts has a repeated value")
+		}
 		return cmp.Or(typed.checkOrderTerms(len(typed.Receipts)), requireField("to_ledger", string(typed.ToLedger)))
 	case *Merge:
+		if len(typed.Receipts) == 1 {
+			return NewInputError("receipts has 1 value, expected at least 2 for a merge")
+		}
 		return CheckSyntax((*Transfer)(typed))
 	case *Split:
 		_, err := typed.parseQuantities()

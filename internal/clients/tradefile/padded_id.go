@@ -1,0 +1,25 @@
+package tradefile
+
+import "strings"
+
+// maxPaddedIDDigits covers every 64-bit number.
+const maxPaddedIDDigits = 20
+
+// trimLeadingZeros returns an id of digits as a spreadsheet saves it, and any other id unchanged.
+func trimLeadingZeros(id string) (trimmed string, isNumber bool) {
+	if id == "" || strings.Trim(id, "0123456789") != "" {
+		return id, false
+	}
+	return strings.TrimLeft(id[:len(id)-1], "0") + id[len(id)-1:], true
+}
+
+// ListOtherIDs returns the ids that differ from t.ID only in leading zeros, which spreadsheets drop.
+func (t *Trade) ListOtherIDs() (ids []string) {
+	id, isNumber := trimLeadingZeros(t.ID)
+	for ; isNumber && len(id) <= maxPaddedIDDigits; id = "0" + id {
+		if id != t.ID {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
