@@ -83,6 +83,7 @@ type Client struct {
 	limiter     *tracking.Limiter
 	faults      *faultMonitor
 	feedWatcher *following.Watcher
+	sales       saleQueue
 
 	ignoresRetirements bool
 

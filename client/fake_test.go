@@ -53,6 +53,8 @@ type fakeScript struct {
 	read   func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView
 	// query answers with a body, or with NOT_FOUND for nil.
 	query func(replica proof.ReplicaID, query *api.Query) []byte
+	// getChannels answers a channels query. Nil stands for a release without it.
+	getChannels func(replica proof.ReplicaID) api.ChannelsResult
 	// isReady answers a status query. Nil means that all replicas are ready.
 	isReady func(replica proof.ReplicaID) bool
 	// manifest is the file with which the replicas answer a keys query.
@@ -179,6 +181,12 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		case query.Kind == api.QueryStatus:
 			status := api.StatusResult{Ready: s.isReady == nil || s.isReady(replica)}
 			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(status)})
+			continue
+		case query.Kind == api.QueryChannels && s.getChannels == nil:
+			addError(response, query.Tag, api.ErrorCode_INVALID)
+			continue
+		case query.Kind == api.QueryChannels:
+			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(s.getChannels(replica))})
 			continue
 		case s.query == nil:
 			continue

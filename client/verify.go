@@ -25,11 +25,17 @@ type outcomeResult struct {
 	err     error
 	// operation is set once the result completes it.
 	operation *operation
+	// awaitedIssuers must have the settlement before the caller gets Saved.
+	awaitedIssuers label.Set
 }
 
 func (r *outcomeResult) finishCall(c *Client) {
 	c.limiter.ReleasePermit(time.Since(clockOrigin), r.operation.permit, r.outcome.IsRecorded())
 	r.outcome.Reference, r.outcome.IsSearchUnverified = r.operation.reference, r.operation.isSearchUnverified
+	if r.err == nil && r.operation.isOrder && !r.awaitedIssuers.IsEmpty() {
+		c.finishAfterDelivery(r)
+		return
+	}
 	r.operation.done(r.outcome, r.err)
 }
 
@@ -85,7 +91,13 @@ func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []outcomeResu
 	}
 	leaves := merkle.AppendLeafHashes(v.leaves[:0], v.events[:len(responses)])
 	for index, response := range responses {
-		v.results[index].outcome, v.results[index].err = v.verifyEvent(response, leaves[index])
+		result := &v.results[index]
+		result.outcome, result.err = v.verifyEvent(response, leaves[index])
+		result.awaitedIssuers = label.Set{}
+		if result.outcome.Status == Saved {
+			result.awaitedIssuers = listSaleIssuers(&v.event)
+			result.awaitedIssuers.Remove(result.outcome.certified.Header.Ledger)
+		}
 	}
 	return v.results[:len(responses)]
 }

@@ -1,19 +1,18 @@
-# B84: a retirement undoes a saved sale that nobody claims (partly fixed)
+# B84: a retirement undid a saved sale that nobody claimed
 
 **Found by** a review of the documented limits. A ledger saves a sale and is destroyed before any other ledger hears of the decision.
 
-**Why no rule of the command can decide it.** Take two runs in which the issuers have confirmed a sale and the destination's messages are then lost. In one it saves the sale. In the other
-a confirmation is late, and it refuses. After its destruction the remaining ledgers are identical in both. Returning the metal undoes a `SAVED`; settling undoes a `REFUSED`,
-for which the seller has no proof, and also settles orders that reached a ledger that was already dead. A sale of one issuer's confirmed metal inside the ledger
-waits for nobody, so the issuer may not even know the order.
+**Cause.** Clients reported `SAVED` on the destination's certificate alone. No rule of the retirement command can repair that: after the destruction, the
+remaining ledgers are identical whether the destination saved or refused. `--undecided hold` only postpones the choice.
 
-An independent check found that this holds only for the remaining ledgers' archives, and only while clients get `SAVED` from the destination alone. It does not show that no
-fix exists. One surviving disk also decides it: on real processes, that replica delivered the sale after a restart, without a quorum.
+**Fix.** The SDK, and so the command line and the gateway, reports a sale as `SAVED` only once each issuer has committed the destination's messages up to the
+settling block (`client/sale_delivery.go`). An issuer that has sealed the destination reports no applied messages and sends it no acknowledgement. So a retired
+ledger that is cut off can no longer get such a sale reported either.
 
-**Fixed.** The dry run names each undecided sale. `--undecided hold` keeps its inputs for a late claim. The proof of an output now counts as a claim, a running ledger is
-drained, and a claim without effect stops the run.
+**Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll. This was not timed. While an issuer is down, a sale
+of its metal inside a ledger settles, but is `PENDING`.
 
-**Open.** The default still returns the metal, because the command promises to reclaim all of it, and a hold must end some day with the same choice. Not attempted: reporting
-`SAVED` only once another ledger has the `Settle`, which would close the gap, and saving a proof in every `Submit`.
+**Not covered.** A `fast` order at a ledger without `require_confirmed`, and a destination or client of an earlier release. Reads and feeds show a sale before it is `SAVED`.
+A retired ledger that is cut off still gets `SAVED` for its own metal and for orders that keep the owner.
 
-**Tests.** `TestRetirementKeepsMetalForLaterClaims`. `TestRetirementKeepsASavedSaleWithoutAClaim` is expected to fail.
+**Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client.

@@ -57,3 +57,24 @@ func (e *Endpoint) Backlogs() (backlogs []Backlog) {
 	}
 	return backlogs
 }
+
+// Position is the committed position of the channels with one peer. Counts are of batches.
+type Position struct {
+	SentCount, ReceivedCount uint64
+	// AcknowledgedHeight is the height up to which the peer has acknowledged all batches.
+	AcknowledgedHeight uint64
+}
+
+// ListPositions returns the committed height and each peer's position at it. No block may be uncommitted.
+func (e *Endpoint) ListPositions() (height uint64, positions []Position) {
+	height = e.certified.Header.Height
+	for index := range e.peers {
+		peer := &e.peers[index]
+		position := Position{SentCount: peer.sentCount, ReceivedCount: peer.receivedCount, AcknowledgedHeight: height}
+		if peer.acknowledgedCount < peer.sentCount {
+			position.AcknowledgedHeight = max(e.config.State.readBatch(label.LedgerID(index), peer.acknowledgedCount+1).height, 1) - 1
+		}
+		positions = append(positions, position)
+	}
+	return height, positions
+}

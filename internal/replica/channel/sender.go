@@ -250,6 +250,9 @@ func (e *Endpoint) retransmitOldest(now clock.Instant, id label.LedgerID) {
 }
 
 func (e *Endpoint) sendFrame(id label.LedgerID, receivers proof.SignerSet, frame []byte) {
+	if e.config.Keyring.RetiredLedgers().Contains(id) {
+		return // Its batches are ignored, and its clients would take an acknowledgement to mean that they were applied.
+	}
 	e.Counters.DeliveriesSent++
 	for index := range uint8(proof.ReplicaCount) {
 		if receivers.Contains(index) {

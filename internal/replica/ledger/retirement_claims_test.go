@@ -8,7 +8,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -123,16 +122,6 @@ func TestRetirementKeepsMetalForLaterClaims(t *testing.T) {
 			c.requireOwner(ledgerA, bob)
 		})
 	}
-}
-
-func TestRetirementKeepsASavedSaleWithoutAClaim(t *testing.T) {
-	knownbug.ExpectFailure(t, "the metal of issuer 0 has owner", func(t *testing.T) {
-		c := newRetirementCase(t)
-		c.blockRoutesFromF(ledgerA)
-		c.transferReceipt(&c.ofAlice, ledgerF, bob)
-		c.retireF()
-		c.requireOwner(ledgerA, bob)
-	})
 }
 
 func TestRetiredLedgerSettlesNoOrderThatAllowsTaints(t *testing.T) {

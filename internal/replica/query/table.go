@@ -55,6 +55,7 @@ var definitions = map[string]definition{
 	api.QueryKeys:             {roleAny, costNone, decodeJSON((*Service).handleKeys)},
 	api.QueryHeight:           {roleAny, costState, (*Service).handleHeight},
 	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
+	api.QueryChannels:         {roleAny, costState, (*Service).handleChannels},
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},

@@ -34,10 +34,10 @@ const basketSize = 50
 
 // retirementParties have separate profiles: authority has only its key, and no certificate.
 type retirementParties struct {
-	holder                    owner
-	authority, auditor, buyer profile
-	buyerKey                  receipt.PublicKey
-	cluster                   *chaos.Cluster
+	holder                               owner
+	operators, authority, auditor, buyer profile
+	buyerKey                             receipt.PublicKey
+	cluster                              *chaos.Cluster
 }
 
 func TestRetirement(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRetirement(t *testing.T) {
 	cluster, err := chaos.StartCluster(t.Context(), operators.directory, options, forkingLedger)
 	requireNoError(t, err)
 	stopDevnetAfterTest(operators, devnet.LoopbackHost)
-	p := retirementParties{holder: operators.newOwner(), authority: newProfile(t), auditor: newProfile(t), buyer: newProfile(t), cluster: cluster}
+	p := retirementParties{holder: operators.newOwner(), operators: operators, authority: newProfile(t), auditor: newProfile(t), buyer: newProfile(t), cluster: cluster}
 	p.authority.runCommand("manifest", "install", operators.joinPath("manifest.json"))
 	oldPath, _ := identity.Profile{Directory: operators.directory}.KeyPath(identity.AuthorityKeyName)
 	newPath, _ := identity.Profile{Directory: p.authority.directory}.KeyPath(identity.AuthorityKeyName)
@@ -113,7 +113,8 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
 	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+2)
 
-	// Issuer 0 learns of two sales only from a claim and from another ledger's archive.
+	// Issuer 0 learns of two sales only from a claim and from another ledger's archive. Only a fast ledger reports the first as SAVED.
+	p.operators.runCommand("policy", "set", "--ledger", name, "--require-confirmed=false")
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(name), Peers: "0"})
 	requireNoError(t, err)
 	claimedOrderID := p.sellToBuyer(t, stranded[0].State, destroyedLedger)

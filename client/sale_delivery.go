@@ -1,0 +1,231 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// A retirement of the destination undoes a sale that no other ledger knows. So the client reports
+// Saved only once the sale's issuers have committed the destination's messages up to the settling block.
+
+const (
+	// The interval between two queries to one replica grows with the number of polled ledgers, and with the age of their newest sale.
+	minChannelPollInterval, maxChannelPollInterval = 20 * time.Millisecond, 500 * time.Millisecond
+	channelPollIntervalPerLedger                   = 2 * time.Millisecond
+	channelPollsPerAge                             = 8
+	checksPerChannelPoll                           = 4
+)
+
+// listSaleIssuers returns the issuers of a settlement, or none if all its inputs and outputs have one owner.
+func listSaleIssuers(event *message.Event) (issuers label.Set) {
+	if event.Kind != message.EventSettled || len(event.Receipts) == 0 {
+		return issuers
+	}
+	owner, isSale := &event.Receipts[0].State.Owner, false
+	for index := range event.Inputs {
+		isSale = isSale || event.Inputs[index].OwnerPrefix != [12]byte(owner[:])
+	}
+	for index := range event.Receipts {
+		state := &event.Receipts[index].State
+		isSale, issuers = isSale || state.Owner != *owner, issuers.Union(state.Backing.Issuers())
+	}
+	if !isSale {
+		return label.Set{}
+	}
+	return issuers
+}
+
+// channelReport is one replica's latest answer to api.QueryChannels.
+type channelReport struct {
+	result api.ChannelsResult
+	// rejectedAt is when the replica last rejected the query, as a release without it does.
+	rejectedAt time.Duration
+	queriedAt  time.Duration
+	// cancelQuery is nil unless a query is in flight.
+	cancelQuery context.CancelFunc
+}
+
+type channelReports [label.MaxLedgers][proof.ReplicaCount]channelReport
+
+func getPeerValue(values []uint64, peer label.LedgerID) uint64 {
+	if int(peer) < len(values) {
+		return values[peer]
+	}
+	return 0
+}
+
+// hasHonestMatch reports whether isMatch accepts the indexes of f+1 replicas.
+func hasHonestMatch(isMatch func(replicaIndex int) bool) bool {
+	matchCount := 0
+	for index := range proof.ReplicaCount {
+		if isMatch(index) {
+			matchCount++
+		}
+	}
+	return matchCount > proof.MaxFaultyReplicas
+}
+
+// undeliveredSale is a certified sale that result.awaitedIssuers may lack.
+type undeliveredSale struct {
+	result    outcomeResult
+	startedAt time.Duration
+	// sentCounts holds each destination replica's first answer that covers the settling block, if hasSentCounts.
+	sentCounts    [proof.ReplicaCount][]uint64
+	hasSentCounts [proof.ReplicaCount]bool
+}
+
+// removeInformedIssuers removes the issuers that no longer need a wait from s.result.awaitedIssuers.
+func (s *undeliveredSale) removeInformedIssuers(reports *channelReports) {
+	header := &s.result.outcome.certified.Header
+	destination := &reports[header.Ledger]
+	for index := range destination {
+		if result := &destination[index].result; !s.hasSentCounts[index] && result.Height >= header.Height {
+			s.sentCounts[index], s.hasSentCounts[index] = result.SentCounts, true
+		}
+	}
+	isExempt := hasHonestMatch(func(index int) bool {
+		isFast := s.hasSentCounts[index] && !destination[index].result.RequireConfirmed && !s.result.operation.isConfirmedMode
+		return isFast || destination[index].rejectedAt > s.startedAt
+	})
+	for issuer := range s.result.awaitedIssuers.All() {
+		isDelivered := func(senderIndex int) bool {
+			return getPeerValue(destination[senderIndex].result.AcknowledgedHeights, issuer) >= header.Height ||
+				s.hasSentCounts[senderIndex] && hasHonestMatch(func(index int) bool {
+					return getPeerValue(reports[issuer][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], issuer)
+				})
+		}
+		if isExempt || hasHonestMatch(isDelivered) {
+			s.result.awaitedIssuers.Remove(issuer)
+		}
+	}
+}
+
+// maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
+func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports) bool {
+	s.removeInformedIssuers(reports)
+	result, destination := &s.result, s.result.outcome.certified.Header.Ledger
+	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
+	if result.awaitedIssuers.IsEmpty() {
+		for index := range result.outcome.Receipts {
+			c.faults.addTaint(&result.outcome.Receipts[index])
+		}
+		return true
+	}
+	result.err = c.checkNotRetired(label.NewSet(destination))
+	if c.ctx.Err() != nil {
+		result.err = ErrClosed
+	}
+	if result.err == nil && result.operation.Context.Err() == nil {
+		return false
+	}
+	result.outcome = Outcome{OrderID: result.outcome.OrderID, Cause: fmt.Errorf("%w: %s has settled the order, but its issuer %s has not recorded the settlement yet",
+		ErrUnavailable, c.Manifest().DescribeLedger(destination), c.Manifest().DescribeLedger(result.awaitedIssuers.First()))}
+	return true
+}
+
+// saleQueue passes sales to monitorSales, which runs only while there are some.
+type saleQueue struct {
+	mutex     sync.Mutex
+	added     []*undeliveredSale
+	isRunning bool
+	// reports and responses belong to the running monitorSales.
+	reports   *channelReports
+	responses chan queryResponse
+}
+
+// finishAfterDelivery completes the call of result once its issuers have the sale. The call counts toward MaxInFlight until then.
+func (c *Client) finishAfterDelivery(result *outcomeResult) {
+	c.inFlight.Add(1)
+	queue := &c.sales
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.added = append(queue.added, &undeliveredSale{result: *result, startedAt: time.Since(clockOrigin)})
+	if queue.reports == nil {
+		queue.reports, queue.responses = new(channelReports), make(chan queryResponse, label.MaxLedgers*proof.ReplicaCount)
+	}
+	if !queue.isRunning {
+		queue.isRunning = true
+		go c.monitorSales()
+	}
+}
+
+// takeSales appends the added sales. The caller must end if the result is empty.
+func (q *saleQueue) takeSales(sales []*undeliveredSale) []*undeliveredSale {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	sales, q.added = append(sales, q.added...), nil
+	q.isRunning = len(sales) > 0
+	return sales
+}
+
+func (c *Client) monitorSales() {
+	queue := &c.sales
+	for sales := queue.takeSales(nil); len(sales) > 0; sales = queue.takeSales(sales) {
+		for len(queue.responses) > 0 {
+			c.recordChannelReport(<-queue.responses)
+		}
+		var polled label.Set
+		var newestStart [label.MaxLedgers]time.Duration
+		sales = slices.DeleteFunc(sales, func(sale *undeliveredSale) bool {
+			result := &sale.result
+			if sale.maybeEndWait(c, queue.reports) {
+				c.inFlight.Add(-1)
+				result.operation.done(result.outcome, result.err)
+				return true
+			}
+			for ledger := range result.awaitedIssuers.Union(label.NewSet(result.outcome.certified.Header.Ledger)).All() {
+				polled.Add(ledger)
+				newestStart[ledger] = sale.startedAt
+			}
+			return false
+		})
+		interval, now := max(minChannelPollInterval, time.Duration(polled.Len())*channelPollIntervalPerLedger), time.Since(clockOrigin)
+		for ledger := range polled.Intersect(c.keyring.RemainingLedgers()).All() {
+			c.pollChannels(ledger, now, min(max(interval, (now-newestStart[ledger])/channelPollsPerAge), maxChannelPollInterval))
+		}
+		time.Sleep(interval / checksPerChannelPoll)
+	}
+}
+
+func (c *Client) pollChannels(ledger label.LedgerID, now, interval time.Duration) {
+	s := c.getSession(ledger)
+	for index, replica := range s.streams {
+		report := &c.sales.reports[ledger][index]
+		if report.cancelQuery == nil && now-report.queriedAt >= interval {
+			ctx, cancel := context.WithTimeout(c.ctx, pageTimeout)
+			report.queriedAt, report.cancelQuery = now, cancel
+			s.startInternalQuery(ctx, replica, api.QueryChannels, nil, c.sales.responses)
+		}
+	}
+}
+
+func (c *Client) recordChannelReport(response queryResponse) {
+	report := &c.sales.reports[response.replica.id.Ledger][response.replica.id.Index]
+	report.cancelQuery()
+	report.cancelQuery = nil
+	if errors.Is(response.err, ErrInvalidRequest) {
+		report.rejectedAt = report.queriedAt
+	}
+	var result api.ChannelsResult
+	if response.err != nil || boundedjson.Unmarshal(response.body, &result) != nil || len(result.SentCounts) > label.MaxLedgers {
+		return
+	}
+	report.result = result
+	if !result.Retired.IsSubsetOf(c.keyring.RetiredLedgers()) {
+		s := c.getSession(response.replica.id.Ledger)
+		s.lock()
+		defer s.unlock()
+		s.needsRefresh = true
+		s.maybeRefresh()
+	}
+}

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestSavedSaleSurvivesARetirementWithoutClaims(t *testing.T) {
+	t.Parallel()
+	operators := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 2, Policies: proof.DefaultPolicies()})
+	requireNoError(t, err)
+	stopDevnetAfterTest(operators, devnet.LoopbackHost)
+	seller, buyer := operators.newOwner(), runForResult[display.Key](operators, "key", "create", "dave").PublicKey
+	var sales [2]*client.Request
+	for index := range sales {
+		sales[index], err = seller.sdk.BuildTransfer([]receipt.State{seller.transferReceipt(seller.issueReceipt(0), 1).State}, 1, buyer, client.Options{Lifetime: waitTimeout})
+		requireNoError(t, err)
+		sales[index].Sign(seller.signer)
+	}
+	seller.requireSaved(sales[0])
+	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	outcome, err := seller.sdk.Submit(ctx, sales[1])
+	requireNoError(t, err)
+	requireDeepEqual(t, "status of the sale that the issuer lacks", outcome.Status, client.Pending)
+
+	operators.runCommand("ledger", "retire", "1", "--reason", "unreachable", "--yes", "--force")
+	outcome, err = seller.sdk.Watch(newContext(t), sales[1])
+	if outcome.Status != client.Pending || !errors.Is(err, client.ErrLedgerRetired) {
+		t.Errorf("status at the retired ledger is %v with error %v, expected ErrLedgerRetired", outcome.Status, err)
+	}
+	holdings := runForResult[struct{ Receipts []display.Receipt }](operators, "holdings", "--owner", "dave")
+	requireDeepEqual(t, "count of the buyer's receipts", len(holdings.Receipts), 1)
+}
