@@ -11,6 +11,9 @@ orders. It refuses to seal while a ledger on rules version 2 has a pruned archiv
 The new simulator run found a related gap: when an order *from* the retired ledger was refused or undecided and every archive had pruned it, no proof had its
 preimage. An order file is now accepted as a claim. Without one, that metal stays stranded, with the warning about pruning.
 
+`--force` skipped the copy of a rules version 2 source's open exports. It now tries that for a minute (`TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal`).
+Still open: `--force` after such a source has pruned, and a run that is continued in a profile without the copy.
+
 **Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
 
 **Tests.** `TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned`, `TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported`, `TestHonestRetirementSeeds`.

@@ -40,7 +40,7 @@ type DrainNetwork interface {
 // DrainConfig describes a call of PrepareSeal.
 type DrainConfig struct {
 	Network DrainNetwork
-	// IsForced skips every check and wait, so that a dishonest ledger cannot prevent a seal.
+	// IsForced skips the drain and ignores failed checks, so that a dishonest ledger cannot prevent a seal.
 	IsForced bool
 	// SaveExports durably keeps the open exports of a source on rules version 2, for Config.SavedExports. Calls can be concurrent.
 	SaveExports func([]reclaim.SealedExport) error
@@ -62,7 +62,7 @@ func PrepareSeal(ctx context.Context, config Config, drainConfig DrainConfig, re
 	d.saveExports = drainConfig.SaveExports
 	if drainConfig.IsForced {
 		d.network.NotifyRetiredLedger(ctx, retirement.Declaration.Ledger, retirement.AppendTo(nil))
-		return nil
+		return d.saveReachableExports(ctx)
 	}
 	err := d.callLedgers(ctx, d.remaining, d.checkExportsAreKept)
 	if err == nil {
@@ -132,6 +132,19 @@ func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) 
 		return err
 	}
 	return d.saveExports(exports)
+}
+
+// saveReachableExports is checkExportsAreKept for all sources, except that none can prevent the seal, or delay it beyond drainTimeout.
+func (d *drain) saveReachableExports(ctx context.Context) error {
+	searchContext, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	return d.callLedgers(ctx, d.remaining, func(_ context.Context, source label.LedgerID) error {
+		err := d.checkExportsAreKept(searchContext, source)
+		if err != nil {
+			d.ReportProgress("Warning: the open exports of ledger %d are not saved: %v.", source, err)
+		}
+		return ctx.Err()
+	})
 }
 
 func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {

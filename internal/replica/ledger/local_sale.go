@@ -30,8 +30,8 @@ func (l *Ledger) needsLocalConfirmation(mode receipt.Mode, input localInput, sol
 		return isConfirmedMode && !input.isConfirmed
 	}
 	// An unconfirmed input may be a second copy. A sale of which only some issuers or sources know would be
-	// half-applied by a retirement of this ledger.
-	return (isConfirmedMode || l.announced[l.id].policy.RequireConfirmed) && (!input.isConfirmed || soldIssuers.Len() > 1 || sources.Len() > 1)
+	// half-applied by a retirement of this ledger, so it waits under every policy.
+	return (isConfirmedMode || l.announced[l.id].policy.RequireConfirmed) && !input.isConfirmed || soldIssuers.Len() > 1 || sources.Len() > 1
 }
 
 // mayAwaitLocalSale reports whether holder may wait for this issuer in a fast order of its own inputs. It selects only urgency.

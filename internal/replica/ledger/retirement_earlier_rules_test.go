@@ -33,7 +33,7 @@ func (networkWithoutF) IsProvenDishonest(_ context.Context, _, _ label.LedgerID)
 func (n networkWithoutF) Now() receipt.Timestamp { return n.now }
 
 // prepareSealOnRulesVersion2 returns PrepareSeal's error. Issuer A has one settled export to F and one open one.
-func prepareSealOnRulesVersion2(t *testing.T, directory string, pruned ...label.LedgerID) (*retirementCase, error) {
+func prepareSealOnRulesVersion2(t *testing.T, directory string, isForced bool, pruned ...label.LedgerID) (*retirementCase, error) {
 	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
 	n.archives, n.nodes[ledgerA].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
 	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0], ofBob: n.issueStates(ledgerB, 1)[0]}
@@ -42,13 +42,18 @@ func prepareSealOnRulesVersion2(t *testing.T, directory string, pruned ...label.
 	c.blockRoutesFromF(ledgerA)
 	c.transferReceipt(&c.ofAlice, ledgerF, alice)
 	c.pruneArchives(pruned...)
-	drainConfig := retirement.DrainConfig{Network: networkWithoutF{c.authorityNetwork}, SaveExports: (&retirement.ClaimFiles{Directory: directory}).SaveExports}
+	drainConfig := retirement.DrainConfig{Network: networkWithoutF{c.authorityNetwork}, IsForced: isForced, SaveExports: (&retirement.ClaimFiles{Directory: directory}).SaveExports}
 	return c, retirement.PrepareSeal(t.Context(), c.newConfig(nil), drainConfig, proof.NewRetirement(authority, networkID, ledgerF, "test"))
 }
 
 func TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal(t *testing.T) {
+	t.Run("drained", func(t *testing.T) { checkPruningAfterTheSeal(t, false) })
+	t.Run("forced", func(t *testing.T) { checkPruningAfterTheSeal(t, true) })
+}
+
+func checkPruningAfterTheSeal(t *testing.T, isForced bool) {
 	files := retirement.ClaimFiles{Directory: t.TempDir()}
-	c, err := prepareSealOnRulesVersion2(t, files.Directory)
+	c, err := prepareSealOnRulesVersion2(t, files.Directory, isForced)
 	c.requireNoError(err)
 	c.submitRetirementOfF(ledgerA)
 	c.pruneArchives(ledgerA)
@@ -63,7 +68,7 @@ func TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal(t *testing.T
 }
 
 func TestRetirementSealsNothingIfEarlierRulesHavePruned(t *testing.T) {
-	if _, err := prepareSealOnRulesVersion2(t, t.TempDir(), ledgerA); !errors.Is(err, retirement.ErrUnsafeSeal) {
+	if _, err := prepareSealOnRulesVersion2(t, t.TempDir(), false, ledgerA); !errors.Is(err, retirement.ErrUnsafeSeal) {
 		t.Errorf("error is %v, expected %v", err, retirement.ErrUnsafeSeal)
 	}
 }

@@ -45,3 +45,14 @@ func TestRetirementDoesNotHalfApplyASwapOfOneIssuersMetal(t *testing.T) {
 		c.requireEqualHoldings(ledgerA)
 	})
 }
+
+func TestRetirementDoesNotHalfApplyAFastBasket(t *testing.T) {
+	c := newRetirementCase(t)
+	c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	c.transferReceipt(&c.ofBob, ledgerF, alice)
+	c.blockRoutesFromF(ledgerA)
+	c.submitOrder(ledgerF, []receipt.State{c.ofAlice, c.ofBob}, receipt.NewTransfer(&c.ofAlice, bob), receipt.NewTransfer(&c.ofBob, bob))
+	c.retireF()
+	c.requireOwner(ledgerA, alice)
+	c.requireOwner(ledgerB, alice)
+}
