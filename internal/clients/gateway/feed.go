@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -33,8 +34,15 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	}
 	feed := feedCall{gateway: g, owner: owner, ledgers: ledgers, limit: limit}
 	feed.position, err = g.parseFeedPosition(request, ledgers)
+	retiredAtStart := g.client.Keyring().RetiredLedgers()
 	for err == nil && ctx.Err() == nil {
 		err = feed.readPage(ctx, wait-time.Since(startedAt))
+		// A retirement during the call does not end the feed of the other ledgers.
+		remaining := feed.ledgers.Subtract(g.client.Keyring().RetiredLedgers().Subtract(retiredAtStart))
+		if errors.Is(err, client.ErrLedgerRetired) && remaining != feed.ledgers && !remaining.IsEmpty() {
+			feed.ledgers, err = remaining, nil
+			continue
+		}
 		elapsed := time.Since(startedAt)
 		if len(feed.page.Events)+len(feed.alerts) > 0 || elapsed >= wait && (!feed.page.HasMore || elapsed >= maxPageDuration) {
 			break

@@ -36,6 +36,14 @@ func TestSavedSaleSurvivesARetirementWithoutClaims(t *testing.T) {
 	requireNoError(t, err)
 	requireDeepEqual(t, "status of the sale that the issuer lacks", outcome.Status, client.Pending)
 
+	operators.runCommand("key", "create", "idle")
+	gateway, feed := operators.startGatewayProcess(), make(chan string, 1)
+	go func() {
+		defer close(feed)
+		feed <- gateway.sendRequest(t, "/v1/owners/idle/events?wait=10s", "")
+	}()
+	defer func() { requireContains(t, <-feed, "HTTP 200") }() // The retirement must not end a waiting feed.
+	time.Sleep(time.Second)
 	operators.runCommand("ledger", "retire", "1", "--reason", "unreachable", "--yes", "--force")
 	outcome, err = seller.sdk.Watch(newContext(t), sales[1])
 	if outcome.Status != client.Pending || !errors.Is(err, client.ErrLedgerRetired) {
