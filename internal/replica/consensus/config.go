@@ -86,7 +86,7 @@ type Options struct {
 	// ViewTimeout is the least time without a commit after which a replica
 	// with pending input asks for the next view. Slow commits lengthen it.
 	ViewTimeout time.Duration
-	// MaxViewTimeout caps that adaptation and the backoff.
+	// MaxViewTimeout caps that adaptation and the backoff, unless a locked block keeps failing to commit.
 	MaxViewTimeout time.Duration
 	// CensorshipTimeout is how much longer than the view timeout one input may
 	// stay pending while other blocks commit, and the blocks of a backlog may

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	latencyMemory = 20 * time.Second
 	// resendsPerTimeout divides the view timeout into the resend interval.
 	resendsPerTimeout = 3
+	// maxLockedBackoffCount bounds the wait for a failed leader after the links have recovered.
+	maxLockedBackoffCount = 5
 )
 
 // timers counts in elapsed, which is monotonic time without the pauses of this process.
@@ -39,6 +42,8 @@ type timers struct {
 	isWorking bool
 	workTime  time.Duration
 
+	// lockedViewCount counts the views that the replica has left with a lock since its last commit.
+	lockedViewCount         int
 	backoffCount            int
 	peakLatency, lastCommit time.Duration
 	stall                   stallRecord
@@ -63,6 +68,7 @@ func (t *timers) recordCommit() {
 		t.peakLatency = max(t.peakLatency, t.elapsed-t.waitStart)
 	}
 	t.lastCommit, t.backoffCount, t.isWaiting, t.isStalled = t.elapsed, 0, false, false
+	t.lockedViewCount = 0
 }
 
 func (t *timers) getPeakLatency(at time.Duration) time.Duration {
@@ -81,7 +87,13 @@ func (c *Core) ViewTimeout() time.Duration {
 	for count := 0; count < c.timers.backoffCount && timeout < c.options.MaxViewTimeout; count++ {
 		timeout *= 2
 	}
-	return min(timeout, c.options.MaxViewTimeout)
+	return min(timeout, c.options.MaxViewTimeout) << c.getLockedBackoffCount()
+}
+
+// getLockedBackoffCount returns the doublings beyond MaxViewTimeout. Slow start cannot shrink a locked
+// block, so the timeout must grow instead. It takes failed views of all leaders, which one liar cannot cause.
+func (c *Core) getLockedBackoffCount() int {
+	return min(max(c.timers.lockedViewCount/proof.ReplicaCount-1, 0), maxLockedBackoffCount)
 }
 
 func (c *Core) getProgressDeadline() time.Duration { return c.timers.waitStart + c.ViewTimeout() }

@@ -109,6 +109,9 @@ func (c *Core) enterView(view uint64) {
 	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
 	c.pace.hasBacklog, c.pace.excess = false, 0
 	c.monitor.heardAt, c.monitor.slowTime = c.timers.elapsed, 0
+	if c.lock != nil {
+		c.timers.lockedViewCount++
+	}
 	c.maybeBeginSlowStart()
 	c.startRound()
 	c.revertUnlockedBlock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -92,6 +93,20 @@ func loadKeyProof(keyring *proof.Keyring, path string) error {
 		return fmt.Errorf("key proof %s: %w", path, err)
 	}
 	return nil
+}
+
+// saveKeyProof writes the epoch chain of the replica's ledger to keyProofPath, in case the operator installs none.
+// A failure is only logged, since the data directory has the same chain.
+func (s *server) saveKeyProof() {
+	chain := s.identity.Keyring.EncodeEpochChain(s.identity.ID.Ledger)
+	saved, _ := os.ReadFile(s.keyProofPath) // An unreadable file is replaced.
+	if len(chain) == 0 || bytes.Equal(chain, saved) {
+		return
+	}
+	err := durable.ReplaceFile(s.keyProofPath, chain, 0o600)
+	if err != nil {
+		s.logger.Error("cannot save the key proof", "path", s.keyProofPath, "error", err)
+	}
 }
 
 // checkKeyProof warns unless the manifest or the key proof leads to the replica's key. It must

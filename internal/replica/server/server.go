@@ -102,6 +102,8 @@ type server struct {
 	store       *storage.Store
 	machine     Machine
 	keyringFile keyringFile
+	// keyProofPath is beside the high-water mark, so that it outlasts the data directory.
+	keyProofPath string
 	// tuner is nil unless Config.SharedMachine is set.
 	tuner *sharedmachine.Tuner
 	// collectAt is when to read the batched frames of other ledgers, or clock.Never.
@@ -165,11 +167,17 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
 	s := &server{identity: self, store: store, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
+	s.keyProofPath = config.FindMarkPath() + identity.KeyProofSuffix
+	err = loadKeyProof(self.Keyring, s.keyProofPath)
+	if err != nil {
+		s.logger.Warn("ignoring the saved key proof", "error", err)
+	}
 	s.checkKeyProof(config.KeyFile)
 	s.keyringFile = keyringFile{path: filepath.Join(config.DataDirectory, keyringFileName), keyring: self.Keyring}
 	if err := s.keyringFile.load(); err != nil {
 		s.logger.Warn("ignoring damaged keys", "path", s.keyringFile.path, "error", err)
 	}
+	s.saveKeyProof()
 	// The learned manifest comes first: the profile can be too old to know that the signer of manifest_file is revoked.
 	if err := self.Keyring.UpdateManifest(installedManifest); err != nil {
 		s.logger.Error("ignoring manifest_file, which conflicts with the network's manifest", "path", config.ManifestFile, "error", err)
@@ -230,6 +238,7 @@ func (s *server) advance(now clock.Reading) (clock.Instant, error) {
 		s.logger.Info("learned keys", "manifest_version", keyring.Manifest().Version, "key_epoch", keyring.CurrentEpoch(s.identity.ID.Ledger))
 		s.streams.endRevokedStreams(keyring.Manifest(), now.Wall.Time())
 		err = cmp.Or(err, s.keyringFile.save(keyring.Manifest()))
+		s.saveKeyProof()
 	}
 	return next, err
 }

@@ -37,6 +37,12 @@ func testKeyProof(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.RemoveAll(config.DataDirectory))
 	restartWithKey(t, network, id, "next.key")
+	waitForCause(t, network, id, "recovering") // The replica has saved a proof itself.
+
+	requireNoError(t, network.StopReplica(id))
+	requireNoError(t, os.RemoveAll(config.DataDirectory))
+	requireNoError(t, os.Remove(config.FindMarkPath()+identity.KeyProofSuffix))
+	restartWithKey(t, network, id, "next.key")
 	waitForCause(t, network, id, "the key proof of a later epoch")
 
 	requireNoError(t, network.StopReplica(id))
@@ -47,6 +53,6 @@ func testKeyProof(t *testing.T) {
 	log, err := os.ReadFile(network.LogPath(id))
 	requireNoError(t, err)
 	if count := bytes.Count(log, []byte("has no key proof")); count != 1 {
-		t.Errorf("the three starts logged %d warnings about the key proof, expected 1", count)
+		t.Errorf("the four starts logged %d warnings about the key proof, expected 1", count)
 	}
 }

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+)
+
+func TestLockedBlockCommitsOnLinksSlowerThanMaxViewTimeout(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int{10_000, 6_000} {
+		runWithLeader(t, fmt.Sprint(bytesPerSecond), 1, 0, func(s scenario) {
+			restoreVotes := s.DropPackets(carries[*consensus.Vote])
+			s.submitPadding(128<<10, s.Nodes[0])
+			s.RunFor(10 * time.Second)
+			restoreBandwidth := s.LimitBandwidth(bytesPerSecond, matchAll)
+			s.RunFor(10 * time.Second)
+			restoreVotes()
+			duration := s.measure(func() { s.RunUntil(9*time.Minute, func() bool { return s.Height(issuer) > 0 }) })
+			s.t.Logf("height %d after %s, in view %d", s.Height(issuer), duration, s.Nodes[0].Status().View)
+			s.expect(s.Height(issuer) > 0, "expected the locked block to commit")
+			restoreBandwidth()
+		})
+	}
+}
+
+func TestLeaderWithSlowUplinkAndBacklogIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int{20_000, 200_000, 1_000_000} {
+		runWithLeader(t, fmt.Sprint(bytesPerSecond), 1, 0, func(s scenario) {
+			s.LimitBandwidth(bytesPerSecond, func(p *Packet) bool { return p.From == s.Nodes[0] })
+			s.submitPadding(16<<20, s.Nodes...)
+			s.expectDrain(20*time.Second, 1, func() bool { return s.Nodes[1].Status().PayloadBytesCommitted >= 16<<20 })
+		})
+	}
+}
