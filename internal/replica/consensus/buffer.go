@@ -69,6 +69,10 @@ func (b *blockBuffer) findBlock(offset uint64, hash proof.Hash) *Block {
 	return nil
 }
 
+func (b *blockBuffer) hasNextBlockLargerThan(payloadBytes int) bool {
+	return len(b.slots) > 0 && slices.ContainsFunc(b.slots[0].blocks[:], func(block *Block) bool { return block != nil && len(block.Payload) > payloadBytes })
+}
+
 // listCertifiedBlocks returns the consecutive certified blocks from the next height on.
 func (b *blockBuffer) listCertifiedBlocks() (blocks []*Block) {
 	for offset, slot := range b.slots {

@@ -42,7 +42,7 @@ type timers struct {
 	isWorking bool
 	workTime  time.Duration
 
-	// lockedViewCount counts the views that the replica has left with a lock since its last commit.
+	// lockedViewCount counts the views that the replica has left since its last commit while a block may have been locked.
 	lockedViewCount         int
 	backoffCount            int
 	peakLatency, lastCommit time.Duration

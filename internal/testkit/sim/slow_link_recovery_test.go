@@ -26,6 +26,22 @@ func TestLockedBlockCommitsOnLinksSlowerThanMaxViewTimeout(t *testing.T) {
 	}
 }
 
+// The two replicas without the lock are enough to end a view, so their timeouts must grow too.
+func TestBlockLockedByTwoReplicasCommitsOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	runWithLeader(t, "6000", 1, 0, func(s scenario) {
+		restoreLocks := s.DropPackets(func(p *Packet) bool { return carries[*consensus.Lock](p) && p.To.ID.Index >= 2 })
+		s.submitPadding(128<<10, s.Nodes[0])
+		s.RunFor(500 * time.Millisecond)
+		restoreBandwidth := s.LimitBandwidth(6_000, matchAll)
+		s.RunFor(10 * time.Second)
+		restoreLocks()
+		s.submitPadding(1, s.Nodes...) // Only a replica with work times out.
+		s.expect(s.RunUntil(4*time.Minute, func() bool { return s.Height(issuer) > 0 }), "expected the locked block to commit within 4m")
+		restoreBandwidth()
+	})
+}
+
 func TestLeaderWithSlowUplinkAndBacklogIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, bytesPerSecond := range []int{20_000, 200_000, 1_000_000} {
