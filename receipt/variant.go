@@ -19,8 +19,8 @@ func (s *State) HasSameAsset(other *State) bool {
 }
 
 // Variant is a state's first issuer and a checksum of its kind and backing. 0 means unknown.
-// The checksum need not resist collisions: a forgery that names the real first
-// issuer is never confirmed, and could as well copy the kind and backing.
+// The checksum need not resist collisions: only a dishonest first issuer confirms a forgery
+// that names it, and that issuer can block the real receipt anyway.
 type Variant uint32
 
 const (

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -91,7 +92,7 @@ func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {
 	for index := range s.inputs {
 		input, slot := &s.inputs[index], slotAssignment{}
 		if input.Source != l.id {
-			slot, hasConflict = l.assignSlot(s, input.ReceiptVersion, s.transits[index].variant)
+			slot, hasConflict = l.assignSlot(s, input.ReceiptVersion, s.transits[index].variant, s.transits[index].issuers)
 		} else if l.findOutgoingRecord(input.ID, &s.orderID, &l.record) {
 			slot = slotAssignment{variant: l.computeTombstoneVariant(&l.record), isSecondary: l.record.isSecondary}
 		}
@@ -103,7 +104,7 @@ func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {
 	}
 	for index := range s.records {
 		if output := &s.records[index]; hasNewID(output) {
-			slot, hasConflict := l.assignSlot(s, message.ReceiptVersion{ID: output.state.ID}, output.state.ComputeVariant(l.id))
+			slot, hasConflict := l.assignSlot(s, message.ReceiptVersion{ID: output.state.ID}, output.state.ComputeVariant(l.id), output.state.Backing.Issuers())
 			if hasConflict || slot.isOutgoing {
 				return true
 			}
@@ -116,7 +117,7 @@ func (l *Ledger) assignSlots(s *settlement) (hasConflict bool) {
 // assignSlot selects the slot of a state that arrives or is created. Each variant always
 // gets the same slot, in which versions only grow. So this ledger never exports one
 // version of a variant twice, which would be evidence against it.
-func (l *Ledger) assignSlot(s *settlement, state message.ReceiptVersion, variant receipt.Variant) (slot slotAssignment, hasConflict bool) {
+func (l *Ledger) assignSlot(s *settlement, state message.ReceiptVersion, variant receipt.Variant, issuers label.Set) (slot slotAssignment, hasConflict bool) {
 	contents := l.loadSlotContents(state.ID)
 	if l.rulesVersion >= rulesVersion2 {
 		if state.ID.IsSlotKey() {
@@ -140,7 +141,9 @@ func (l *Ledger) assignSlot(s *settlement, state message.ReceiptVersion, variant
 	slot.isUnused = contents.status == message.StatusUnknown
 	if contents.status == message.StatusOutgoing {
 		slot.isOutgoing, slot.openOrderID = true, l.record.outgoing.orderID
-		slot.isSuccessor = l.rulesVersion >= rulesVersion3 && l.record.outgoing.destination != l.id && state.Version > l.record.state.Version
+		// The first issuer can forge a state for this slot that omits the others, who then confirm nothing.
+		slot.isSuccessor = l.rulesVersion >= rulesVersion3 && l.record.outgoing.destination != l.id &&
+			state.Version > l.record.state.Version && issuers == l.record.state.Backing.Issuers()
 		if !slot.isSuccessor {
 			s.isBlocked, s.blockingKey = true, slot.openOrderID
 		}
