@@ -76,13 +76,15 @@ const (
 	RequestAuthorityRelay
 	// RequestReclaim has Payload, which lists preimages of stranded digests, and the authority's OperatorSignature.
 	RequestReclaim
+	// RequestContradiction has Payload: an issuer's export of a receipt, and this ledger's event that shows that it had the confirmed copy.
+	RequestContradiction
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
-	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim",
+	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim", "Contradiction",
 }
 
 // String returns the name of k, such as "Issue".
@@ -106,7 +108,7 @@ func (k RequestKind) NeedsAuthoritySignature() bool {
 
 // HasPayload reports whether requests of kind k have a Payload.
 func (k RequestKind) HasPayload() bool {
-	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants || k >= RequestChallenge && k <= RequestReclaim
+	return k >= RequestEvidence && k <= RequestUpdateManifest || k == RequestMigrateWarrants || k >= RequestChallenge && k <= RequestContradiction
 }
 
 // ReplicaKeys holds the public keys of a ledger's replicas, by replica index.

@@ -144,7 +144,7 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 		problems = append(problems, fmt.Sprintf("%s is known to be faulty", manifest.DescribeLedger(faulty)))
 	}
 	for disputed := range ledger.DisputedLedgers.All() {
-		problems = append(problems, fmt.Sprintf("receipts whose labels name %s are disputed, because it has not answered a challenge; see 'tessera evidence list'",
+		problems = append(problems, fmt.Sprintf("receipts whose labels name %s are disputed, because it has not answered a challenge or has exported a second copy; see 'tessera evidence list'",
 			manifest.DescribeLedger(disputed)))
 	}
 	for _, channel := range ledger.Channels {

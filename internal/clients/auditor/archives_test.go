@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -56,6 +57,8 @@ type fakeNetwork struct {
 	mutex      sync.Mutex
 	accused    label.Set
 	challenges []challenge.Submission
+	// contradicting holds the ledgers that have received a valid Contradiction with their own witness.
+	contradicting label.Set
 	// hasOpenChallenge makes bystander, which records the challenges, reject them.
 	hasOpenChallenge bool
 }
@@ -84,7 +87,7 @@ func (n *fakeNetwork) moveReceipt(state receipt.State, to label.LedgerID) receip
 	n.sendMessages(from, to, transfer.Export)
 	exported := message.Event{Kind: message.EventExported, Ledger: to, Versions: []message.ReceiptVersion{{ID: state.ID, Version: state.Version}}}
 	n.events[from] = append(n.events[from], n.chains[from].EmitEvent(&exported))
-	settled := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{{Status: message.StatusActive, State: transfer.Settled}}}
+	settled := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{{Status: message.StatusActive, State: transfer.Settled, Confirmed: true}}}
 	n.events[to] = append(n.events[to], n.chains[to].EmitEvent(&settled))
 	return transfer.Settled
 }
@@ -163,6 +166,14 @@ func (n *fakeNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, ki
 func (n *fakeNetwork) Submit(_ context.Context, request *client.Request) (client.Outcome, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if request.Kind == message.RequestContradiction {
+		contradiction, parseErr := codec.Parse[challenge.Contradiction](request.Payload)
+		_, err := contradiction.Check()
+		if cmp.Or(parseErr, err, contradiction.VerifyProofs(n.ledgerKeyring)) == nil && contradiction.Witness.Certified.Header.Ledger == request.Ledger {
+			n.contradicting.Add(request.Ledger)
+		}
+		return client.Outcome{Status: client.Saved}, nil
+	}
 	submission, err := codec.Parse[challenge.Submission](request.Payload)
 	if err == nil {
 		err = submission.Verify(n.ledgerKeyring, func([]byte, receipt.PublicKey) error { return nil })

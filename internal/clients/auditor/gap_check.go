@@ -34,7 +34,15 @@ func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID) (isFinish
 		advancing := search.collectMoves(ctx, timeout)
 		isFinished = search.listIncompleteLedgers().IsEmpty()
 		isLastRound := isFinished || round > 1 && advancing.IsEmpty() || round == maxMoveRounds
-		exporters := listGapExporters(id, search.statements).Intersect(a.archives.Keyring().RemainingLedgers())
+		exporters := listGapExporters(id, search.statements)
+		var disconnected map[label.LedgerID][]challenge.ProvenGap
+		if isLastRound {
+			disconnected = listDisconnectedGaps(id, search.statements)
+		}
+		for issuer := range disconnected {
+			exporters.Add(issuer)
+		}
+		exporters = exporters.Intersect(a.archives.Keyring().RemainingLedgers())
 		for exporter := range exporters.All() {
 			if checks[exporter] == nil {
 				checks[exporter] = &gapCheck{auditor: a, id: id, exporter: exporter, isChecked: map[string]bool{}, histories: map[label.LedgerID]*ledgerHistory{}}
@@ -47,6 +55,7 @@ func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID) (isFinish
 				gapLimit = math.MaxInt
 			}
 			checks[exporter].checkGaps(ctx, search.statements, gapLimit)
+			checks[exporter].reportContradictions(ctx, disconnected[exporter])
 			return struct{}{}, nil
 		})
 		if isLastRound {
@@ -146,9 +155,8 @@ func (c *gapCheck) maybeChallenge(ctx context.Context, gap challenge.ProvenGap, 
 		}
 		logger = logger.With("witness_ledger", witness.Certified.Header.Ledger)
 	}
-	if isExcused && c.alarms.addReceipt(c.id) {
-		c.alarmCount.Inc()
-		logger.Error("alarm: a receipt has a second copy, made by its issuer or by a former holder; run tessera reconcile")
+	if isExcused {
+		c.maybeAlarmSecondCopy(logger)
 	}
 	isNew, isQueued := c.challenger.submitChallenge(ctx, gap)
 	c.needsRetry = c.needsRetry || !isQueued
@@ -158,6 +166,13 @@ func (c *gapCheck) maybeChallenge(ctx context.Context, gap challenge.ProvenGap, 
 		c.progress.addChallenge(gap.Exporter, c.id)
 		logger.Error("challenging a ledger that exported two versions of a receipt and shows no arrival between them",
 			"is_reachable", !c.isUnreachable)
+	}
+}
+
+func (c *gapCheck) maybeAlarmSecondCopy(logger *slog.Logger) {
+	if c.alarms.addReceipt(c.id) {
+		c.alarmCount.Inc()
+		logger.Error("alarm: a receipt has a second copy, made by its issuer or by a former holder; run tessera reconcile")
 	}
 }
 

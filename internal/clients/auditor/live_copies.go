@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/label"
@@ -63,6 +64,7 @@ func (a *auditor) checkLiveCopies(ctx context.Context, ids ...receipt.ID) {
 			}
 			a.alarmCount.Inc()
 			a.logger.Error("alarm: a receipt is live at several ledgers and no evidence exists", "receipt", id, "controllers", controllers)
+			a.tracker.paths.breakPath(id, controllers.First(), time.Now())
 		}
 	}
 }

@@ -150,6 +150,17 @@ func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Ti
 	return key, false
 }
 
+// breakPath schedules an investigation of id, whose path an invented move in a feed may have connected.
+func (t *pathTracker) breakPath(id receipt.ID, exporter label.LedgerID, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := t.seed.hashBytes(id[:])
+	if _, isBroken := t.broken[key]; !isBroken && len(t.broken) < maxBrokenPaths {
+		span, _ := t.spans.getValue(key)
+		t.broken[key] = brokenPath{id, exporter, false, 1, 1, span.high.position, now}
+	}
+}
+
 // joinOldPaths adds the backfill's paths to the others.
 func (t *pathTracker) joinOldPaths(now time.Time) {
 	t.mutex.Lock()

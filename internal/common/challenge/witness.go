@@ -14,7 +14,7 @@ import (
 
 // A witness is another ledger's event that shows that the exporter of a Gap did not hold
 // SecondVersion alone. None exists while all ledgers are honest, whatever they have pruned.
-// It does not show which ledger has lied, so only auditors use it.
+// It does not show which ledger has lied, so other ledgers cannot act on it. See Contradiction.
 
 func (g *Gap) isActiveWithBacking(view message.ReceiptView) bool {
 	return view.Status == message.StatusActive && view.State.Backing.Contains(g.Exporter)
@@ -31,27 +31,49 @@ func (g *Gap) FindView(event *message.Event) *message.ReceiptView {
 
 // FindConsumedVersion returns the version of the receipt that event has split or merged into outputs with the exporter's backing.
 func (g *Gap) FindConsumedVersion(event *message.Event) (version uint64, found bool) {
-	for _, input := range event.Inputs {
-		if event.Kind != message.EventSettled || input.ID != g.Receipt || input.FirstOutput+input.OutputCount > len(event.Receipts) {
-			continue
-		}
-		return input.Version, slices.ContainsFunc(event.Receipts[input.FirstOutput:][:input.OutputCount], func(output message.ReceiptView) bool {
-			return output.State.ID != g.Receipt && g.isActiveWithBacking(output)
-		})
+	if input := g.findConsumedInput(event); input != nil {
+		return input.Version, true
 	}
 	return 0, false
 }
 
+func (g *Gap) findConsumedInput(event *message.Event) *message.SettledInput {
+	for _, input := range event.Inputs {
+		if event.Kind != message.EventSettled || input.ID != g.Receipt || input.FirstOutput+input.OutputCount > len(event.Receipts) {
+			continue
+		}
+		if slices.ContainsFunc(event.Receipts[input.FirstOutput:][:input.OutputCount], func(output message.ReceiptView) bool {
+			return output.State.ID != g.Receipt && g.isActiveWithBacking(output)
+		}) {
+			return &input
+		}
+	}
+	return nil
+}
+
+func (g *Gap) hasSecondVersion(event *message.Event) bool {
+	view := g.FindView(event)
+	return view != nil && view.State.Version == g.SecondVersion
+}
+
+// isHeldAfterExport reports whether event is a read after secondExport that has a lower version.
+func (g *Gap) isHeldAfterExport(event *message.Event, secondExport *proof.StatementProof) bool {
+	view, nonce := g.FindView(event), computeNonce(secondExport)
+	return event.Kind == message.EventReadResult && view != nil && view.State.Version < g.SecondVersion &&
+		slices.ContainsFunc(event.Receipts, func(other message.ReceiptView) bool { return other.State.ID == nonce })
+}
+
 // IsContradictedBy reports whether an event of another ledger has SecondVersion, or has ended the receipt's ID below it.
 func (g *Gap) IsContradictedBy(event *message.Event) bool {
-	view := g.FindView(event)
 	consumedVersion, isConsumed := g.FindConsumedVersion(event)
-	return view != nil && view.State.Version == g.SecondVersion || isConsumed && consumedVersion < g.SecondVersion
+	return g.hasSecondVersion(event) || isConsumed && consumedVersion < g.SecondVersion
 }
 
 // ComputeNonce returns an ID that nobody knew before the second export was certified. A read that includes it is later.
-func (g *ProvenGap) ComputeNonce() receipt.ID {
-	hash := sha256.Sum256(g.Statements[1].Certified.AppendTo([]byte("tessera/witness\x00")))
+func (g *ProvenGap) ComputeNonce() receipt.ID { return computeNonce(&g.Statements[1]) }
+
+func computeNonce(secondExport *proof.StatementProof) receipt.ID {
+	hash := sha256.Sum256(secondExport.Certified.AppendTo([]byte("tessera/witness\x00")))
 	return receipt.ID(hash[:])
 }
 
@@ -69,10 +91,7 @@ func (g *ProvenGap) VerifyWitness(keyring *proof.Keyring, witness *proof.EventPr
 	if err != nil {
 		return err
 	}
-	view, nonce := g.FindView(&event), g.ComputeNonce()
-	isStillHeld := event.Kind == message.EventReadResult && view != nil && view.State.Version < g.SecondVersion &&
-		slices.ContainsFunc(event.Receipts, func(other message.ReceiptView) bool { return other.State.ID == nonce })
-	ledger := witness.Certified.Header.Ledger
+	ledger, isStillHeld := witness.Certified.Header.Ledger, g.isHeldAfterExport(&event, &g.Statements[1])
 	if _, isIssuer := g.InspectFirstExport(); !isIssuer || ledger == g.Exporter || !isStillHeld && !g.IsContradictedBy(&event) {
 		return fmt.Errorf("%w: the %v event of ledger %d is no witness against version %d of receipt %v at ledger %d",
 			proof.ErrInvalidProof, event.Kind, ledger, g.SecondVersion, g.Receipt, g.Exporter)

@@ -51,6 +51,7 @@ func (l *Ledger) handleAnnouncement(received *preparedMessage) {
 		return
 	}
 	l.putAnnouncement(received.Author, announcement{received.RulesVersion, received.Policy})
+	l.maybeRecordVersion3Time(received.Author)
 	if previousVersion < rulesVersion2 && received.RulesVersion >= rulesVersion2 {
 		l.unblockOrders(awaitedUpgradesKey)
 	}

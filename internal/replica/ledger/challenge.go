@@ -73,14 +73,14 @@ func (l *Ledger) ListChallenges() (list []*OpenChallenge) {
 	return list
 }
 
-// DisputedLedgers returns the exporters of the overdue challenges.
+// DisputedLedgers returns the exporters of the overdue challenges, and the issuers that this ledger's own events contradict.
 func (l *Ledger) DisputedLedgers() label.Set {
 	l.refreshCache()
 	return l.disputed
 }
 
 func (l *Ledger) loadDisputedLedgers() {
-	l.disputed = label.Set{}
+	l.disputed = l.getContradictedIssuers()
 	for _, open := range l.ListChallenges() {
 		if open.IsOverdue() {
 			l.disputed.Add(open.Challenge.Gap.Exporter)

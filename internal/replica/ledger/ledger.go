@@ -223,6 +223,8 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.handleChallenge(id, request.challenge)
 	case message.RequestAnswer:
 		l.handleAnswer(id, request.answeredGap, request.Deadline)
+	case message.RequestContradiction:
+		l.handleContradiction(id, request.contradiction)
 	case message.RequestUpdateManifest:
 		l.handleUpdateManifest(id, request)
 	case message.RequestSetPolicy:

@@ -30,6 +30,8 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		return err
 	case message.RequestChallenge, message.RequestAnswer:
 		return p.openChallengePayload(body, verify)
+	case message.RequestContradiction:
+		return p.openContradiction(body, verify)
 	case message.RequestRelay:
 		return p.openRelay(body, verify)
 	case message.RequestAuthorityRelay:

@@ -50,8 +50,9 @@ type requestBody struct {
 	relayed  []*preparedMessage
 	manifest *proof.Manifest
 
-	challenge   *challenge.Challenge
-	answeredGap *challenge.Gap
+	challenge     *challenge.Challenge
+	answeredGap   *challenge.Gap
+	contradiction *preparedContradiction
 
 	retirement *proof.Retirement
 	preimages  []preparedPreimage

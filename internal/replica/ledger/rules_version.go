@@ -41,6 +41,8 @@ func getRequiredRulesVersion(kind message.RequestKind) uint8 {
 	case message.RequestMigrateWarrants, message.RequestAcceptWarrantGaps, message.RequestSetPolicy, message.RequestChallenge, message.RequestAnswer,
 		message.RequestRetire, message.RequestAuthorityRelay, message.RequestReclaim:
 		return rulesVersion2
+	case message.RequestContradiction:
+		return rulesVersion3
 	default:
 		return 0
 	}

@@ -144,12 +144,16 @@ func (s *script) relayStatement(a *arguments) {
 
 // buildRelay returns a Relay request whose proof decodes but does not verify.
 func buildRelay(author label.LedgerID, encoded []byte) *message.Request {
+	relay := proof.Relay{Statements: []proof.StatementProof{newUncertifiedProof(author, encoded)}}
+	return &message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)}
+}
+
+func newUncertifiedProof(author label.LedgerID, encoded []byte) proof.StatementProof {
 	statement := proof.StatementProof{Message: encoded}
 	statement.Certified.Header = proof.Header{Network: networkID, Ledger: author, Height: 1}
 	statement.MessagePath.LeafCount, statement.LeafPath.LeafCount = 1, 1
 	for index := range uint8(proof.QuorumSize) {
 		statement.Certified.Certificate.AddSignature(index, [64]byte{})
 	}
-	relay := proof.Relay{Statements: []proof.StatementProof{statement}}
-	return &message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)}
+	return statement
 }

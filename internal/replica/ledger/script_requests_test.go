@@ -19,7 +19,7 @@ var dropErrors = []error{
 
 func (s *script) submitAndReport(id label.LedgerID, request *message.Request) {
 	// Relay proofs are the proof package's to test, so scripts leave them uncertified.
-	err := s.submitRequest(id, request, request.Kind != message.RequestRelay)
+	err := s.submitRequest(id, request, request.Kind != message.RequestRelay && request.Kind != message.RequestContradiction)
 	for _, sentinel := range dropErrors {
 		if errors.Is(err, sentinel) {
 			s.printLine(formatLedger(id)+":", "dropped:", sentinel.Error())

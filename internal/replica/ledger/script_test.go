@@ -49,6 +49,7 @@ type script struct {
 	receiptIDs map[string]receipt.ID
 	states     map[string]receipt.State // captured or invented
 	orders     map[string]*scriptOrder
+	outcomes   map[outcomeKey][]byte
 	// requiresConfirmed gives every created ledger that policy.
 	requiresConfirmed bool
 }
@@ -80,6 +81,8 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"count-records":     (*script).printRecordCounts,
 	"list-pending-work": (*script).printPendingWork,
 	"check-detection":   func(s *script, _ *arguments) { s.requireNoError(s.checker.CheckDetection(s.honest)) },
+
+	"submit-contradiction": (*script).submitContradiction,
 }
 
 func (s *script) runCommand(name string, a *arguments) {
@@ -168,7 +171,7 @@ func (s *script) createLedgers(a *arguments) {
 		})
 	}
 	s.network = newNetwork(s.t, s.policies, a.getLedgers("dishonest"), int(a.getInteger("memory-bytes", 0)))
-	s.onEvent = s.printEvent
+	s.onEvent, s.outcomes = s.handleEvent, map[outcomeKey][]byte{}
 }
 
 func (s *script) configureLedger(a *arguments) {

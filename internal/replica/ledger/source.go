@@ -144,6 +144,10 @@ func (l *Ledger) loadOrderInputs(orderID receipt.OrderID, order *receipt.Order) 
 		if reason := l.markOutgoing(loaded, &orderID, &order.Header, position); reason != message.ReasonNone {
 			return reason
 		}
+		// Only a destination that has both settled and returned an order leaves an issuer a copy that its own registry lacks.
+		if l.rulesVersion >= rulesVersion3 && loaded.pendingIssuers.Contains(l.id) {
+			return message.ReasonNotConfirmed
+		}
 		entryCount += loaded.label.Size()
 		if entryCount > maxExportLabelEntries {
 			return message.ReasonLabelsTooLarge

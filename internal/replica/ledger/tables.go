@@ -42,6 +42,8 @@ const (
 	settingFaultyBytes
 	settingVersion1PeersUntil
 	settingDeferredStatements
+	settingVersion3Times
+	settingContradicted
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

@@ -72,6 +72,11 @@ func TestVersionGaps(t *testing.T) {
 	if challenged != cluster.dishonest {
 		t.Errorf("the auditors challenged ledgers %v, expected %v", challenged, cluster.dishonest)
 	}
+	for liar := s.liar; liar < s.liar+2; liar++ {
+		if !regexp.MustCompile(fmt.Sprintf(`holder of a receipt disputes its issuer.*exporter\W+%d`, liar)).Match(logs.Bytes()) {
+			t.Errorf("no holder has saved a contradiction of ledger %d", liar)
+		}
+	}
 }
 
 // runHonestTraffic leaves the version gaps of a same-ledger transfer and of a refused order.
