@@ -105,14 +105,14 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 	case kind == FrameRequests:
 		r.pool.HandleForwardedRequests(from.Index, body)
 	case kind == FrameStorageShortage:
-		r.diskGuard.HandleAnnouncement(from.Index)
+		r.diskGuard.HandleAnnouncement(from.Index, body)
 	case kind == FrameSnapshot:
 		r.loader.HandleFrame(from.Index, body)
 	}
 }
 
 func (r *Replica) handleDelivery(from proof.ReplicaID, encoded []byte) {
-	isAdmitted := r.detector.AdmitDelivery(from, len(encoded))
+	isAdmitted := r.diskGuard.HasQuota(from.Ledger) && r.detector.AdmitDelivery(from, len(encoded))
 	if !isAdmitted {
 		return
 	}

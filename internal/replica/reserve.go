@@ -18,6 +18,7 @@ const (
 
 // chargeReserve counts a block that is about to be committed.
 func (r *Replica) chargeReserve(block *consensus.Block, inputs *execution.Inputs) {
+	defer r.diskGuard.ChargeDeliveries(inputs.Deliveries)
 	if code, _ := r.diskGuard.CheckAdmission(); code != api.ErrorCode_OVERLOADED || r.core.IsLeader() {
 		r.usedReserveBytes = 0
 		return
@@ -26,8 +27,10 @@ func (r *Replica) chargeReserve(block *consensus.Block, inputs *execution.Inputs
 	for index := range inputs.Requests {
 		usedBytes += blockdata.WeighRequest(&inputs.Requests[index]) - len(inputs.Requests[index].Encoded)
 	}
-	for _, newBytes := range r.endpoint.MeasureNewMessages(inputs.Deliveries) {
-		usedBytes -= messageExpansion * newBytes
+	for index, newBytes := range r.endpoint.MeasureNewMessages(inputs.Deliveries) {
+		if r.diskGuard.HasQuota(inputs.Deliveries[index].Sender()) {
+			usedBytes -= messageExpansion * newBytes
+		}
 	}
 	r.usedReserveBytes = max(usedBytes, 0)
 }

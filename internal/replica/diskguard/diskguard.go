@@ -3,12 +3,14 @@
 package diskguard
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -28,17 +30,26 @@ type Guard struct {
 	checkAt      clock.Instant
 	shortage     error
 	shortUntil   [proof.ReplicaCount]clock.Instant
+	// freeBytes holds this replica's free space, and each peer's last announced one.
+	freeBytes [proof.ReplicaCount]int64
+	// usedBytes estimates the space that each ledger's deliveries have taken in this shortage.
+	usedBytes map[label.LedgerID]int64
 }
 
 // New returns a Guard. checkStorage returns why this replica should take no
 // more orders. frameKind is the frame that announces a shortage.
 func New(loop *eventloop.Loop, checkStorage func() error, frameKind byte) *Guard {
-	return &Guard{loop: loop, checkStorage: checkStorage, frameKind: frameKind}
+	g := &Guard{loop: loop, checkStorage: checkStorage, frameKind: frameKind, usedBytes: map[label.LedgerID]int64{}}
+	g.freeBytes[loop.ID().Index] = unlimitedBytes
+	return g
 }
 
-// HandleAnnouncement records the shortage of the replica at index from.
-func (g *Guard) HandleAnnouncement(from uint8) {
-	g.shortUntil[from] = g.loop.Now().Add(announcementLifetime)
+// HandleAnnouncement records the shortage of the replica at index from. body is its free space, which earlier releases omit.
+func (g *Guard) HandleAnnouncement(from uint8, body []byte) {
+	g.shortUntil[from], g.freeBytes[from] = g.loop.Now().Add(announcementLifetime), unlimitedBytes
+	if len(body) >= 8 {
+		g.freeBytes[from] = int64(binary.BigEndian.Uint64(body))
+	}
 }
 
 // Advance checks the storage if that is due. It needs a timer only during a shortage.
@@ -60,9 +71,11 @@ func (g *Guard) setShortage(shortage error) {
 	case shortage == nil && g.shortage != nil:
 		g.loop.Logger().Info("the storage shortage has ended")
 	}
-	g.shortage = shortage
+	space := SpaceError{FreeBytes: unlimitedBytes}
+	errors.As(shortage, &space)
+	g.shortage, g.freeBytes[g.loop.ID().Index] = shortage, space.FreeBytes
 	if shortage != nil {
-		g.loop.BroadcastFrame([]byte{g.frameKind})
+		g.loop.BroadcastFrame(binary.BigEndian.AppendUint64([]byte{g.frameKind}, uint64(space.FreeBytes)))
 	}
 }
 

@@ -1,10 +1,11 @@
 package server
 
 import (
-	"fmt"
 	"math"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 )
 
 const (
@@ -43,7 +44,7 @@ func checkDiskSpace(stateBytes int64, directory string) (shortage error) {
 func checkDiskReserve(stateBytes, freeBytes, totalBytes int64) error {
 	reserveBytes := min(diskReserveBytes+stateBytes, totalBytes/maxDiskReserveDivisor)
 	if freeBytes < reserveBytes {
-		return fmt.Errorf("the disk has %d MiB free, expected at least %d MiB", freeBytes>>20, reserveBytes>>20)
+		return diskguard.SpaceError{FreeBytes: freeBytes, ReserveBytes: reserveBytes}
 	}
 	return nil
 }
