@@ -86,7 +86,8 @@ func (c *gapCheck) reportContradictions(ctx context.Context, gaps []challenge.Pr
 		witness, err := c.findWitness(ctx, &gap)
 		if witness != nil && !informed.Contains(witness.Certified.Header.Ledger) {
 			var isSaved bool
-			if isSaved, err = c.submitContradiction(ctx, &gap, witness); isSaved {
+			isSaved, err = c.submitContradiction(ctx, &gap, witness)
+			if isSaved {
 				informed.Add(witness.Certified.Header.Ledger)
 			}
 		}

@@ -74,7 +74,8 @@ func (c *Contradiction) Decode(reader *codec.Reader) {
 	reader.ReadInto(c.Receipt[:])
 	reader.Advance(c.Export.DecodeAt(reader.Position()))
 	var err error
-	if c.Witness, err = proof.ParseEventProof(reader.ReadBytes()); err != nil {
+	c.Witness, err = proof.ParseEventProof(reader.ReadBytes())
+	if err != nil {
 		reader.Failf("witness: %v", err)
 	}
 }
