@@ -30,7 +30,12 @@ type outcomeResult struct {
 }
 
 func (r *outcomeResult) finishCall(c *Client) {
-	c.limiter.ReleasePermit(time.Since(clockOrigin), r.operation.permit, r.outcome.IsRecorded())
+	now, reason := time.Since(clockOrigin), r.outcome.Reason
+	if r.outcome.IsRecorded() && (reason == message.ReasonExpired || reason == message.ReasonIssuerUnresponsive) {
+		c.limiter.ReleaseExpiredPermit(now, r.operation.permit)
+	} else {
+		c.limiter.ReleasePermit(now, r.operation.permit, r.outcome.IsRecorded())
+	}
 	r.outcome.Reference, r.outcome.IsSearchUnverified = r.operation.reference, r.operation.isSearchUnverified
 	if r.err == nil && r.operation.isOrder && !r.awaitedIssuers.IsEmpty() {
 		c.finishAfterDelivery(r)

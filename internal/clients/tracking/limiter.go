@@ -15,7 +15,10 @@ type Route struct {
 	IsLarge bool
 }
 
-const roleCount = 3
+const (
+	issuerRole = 2
+	roleCount  = 3
+)
 
 // Limiter sheds a client's new orders before they are sent, so that the unfinished ones do
 // not queue for longer than a given delay. It relies only on the client's own measurements,
@@ -102,6 +105,16 @@ func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, 
 
 // ReleasePermit ends an order. Only one with a certified outcome counts as throughput.
 func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome bool) {
+	l.releasePermit(now, permit, [roleCount]bool{hasOutcome, hasOutcome, hasOutcome})
+}
+
+// ReleaseExpiredPermit ends an order whose certified refusal may follow a wait for its issuer. Only the issuer's window
+// measures it: that suffices to shed its route in an overload, and an outage sheds no other issuer's orders.
+func (l *Limiter) ReleaseExpiredPermit(now time.Duration, permit Permit) {
+	l.releasePermit(now, permit, [roleCount]bool{issuerRole: true})
+}
+
+func (l *Limiter) releasePermit(now time.Duration, permit Permit, isMeasured [roleCount]bool) {
 	if permit.admittedAt == 0 {
 		return
 	}
@@ -109,7 +122,7 @@ func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome boo
 	defer l.mutex.Unlock()
 	for role, w := range l.getWindows(permit.route) {
 		w.removeOrder(permit.admittedAt)
-		if hasOutcome {
+		if isMeasured[role] {
 			w.recordOutcome(now, now-permit.admittedAt, permit.isEvaluated[role])
 		}
 	}
