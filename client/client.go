@@ -180,12 +180,24 @@ func (c *Client) acquireSlot() error {
 	return nil
 }
 
-// beginCall admits a call to ledger. The call must end with session.queueCallback.
+// beginCall admits a read or query of ledger, which must end with session.endCall. Those of one ledger
+// get no more slots than remain free, so that a ledger that does not answer cannot take them all.
 func (c *Client) beginCall(ledger label.LedgerID) (*session, error) {
 	if err := c.checkLedger(ledger); err != nil {
 		return nil, err
 	}
-	return c.getSession(ledger), c.acquireSlot()
+	err := c.acquireSlot()
+	if err != nil {
+		return nil, err
+	}
+	s := c.getSession(ledger)
+	openCount := s.callCount.Add(1) - 1
+	if openCount > c.maxInFlight-c.inFlight.Load() {
+		s.callCount.Add(-1)
+		c.inFlight.Add(-1)
+		return nil, fmt.Errorf("%w: %d reads and queries wait for ledger %d, and MaxInFlight is %d", ErrOverloaded, openCount, ledger, c.maxInFlight)
+	}
+	return s, nil
 }
 
 func (c *Client) getSession(ledger label.LedgerID) *session {

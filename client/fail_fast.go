@@ -59,11 +59,7 @@ func (c *Client) newLedgerContext(ctx context.Context, ledger label.LedgerID) (c
 	return ctx, cancel
 }
 
-// isDown answers at once if too few replicas accept connections, and otherwise
-// within readinessTimeout. It takes the lock.
+// isDown answers at once if the ledger seemsDown, and otherwise within readinessTimeout. It takes the lock.
 func (s *session) isDown(ctx context.Context) bool {
-	s.lock()
-	isUnreachable := s.isUnreachable()
-	s.unlock()
-	return isUnreachable || errors.Is(s.waitUntilReady(ctx), ErrUnavailable) && ctx.Err() == nil
+	return s.seemsDown() || errors.Is(s.waitUntilReady(ctx), ErrUnavailable) && ctx.Err() == nil
 }

@@ -215,7 +215,7 @@ func (s *session) completeQuery(replica *stream, tag uint64, body []byte, err er
 		call.responses <- queryResponse{replica, body, err}
 		return
 	}
-	s.queueCallback(callbackFunc(func() { call.done(body, err) }))
+	s.endCall(callbackFunc(func() { call.done(body, err) }))
 }
 
 // queryMatchingJSON is QueryMatching for a query whose answer is the JSON form of a T.

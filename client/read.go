@@ -124,6 +124,7 @@ func (b *readBatch) hasCanceledEntry() bool {
 // TaintedBy also has each ledger of the label against which any reachable ledger
 // has valid evidence, so the first read of a Client waits for the other ledgers.
 // If none of them answers, Read returns the views together with ErrTaintUnverified.
+// If any does not, the live views have IsTaintUnverified.
 func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true, verifiesTaint: true})
 }
@@ -307,13 +308,13 @@ func (s *session) resolveRead(entry *readEntry) {
 	entry.call = nil
 	call.remainingCount--
 	if call.remainingCount == 0 {
-		s.queueCallback(call)
+		s.endCall(call)
 	}
 }
 
 func (s *session) failRead(call *readCall, err error) {
 	call.remainingCount = 0
-	s.queueCallback(callbackFunc(func() { call.runCallback(nil, err) }))
+	s.endCall(callbackFunc(func() { call.runCallback(nil, err) }))
 }
 
 // endReadBatch fails or retries the unresolved entries of batch.

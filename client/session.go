@@ -44,6 +44,7 @@ type session struct {
 	certifiedHeight atomic.Uint64
 	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
 	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
+	callCount       atomic.Int64 // the calls between beginCall and endCall
 	readinessCheck  singleflight.Group
 	feedSlots       *semaphore.Weighted
 	pendingReads    pendingReads
@@ -103,6 +104,12 @@ func (s *session) unlock() {
 
 // queueCallback ends one call: unlock frees its slot and runs callback.
 func (s *session) queueCallback(callback finishedCall) { s.callbacks = append(s.callbacks, callback) }
+
+// endCall is queueCallback for a call that Client.beginCall has admitted.
+func (s *session) endCall(callback finishedCall) {
+	s.callCount.Add(-1)
+	s.queueCallback(callback)
+}
 
 func (s *session) allocateTag() uint64 {
 	s.lastTag++

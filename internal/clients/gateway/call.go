@@ -75,7 +75,9 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
-	result, err := g.runHandler(target.handle, request.WithContext(ctx))
+	// Requests that wait for a ledger that is down may hold only half of the slots, so that those for other ledgers get one.
+	isCongested := (slots == g.readSlots || slots == g.writeSlots) && len(slots) > cap(slots)/2
+	result, err := g.runHandler(target.handle, request.WithContext(ctx), isCongested)
 	if target.required&mayWrite == 0 { // A write checks before it sends an order, and then reports its outcome.
 		err = cmp.Or(current.limits.checkRevocation(), err)
 	}

@@ -18,13 +18,13 @@ type outageError struct {
 
 func (e outageError) Unwrap() error { return e.error }
 
-// runHandler calls handle, under client.WithFailFast if the parameter fail_fast is true.
-func (g *gateway) runHandler(handle handler, request *http.Request) (any, error) {
+// runHandler calls handle, under client.WithFailFast if isCongested or the parameter fail_fast is true.
+func (g *gateway) runHandler(handle handler, request *http.Request, isCongested bool) (any, error) {
 	isFailFast, err := parseBoolean(request, "fail_fast")
 	if err != nil {
 		return nil, err
 	}
-	if !isFailFast {
+	if !isFailFast && !isCongested {
 		return handle(request)
 	}
 	ctx, listSkipped := client.WithFailFast(request.Context())
