@@ -138,7 +138,7 @@ func (s *session) seemsDown() bool {
 	s.lock()
 	defer s.unlock()
 	silentSince := max(s.createdAt, time.Duration(s.reportedAt.Load()))
-	return s.now-silentSince > monitorInterval+recordGracePeriod || s.isUnreachable()
+	return s.now-silentSince > maxReportAge || s.isUnreachable()
 }
 
 // monitorLedgers keeps the manifest and the readiness of the ledgers in use current.

@@ -27,12 +27,12 @@ type faultMonitor struct {
 	start  sync.Once
 	// firstReports gets one element per ledger: whether the client could reach it.
 	firstReports chan bool
-	// initialized is closed once proven covers the first reports.
-	initialized chan struct{}
+	// initialized is closed once proven covers the first reports. completed waits longer for slow ledgers.
+	initialized, completed chan struct{}
 }
 
 func newFaultMonitor() *faultMonitor {
-	return &faultMonitor{firstReports: make(chan bool, label.MaxLedgers), initialized: make(chan struct{})}
+	return &faultMonitor{firstReports: make(chan bool, label.MaxLedgers), initialized: make(chan struct{}), completed: make(chan struct{})}
 }
 
 func (m *faultMonitor) getProvenFaults() label.Set {
@@ -57,7 +57,9 @@ func (c *Client) startFaultMonitor() {
 }
 
 func (c *Client) waitForFirstReports() {
-	defer close(c.faults.initialized)
+	defer close(c.faults.completed)
+	initialize := sync.OnceFunc(func() { close(c.faults.initialized) })
+	defer initialize()
 	ledgers := label.NewRangeSet(c.keyring.LedgerCount())
 	for ledger := range ledgers.All() {
 		c.getSession(ledger)
@@ -75,15 +77,17 @@ func (c *Client) waitForFirstReports() {
 			// itself, so the wait for the rest can be short.
 			reachedCount++
 			if reachedCount == 2 {
-				timeout = time.After(activeGracePeriod)
+				time.AfterFunc(activeGracePeriod, initialize)
 			}
 		}
 	}
 }
 
-func (m *faultMonitor) isInitialized() bool {
+func (m *faultMonitor) isInitialized() bool { return isClosed(m.initialized) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-m.initialized:
+	case <-channel:
 		return true
 	default:
 		return false

@@ -136,10 +136,10 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 		return
 	}
 	cursor := maps.Clone(page.Next)
-	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	readContext, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (FeedPage, error) {
-		return c.waitForLedgerFeed(ctx, owner, ledger, cursor[ledger])
+		return c.waitForLedgerFeed(readContext, owner, ledger, cursor[ledger])
 	})
 	for range cap(responses) {
 		response := <-responses
@@ -155,6 +155,7 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 		page.Events, page.HasMore = append(page.Events, response.value.Events...), page.HasMore || response.value.HasMore
 		maps.Copy(page.Next, response.value.Next)
 	}
+	c.addEventTaint(ctx, page.Events)
 }
 
 func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight uint64) (FeedPage, error) {
@@ -188,7 +189,6 @@ func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.Le
 		return FeedPage{}, fmt.Errorf("events of ledger %d: %w", ledger, err)
 	}
 	events, err := appendEvents(nil, ledger, result.Events)
-	c.faults.addEventTaint(events)
 	if result.NextHeight != 0 {
 		height = result.NextHeight - 1
 	}

@@ -76,6 +76,9 @@ func (c *Client) mayDescendFromExport(ctx context.Context, selected, export *Rec
 func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state *receipt.State) bool {
 	exported := export.State
 	if !export.Status.IsLive() {
+		if c.matchesFirstState(ctx, export, state) {
+			return true
+		}
 		var err error
 		exported, err = c.GetLastState(ctx, export)
 		if err != nil {
@@ -83,6 +86,21 @@ func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state
 		}
 	}
 	return exported.Kind == state.Kind && slices.Equal(exported.Backing, state.Backing)
+}
+
+// matchesFirstState reports whether the ledger of tombstone has one record of its ID, and first held it with
+// the kind and backing of state. Unlike GetLastState, it reads one block however long the history is.
+func (c *Client) matchesFirstState(ctx context.Context, tombstone *Receipt, state *receipt.State) bool {
+	if tombstone.Slot != receipt.NoSlot {
+		return false
+	}
+	query := api.HistoryQuery{ReceiptIDs: []receipt.ID{state.ID}, FirstOnly: true}
+	events, _, _ := c.readFirstPage(ctx, tombstone.Ledger, query) // After an error, the caller reads the whole history.
+	return slices.ContainsFunc(events, func(event Event) bool {
+		return slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool {
+			return view.Status.IsLive() && view.State.ID == state.ID && view.State.HasSameAsset(state)
+		})
+	})
 }
 
 // isRegistered reports whether state is in the registry of one of its issuers among answered.

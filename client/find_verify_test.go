@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -166,5 +167,37 @@ func TestSearchWaitsForSlowLedger(t *testing.T) {
 	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), receipt.ID{1})
 	if !errors.Is(err, ErrDuplicateReceipt) {
 		t.Fatalf("result is %+v with error %v, expected %v", found, err, ErrDuplicateReceipt)
+	}
+}
+
+func TestSearchDuringOutageReadsOneBlockOfHistory(t *testing.T) {
+	t.Parallel()
+	const exportedVersion = 200
+	network, id := startFakeNetwork(t), receipt.ID{1}
+	views := [...]*message.ReceiptView{network.newView(id, exportedVersion, sourceLedger), nil, network.newView(id, exportedVersion+2, thirdLedger)}
+	views[sourceLedger].Status, views[sourceLedger].MovedTo = message.StatusMoved, destinationLedger
+	issued := message.Event{
+		Kind: message.EventIssued, Receipts: []message.ReceiptView{*network.newView(id, 0, sourceLedger)}, Warrants: make([]message.WarrantDetails, 1),
+	}
+	network.setScript(fakeScript{
+		read: func(replica proof.ReplicaID, _ receipt.ID) *message.ReceiptView { return views[replica.Ledger] },
+		query: func(_ proof.ReplicaID, query *api.Query) []byte {
+			var history api.HistoryQuery
+			switch {
+			case query.Kind == api.QueryHeight:
+				return encodeQuery(exportedVersion)
+			case query.Kind != api.QueryHistory:
+				return encodeQuery(true)
+			case json.Unmarshal(query.Body, &history) == nil && history.FirstOnly:
+				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: issued.AppendTo(nil)}}, NextHeight: 2})
+			}
+			t.Error("the search reads the whole history, expected only its first block")
+			return nil
+		},
+	})
+	network.connectToLedgers(t)
+	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), id)
+	if err != nil || found[0].Ledger != thirdLedger {
+		t.Fatalf("result is %+v with error %v, expected the record of ledger %d", found, err, thirdLedger)
 	}
 }

@@ -74,6 +74,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			addUnread(other, id)
 		}
 	}
+	c.startFaultMonitor()
 	c.RefreshManifest(ctx)
 	addToFrontier(ledger, id)
 	seenEvents := map[string]bool{}
@@ -113,6 +114,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
 	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))
+	c.addEventTaint(ctx, history.Events)
 	return history, err
 }
 
@@ -203,6 +205,20 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	}
 	history.height = height
 	return history, nil
+}
+
+// readFirstPage returns the oldest events that match query.
+func (c *Client) readFirstPage(ctx context.Context, ledger label.LedgerID, query api.HistoryQuery) (events []Event, isPruned bool, err error) {
+	query.MinHeight, err = c.getHeight(ctx, ledger)
+	if err != nil {
+		return nil, false, err
+	}
+	page, err := c.queryHistoryPage(ctx, ledger, query, pageTimeout)
+	if err != nil {
+		return nil, false, err
+	}
+	events, err = appendEvents(nil, ledger, page.events)
+	return events, page.isPruned, err
 }
 
 func appendEvents(events []Event, ledger label.LedgerID, archivedEvents []api.ArchivedEvent) ([]Event, error) {

@@ -72,8 +72,9 @@ func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Se
 		controllers.Add(view.State.Controller)
 	}
 	err = c.waitForTaint(ctx, controllers)
+	unreported := c.listUnreportedLedgers()
 	for _, view := range views {
-		c.faults.addTaint(view)
+		c.faults.completeView(view, unreported, err)
 	}
 	return views, unavailable, err
 }

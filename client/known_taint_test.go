@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -28,7 +31,10 @@ func TestEveryViewHasTaintThatControllerOmits(t *testing.T) {
 			return nil
 		},
 		query: func(_ proof.ReplicaID, query *api.Query) []byte {
-			if query.Kind == api.QueryFeed {
+			switch query.Kind {
+			case api.QueryHeight:
+				return encodeQuery(1)
+			case api.QueryFeed, api.QueryHistory:
 				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: settled.AppendTo(nil)}}})
 			}
 			return encodeQuery(api.Suspects{})
@@ -38,11 +44,11 @@ func TestEveryViewHasTaintThatControllerOmits(t *testing.T) {
 	c.faults.addProvenFault(sourceLedger)
 
 	err := ErrUnavailable
-	for errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+	for errors.Is(err, ErrUnavailable) && !strings.Contains(err.Error(), "without that taint") && ctx.Err() == nil {
 		_, err = c.ExportProof(ctx, destinationLedger, view.State.ID)
 	}
-	if !errors.Is(err, ErrDishonestLedger) {
-		t.Errorf("ExportProof returned %v, expected ErrDishonestLedger", err)
+	if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+		t.Errorf("ExportProof returned %v, expected ErrUnavailable for a controller that may lack the evidence", err)
 	}
 	reader := NewAlertReader(c)
 	for len(reader.suspects) == 0 && ctx.Err() == nil {
@@ -52,12 +58,20 @@ func TestEveryViewHasTaintThatControllerOmits(t *testing.T) {
 		t.Errorf("alerts cover ledgers %v, expected the issuer", faulty)
 	}
 	var page FeedPage
-	for err = ErrUnavailable; errors.Is(err, ErrUnavailable) && ctx.Err() == nil; {
-		page, err = c.readFeedRange(ctx, Owner{PublicKey: view.State.Owner}, destinationLedger, 0, 1)
+	for len(page.Events) == 0 {
+		failFastContext, _ := WithFailFast(ctx) // The fake replicas have no subscriptions.
+		page, err = c.ReadFeed(failFastContext, Owner{PublicKey: view.State.Owner}, label.NewSet(destinationLedger), nil)
+		requireNoError(t, cmp.Or(err, ctx.Err()))
 	}
-	requireNoError(t, err)
-	if taint := page.Events[0].Details.Receipts[0].TaintedBy; !taint.Contains(sourceLedger) {
-		t.Errorf("the feed's receipt is tainted by %v, expected the issuer", taint)
+	var history History
+	for len(history.Events) == 0 {
+		history, err = c.GetHistory(ctx, destinationLedger, view.State.ID)
+		requireNoError(t, cmp.Or(err, ctx.Err()))
+	}
+	for name, event := range map[string]Event{"feed": page.Events[0], "history": history.Events[0]} {
+		if taint := event.Details.Receipts[0].TaintedBy; !taint.Contains(sourceLedger) {
+			t.Errorf("the receipt in the %s is tainted by %v, expected the issuer", name, taint)
+		}
 	}
 }
 

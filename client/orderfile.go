@@ -28,6 +28,8 @@ type orderFile struct {
 	Order       []byte                   `json:"order"`
 	InputStates []receipt.State          `json:"input_states"`
 	Signatures  []message.OwnerSignature `json:"signatures"`
+	// IsSearchUnverified is that of the Request. No signature covers it.
+	IsSearchUnverified bool `json:"controller_unverified,omitempty"`
 }
 
 // EncodeOrderFile returns the JSON file in which the signers of an order or a
@@ -37,7 +39,7 @@ func EncodeOrderFile(network receipt.NetworkID, request *Request) ([]byte, error
 	if err := request.checkFileContent(network); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	file := orderFile{Network: network, InputStates: request.InputStates, Signatures: request.listSignatures()}
+	file := orderFile{Network: network, InputStates: request.InputStates, Signatures: request.listSignatures(), IsSearchUnverified: request.IsSearchUnverified}
 	if request.Kind == message.RequestRedeem {
 		unsigned := request.Request
 		unsigned.OwnerSignature, unsigned.OperatorSignature = receipt.Signature{}, receipt.Signature{}
@@ -91,7 +93,7 @@ func parseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) 
 		return nil, err
 	}
 	request := NewRequest(manifest.Network, content)
-	request.InputStates = file.InputStates
+	request.InputStates, request.IsSearchUnverified = file.InputStates, file.IsSearchUnverified
 	if request.Kind == message.RequestRedeem {
 		request.operatorKey = &manifest.Ledgers[request.Ledger].OperatorKey
 	}

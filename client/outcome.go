@@ -34,10 +34,10 @@ type Outcome struct {
 	IsUnknownID bool
 	// MayBeAtRetiredLedger qualifies IsUnknownID: a retired ledger, which cannot be asked, may have saved the order.
 	MayBeAtRetiredLedger bool
-	// IsTaintVerified is set by Client.VerifyTaint. Without it, Receipts have only the taint that
-	// the deciding ledger admits and that the client happened to know.
+	// IsTaintVerified is set by Client.VerifyTaint if all other ledgers have reported their evidence.
+	// Without it, Receipts have only the taint that the deciding ledger admits and that the client knows.
 	IsTaintVerified bool
-	// IsSearchUnverified is that of the request, if the request is known.
+	// IsSearchUnverified is that of the request, or the result of Client.VerifyInputs.
 	IsSearchUnverified bool
 	OrderID            receipt.OrderID
 	// Reference is that of the request, if the request is known.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -14,6 +15,9 @@ import (
 
 // requestPollInterval is the time between two searches for a request at one ledger.
 const requestPollInterval = time.Second
+
+// inputSearchTimeout bounds how long VerifyInputs delays a known outcome.
+const inputSearchTimeout = 2 * time.Second
 
 const retiredOrderAdvice = "the holdings of the seller and the buyer show whether the order took effect"
 
@@ -114,4 +118,34 @@ func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id rec
 		return false, ErrNotFound
 	}
 	return outcome.certified != nil, nil
+}
+
+// VerifyInputs is for a result of GetOutcome, which cannot know how the order's inputs were found. It searches
+// them again, and sets IsSearchUnverified unless every ledger answers and none has a record that contradicts the order.
+func (c *Client) VerifyInputs(ctx context.Context, outcome *Outcome) {
+	inputs := outcome.Event().Inputs
+	if outcome.Status != Saved || len(inputs) == 0 {
+		return
+	}
+	ids := make([]receipt.ID, len(inputs))
+	for index := range inputs {
+		ids[index] = inputs[index].ID
+	}
+	ctx, cancel := context.WithTimeout(ctx, inputSearchTimeout)
+	defer cancel()
+	found, err := c.LocateReceipts(ctx, ids...)
+	outcome.IsSearchUnverified = err != nil
+	for index, record := range found {
+		if !record.Unavailable.IsEmpty() || contradictsOrder(&record.ReceiptView, &inputs[index], outcome.Receipts) {
+			outcome.IsSearchUnverified = true
+		}
+	}
+}
+
+// contradictsOrder reports whether view is live, although the order has spent input and view does not follow from outputs.
+func contradictsOrder(view *message.ReceiptView, input *message.SettledInput, outputs []message.ReceiptView) bool {
+	isAtSource := view.Status == message.StatusOutgoing && view.State.Controller == input.Source && view.State.Version == input.Version
+	return view.Status.IsLive() && !isAtSource && !slices.ContainsFunc(outputs, func(output message.ReceiptView) bool {
+		return output.State.ID == input.ID && output.State.Version <= view.State.Version && output.State.HasSameAsset(&view.State)
+	})
 }

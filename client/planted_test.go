@@ -16,7 +16,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"event of any order", trackingDirectory + "responses.go", "id != t.ID", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
 		{"expiry from one replica", trackingDirectory + "responses.go", "t.expired.Len() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
 		{"any rejection is final", trackingDirectory + "machine.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
-		{"controller's taint only", "taint.go", "c.faults.addTaint(&call.views[index])", "_ = index", "TestFirstReadHasTaint", "tainted by {}"},
+		{"controller's taint only", "taint.go", "c.faults.completeView(&call.views[index], unreported, err)", "_, _ = index, unreported", "TestFirstReadHasTaint", "tainted by {}"},
 		{"unverified fault report", "faults.go", "ledger, accused); err == nil", "ledger, accused); err == nil || true", "TestFirstReadHasTaint", "isForged is true"},
 		{"clean proof of a faulty ledger", "proof.go", "case views[0].TaintedBy", "case false && views[0].TaintedBy", "TestFaultyControllerCannotExport", "error is <nil>"},
 		{"read from two replicas", "read.go", "agreeing.Len() >= proof.QuorumSize", "agreeing.Len() >= 2", "TestReadNeeds/two_against", "error is <nil>"},

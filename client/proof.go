@@ -29,8 +29,9 @@ type ProvenReceipt struct {
 }
 
 // ExportProof makes ledger certify its current view of id, and returns a file
-// that VerifyProof checks offline. It returns ErrDishonestLedger if ledger omits
-// a taint that the client has verified, and ErrTaintUnverified as Read does.
+// that VerifyProof checks offline. If ledger omits a taint that the client has verified,
+// it returns ErrDishonestLedger for a ledger that is proven faulty, and ErrUnavailable for one
+// that may have yet to receive the evidence. It returns ErrTaintUnverified as Read does.
 func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id receipt.ID) ([]byte, error) {
 	views, err := c.Read(ctx, ledger, id)
 	if err != nil {
@@ -45,8 +46,12 @@ func (c *Client) ExportProof(ctx context.Context, ledger label.LedgerID, id rece
 	case outcome.Status == Refused:
 		return nil, fmt.Errorf("%w: ledger %d did not certify the read: %s", ErrUnavailable, ledger, outcome.Reason.Describe())
 	case views[0].TaintedBy.Subtract(outcome.getCertifiedTaint()).Len() > 0:
+		class := ErrUnavailable
+		if c.faults.getProvenFaults().Contains(ledger) {
+			class = ErrDishonestLedger
+		}
 		return nil, fmt.Errorf("%w: receipt %v is tainted by %v, but ledger %d certifies it without that taint; it hides the evidence or has yet to receive it",
-			ErrDishonestLedger, id, views[0].TaintedBy, ledger)
+			class, id, views[0].TaintedBy, ledger)
 	}
 	return encodeFile(c.newProofFile(proofFileFormat, &outcome))
 }

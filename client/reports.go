@@ -19,6 +19,8 @@ const (
 	// reportTimeout is how long the reads of one controller wait for a new report.
 	reportTimeout      = 3 * time.Second
 	reportPollInterval = 5 * time.Millisecond
+	// maxReportAge is the age of a ledger's last report at which it has missed a poll.
+	maxReportAge = monitorInterval + recordGracePeriod
 )
 
 // reportRound is one wait for a report, which all reads of a controller share.
@@ -71,6 +73,17 @@ func (c *Client) hasRecentReport(controller label.LedgerID) bool {
 		expiring.requestReports()
 	}
 	return expiring != nil || c.keyring.RemainingLedgers().Len() == 1
+}
+
+// listUnreportedLedgers returns the remaining ledgers of which no quorum has answered the last poll of monitorLedgers.
+func (c *Client) listUnreportedLedgers() (unreported label.Set) {
+	now := time.Since(clockOrigin)
+	for ledger := range c.keyring.RemainingLedgers().All() {
+		if now-time.Duration(c.getSession(ledger).reportedAt.Load()) > maxReportAge {
+			unreported.Add(ledger)
+		}
+	}
+	return unreported
 }
 
 // waitForReport returns ErrTaintUnverified unless a ledger other than controller reports in time.

@@ -39,27 +39,21 @@ func (c *Client) FindWarrant(ctx context.Context, issuer label.LedgerID, number 
 // FindWarrantSpellings is FindWarrant for all matching events, oldest first. Before
 // rules version 2, a ledger issued each spelling of a number separately.
 func (c *Client) FindWarrantSpellings(ctx context.Context, issuer label.LedgerID, number string) ([]Event, error) {
-	return c.findIssuances(ctx, issuer, api.HistoryQuery{Warrant: number})
+	events, err := c.findIssuances(ctx, issuer, api.HistoryQuery{Warrant: number})
+	c.addEventTaint(ctx, events)
+	return events, err
 }
 
 // findIssuances returns at least one event, each with one warrant, or an error.
-func (c *Client) findIssuances(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) (events []Event, err error) {
-	query.MinHeight, err = c.getHeight(ctx, issuer)
-	if err != nil {
-		return nil, err
-	}
-	page, err := c.queryHistoryPage(ctx, issuer, query, pageTimeout)
-	if err != nil {
-		return nil, err
-	}
-	events, err = appendEvents(nil, issuer, page.events)
+func (c *Client) findIssuances(ctx context.Context, issuer label.LedgerID, query api.HistoryQuery) ([]Event, error) {
+	events, isPruned, err := c.readFirstPage(ctx, issuer, query)
 	events = slices.DeleteFunc(events, func(event Event) bool { return len(event.Details.Warrants) != 1 })
 	switch {
 	case err != nil:
 		return nil, err
 	case len(events) > 0:
 		return events, nil
-	case page.isPruned:
+	case isPruned:
 		return nil, fmt.Errorf("%w: the archive of ledger %d has no such issuance", ErrPruned, issuer)
 	}
 	return nil, fmt.Errorf("%w: ledger %d has no such issuance", ErrNotFound, issuer)

@@ -45,6 +45,9 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
 		} else if err != nil {
 			return err
+		} else if display.HasUnverifiedTaint(views) {
+			fields["taint_unverified"] = true
+			fmt.Fprintln(env.stderr, display.TaintUnverifiedNotice)
 		}
 		output := bufio.NewWriter(env.stdout)
 		if env.jsonOutput {

@@ -32,6 +32,10 @@ func newOrderStatusCommand(env *environment) *cobra.Command {
 			return err
 		}
 		s.maybeSaveTradeProof(ctx, nil, &outcome)
+		s.client.VerifyInputs(ctx, &outcome)
+		if outcome.IsSearchUnverified {
+			env.printProgress("Warning: the inputs are UNVERIFIED, because a ledger did not answer or has a conflicting record. Check them with 'tessera show'.")
+		}
 		return s.printOutcome(ctx, outcome)
 	})
 }

@@ -152,7 +152,12 @@ func (env *environment) printOrder(manifest *proof.Manifest, request *client.Req
 	if err != nil {
 		return err
 	}
-	return env.printResult(order, func(output io.Writer) { env.newDescriber(manifest).writeOrder(output, &order) })
+	return env.printResult(order, func(output io.Writer) {
+		env.newDescriber(manifest).writeOrder(output, &order)
+		if request.IsSearchUnverified {
+			fmt.Fprintln(output, "\nUNVERIFIED: a ledger did not answer the search for the inputs. Check them with 'tessera show'.")
+		}
+	})
 }
 
 func (d *describer) writeOrder(output io.Writer, order *display.Order) {

@@ -46,6 +46,9 @@ func (s *session) printOutcome(ctx context.Context, outcome client.Outcome) erro
 		case len(outcome.Receipts) > 1:
 			fmt.Fprintln(output)
 			s.newDescriber().writeReceiptTable(output, display.ListPointers(outcome.Receipts))
+			if !outcome.IsTaintVerified {
+				s.env.printProgress("%s", display.TaintUnverifiedNotice)
+			}
 		}
 	})
 	return selectExitError(result.Outcome, err)

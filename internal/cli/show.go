@@ -26,8 +26,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		}
 		view := &found[0].ReceiptView
 		result := display.NewFoundReceipt(&found[0])
-		result.TaintUnverified = err != nil
-		if result.TaintUnverified {
+		if err != nil {
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)

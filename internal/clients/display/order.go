@@ -20,6 +20,8 @@ type Order struct {
 	AllowTainted   bool                `json:"allow_tainted"`
 	Items          []OrderItem         `json:"items"`
 	MissingSigners []receipt.PublicKey `json:"missing_signers"`
+	// ControllerUnverified reports that a ledger did not answer the search for the inputs. No signature covers it.
+	ControllerUnverified bool `json:"controller_unverified,omitempty"`
 }
 
 // ItemTypeRedeem is the type of the only item of a redemption. It has no outputs.
@@ -37,7 +39,7 @@ func NewOrder(request *client.Request) (Order, error) {
 	if request.Kind == message.RequestRedeem {
 		return Order{
 			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
-			Mode: receipt.ModeConfirmed.String(), MissingSigners: request.ListMissingSigners(),
+			Mode: receipt.ModeConfirmed.String(), MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
 			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}},
 		}, nil
 	}
@@ -49,6 +51,7 @@ func NewOrder(request *client.Request) (Order, error) {
 	order := Order{
 		OrderID: request.ID, Reference: header.Reference, Destination: header.Destination, Deadline: header.Deadline.Time(),
 		Mode: header.Mode.String(), Trusted: header.Trusted, AllowTainted: header.AllowTainted, MissingSigners: request.ListMissingSigners(),
+		ControllerUnverified: request.IsSearchUnverified,
 	}
 	for _, item := range request.Order.Items {
 		order.Items = append(order.Items, OrderItem{Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()]})

@@ -25,7 +25,7 @@ type Receipt struct {
 	Label      Label              `json:"label"`
 	TaintedBy  []int              `json:"tainted_by"`
 	DisputedBy []int              `json:"disputed_by"`
-	// TaintUnverified reports that TaintedBy is only the controller's claim, because no other ledger answered.
+	// TaintUnverified reports that TaintedBy may be incomplete, because a ledger has not reported its evidence.
 	TaintUnverified bool `json:"taint_unverified,omitempty"`
 	// ControllerUnverified reports that the search had no answer from UnavailableLedgers, one
 	// of which may hold the real receipt if the ledger of this record is dishonest.
@@ -71,7 +71,7 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: receipt.Backing{},
 		Status: view.Status.String(), Confirmed: view.Confirmed, OpenOrder: view.OrderID,
 		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
-		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy),
+		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy), TaintUnverified: view.IsTaintUnverified,
 	}
 	if view.Status.IsLive() {
 		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller

@@ -2,12 +2,21 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
+
+// TaintUnverifiedNotice explains message.ReceiptView.IsTaintUnverified.
+const TaintUnverifiedNotice = "The taint is unverified: a ledger did not answer, and may have evidence against one in the label."
+
+// HasUnverifiedTaint reports whether any of views has IsTaintUnverified.
+func HasUnverifiedTaint(views []*message.ReceiptView) bool {
+	return slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.IsTaintUnverified })
+}
 
 // DescribeLedgers lists ledgers by operator name.
 func DescribeLedgers(manifest *proof.Manifest, ledgers label.Set) string {
@@ -47,6 +56,9 @@ func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentence
 		if !statement.ledgers.IsEmpty() {
 			sentences = append(sentences, fmt.Sprintf(statement.format, DescribeLedgers(manifest, statement.ledgers)))
 		}
+	}
+	if view.IsTaintUnverified {
+		sentences = append(sentences, TaintUnverifiedNotice)
 	}
 	return sentences
 }

@@ -631,7 +631,7 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         tainted_by: {$ref: "#/components/schemas/Ledgers"}
         disputed_by: {$ref: "#/components/schemas/Ledgers"}
-        taint_unverified: {type: boolean, description: "Set in an outcome if only the controller answered, so tainted_by is its own claim."}
+        taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so tainted_by may be incomplete."}
         controller_unverified:
           type: boolean
           description: Set if a ledger did not answer the search for the receipt, or for an input of its order. If the ledger of this record is dishonest, that one may hold the real receipt.
@@ -715,7 +715,7 @@ components:
         receipt_count: {type: integer, description: The count of all pages.}
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
-        taint_unverified: {type: boolean, description: "Only one ledger answered, so each tainted_by is its own claim."}
+        taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so each tainted_by may be incomplete."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}

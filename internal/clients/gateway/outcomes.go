@@ -160,5 +160,6 @@ func (s *settler) getOutcome(ctx context.Context, id receipt.OrderID) (client.Ou
 	if storeError != nil && outcome.IsTrade() {
 		outcome = s.awaitSave(ctx, nil, outcome, false)
 	}
+	s.client.VerifyInputs(ctx, &outcome)
 	return outcome, err
 }

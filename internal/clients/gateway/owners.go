@@ -31,8 +31,8 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 		if isSuspectFirst {
 			views = display.ListSuspectFirst(views)
 		}
-		list := holdingsList{views, display.SumByKind(views), unavailable, errors.Is(err, client.ErrTaintUnverified)}
-		if list.isTaintUnverified {
+		list := holdingsList{views, display.SumByKind(views), unavailable, display.HasUnverifiedTaint(views)}
+		if errors.Is(err, client.ErrTaintUnverified) {
 			err = nil
 		}
 		return list, len(views), err

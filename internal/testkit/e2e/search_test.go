@@ -18,7 +18,7 @@ func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
 	requireMarks := func(destination string, isUnverified bool) display.Outcome {
 		outcome := runForResult[display.Outcome](user, "transfer", id, "--to-ledger", destination)
 		marks := []bool{outcome.Receipts[0].ControllerUnverified, outcome.Receipts[0].TaintUnverified}
-		requireDeepEqual(t, "controller_unverified and taint_unverified", marks, []bool{isUnverified, false})
+		requireDeepEqual(t, "controller_unverified and taint_unverified", marks, []bool{isUnverified, isUnverified})
 		return outcome
 	}
 	requireMarks("2", false)
@@ -35,8 +35,12 @@ func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
 	shown := runForResult[display.Receipt](user, "show", id)
 	requireDeepEqual(t, "status and controller_unverified", []any{shown.Status, shown.ControllerUnverified}, []any{"ACTIVE", true})
 	requireContains(t, user.runCommand("show", id), "UNVERIFIED: no answer from")
+	requireDeepEqual(t, "taint_unverified without a search", runForResult[display.Receipt](user, "show", id, "--ledger", "2").TaintUnverified, true)
+	user.runCommand("order", "create", "--transfer", id+"=holder", "--to-ledger", "0", "--output", "order.json")
+	requireDeepEqual(t, "controller_unverified of the file", runForResult[display.Order](user, "order", "show", "order.json").ControllerUnverified, true)
 	user.runCommand("transfer", id, "--to-ledger", "0")
 	orderID := requireMarks("2", true).OrderID.String()
+	requireDeepEqual(t, "controller_unverified of the status", runForResult[display.Outcome](user, "order", "status", orderID).Receipts[0].ControllerUnverified, true)
 
 	for index := range uint8(proof.ReplicaCount) {
 		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: 0, Index: index}))

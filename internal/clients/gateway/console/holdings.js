@@ -37,7 +37,7 @@ function renderHoldings(owner, firstPage) {
   return [
     createElement("h1", {}, `Holdings of ${formatOwner(owner)}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
     createFailureNotice(failures),
-    firstPage.taint_unverified ? createNotice("The taint is unverified: only the controller answered.", "warning") : "",
+    firstPage.taint_unverified ? createNotice("The taint is unverified: a ledger did not answer.", "warning") : "",
     suspectCount > 0
       ? createNotice(
           `Tainted or disputed: ${formatReceiptCount(suspectCount)}.`,

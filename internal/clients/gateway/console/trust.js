@@ -39,7 +39,8 @@ function createVerdict(receipt, trusted) {
     return createNotice(`Not on your list: ${summarizeLedgers(untrusted)}.`, "warning", advice);
   }
   const details = `You must trust ${summarizeLedgers(receipt.label.ledgers)}. No operator in the label is known to be faulty.`;
-  return createNotice("Your list covers the whole label.", receipt.controller_unverified ? "" : "good", details);
+  const caveat = receipt.taint_unverified ? " The taint is unverified, because a ledger did not answer." : "";
+  return createNotice("Your list covers the whole label.", receipt.controller_unverified || caveat ? "" : "good", details + caveat);
 }
 
 /**
