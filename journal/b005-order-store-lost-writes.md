@@ -10,8 +10,8 @@ to `last-commit` before the write is acknowledged. A read-only open compares the
 do: the newest log can survive while older tables are lost. A store without numbers must have a manifest that reads to its end.
 
 **Cost and limits.** Two syncs in sequence per group of writes, and the log is replayed twice at a start. In a log that 9fe2ba7
-wrote, an invalid record counts as damage if it was written completely. A truncation, a zeroed sector, or damage to a record's length or log
-number near the end still passes for a torn write. A power loss that leaves old data inside such a record causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
+wrote, an invalid record counts as damage if it was written completely, or if a valid one follows; an independent test had damaged a length in the middle of a log.
+A truncation, or damage to the last record's header or a zeroed sector in it, still passes for a torn write. A power loss that leaves old data inside such a record, or a gap in the last sync of a store's first log, causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
 
 **Tests.** `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`, `TestDamagedLogTailOfFirstReleaseUnbindsNoKey`,
-`TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.
+`TestDamagedChunkHeaderOfFirstReleaseUnbindsNoKey`, `TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"math/bits"
 	"path/filepath"
 	"slices"
 
@@ -24,8 +26,10 @@ const (
 	chunkLengthOffset, chunkTypeOffset, chunkLogNumberOffset, shortHeaderBytes = 4, 6, 7, 11
 	// The types from minLongHeaderType on add a synced offset (8). A new database's first log does not use them.
 	minLongHeaderType, longHeaderBytes = 9, 19
-	logBlockBytes                      = 32 << 10
-	sectorBytes                        = 512
+	// These types start a record, and have a short header.
+	fullChunkType, firstChunkType = 5, 6
+	logBlockBytes                 = 32 << 10
+	sectorBytes                   = 512
 )
 
 // checkFiles calls check for each file in directory that has extension.
@@ -64,7 +68,8 @@ func checkTableVersion(name string, content *io.SectionReader) error {
 	return nil
 }
 
-// checkLogTail returns an error if the log's first invalid record was written completely, which an interrupted write cannot explain.
+// checkLogTail returns an error if the log's first invalid record was written completely or precedes another,
+// which an interrupted write cannot explain.
 func checkLogTail(name string, content *io.SectionReader) error {
 	logNumber, _, isLog := wal.ParseLogFilename(name)
 	data, err := io.ReadAll(content)
@@ -76,7 +81,8 @@ func checkLogTail(name string, content *io.SectionReader) error {
 		offset = int(reader.Offset())
 		err = skipRecord(reader)
 	}
-	if !errors.Is(err, io.EOF) && isRecordComplete(data, offset, uint32(logNumber)) {
+	laterData := data[min(offset+shortHeaderBytes, len(data)):] // Padding can precede the invalid record's own header.
+	if hasRecordStart(laterData, uint32(logNumber)) || !errors.Is(err, io.EOF) && isRecordComplete(data, offset, uint32(logNumber)) {
 		return fmt.Errorf("%s has an invalid record at offset %d", name, offset)
 	}
 	return nil
@@ -113,6 +119,27 @@ func isRecordComplete(log []byte, offset int, logNumber uint32) bool {
 		}
 	}
 	return false
+}
+
+// hasRecordStart looks for the valid first chunk of a record at any offset, because a damaged length hides the next header.
+// With long headers, Pebble does that itself, and knows which records were synced.
+func hasRecordStart(log []byte, logNumber uint32) bool {
+	for ; len(log) >= shortHeaderBytes; log = log[1:] {
+		isStart := log[chunkTypeOffset] == fullChunkType || log[chunkTypeOffset] == firstChunkType
+		if !isStart || binary.LittleEndian.Uint32(log[chunkLogNumberOffset:]) != logNumber {
+			continue
+		}
+		end := shortHeaderBytes + int(binary.LittleEndian.Uint16(log[chunkLengthOffset:]))
+		if end <= len(log) && binary.LittleEndian.Uint32(log) == computeChunkChecksum(log[chunkTypeOffset:end]) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeChunkChecksum is the masked CRC of Pebble's logs, which it does not export.
+func computeChunkChecksum(data []byte) uint32 {
+	return bits.RotateLeft32(crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)), 17) + 0xa282ead8
 }
 
 func hasZeroSector(data []byte) bool {

@@ -58,6 +58,19 @@ func TestDamagedLogTailOfFirstReleaseUnbindsNoKey(t *testing.T) {
 	expectRecordsOrErrors(t, files, map[string]Record{"key": record})
 }
 
+func TestDamagedChunkHeaderOfFirstReleaseUnbindsNoKey(t *testing.T) {
+	record := newRecord(time.Now())
+	for _, offset := range []int{chunkLengthOffset, chunkLengthOffset + 1, chunkLogNumberOffset} {
+		files := writeFirstReleaseFiles(t, record, false)
+		for path, content := range files {
+			if filepath.Ext(path) == ".log" {
+				files[path] = flipBit(content, offset)
+			}
+		}
+		expectRecordsOrErrors(t, files, map[string]Record{"key": record})
+	}
+}
+
 func TestDamagedTableFooterOfFirstReleaseCausesNoPanic(t *testing.T) {
 	const versionOffsetFromEnd = 12
 	record := newRecord(time.Now())
