@@ -3,7 +3,6 @@
 Found by an independent review of the core, and shown in tests of the ledger package, not on processes. A retirement that refused 500 large orders left 32 steps parked at their issuer for good.
 
 - **Cause:** A `Reclaim` takes a ledger's `Sealed` as proof that it has answered all `Export`s of the retired ledger. The block budget deferred `Return`s and parked `Export` steps, but not `Sealed`.
-- **Fix:** A ledger counts the deferred statements of each author, and sends `Sealed` once the retired ledger has none.
+- **Fix:** A ledger counts the deferred statements of each author, and sends `Sealed` once the retired ledger has none. Until then it does not count its own seal either, which is the only one that the last remaining ledger waits for.
 - **Cost:** After a large backlog, a retirement waits for the blocks that process it.
-- **Gap:** The only remaining ledger of a network waits for no `Sealed`, so its deferred steps do not delay a `Reclaim`.
-- **Tests:** `TestSealedFollowsDeferredReturns`, `TestSealedFollowsDeferredStepsOfTheRetiredLedger`
+- **Tests:** `TestSealedFollowsDeferredReturns`, `TestSealedFollowsDeferredStepsOfTheRetiredLedger`, `TestOwnSealFollowsDeferredReturns`

@@ -87,3 +87,18 @@ func TestOwnRetirementIgnoresTheWorkOfEarlierBlocks(t *testing.T) {
 		t.Errorf("the input has status %v, expected ACTIVE", view.Status)
 	}
 }
+
+// The only remaining ledger waits for no Sealed, so it must not count its own seal early.
+func TestOwnSealFollowsDeferredReturns(t *testing.T) {
+	c := newRetirementCase(t)
+	clear(c.honest)
+	c.submitIncompleteSplits(ledgerA, c.settleOrder(ledgerF, c.issueStates(ledgerA, 160)))
+	c.submitRetirementOfF(ledgerA)
+	for _, expected := range []bool{false, true} {
+		seals := c.nodes[ledgerA].GetRetirementProgress(label.NewSet(ledgerF)).Seals
+		if actual := seals[ledgerF].Contains(ledgerA); actual != expected {
+			t.Errorf("seals are %v, expected the ledger's own to be present: %t", seals, expected)
+		}
+		c.advanceTime(0, label.Set{}, func() {})
+	}
+}

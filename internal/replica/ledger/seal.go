@@ -43,7 +43,11 @@ func (l *Ledger) GetRetirementProgress(retired label.Set) reclaim.Progress {
 func (l *Ledger) loadSeals() reclaim.Seals {
 	seals := reclaim.Seals{}
 	for retired := range l.RetiredLedgers().All() {
-		seals[retired] = l.getSealSenders(retired).Union(label.NewSet(l.id))
+		senders := l.getSealSenders(retired)
+		if !l.hasDeferredStatements(retired) {
+			senders.Add(l.id)
+		}
+		seals[retired] = senders
 	}
 	return seals
 }
@@ -141,11 +145,15 @@ func (l *Ledger) refuseOrdersFrom(sources label.Set, reason message.Reason) {
 	}
 }
 
-// sendSealed skips a ledger that has deferred statements, because a Reclaim relies on Sealed following their effects.
+// hasDeferredStatements delays this ledger's seal of author, because a Reclaim relies on the seal following their effects.
+func (l *Ledger) hasDeferredStatements(author label.LedgerID) bool {
+	return l.getLedgerCounter(settingDeferredStatements, author) > 0
+}
+
 func (l *Ledger) sendSealed(retiredLedgers, receivers label.Set) {
 	receivers.Remove(l.id)
 	for retired := range retiredLedgers.All() {
-		if l.getLedgerCounter(settingDeferredStatements, retired) > 0 {
+		if l.hasDeferredStatements(retired) {
 			continue
 		}
 		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: l.GetRetirement(retired)}
