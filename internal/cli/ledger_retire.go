@@ -96,6 +96,7 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	config := retirement.Config{
 		Network: retirement.ClientNetwork{Client: sdk, Authority: authority}, Keyring: sdk.Keyring(),
 		MaxConcurrency: maxRetireConcurrency, Undecided: retirement.UndecidedPolicy(options.undecided),
+		CheckpointDirectory: filepath.Join(env.directory, "retirements", "search"),
 	}
 	config.ReportProgress = func(format string, arguments ...any) {
 		progressMutex.Lock()

@@ -70,10 +70,7 @@ func (s *archiveScan) shareStatements(ctx context.Context, statements []*stateme
 	for issuer := range issuers.All() {
 		var candidates []candidate
 		for _, found := range statements {
-			for _, added := range s.scans[issuer].appendCandidates(nil, found) {
-				added.source = found
-				candidates = append(candidates, added)
-			}
+			candidates = s.scans[issuer].appendCandidates(candidates, found)
 		}
 		err := s.scans[issuer].visitRegisteredDigests(ctx, candidates, func(found *candidate) { isShared[found.source] = true })
 		if err != nil {
@@ -82,7 +79,7 @@ func (s *archiveScan) shareStatements(ctx context.Context, statements []*stateme
 	}
 	for _, found := range statements {
 		if isShared[found] {
-			s.sharedStatements = append(s.sharedStatements, found)
+			s.sharedStatements, found.isUsed = append(s.sharedStatements, found), true
 		}
 	}
 	return nil
@@ -97,7 +94,7 @@ func (s *archiveScan) listSuppliedCandidates() (candidates []candidate) {
 		candidates = s.appendCandidates(candidates, new(*order))
 	}
 	for _, held := range s.HeldStates {
-		candidates = s.appendStateCandidates(candidates, held.State)
+		candidates = s.appendStateCandidates(candidates, nil, held.State)
 	}
 	for ledger := range s.remaining.All() {
 		for _, shared := range s.scans[ledger].sharedStatements {

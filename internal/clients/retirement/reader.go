@@ -34,7 +34,7 @@ type ownExport struct {
 	order   *receipt.Order
 	// input may match no state, since the archive also has rejected orders.
 	input  *receipt.Input
-	height uint64
+	record *reclaim.Record
 }
 
 func (s *archiveScan) newArchiveReader(heights reclaim.Heights, isSelected func(receipt.OrderID) bool) *archiveReader {
@@ -82,12 +82,17 @@ func (a *archiveReader) readRecords(ctx context.Context) ([]reclaim.Record, erro
 	return page.Records, nil
 }
 
-func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, err error) {
+func (a *archiveReader) readPage(ctx context.Context) ([]*statement, error) {
 	highestHeight := a.unread.Through
 	records, err := a.readRecords(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return a.appendOwnExports(ctx, a.parseRecords(records), reclaim.Heights{After: a.unread.Through, Through: highestHeight})
+}
+
+// parseRecords returns the selected statements of records, and awaits the inputs of their requests.
+func (a *archiveReader) parseRecords(records []reclaim.Record) (statements []*statement) {
 	for _, record := range records {
 		if record.Request != nil {
 			a.awaitInputs(&record)
@@ -96,10 +101,10 @@ func (a *archiveReader) readPage(ctx context.Context) (statements []*statement, 
 		// An invalid statement has had no effect.
 		parsed, err := transition.ParseStatement(a.Keyring.Network(), record.Author, record.Message)
 		if err == nil && a.isSelected(parsed.OrderID) {
-			statements = append(statements, &statement{Statement: parsed, witnesses: []witness{{ledger: a.ledger, record: record}}})
+			statements = append(statements, &statement{Statement: parsed, witnesses: []witness{{ledger: a.ledger, record: record}}, origin: origin{record: &record}})
 		}
 	}
-	return a.appendOwnExports(ctx, statements, reclaim.Heights{After: a.unread.Through, Through: highestHeight})
+	return statements
 }
 
 func checkPageEnd(heights reclaim.Heights, after uint64) error {
@@ -118,7 +123,7 @@ func (a *archiveReader) awaitInputs(record *reclaim.Record) {
 	orderID := order.ComputeID(a.Keyring.Network())
 	for _, input := range order.Inputs {
 		if input.Source == a.ledger && a.isSelected(orderID) {
-			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, &order, input, record.Height})
+			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, &order, input, record})
 			if _, isSupplied := a.suppliedStates[input.Digest]; isSupplied {
 				a.suppliedInputs = append(a.suppliedInputs, input.Digest)
 			}
@@ -165,7 +170,7 @@ func (a *archiveReader) appendExportsOf(statements []*statement, state receipt.S
 	for _, export := range a.awaitedInputs[digest] {
 		if export.input.Matches(&state) {
 			built := buildStatement(message.KindExport, a.ledger, export.orderID, receipt.PartialOrder{Order: *export.order}, []receipt.State{state}, nil)
-			built.requestHeight = export.height
+			built.requestHeight, built.origin = export.record.Height, origin{export.record, &state}
 			statements = append(statements, built)
 		}
 	}

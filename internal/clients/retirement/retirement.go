@@ -1,6 +1,6 @@
 // Package retirement returns the metal that is stranded at retired ledgers to its owners, in
-// the steps of docs/retirement.md. It keeps only copies of its inputs, so a run can be interrupted
-// at any point and repeated.
+// the steps of docs/retirement.md. It keeps only copies of its inputs and checkpoints of its search, so a run
+// can be interrupted at any point and repeated.
 package retirement
 
 import (
@@ -57,6 +57,8 @@ type Config struct {
 	// Deferred holds retired ledgers whose claims the run may lack. It reclaims no digest that they hold or have produced.
 	Deferred  label.Set
 	Undecided UndecidedPolicy
+	// CheckpointDirectory, unless empty, is where RetireLedger keeps the positions of its searches until it has succeeded.
+	CheckpointDirectory string
 	// MaxConcurrency is the number of ledgers that are called at once. With 1 the calls are deterministic.
 	MaxConcurrency int
 	// ReportProgress receives one line of text for people.
@@ -108,6 +110,9 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	for changed := r.remaining; err == nil && !changed.IsEmpty(); {
 		changed, err = r.runRound(ctx, changed)
 	}
+	if err == nil {
+		err = r.deleteCheckpoints(label.NewRangeSet(config.Keyring.LedgerCount()))
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -117,7 +122,7 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 // EstimateReclaims returns what RetireLedger would report for ledger. It submits nothing.
 func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID) (Report, error) {
 	r := newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(ledger)))
-	r.isDryRun = true
+	r.isDryRun, r.CheckpointDirectory = true, "" // The registries still change.
 	err := r.callLedgers(ctx, r.remaining, r.fetchProgress)
 	if err == nil {
 		err = r.collectSuppliedStates(ctx)

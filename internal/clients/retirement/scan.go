@@ -17,7 +17,8 @@ const (
 	// maxRecentStatements is how many of an archive's latest statements are kept although every issuer
 	// should have received them. They matter only if a retired ledger withheld some.
 	maxRecentStatements = 2048
-	pagesPerReport      = 64
+	// pagesPerCheckpoint is also the interval of the progress reports.
+	pagesPerCheckpoint = 64
 )
 
 // archiveScan is what a run knows of one remaining ledger. Its size follows the
@@ -41,6 +42,13 @@ type archiveScan struct {
 	settledOrders    map[receipt.OrderID]bool
 	knownHeldDigests map[receipt.Digest]bool
 	isOutdated       bool
+
+	// checkedHeight is the height up to which the scan covers all relays.
+	checkedHeight uint64
+	// usedOrigins holds those of the statements that a checkpoint must keep.
+	usedOrigins   []origin
+	checkpoint    checkpoint
+	checkpointKey []byte
 }
 
 // candidate is a digest that may be in the registry.
@@ -49,16 +57,20 @@ type candidate struct {
 	form     reclaim.Form
 	state    *receipt.State
 	position receipt.Position
-	// source may be nil for reclaim.FormState.
+	// source is nil for a HeldState.
 	source *statement
 }
 
 // scanArchives replaces the scans of ledgers. Each phase reads what the one before it has left in the other scans.
 func (r *run) scanArchives(ctx context.Context, ledgers label.Set) error {
-	err := r.callLedgers(ctx, ledgers, func(ctx context.Context, ledger label.LedgerID) error {
+	err := r.deleteCheckpoints(ledgers.Intersect(r.selectScans(func(scan *archiveScan) bool { return scan != nil })))
+	if err != nil {
+		return err
+	}
+	err = r.callLedgers(ctx, ledgers, func(ctx context.Context, ledger label.LedgerID) error {
 		heights, err := r.Network.GetArchivedHeights(ctx, ledger)
 		r.scans[ledger] = &archiveScan{
-			run: r, ledger: ledger, heights: heights, registry: map[receipt.Digest]*reclaim.Preimage{},
+			run: r, ledger: ledger, heights: heights, checkedHeight: heights.Through, registry: map[receipt.Digest]*reclaim.Preimage{},
 			settledOrders: map[receipt.OrderID]bool{}, knownHeldDigests: map[receipt.Digest]bool{},
 		}
 		return err
@@ -82,17 +94,23 @@ func (r *run) scanArchives(ctx context.Context, ledgers label.Set) error {
 }
 
 func (s *archiveScan) scanPages(ctx context.Context, pruned label.Set) error {
-	reader := s.newArchiveReader(s.heights, selectAllOrders)
+	reader, err := s.restoreCheckpoint(ctx, pruned)
+	if err != nil {
+		return err
+	}
 	for pageCount := 1; reader.hasUnreadBlocks(); pageCount++ {
 		err := s.scanPage(ctx, reader, pruned)
 		if err != nil {
 			return err
 		}
-		if pageCount%pagesPerReport == 0 && reader.hasUnreadBlocks() {
+		if pageCount%pagesPerCheckpoint == 0 && reader.hasUnreadBlocks() {
+			s.captureCheckpoint(reader)
+			s.saveCheckpoint()
 			s.ReportProgress("Ledger %d has searched %d of %d blocks.", s.ledger, s.heights.Through-reader.unread.Through, s.heights.Through-s.heights.After)
 		}
 	}
 	s.firstTime = reader.time
+	s.captureCheckpoint(reader)
 	return nil
 }
 
@@ -100,11 +118,20 @@ func (s *archiveScan) scanPages(ctx context.Context, pruned label.Set) error {
 // during the scan. The scan may then have neither the digest that it consumed nor the one that it produced.
 func (s *archiveScan) detectConcurrentRelay(ctx context.Context) error {
 	latest, err := s.Network.GetArchivedHeights(ctx, s.ledger)
-	reader := s.newArchiveReader(reclaim.Heights{After: s.heights.Through, Through: latest.Through}, selectAllOrders)
-	for err == nil && reader.hasUnreadBlocks() && !s.isOutdated {
-		var records []reclaim.Record
-		records, err = reader.readRecords(ctx)
-		s.isOutdated = slices.ContainsFunc(records, func(record reclaim.Record) bool { return record.IsAuthorized })
+	for err == nil && s.checkedHeight < latest.Through && !s.isOutdated {
+		endHeight := min(s.checkedHeight+reclaim.MaxPageBlocks, latest.Through)
+		reader := s.newArchiveReader(reclaim.Heights{After: s.checkedHeight, Through: endHeight}, selectAllOrders)
+		for reader.hasUnreadBlocks() && !s.isOutdated {
+			records, err := reader.readRecords(ctx)
+			if err != nil {
+				return err
+			}
+			s.isOutdated = slices.ContainsFunc(records, func(record reclaim.Record) bool { return record.IsAuthorized })
+		}
+		s.checkedHeight = endHeight
+		if !s.isOutdated && endHeight < latest.Through {
+			s.saveCheckpoint()
+		}
 	}
 	return err
 }
@@ -117,29 +144,40 @@ func (s *archiveScan) scanPage(ctx context.Context, reader *archiveReader, prune
 	if err != nil {
 		return err
 	}
+	err = s.checkStatements(ctx, statements, pruned)
+	for _, found := range statements {
+		if found.isOpen || len(s.statements) < maxRecentStatements {
+			s.statements, found.isUsed = append(s.statements, found), true
+		} else {
+			s.droppedHeight = max(s.droppedHeight, highestHeight, found.requestHeight)
+		}
+		if found.isUsed && s.CheckpointDirectory != "" {
+			s.usedOrigins = append(s.usedOrigins, found.origin)
+		}
+	}
+	return err
+}
+
+// checkStatements compares statements with the registries and the claims, and sets their isOpen and isUsed.
+func (s *archiveScan) checkStatements(ctx context.Context, statements []*statement, pruned label.Set) error {
 	var candidates []candidate
 	for _, found := range statements {
-		found.isOpen = s.mayBeUndelivered(found)
+		found.isOpen, found.isUsed = s.mayBeUndelivered(found), s.tradesByOrder[found.OrderID] != nil
 		candidates = s.appendCandidates(candidates, found)
 		if !s.arrivedAfterSeal(found) {
 			s.noteStatement(found)
 		}
 	}
 	for index := range candidates {
-		s.noteDigest(candidates[index].digest)
+		found := &candidates[index]
+		s.noteDigest(found.digest)
+		found.source.isUsed = found.source.isUsed || s.heldDigests[found.digest]
 	}
-	err = s.addRegisteredDigests(ctx, candidates)
-	if err == nil {
-		err = s.shareStatements(ctx, statements, pruned.Subtract(label.NewSet(s.ledger)))
+	err := s.addRegisteredDigests(ctx, candidates)
+	if err != nil {
+		return err
 	}
-	for _, found := range statements {
-		if found.isOpen || len(s.statements) < maxRecentStatements {
-			s.statements = append(s.statements, found)
-		} else {
-			s.droppedHeight = max(s.droppedHeight, highestHeight, found.requestHeight)
-		}
-	}
-	return err
+	return s.shareStatements(ctx, statements, pruned.Subtract(label.NewSet(s.ledger)))
 }
 
 // arrivedAfterSeal reports whether found is a retired ledger's channel message that the ledger has archived but ignored.
@@ -189,7 +227,7 @@ func (s *archiveScan) appendCandidates(candidates []candidate, source *statement
 		}
 		if isDestinationRetired && len(step.States) == len(step.Item.Inputs) {
 			outputs, _ := receipt.ApplyDecodedItem(nil, source.OrderID, header, step.Position.Item, step.Item, step.States) // An invalid item has none.
-			candidates = s.appendStateCandidates(candidates, outputs...)
+			candidates = s.appendStateCandidates(candidates, source, outputs...)
 		}
 	}
 	return candidates
@@ -201,13 +239,13 @@ func (s *archiveScan) appendInputCandidates(candidates []candidate, source *stat
 	returned := receipt.ReturnedDigest(transit)
 	candidates = append(candidates,
 		candidate{transit, reclaim.FormTransit, state, position, source}, candidate{returned, reclaim.FormReturned, state, position, source})
-	return s.appendStateCandidates(candidates, *state, receipt.RestoreState(state, returned))
+	return s.appendStateCandidates(candidates, source, *state, receipt.RestoreState(state, returned))
 }
 
-func (s *archiveScan) appendStateCandidates(candidates []candidate, states ...receipt.State) []candidate {
+func (s *archiveScan) appendStateCandidates(candidates []candidate, source *statement, states ...receipt.State) []candidate {
 	for index := range states {
 		if s.retired.Contains(states[index].Controller) && states[index].Backing.Contains(s.ledger) {
-			candidates = append(candidates, candidate{digest: states[index].Digest(), state: new(states[index])})
+			candidates = append(candidates, candidate{digest: states[index].Digest(), state: new(states[index]), source: source})
 		}
 	}
 	return candidates
@@ -216,8 +254,8 @@ func (s *archiveScan) appendStateCandidates(candidates []candidate, states ...re
 func (s *archiveScan) addRegisteredDigests(ctx context.Context, candidates []candidate) error {
 	return s.visitRegisteredDigests(ctx, candidates, func(found *candidate) {
 		s.registry[found.digest] = found.source.newPreimage(found.form, found.state, found.position)
-		if found.form != reclaim.FormState {
-			found.source.isOpen = true
+		if found.source != nil {
+			found.source.isUsed, found.source.isOpen = true, found.source.isOpen || found.form != reclaim.FormState
 		}
 	})
 }

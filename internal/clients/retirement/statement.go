@@ -18,6 +18,12 @@ type witness struct {
 	isOutput bool
 }
 
+// origin is what a statement is built from: an archive's record and, if that is the request of an own export, the input's state.
+type origin struct {
+	record     *reclaim.Record
+	inputState *receipt.State
+}
+
 // statement is a message that concerns a retired ledger.
 type statement struct {
 	*transition.Statement
@@ -25,6 +31,9 @@ type statement struct {
 	witnesses []witness
 	// isOpen means that the outcome of the statement's order may be undecided at an issuer.
 	isOpen bool
+	// origin is set for a statement of an archive, and isUsed if that has changed its scan.
+	origin origin
+	isUsed bool
 	// requestHeight is, for an Export that the reader has rebuilt, the block of its order.
 	requestHeight uint64
 	// isHypothetical means that the statement stands for a SuppliedOrder, and is no evidence.

@@ -42,12 +42,13 @@ type authorityNetwork struct {
 	// beforeCall can run other steps, and can interrupt the command.
 	beforeCall func(kind message.RequestKind) error
 	// prunedHeights hides the first blocks of archives, and forgers cannot prove their records.
-	prunedHeights  map[label.LedgerID]uint64
-	forgers        label.Set
-	heldStates     []retirement.HeldState
-	suppliedOrders []retirement.SuppliedOrder
-	deferred       label.Set
-	undecided      retirement.UndecidedPolicy
+	prunedHeights       map[label.LedgerID]uint64
+	forgers             label.Set
+	heldStates          []retirement.HeldState
+	suppliedOrders      []retirement.SuppliedOrder
+	deferred            label.Set
+	undecided           retirement.UndecidedPolicy
+	checkpointDirectory string
 }
 
 func (n *network) newAuthority() *authorityNetwork {
@@ -70,7 +71,7 @@ func (a *authorityNetwork) newConfig(trades []retirement.ProvenTrade) retirement
 	keyring := proof.NewKeyring(a.nodes[len(a.nodes)-1].Manifest(), symbolic.Verifier{})
 	return retirement.Config{
 		Network: a, Keyring: keyring, ProvenTrades: trades, HeldStates: a.heldStates, Deferred: a.deferred, Undecided: a.undecided,
-		SuppliedOrders: a.suppliedOrders, MaxConcurrency: 1, ReportProgress: func(string, ...any) {},
+		SuppliedOrders: a.suppliedOrders, CheckpointDirectory: a.checkpointDirectory, MaxConcurrency: 1, ReportProgress: func(string, ...any) {},
 	}
 }
 
