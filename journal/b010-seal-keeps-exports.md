@@ -12,7 +12,10 @@ The new simulator run found a related gap: when an order *from* the retired ledg
 preimage. An order file is now accepted as a claim. Without one, that metal stays stranded, with the warning about pruning.
 
 `--force` skipped the copy of a rules version 2 source's open exports. It now tries that for a minute (`TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal`).
-Still open: `--force` after such a source has pruned, and a run that is continued in a profile without the copy.
+It also skipped a source that had already pruned. Such a source pins the block of each open order, so the command takes the order from there, and reads the `OUTGOING` state itself.
+
+**No fix is possible** for what remains, because rules version 2 deletes the state at the seal, and its execution cannot change. A copy must then exist elsewhere: in the authority's
+profile, or in the holder's order file. `--force` makes none of an order that the source no longer pins, or that it does not reach in that minute. Upgrading the source first avoids both.
 
 **Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -34,6 +35,8 @@ type DrainNetwork interface {
 	NotifyRetiredLedger(ctx context.Context, ledger label.LedgerID, retirement []byte) bool
 	// IsProvenDishonest reports whether witness has evidence against ledger. A declaration is none.
 	IsProvenDishonest(ctx context.Context, witness, ledger label.LedgerID) bool
+	// ReadReceipts returns what ledger holds under receiptIDs.
+	ReadReceipts(ctx context.Context, ledger label.LedgerID, receiptIDs []receipt.ID) ([]message.ReceiptView, error)
 	Now() receipt.Timestamp
 }
 
@@ -49,6 +52,7 @@ type DrainConfig struct {
 type drain struct {
 	*run
 	network     DrainNetwork
+	isForced    bool
 	saveExports func([]reclaim.SealedExport) error
 	// answers holds each remaining ledger's progress according to its replicas.
 	answers [label.MaxLedgers][]reclaim.Progress
@@ -59,7 +63,7 @@ type drain struct {
 func PrepareSeal(ctx context.Context, config Config, drainConfig DrainConfig, retirement *proof.Retirement) error {
 	config.Network = drainConfig.Network
 	d := &drain{run: newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(retirement.Declaration.Ledger))), network: drainConfig.Network}
-	d.saveExports = drainConfig.SaveExports
+	d.isForced, d.saveExports = drainConfig.IsForced, drainConfig.SaveExports
 	if drainConfig.IsForced {
 		d.network.NotifyRetiredLedger(ctx, retirement.Declaration.Ledger, retirement.AppendTo(nil))
 		return d.saveReachableExports(ctx)
@@ -112,7 +116,7 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 	return unsealed
 }
 
-// checkExportsAreKept saves the states that are OUTGOING at source if a seal would delete them, and fails if some may be pruned.
+// checkExportsAreKept saves the states that are OUTGOING at source if a seal would delete them, and fails if some may be pruned, unless d.isForced.
 func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) error {
 	err := d.pollProgress(ctx, source)
 	wouldDelete := func(answer reclaim.Progress) bool { return !answer.KeepsExports && len(answer.Seals) < d.retired.Len() }
@@ -123,15 +127,15 @@ func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) 
 	if err != nil {
 		return err
 	}
-	if heights.After > 0 {
+	if heights.After > 0 && !d.isForced {
 		return fmt.Errorf("%w: it has pruned its archive and is not on rules version 3; upgrade it first", ErrUnsafeSeal)
 	}
 	d.ReportProgress("Searching the open exports of ledger %d, which is not on rules version 3.", source)
 	exports, err := d.fetchOpenExports(ctx, source, heights)
-	if err != nil || len(exports) == 0 {
+	if len(exports) == 0 {
 		return err
 	}
-	return d.saveExports(exports)
+	return errors.Join(err, d.saveExports(exports))
 }
 
 // saveReachableExports is checkExportsAreKept for all sources, except that none can prevent the seal, or delay it beyond drainTimeout.
@@ -141,7 +145,7 @@ func (d *drain) saveReachableExports(ctx context.Context) error {
 	return d.callLedgers(ctx, d.remaining, func(_ context.Context, source label.LedgerID) error {
 		err := d.checkExportsAreKept(searchContext, source)
 		if err != nil {
-			d.ReportProgress("Warning: the open exports of ledger %d are not saved: %v.", source, err)
+			d.ReportProgress("Warning: the open exports of ledger %d are not all saved: %v.", source, err)
 		}
 		return ctx.Err()
 	})

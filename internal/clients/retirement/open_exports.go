@@ -21,31 +21,36 @@ import (
 // Before rules version 3, a seal deletes a source's OUTGOING states and lets it prune their blocks at once. So the authority keeps them.
 
 // fetchOpenExports returns source's exports to retired ledgers for which its archive has no decision, one for each input.
-func (r *run) fetchOpenExports(ctx context.Context, source label.LedgerID, heights reclaim.Heights) (exports []reclaim.SealedExport, _ error) {
+// With an error, it returns those that it has found.
+func (d *drain) fetchOpenExports(ctx context.Context, source label.LedgerID, heights reclaim.Heights) (exports []reclaim.SealedExport, _ error) {
 	isDecided := map[receipt.OrderID]bool{}
-	reader := (&archiveScan{run: r, ledger: source, heights: heights}).newArchiveReader(heights, func(id receipt.OrderID) bool { return !isDecided[id] })
+	reader := (&archiveScan{run: d.run, ledger: source, heights: heights}).newArchiveReader(heights, func(id receipt.OrderID) bool { return !isDecided[id] })
 	for reader.hasUnreadBlocks() {
 		highestHeight := reader.unread.Through
 		records, err := reader.readRecords(ctx)
 		if err != nil {
-			return nil, err
+			return exports, err
 		}
 		for _, record := range records {
 			if record.Request != nil {
 				reader.awaitInputs(&record)
-			} else if parsed, err := transition.ParseStatement(r.Keyring.Network(), record.Author, record.Message); err == nil && r.retired.Contains(record.Author) {
+			} else if parsed, err := transition.ParseStatement(d.Keyring.Network(), record.Author, record.Message); err == nil && d.retired.Contains(record.Author) {
 				isDecided[parsed.OrderID] = isDecided[parsed.OrderID] || parsed.Kind == message.KindReturn || (&statement{Statement: parsed}).isSettlement()
 			}
 		}
 		maps.DeleteFunc(isDecided, func(id receipt.OrderID, _ bool) bool {
 			return reader.time < id.Deadline().Add(-transition.DecisionHorizon)
 		})
-		statements, err := reader.appendOwnExports(ctx, nil, reclaim.Heights{After: reader.unread.Through, Through: highestHeight})
+		statements, err := d.readOutgoingInputs(ctx, reader, highestHeight)
 		if err != nil {
-			return nil, err
+			return exports, err
+		}
+		statements, err = reader.appendOwnExports(ctx, statements, reclaim.Heights{After: reader.unread.Through, Through: highestHeight})
+		if err != nil {
+			return exports, err
 		}
 		for _, found := range statements {
-			if destination := found.Order.Header.Destination; r.retired.Contains(destination) && len(found.Steps) == 1 {
+			if destination := found.Order.Header.Destination; d.retired.Contains(destination) && len(found.Steps) == 1 {
 				summary, _ := found.Order.ComputeSummary() // The order has an ID, so it is well formed.
 				exports = append(exports, reclaim.SealedExport{
 					Destination: destination, OrderID: found.OrderID, Order: &reclaim.OrderOutline{Summary: summary, InputCount: found.Order.InputCount()},
@@ -55,6 +60,26 @@ func (r *run) fetchOpenExports(ctx context.Context, source label.LedgerID, heigh
 		}
 	}
 	return exports, nil
+}
+
+// readOutgoingInputs returns the Exports of the orders up to highestHeight whose awaited inputs are still OUTGOING.
+// The source pins the block of an open order, but may have pruned the one that created its input.
+func (d *drain) readOutgoingInputs(ctx context.Context, reader *archiveReader, highestHeight uint64) (statements []*statement, _ error) {
+	var receiptIDs []receipt.ID
+	for _, exports := range reader.awaitedInputs {
+		for _, export := range exports {
+			if export.record.Height <= highestHeight {
+				receiptIDs = append(receiptIDs, export.input.ID)
+			}
+		}
+	}
+	views, err := d.network.ReadReceipts(ctx, reader.ledger, receiptIDs)
+	for index := range views {
+		if views[index].Status == message.StatusOutgoing {
+			statements = reader.appendExportsOf(statements, views[index].State)
+		}
+	}
+	return statements, err
 }
 
 // SaveExports is a DrainConfig.SaveExports.

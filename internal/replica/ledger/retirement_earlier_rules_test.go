@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -30,30 +31,41 @@ func (networkWithoutF) NotifyRetiredLedger(context.Context, label.LedgerID, []by
 
 func (networkWithoutF) IsProvenDishonest(_ context.Context, _, _ label.LedgerID) bool { return false }
 
+func (n networkWithoutF) ReadReceipts(_ context.Context, id label.LedgerID, receiptIDs []receipt.ID) (views []message.ReceiptView, _ error) {
+	for _, receiptID := range receiptIDs {
+		views = append(views, n.nodes[id].ReadReceipt(receiptID))
+	}
+	return views, nil
+}
+
 func (n networkWithoutF) Now() receipt.Timestamp { return n.now }
 
 // prepareSealOnRulesVersion2 returns PrepareSeal's error. Issuer A has one settled export to F and one open one.
-func prepareSealOnRulesVersion2(t *testing.T, directory string, isForced bool, pruned ...label.LedgerID) (*retirementCase, error) {
+// If isPruned, its archive starts at the open export's order, which it has pinned.
+func prepareSealOnRulesVersion2(t *testing.T, directory string, isForced, isPruned bool) (*retirementCase, error) {
 	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
 	n.archives, n.nodes[ledgerA].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
 	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0], ofBob: n.issueStates(ledgerB, 1)[0]}
 	c.transferReceipt(&c.ofBob, ledgerA, bob)
 	c.transferReceipt(&c.ofBob, ledgerF, bob)
 	c.blockRoutesFromF(ledgerA)
+	if isPruned {
+		c.pruneArchives(ledgerA)
+	}
 	c.transferReceipt(&c.ofAlice, ledgerF, alice)
-	c.pruneArchives(pruned...)
 	drainConfig := retirement.DrainConfig{Network: networkWithoutF{c.authorityNetwork}, IsForced: isForced, SaveExports: (&retirement.ClaimFiles{Directory: directory}).SaveExports}
 	return c, retirement.PrepareSeal(t.Context(), c.newConfig(nil), drainConfig, proof.NewRetirement(authority, networkID, ledgerF, "test"))
 }
 
 func TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal(t *testing.T) {
-	t.Run("drained", func(t *testing.T) { checkPruningAfterTheSeal(t, false) })
-	t.Run("forced", func(t *testing.T) { checkPruningAfterTheSeal(t, true) })
+	t.Run("drained", func(t *testing.T) { checkPruningAfterTheSeal(t, false, false) })
+	t.Run("forced", func(t *testing.T) { checkPruningAfterTheSeal(t, true, false) })
+	t.Run("forced after pruning", func(t *testing.T) { checkPruningAfterTheSeal(t, true, true) })
 }
 
-func checkPruningAfterTheSeal(t *testing.T, isForced bool) {
+func checkPruningAfterTheSeal(t *testing.T, isForced, isPruned bool) {
 	files := retirement.ClaimFiles{Directory: t.TempDir()}
-	c, err := prepareSealOnRulesVersion2(t, files.Directory, isForced)
+	c, err := prepareSealOnRulesVersion2(t, files.Directory, isForced, isPruned)
 	c.requireNoError(err)
 	c.submitRetirementOfF(ledgerA)
 	c.pruneArchives(ledgerA)
@@ -68,7 +80,7 @@ func checkPruningAfterTheSeal(t *testing.T, isForced bool) {
 }
 
 func TestRetirementSealsNothingIfEarlierRulesHavePruned(t *testing.T) {
-	if _, err := prepareSealOnRulesVersion2(t, t.TempDir(), false, ledgerA); !errors.Is(err, retirement.ErrUnsafeSeal) {
+	if _, err := prepareSealOnRulesVersion2(t, t.TempDir(), false, true); !errors.Is(err, retirement.ErrUnsafeSeal) {
 		t.Errorf("error is %v, expected %v", err, retirement.ErrUnsafeSeal)
 	}
 }
