@@ -275,6 +275,9 @@ func (r *run) planRelays(ctx context.Context, changed label.Set) (map[label.Ledg
 	}
 	p := newPlanner(r)
 	err = p.planRelays(ctx)
+	if err == nil && r.isDryRun {
+		err = p.applyParkedStatements(ctx)
+	}
 	if err == nil && (len(p.relays) == 0 || r.isDryRun) {
 		r.report.UnappliedClaims = p.listUnappliedClaims()
 		p.decideUndecidedOrders()

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -87,6 +89,8 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, k
 	switch kind {
 	case reclaim.QueryExports:
 		return answerQuery(body, func(query reclaim.ExportsQuery) [][]byte { return a.nodes[id].ListSealedExports(query, 1) })
+	case auditquery.QuerySettlements:
+		return answerQuery(body, func(orderIDs []receipt.OrderID) []uint64 { return a.findSettlementHeights(id, orderIDs) })
 	case reclaim.QueryProgress:
 		return answerQuery(body, a.nodes[id].GetRetirementProgress)
 	case reclaim.QueryDigests:
@@ -114,6 +118,19 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, k
 			return page
 		})
 	}
+}
+
+func (a *authorityNetwork) findSettlementHeights(id label.LedgerID, orderIDs []receipt.OrderID) []uint64 {
+	heights := make([]uint64, len(orderIDs))
+	for blockIndex, block := range a.archives[id] {
+		for _, encoded := range block.events {
+			event, _ := message.ParseEvent(encoded)
+			if index := slices.Index(orderIDs, event.ID); index >= 0 && event.Kind == message.EventSettled {
+				heights[index] = uint64(blockIndex + 1)
+			}
+		}
+	}
+	return heights
 }
 
 func answerQuery[Query, Answer any](body []byte, handle func(Query) Answer) ([]byte, error) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -111,16 +110,21 @@ func TestRetirementFollowsManyUnconfirmedRoundTrips(t *testing.T) {
 }
 
 func TestRetirementEstimateOmitsAReceiptThatHasLeft(t *testing.T) {
-	knownbug.ExpectFailure(t, "the dry run counts 1 receipts", func(t *testing.T) {
-		c := newRetirementCase(t)
-		c.transferReceipt(&c.ofAlice, ledgerF, alice)
-		c.blockRoutesFromF(ledgerA)
-		c.transferReceipt(&c.ofAlice, ledgerC, alice)
+	c := newRetirementCase(t)
+	c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	c.blockRoutesFromF(ledgerA)
+	for index, owner := range []receipt.PublicKey{bob, alice, bob} {
+		c.transferReceipt(&c.ofAlice, ledgerC, owner)
 		estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig(nil), ledgerF)
-		if err != nil || estimate.ReclaimedCount != 0 {
-			t.Errorf("the dry run counts %d receipts with error %v, expected neither", estimate.ReclaimedCount, err)
+		if err != nil || estimate.ReclaimedCount+estimate.UnreclaimedCount != 0 {
+			t.Errorf("after departure %d the dry run counts %d receipts with error %v, expected neither", index, estimate.ReclaimedCount, err)
 		}
-	})
+		c.transferReceipt(&c.ofAlice, ledgerF, owner)
+		estimate, err = retirement.EstimateReclaims(t.Context(), c.newConfig(nil), ledgerF)
+		if err != nil || estimate.ReclaimedCount != 1 || estimate.Holdings[0].Owner != owner {
+			t.Errorf("after return %d the dry run has report %+v and error %v, expected one receipt of %v", index, estimate, err, owner)
+		}
+	}
 }
 
 func TestRetirementKeepsALongSearchThroughAnOutage(t *testing.T) {
@@ -137,4 +141,17 @@ func TestRetirementKeepsALongSearchThroughAnOutage(t *testing.T) {
 		return nil
 	}
 	c.retireF()
+}
+
+func TestRetirementEstimateOmitsAReceiptThatWasReturned(t *testing.T) {
+	c := newRetirementCase(t)
+	c.transferReceipt(&c.ofAlice, ledgerC, alice)
+	c.blockRoutesFromF(ledgerA)
+	clear(c.honest) // The checker does not know the orders of signItems.
+	c.submitIncompleteSplits(ledgerF, []receipt.State{c.ofAlice})
+	c.advanceTime(10*time.Minute, label.Set{}, c.deliverMessages)
+	estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig(nil), ledgerF)
+	if status := c.nodes[ledgerC].ReadReceipt(c.ofAlice.ID).Status; status != message.StatusActive || err != nil || estimate.ReclaimedCount != 0 {
+		t.Errorf("the receipt is %v, and the dry run counts %d with error %v, expected ACTIVE and neither", status, estimate.ReclaimedCount, err)
+	}
 }
