@@ -45,7 +45,8 @@ func newLongArchiveCase(t *testing.T) *retirementCase {
 func (c *retirementCase) runUntilInterrupted() bool {
 	callCount := 0
 	c.beforeCall = func(message.RequestKind) error {
-		if callCount++; callCount > queriesPerRun {
+		callCount++
+		if callCount > queriesPerRun {
 			return errInterrupted
 		}
 		return nil
