@@ -55,7 +55,7 @@ func newReplicaCreateCommand(env *environment) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&c.configPath, "config", "replica.toml", "the configuration file to create")
 	flags.StringVar(&c.genesisPath, "genesis", "", "the manifest that the ledger is created with, the same for its four replicas (default: the profile's)")
-	flags.BoolVar(&c.isNewLedger, "new-ledger", false, "create the data directory of a ledger that has never run")
+	flags.BoolVar(&c.isNewLedger, "new-ledger", false, "create the data directory of a ledger that has never run; its first start needs all four replicas")
 	flags.Bool("rejoin", false, "replace a lost machine; this is the default")
 	command.MarkFlagsMutuallyExclusive("new-ledger", "rejoin")
 	flags.StringVar(&c.config.DataDirectory, "data-directory", c.config.DataDirectory, "absolute, or relative to the configuration file")
@@ -91,7 +91,7 @@ func (c *replicaCreation) createReplica(*cobra.Command, []string) error {
 		return err
 	}
 	if c.isNewLedger {
-		if err := server.CreateDataDirectory(resolved); err != nil {
+		if err := server.CreateDeclaredDataDirectory(resolved); err != nil {
 			return err
 		}
 	}

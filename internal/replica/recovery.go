@@ -17,8 +17,7 @@ type recoveryStatus struct {
 // advanceRecovery gives a pending adoption the answers of other ledgers, and logs each change of the recovery.
 func (r *Replica) advanceRecovery() {
 	if r.core.IsAdoptionPending() {
-		r.detector.PollUnansweredLedgers()
-		r.core.SetSilentLedgers(r.detector.ListUnansweredLedgers())
+		r.core.SetSilentLedgers(r.detector.PollUnansweredLedgers(r.core.LastVotedHeight()))
 	}
 	status := recoveryStatus{r.core.RecoveryCause(), r.core.LacksProvenQuorum()}
 	if status == r.loggedRecovery {

@@ -110,5 +110,5 @@ func (c *Core) describeAdoption() string {
 	case c.start.adoption.responders.Len() < proof.ReplicaCount-1:
 		return fmt.Sprintf("%d peers have answered, expected %d", c.start.adoption.responders.Len(), proof.ReplicaCount-1)
 	}
-	return fmt.Sprintf("ledgers %v have not sent their latest certificate of this ledger", c.start.adoption.silentLedgers)
+	return fmt.Sprintf("ledgers %v have not sent their latest certificate of this ledger, or report a later block", c.start.adoption.silentLedgers)
 }

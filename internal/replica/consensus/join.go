@@ -50,16 +50,16 @@ func (c *Core) recordStartAnswer(from uint8, status *Status) {
 
 // maybeJoin ends the Unused state once the answers show that no earlier disk has
 // signed. Two peers would have the record and one of them may lie, so that takes all three
-// peers. Two are enough before the first certificate, or a silent liar could stop a new ledger.
+// peers. Two are enough before the first certificate, unless State.NeedsAllPeers is set.
 func (c *Core) maybeJoin() {
 	join := &c.start.join
 	if !c.state.Unused || c.isBehind() || join.intactPeersWithoutRecord.Len() < proof.QuorumSize-1 {
 		return
 	}
+	if c.needsAllPeersToJoin() && join.peersWithoutRecord.Len() < proof.ReplicaCount-1 {
+		return
+	}
 	if c.highest != nil {
-		if join.peersWithoutRecord.Len() < proof.ReplicaCount-1 {
-			return
-		}
 		c.counters.LateJoins++
 	}
 	c.markJoined()
@@ -67,8 +67,10 @@ func (c *Core) maybeJoin() {
 	c.broadcastStatus()
 }
 
+func (c *Core) needsAllPeersToJoin() bool { return c.highest != nil || c.state.NeedsAllPeers }
+
 func (c *Core) markJoined() {
-	c.state.Unused = false
+	c.state.Unused, c.state.NeedsAllPeers = false, false
 	c.state.Unjoined &^= 1 << c.index
 }
 
@@ -80,7 +82,7 @@ func (c *Core) needsNonce() bool {
 
 func (c *Core) describeJoin() string {
 	expectedCount := proof.QuorumSize - 1
-	if c.highest != nil {
+	if c.needsAllPeersToJoin() {
 		expectedCount = proof.ReplicaCount - 1
 	}
 	return fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.peersWithoutRecord.Len(), expectedCount)

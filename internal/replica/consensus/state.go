@@ -32,12 +32,22 @@ type State struct {
 	// Unused is set on a new disk until the peers have confirmed that it does
 	// not replace one that has signed.
 	Unused bool
+	// NeedsAllPeers, with Unused, is set if the keys may have run another chain that only one peer still has.
+	NeedsAllPeers bool
 	// Unjoined are the replicas that are not known to have left the Unused state.
 	Unjoined proof.SignerSet
 }
 
-// GenesisState returns the encoded State of a replica of a new ledger.
+// GenesisState returns the encoded State of a replica of a ledger whose keys were just generated.
 func GenesisState() []byte { return State{Unused: true, Unjoined: allReplicas}.Encode() }
+
+// DeclaredGenesisState is GenesisState for a ledger of which only its operator says that it has never run.
+func DeclaredGenesisState() []byte {
+	return State{Unused: true, NeedsAllPeers: true, Unjoined: allReplicas}.Encode()
+}
+
+// unusedNeedingAllPeers takes the place of the boolean State.Unused in an encoding.
+const unusedNeedingAllPeers = 2
 
 // getDefaultUnjoined returns the Unjoined of an encoding without that field.
 func (s State) getDefaultUnjoined() proof.SignerSet {
@@ -54,6 +64,9 @@ func (s State) Encode() []byte {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	buffer = codec.AppendBool(codec.AppendBool(buffer, s.Recovering), s.Unused)
+	if s.NeedsAllPeers {
+		buffer[len(buffer)-1] = unusedNeedingAllPeers
+	}
 	return appendTrailingSet(buffer, s.Unjoined, s.getDefaultUnjoined())
 }
 
@@ -65,8 +78,10 @@ func ParseState(encoded []byte) (State, error) {
 	reader := codec.NewReader(encoded)
 	state := State{
 		View: reader.ReadUvarint(), RequestedView: reader.ReadUvarint(), RebuildView: reader.ReadUvarint(),
-		Recovering: reader.ReadBool(), Unused: reader.ReadBool(),
+		Recovering: reader.ReadBool(),
 	}
+	unused := reader.ReadBounded("unused state", unusedNeedingAllPeers)
+	state.Unused, state.NeedsAllPeers = unused > 0, unused == unusedNeedingAllPeers
 	state.Unjoined = readTrailingSet(&reader, state.getDefaultUnjoined())
 	return state, reader.Finish()
 }

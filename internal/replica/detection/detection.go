@@ -78,6 +78,8 @@ type Ledger interface {
 type Channels interface {
 	// ListHeadBlocks returns the heights of the blocks with each sender's latest delivery.
 	ListHeadBlocks() []uint64
+	// ListPeerHeights returns, by sender, the height of the header of that delivery.
+	ListPeerHeights() []uint64
 	OldestPending() (since clock.Instant, found bool)
 }
 
@@ -163,9 +165,6 @@ func (d *Detector) FaultyLedgers() label.Set { return d.faulty }
 
 // CheckReady returns why the replica must not propose or prepare a new block now.
 func (d *Detector) CheckReady() error { return d.gossip.CheckReady(d.loop.Reading()) }
-
-// ListUnansweredLedgers returns the ledgers that have not yet reported their latest header of this one.
-func (d *Detector) ListUnansweredLedgers() label.Set { return d.gossip.ListUnansweredLedgers() }
 
 // FindDecisions is resolver.Archive.FindDecisions. It is safe on any thread.
 func (d *Detector) FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof {

@@ -53,6 +53,7 @@ func (*fakeState) GetRetirement(label.LedgerID) []byte     { return nil }
 func (*fakeState) ListChallenges() []*ledger.OpenChallenge { return nil }
 func (*fakeState) ListSecondSpends() []ledger.ParkedStep   { return nil }
 func (*fakeState) ListHeadBlocks() []uint64                { return nil }
+func (*fakeState) ListPeerHeights() []uint64               { return nil }
 func (*fakeState) OldestPending() (clock.Instant, bool)    { return 0, false }
 
 func (*fakeState) ScanParkedSteps(uint64, func(ledger.ParkedStep) bool) (uint64, bool) {

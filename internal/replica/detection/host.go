@@ -55,6 +55,13 @@ func (h host) RunInBackground(work, done func()) {
 	})
 }
 
+func (h host) GetReceivedHeight(ledger label.LedgerID) uint64 {
+	if heights := h.config.Channels.ListPeerHeights(); int(ledger) < len(heights) {
+		return heights[ledger]
+	}
+	return 0
+}
+
 func (h host) FindSegment(ledger label.LedgerID, height uint64, done func(*gossip.Segment)) {
 	var segment *gossip.Segment
 	h.RunInBackground(func() { segment = findSegment(h.config.Store, ledger, height) }, func() { done(segment) })

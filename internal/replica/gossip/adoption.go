@@ -12,18 +12,49 @@ import (
 // replica's only peer there. An adoption has no timeout, and that peer may be down.
 type adoptionPolls struct {
 	nextPollTime clock.Instant
-	responders   [label.MaxLedgers]proof.SignerSet
+	// direct has the first answer of each foreign replica, and relayed has those that this ledger's replica with the same index reports.
+	// Release 9fe2ba7 answers no replica with another index.
+	direct, relayed [label.MaxLedgers][proof.ReplicaCount]answer
 }
 
-// PollUnansweredLedgers asks the other replicas of each ledger that ListUnansweredLedgers returns, at most once per interval.
-func (n *Node) PollUnansweredLedgers() {
-	if n.now < max(n.adoption.nextPollTime, n.pollEnd) || n.now == 0 {
+// answer has the highest height of this ledger that a foreign replica knows of, with or without its certificate.
+type answer struct {
+	isReceived bool
+	height     uint64
+}
+
+func (a answer) isWithin(ownHeight uint64) bool { return a.isReceived && a.height <= ownHeight }
+
+// ListUnansweredLedgers returns the other ledgers that have not shown, since the start, that they know of
+// no block of this ledger above ownHeight. No timeout removes one.
+func (n *Node) ListUnansweredLedgers(ownHeight uint64) (ledgers label.Set) {
+	for ledger := range n.listOtherLedgers().All() {
+		direct, answerCount := &n.adoption.direct[ledger], 0
+		for index, relayed := range n.adoption.relayed[ledger] {
+			if direct[index].isWithin(ownHeight) || relayed.isWithin(ownHeight) {
+				answerCount++
+			}
+		}
+		if !direct[n.id.Index].isWithin(ownHeight) && answerCount < proof.QuorumSize {
+			ledgers.Add(ledger)
+		}
+	}
+	return ledgers
+}
+
+// PollUnansweredLedgers asks the other replicas of ledgers and of this ledger, at most once per interval.
+func (n *Node) PollUnansweredLedgers(ledgers label.Set) {
+	if n.now < max(n.adoption.nextPollTime, n.pollEnd) || n.now == 0 || ledgers.IsEmpty() {
 		return
 	}
 	n.adoption.nextPollTime = n.now.Add(n.options.Interval)
-	for ledger := range n.ListUnansweredLedgers().All() {
-		for index := range uint8(proof.ReplicaCount) {
-			if index != n.id.Index && !n.adoption.responders[ledger].Contains(index) {
+	for index := range uint8(proof.ReplicaCount) {
+		if index == n.id.Index {
+			continue
+		}
+		n.sendSummary(n.peers[index], true, nil)
+		for ledger := range ledgers.All() {
+			if !n.adoption.direct[ledger][index].isReceived {
 				n.sendSummary(&peer{id: proof.ReplicaID{Ledger: ledger, Index: index}, acknowledged: n.version}, true, nil)
 			}
 		}
@@ -37,13 +68,54 @@ func (n *Node) handleAdoptionMessage(from proof.ReplicaID, encoded []byte) error
 	case err != nil || int(from.Ledger) >= len(n.chains):
 	case received.isPoll:
 		n.sendSummary(&peer{id: from, version: received.version, hasAnswered: true}, false, nil)
-	case n.isAnswer(received) && !n.adoption.responders[from.Ledger].Contains(from.Index):
-		n.adoption.responders[from.Ledger] |= 1 << from.Index
+	case n.isAnswer(received) && !n.adoption.direct[from.Ledger][from.Index].isReceived:
+		n.recordAnswer(from, received)
 		if received.segment != nil {
 			err = errors.Join(n.learnKeys(received), n.handleSegment(received.segment, received.segmentEpochs))
 		}
 	}
 	return err
+}
+
+// recordAnswer requires isAnswer(received).
+func (n *Node) recordAnswer(from proof.ReplicaID, received *summary) {
+	if from.Ledger == n.id.Ledger {
+		for _, reported := range received.heads {
+			if int(reported.ledger) < len(n.chains) {
+				n.adoption.relayed[reported.ledger][from.Index] = answer{true, reported.height}
+			}
+		}
+		return
+	}
+	recorded := &n.adoption.direct[from.Ledger][from.Index]
+	if recorded.isReceived {
+		return
+	}
+	recorded.isReceived = true
+	if segment := received.segment; segment != nil && segment.Certified.Header.Ledger == n.id.Ledger {
+		recorded.height = segment.Certified.Header.Height
+	}
+	for _, reported := range received.heads {
+		if reported.ledger == n.id.Ledger {
+			recorded.height = max(recorded.height, reported.height)
+		}
+	}
+}
+
+// listUncertifiedHeads returns the heads without a hash in a summary for peer. See summary.heads.
+func (n *Node) listUncertifiedHeads(peer *peer) (heads []head) {
+	if ledger := peer.id.Ledger; ledger != n.id.Ledger {
+		if height := n.host.GetReceivedHeight(ledger); height > n.chains[ledger].getHeight() {
+			heads = append(heads, head{ledger: ledger, height: height})
+		}
+		return heads
+	}
+	for ledger := range n.chains {
+		if received := n.adoption.direct[ledger][n.id.Index]; received.isReceived && peer.acknowledged == 0 {
+			heads = append(heads, head{ledger: label.LedgerID(ledger), height: received.height})
+		}
+	}
+	return heads
 }
 
 // isAnswer reports whether received acknowledges a summary of this process.

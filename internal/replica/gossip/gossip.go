@@ -32,6 +32,8 @@ type Host interface {
 	IsAccused(ledger label.LedgerID) bool
 	// HandleOwnCertificate takes an unverified certificate of this replica's own ledger.
 	HandleOwnCertificate(certified proof.CertifiedHeader)
+	// GetReceivedHeight returns the height of the highest header of ledger that has delivered messages to this ledger.
+	GetReceivedHeight(ledger label.LedgerID) uint64
 	// FindSegment searches the archive for a received segment that covers the
 	// height of ledger, and later calls done, on the Node's thread, with it or nil.
 	FindSegment(ledger label.LedgerID, height uint64, done func(*Segment))
@@ -96,8 +98,12 @@ func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Opti
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
 	n.syncWithKeyring()
-	n.silentLedgers = n.keyring.RemainingLedgers().Subtract(label.NewSet(id.Ledger))
+	n.silentLedgers = n.listOtherLedgers()
 	return n
+}
+
+func (n *Node) listOtherLedgers() label.Set {
+	return n.keyring.RemainingLedgers().Subtract(label.NewSet(n.id.Ledger))
 }
 
 // syncWithKeyring adds admitted ledgers and notices new keys.
@@ -157,17 +163,6 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 	return n.nextRound
 }
 
-// ListUnansweredLedgers returns the other ledgers that have not sent their latest
-// certificate of this ledger since the start. No timeout removes one.
-func (n *Node) ListUnansweredLedgers() (ledgers label.Set) {
-	for _, peer := range n.peers {
-		if peer.id.Ledger != n.id.Ledger && !peer.hasAnswered && n.adoption.responders[peer.id.Ledger].Len() < proof.QuorumSize {
-			ledgers.Add(peer.id.Ledger)
-		}
-	}
-	return ledgers.Subtract(n.keyring.RetiredLedgers())
-}
-
 func (n *Node) hasUpdatesFor(peer *peer) bool {
 	return peer.acknowledged != n.version ||
 		peer.manifestVersion < n.keyring.Manifest().Version || len(n.encodeKeyChanges(peer)) > 0
@@ -194,7 +189,7 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	outgoing := summary{
 		isPoll: isPoll || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeKeyChanges(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
-		isClockTrusted: n.isClockTrusted(),
+		isClockTrusted: n.isClockTrusted(), heads: n.listUncertifiedHeads(peer),
 	}
 	for index := range n.chains {
 		ledger, chain := label.LedgerID(index), &n.chains[index]
@@ -233,7 +228,10 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 	}
 	err = n.learnKeys(received)
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
-	peer.hasAnswered = peer.hasAnswered || n.isAnswer(received)
+	if n.isAnswer(received) {
+		peer.hasAnswered = true
+		n.recordAnswer(from, received)
+	}
 	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
 	peer.acknowledged = received.acknowledged
 	if received.isPoll || received.acknowledged > n.version {
@@ -243,7 +241,7 @@ func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []
 		err = errors.Join(err, n.handleSegment(received.segment, received.segmentEpochs))
 	}
 	if from.Ledger != n.id.Ledger {
-		n.recordReply(from.Ledger, received.time)
+		n.recordReply(peer, received.time)
 		n.recordHeads(peer, received.heads)
 	} else {
 		n.recordReplicaTime(from.Index, received)

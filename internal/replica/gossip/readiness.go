@@ -19,6 +19,8 @@ const (
 	maxStartJump = 10 * time.Minute
 	// clockSampleRounds is the number of rounds for which another ledger's time counts.
 	clockSampleRounds = 5
+	// outagePollTimeout replaces Options.PollTimeout after an outage. It starts when the first other ledger is reachable.
+	outagePollTimeout = 5 * time.Second
 )
 
 // Errors of Node.CheckReady.
@@ -33,6 +35,11 @@ type readiness struct {
 	// since its start, and for one ledger whose clock is not far behind its own.
 	pollEnd       clock.Instant
 	silentLedgers label.Set
+	// hasOutage is set from a start or a forward step far past the last known time, which is how a reverted
+	// machine image appears, until another ledger replies or f+1 replicas of this one confirm the clock.
+	hasOutage bool
+	// leadingLedgers last sent a time that was over maxClockLead ahead. With two of them, a forward step is a correction.
+	leadingLedgers label.Set
 	// agreedUntil and aheadUntil end the validity of the last time from another
 	// ledger that was within maxClockLead, and of the last that was behind by clockLead.
 	agreedUntil, aheadUntil clock.Instant
@@ -53,10 +60,17 @@ func (n *Node) setTime(now clock.Reading) {
 		// The time given to NewNode precedes the replay of the log, which can outlast PollTimeout.
 		n.pollEnd = now.Monotonic.Add(n.options.PollTimeout)
 	case elapsed > maxClockLead:
-		n.readiness = readiness{isClockSuspect: true}
+		n.readiness = readiness{isClockSuspect: true, hasOutage: n.leadingLedgers.Len() < 2, silentLedgers: n.listOtherLedgers()}
 		n.nextRound = now.Monotonic
+		// An image with the memory resumes this process, so earlier answers and versions no longer count.
+		n.version = max(n.version+1, uint64(now.Wall))
+		n.startVersion = n.version
+		for _, peer := range n.peers {
+			peer.hasAnswered = false
+		}
 	case elapsed < -n.options.Interval:
-		n.readiness = readiness{pollEnd: n.pollEnd, silentLedgers: n.silentLedgers, isClockSuspect: n.isClockSuspect && elapsed > -maxClockLead}
+		isSuspect := n.isClockSuspect && elapsed > -maxClockLead
+		n.readiness = readiness{pollEnd: n.pollEnd, silentLedgers: n.silentLedgers, isClockSuspect: isSuspect, hasOutage: n.hasOutage && isSuspect}
 		n.nextRound = now.Monotonic
 	}
 	n.now, n.wallTime = now.Monotonic, now.Wall
@@ -66,6 +80,7 @@ func (n *Node) setTime(now clock.Reading) {
 // the latest time that the replica trusted before this start. 0 means that there is none.
 func (n *Node) CheckStartTime(now, confirmedTime receipt.Timestamp) {
 	n.isClockSuspect = confirmedTime != 0 && now.Sub(confirmedTime) > maxStartJump
+	n.hasOutage = n.isClockSuspect
 }
 
 // RenewConfirmedTime returns now if the clock is trusted, and otherwise confirmedTime.
@@ -73,7 +88,7 @@ func (n *Node) CheckStartTime(now, confirmedTime receipt.Timestamp) {
 func (n *Node) RenewConfirmedTime(now clock.Reading, confirmedTime receipt.Timestamp) receipt.Timestamp {
 	n.setTime(now)
 	if now.Wall.Sub(confirmedTime).Abs() <= maxClockLead && !n.isClockAhead() && confirmedTime != n.lastTrustedTime {
-		n.isClockSuspect = false
+		n.isClockSuspect, n.hasOutage = false, false
 	}
 	if n.isClockTrusted() {
 		confirmedTime = now.Wall
@@ -82,8 +97,17 @@ func (n *Node) RenewConfirmedTime(now clock.Reading, confirmedTime receipt.Times
 	return confirmedTime
 }
 
-func (n *Node) recordReply(ledger label.LedgerID, ledgerTime receipt.Timestamp) {
-	n.silentLedgers.Remove(ledger)
+func (n *Node) recordReply(peer *peer, ledgerTime receipt.Timestamp) {
+	if peer.hasAnswered {
+		n.silentLedgers.Remove(peer.id.Ledger)
+	}
+	n.leadingLedgers.Remove(peer.id.Ledger)
+	if ledgerTime.Sub(n.wallTime) > maxClockLead {
+		n.leadingLedgers.Add(peer.id.Ledger)
+	}
+	if n.hasOutage {
+		n.hasOutage, n.pollEnd = false, n.now.Add(outagePollTimeout)
+	}
 	validUntil := n.now.Add(clockSampleRounds * n.options.Interval)
 	if ledgerTime >= n.wallTime.Add(-maxClockLead) {
 		n.agreedUntil, n.isClockSuspect = validUntil, false
@@ -111,7 +135,7 @@ func (n *Node) recordReplicaTime(index uint8, received *summary) {
 	}
 	n.replicaAgreedUntil[index] = n.now.Add(clockSampleRounds * n.options.Interval)
 	if n.isConfirmedByReplicas() && !n.isClockAhead() {
-		n.isClockSuspect = false
+		n.isClockSuspect, n.hasOutage = false, false
 	}
 }
 

@@ -65,3 +65,14 @@ func TestOwnReplicasOutvoteOneForeignClock(t *testing.T) {
 		}
 	}
 }
+
+// A machine image with the memory resumes a process, which sees only a step of its clock.
+func TestClockStepWaitsForAllLedgers(t *testing.T) {
+	network := newTestNetwork(t)
+	network.now.Wall = network.now.Wall.Add(time.Hour)
+	network.runFor(3 * time.Second)
+	replica := network.replicas[0]
+	if err := replica.CheckReady(replica.getTime()); !errors.Is(err, ErrWaitingForLedgers) {
+		t.Fatalf("error is %v while ledger %d is silent, expected %v", err, thirdParty, ErrWaitingForLedgers)
+	}
+}

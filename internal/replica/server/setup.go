@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
@@ -20,11 +21,21 @@ import (
 // CreateDataDirectory initializes the data directory of a replica of a new
 // ledger. If its peers know that it has run before, the replica recovers.
 func CreateDataDirectory(config Config) error {
+	return createDataDirectory(config, replica.GenesisState())
+}
+
+// CreateDeclaredDataDirectory is CreateDataDirectory for keys that may have been used
+// before. The replica signs nothing until all three peers have confirmed that it has never run.
+func CreateDeclaredDataDirectory(config Config) error {
+	return createDataDirectory(config, consensus.DeclaredGenesisState())
+}
+
+func createDataDirectory(config Config, state []byte) error {
 	genesis, err := config.LoadGenesis()
 	if err != nil {
 		return err
 	}
-	if err := storage.Create(config.LocateVolumes(), config.StorageOptions(genesis), replica.GenesisState()); err != nil {
+	if err := storage.Create(config.LocateVolumes(), config.StorageOptions(genesis), state); err != nil {
 		return fmt.Errorf("create %s: %w", config.DataDirectory, err)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 )
 
 func TestRevertedMachineImagesDoNotSign(t *testing.T) {
-	knownbug.ExpectFailure(t, "is ready on a reverted image", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "is ready on an old directory", func(t *testing.T) {
 		runScenario(t, DefaultOptions(1), func(s scenario) {
 			state, nodes := s.issueToSource(), s.Replicas(source)
 			s.RunFor(5 * time.Second)
@@ -20,10 +20,7 @@ func TestRevertedMachineImagesDoNotSign(t *testing.T) {
 			ApplyToNodes(nodes, func(node *Node) { node.replaceVolumes(images[node]) })
 			s.RunFor(time.Second)
 			ApplyToNodes(nodes, (*Node).Start)
-			for range 1000 {
-				s.RunFor(10 * time.Millisecond)
-				ApplyToNodes(nodes, func(node *Node) { s.expect(!node.Status().Ready, "replica %s is ready on a reverted image", node) })
-			}
+			s.expectNeverReady(nodes, 10*time.Second)
 		})
 	})
 }

@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount))
+	startOperatorNetwork(newProfile(t), o)
+	o.runCommand("key", "create", "alice")
+	issue := []string{"issue", "--ledger", "Alpha", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"}
+	o.runCommand(issue...)
+	for _, stop := range o.stopReplica {
+		stop()
+	}
+	for index := range proof.QuorumSize {
+		configPath := o.joinReplicaPath(index, "replica.toml")
+		config, err := server.LoadConfig(configPath)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(os.RemoveAll(config.DataDirectory), os.Remove(config.FindMarkPath()), os.Remove(configPath)))
+		o.createReplica(index, "--new-ledger")
+		o.startReplica(index)
+	}
+	requireContains(t, o.requireExitCode(4, append(issue, "--timeout", "5s")...).stdout, "PENDING")
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
+)
+
+// Only the destination has the later certificate, and it answers 3 s after the issuer.
+func TestOldImagesWaitForAllLedgersAfterTheFirstAnswer(t *testing.T) {
+	runScenario(t, DefaultOptions(1), func(s scenario) {
+		nodes, images := s.Replicas(source), map[*Node]volumes{}
+		state := s.issueReceipt(source)
+		s.RunFor(5 * time.Second)
+		ApplyToNodes(nodes, func(node *Node) { images[node] = node.snapshotVolumes() })
+		s.moveReceipt(state, destination)
+		reconnectSource, reconnectDestination := s.Partition(nodes...), s.Partition(s.Replicas(destination)...)
+		swapVolumes(nodes, images)
+		s.SkipTime(time.Hour)
+		ApplyToNodes(nodes, (*Node).Start)
+		s.Schedule(4*time.Second, reconnectSource)
+		s.Schedule(7*time.Second, reconnectDestination)
+		s.expectNeverReady(nodes, 20*time.Second)
+		swapVolumes(nodes, images)
+		ApplyToNodes(nodes, (*Node).Start)
+	})
+}
+
+func TestAdoptionHearsOfBlocksWhoseCertificateIsPruned(t *testing.T) {
+	options := DefaultOptions(1).WithFrequentSnapshots()
+	options.Storage.RetentionBytes = 16 << 10
+	runScenario(t, options, func(s scenario) {
+		nodes, copies := s.Replicas(source), map[*Node]volumes{}
+		state := s.issueReceipt(source)
+		s.RunFor(5 * time.Second)
+		ApplyToNodes(nodes, func(node *Node) { copies[node] = node.copyVolumes() })
+		s.moveReceipt(state, destination)
+		s.RunFor(5 * time.Second)
+		swapVolumes(nodes, copies)
+		receivers, height := s.Replicas(destination), s.Height(destination)
+		for slices.ContainsFunc(receivers, func(node *Node) bool { first, _ := node.store.FirstHeight(); return first <= height }) {
+			s.expect(s.Height(destination) < height+1000, "the destination has not pruned height %d", height)
+			s.Issue(destination, 20)
+			s.RunFor(time.Second)
+		}
+		ApplyToNodes(receivers, (*Node).Kill)
+		ApplyToNodes(receivers, (*Node).Start)
+		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
+		s.expectNeverReady(nodes, 10*time.Second)
+		swapVolumes(nodes, copies)
+		ApplyToNodes(nodes, (*Node).Start)
+	})
+}
+
+// A replica of release 9fe2ba7 answers only the gossip of foreign replicas with its own index.
+func TestAdoptionWithStoppedReplicasOfEarlierRelease(t *testing.T) {
+	runScenario(t, DefaultOptions(1), func(s scenario) {
+		state, nodes := s.issueToSource(), s.Replicas(source)
+		s.Replicas(issuer)[0].Kill()
+		s.Replicas(destination)[1].Kill()
+		s.DropPackets(func(p *Packet) bool {
+			return len(p.Frame) > 0 && p.Frame[0] == replica.FrameDetection && p.From.ID.Ledger != p.To.ID.Ledger && p.From.ID.Index != p.To.ID.Index
+		})
+		ApplyToNodes(nodes, moveVolumes)
+		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
+		s.RunFor(10 * time.Second)
+		ApplyToNodes(nodes, func(node *Node) {
+			s.expect(!node.Status().Recovering, "replica %s has not confirmed its adoption", node)
+		})
+		s.moveReceipt(state, issuer)
+	})
+}
+
+// swapVolumes stops nodes, and exchanges their volumes with those in spare.
+func swapVolumes(nodes []*Node, spare map[*Node]volumes) {
+	ApplyToNodes(nodes, func(node *Node) { spare[node] = node.replaceVolumes(spare[node]) })
+}
+
+func (s scenario) expectNeverReady(nodes []*Node, duration time.Duration) {
+	const interval = 10 * time.Millisecond
+	for range duration / interval {
+		s.RunFor(interval)
+		ApplyToNodes(nodes, func(node *Node) { s.expect(!node.Status().Ready, "replica %s is ready on an old directory", node) })
+	}
+}
