@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -88,6 +89,9 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 		exportHeights[input.Source] = max(exportHeights[input.Source], input.SourceHeight)
 	}
 	request, err := c.collectSignatures(ctx, sources, id)
+	if errors.Is(err, ErrNotFound) { // Each source has committed the signed request of a saved order.
+		return nil, fmt.Errorf("%w: order %v is SAVED, but its sources no longer have it: %s", ErrPruned, id, err.Error())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -59,6 +59,12 @@ func TestFetchedTradeProofVerifies(t *testing.T) {
 			requireNoError(t, err)
 			_, err = VerifyTradeProof(network.client.Manifest(), file)
 			requireNoError(t, err)
+
+			network.setScript(fakeScript{query: func(proof.ReplicaID, *api.Query) []byte { return nil }})
+			_, err = network.client.fetchTradeProof(newContext(t, hangTimeout), &outcome)
+			if !errors.Is(err, ErrPruned) || errors.Is(err, ErrNotFound) {
+				t.Errorf("error without the order at its sources is %v, expected only %v", err, ErrPruned)
+			}
 		})
 	}
 }

@@ -9,6 +9,9 @@
 **Fix:** During an adoption it also polls the other three, and accepts their three answers in place of that one. Two would be too few, because one may lie and
 one may lag.
 
-**Cost:** None. Replicas of 9fe2ba7 do not answer these polls.
+Replicas of 9fe2ba7 do not answer these polls, so its own three peers also relay the answers that they got. A lying peer gains nothing: it and the peers
+that asked a liar and a lagging replica are a quorum already.
 
-**Test:** `TestAdoptionWithStoppedForeignReplicas`.
+**Cost:** None.
+
+**Test:** `TestAdoptionWithStoppedForeignReplicas`, `TestAdoptionWithStoppedReplicasOfEarlierRelease`.

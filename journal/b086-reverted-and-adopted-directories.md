@@ -1,19 +1,37 @@
 # B86: reverted images and wrong commands undo saved orders (partly fixed)
 
-**Found by:** a review of the documented limits.
+**Found by:** a review of the documented limits. Causes 3 and 4 were found by reading the code for this fix.
 
 **Symptom:** Replicas sign again on an older state after a revert of their machine images, after `--new-ledger` on three of them, or after `adopt` with too low
-a height. During a rebuild on copies, `adopt` said to start the replicas.
+a height. On real processes, three recreated replicas issued a warrant a second time. During a rebuild on copies, `adopt` said to start the replicas.
 
-**Cause:** No file on those machines shows the later state. The mark was also not synced, and `adopt` ignored an archive that was ahead of the log.
+| Cause | Fix | Test |
+|---|---|---|
+| 1. The mark was not synced, and `adopt` ignored an archive that was ahead of the log. | The mark is synced. `adopt` and `rebuild` refuse such a log, and print instructions that hold for every procedure. | `TestAdoptionRefusesLogBelowKeptArchive`, `TestRebuildRefusesArchiveAheadOfIntactDisks` |
+| 2. Two peers sufficed for a first start. | A directory from `replica create --new-ledger` needs all three. A devnet generates its keys, so two still suffice there. | `TestThreeRecreatedReplicasStartNoSecondChain` |
+| 3. After an outage, the 2 s for other ledgers could pass before the network was up. The first answer then sufficed. A resumed memory image did not wait for the rest at all. | The replica polls all ledgers, and waits 5 s from the first answer. Only an answer to its own poll counts. | `TestOldImagesWaitForAllLedgersAfterTheFirstAnswer`, `TestClockStepWaitsForAllLedgers` |
+| 4. A restarted ledger that had pruned its latest certificate of the adopted one answered as if it had none. | It reports the height from its channel state, and the adoption waits. | `TestAdoptionHearsOfBlocksWhoseCertificateIsPruned` |
 
-**Fix:** The mark is synced. `adopt` and `rebuild` refuse a log that ends before a kept archive. Both commands print instructions that hold for every procedure.
+**Cost:** That of [the synced mark](b088-erased-last-sync.md). A silent replica blocks the first start of its ledger, which then has no receipts. While another ledger
+is down, a ledger resumes 5 s later after a long outage or a clock step. A ledger that reports a false height blocks an adoption, as a silent one does, until `--skip-ledger`.
 
-**Still open:** Images that are reverted with their marks, `--new-ledger` on three replicas, and a false height, whenever no reachable party has a later
-certificate. The replicas then read and receive exactly what they would after a restart, a first start or a correct adoption. If no other ledger has seen the
-later blocks, no protocol can tell the difference. If one has but is unreachable, only waiting for it helps, and any ledger that is down or lies could then halt
-every ledger that restarts. That would break the promise that receipts which do not depend on a faulty ledger keep moving, so it was not tried.
+## What remains
 
-**Cost:** That of [the synced mark](b088-erased-last-sync.md).
+Two or more images are reverted with their marks, all four replicas are recreated, or four old copies without marks are adopted with too low a height,
+and no party that answers in time has a later certificate. `TestRevertedMachineImagesDoNotSign` is expected to fail.
 
-**Test:** `TestAdoptionRefusesLogBelowKeptArchive`, `TestRebuildRefusesArchiveAheadOfIntactDisks`. `TestRevertedMachineImagesDoNotSign` is expected to fail.
+**Failed attempt.** A starting replica waited for every other ledger without a timeout. That test then passed, and 17 other simulator tests failed. In `TestSeeds`,
+one lying replica of another ledger kept honest replicas from signing by ignoring their polls. In `TestRetirementSeeds` and `TestChannelFaults`, a ledger that
+restarted while another was down committed nothing, not even the retirement of the dead ledger.
+
+**Argument.** Let P be the parties that know of a later block: a client, a peer or another ledger. Compare two runs:
+
+- A: the replicas lose power at time t, and start at time u. P is down, or withholds its answers.
+- B: their images are taken at t, they save an order, and the images are started at u. P is unreachable.
+
+From u on, the replicas have the same disks, clocks and messages in both runs, so they act alike. In A they must sign: a ledger tolerates one silent replica, and receipts that
+do not depend on a faulty ledger keep moving. So they sign in B. A height without a certificate does not help outside an adoption, because a dishonest ledger can send it in A.
+If P is only a client, even waiting for all ledgers does not help. For `adopt` and four recreated replicas, A is the correct use of the same command.
+
+The argument fails if a replica can read something that an image does not set back. A hardware counter is that, but a virtual TPM is part of the image, and a
+hypervisor's generation ID does not cover volume snapshots. It also fails if the operator must approve every restart during another ledger's outage, which gives up A.

@@ -108,10 +108,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		return err
 	}
 	r.core = core
-	r.watches = watch.NewSet(r.loop, r.engine, state, r.store, func() bool {
-		_, isCopying := r.loader.GetMissingHistory()
-		return isCopying
-	})
+	r.watches = watch.NewSet(r.loop, r.engine, state, r.store, r.isCopyingHistory)
 	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
 		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
 		MemoryBytes: config.Options.Detection.ReceiptMemoryBytes, FrameKind: FrameMemoryShortage,
@@ -130,7 +127,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	})
 	r.upgrader = upgrade.New(r.loop, upgrade.Config{
 		Ledger: state, Pool: r.pool, Store: r.store, GetCommittedHeight: r.engine.CommittedHeight, IsLeader: core.IsLeader, FramePrefix: announcementPrefix,
-		RequestViewChange: core.RequestViewChange,
+		RequestViewChange: core.RequestViewChange, IsCopyingHistory: r.isCopyingHistory,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Keyring: config.Keyring, Signer: config.Signer,
@@ -141,9 +138,14 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.queries = query.New(r.loop, query.Config{
 		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store,
 		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsRunning,
-		GetIdleCPURatio: config.GetIdleCPURatio,
+		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory,
 	})
 	return nil
+}
+
+func (r *Replica) isCopyingHistory() bool {
+	_, isCopying := r.loader.GetMissingHistory()
+	return isCopying
 }
 
 // Close releases the replica's memory. Background work must have ended.

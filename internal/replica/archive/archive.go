@@ -27,6 +27,8 @@ type Store interface {
 	FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error)
 	// FindHeightsFrom returns the first limit results of FindHeights from fromHeight on.
 	FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error)
+	// LacksKeyBelow reports whether it is proven that no block from minTime on and below endHeight had indexKey.
+	LacksKeyBelow(indexKey, endHeight uint64, minTime int64) (bool, error)
 }
 
 // CoversSince reports whether store has every block from the time since on, and its first height.

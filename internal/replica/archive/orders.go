@@ -15,6 +15,12 @@ func getEarliestDecisionTime(id receipt.OrderID) receipt.Timestamp {
 	return max(id.Deadline(), 0).Add(-transition.DecisionHorizon)
 }
 
+// CoversOrder reports whether store has every block that can concern id.
+func CoversOrder(store Store, id receipt.OrderID) bool {
+	isCovered, _ := CoversSince(store, getEarliestDecisionTime(id))
+	return isCovered
+}
+
 func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {
 	return store.FindHeightsSince(indexkey.ForOrder(id), int64(getEarliestDecisionTime(id)))
 }
@@ -23,7 +29,7 @@ func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {
 type SearchResult struct {
 	// Events is the block with the most final decision, or nil.
 	Events *blockdata.Events
-	// IsCovered is set if the archive had every block that could hold a decision.
+	// IsCovered is set if the archive, or the index of its pruned blocks, had every block that could hold a decision.
 	IsCovered bool
 	// FirstHeight is where the searched part of the archive starts.
 	FirstHeight uint64
@@ -56,7 +62,10 @@ func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
 	if wasCovered {
 		result.FirstHeight = max(firstHeightBefore, firstHeight)
 	}
-	return result, nil
+	if result.Events == nil && !result.IsCovered {
+		result.IsCovered, err = store.LacksKeyBelow(indexkey.ForOrder(id), max(firstHeightBefore, firstHeight), int64(getEarliestDecisionTime(id)))
+	}
+	return result, err
 }
 
 // rankDecision returns 0 if event does not decide id, 1 for a source's decision and 2 for a final one.

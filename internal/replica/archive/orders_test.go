@@ -27,3 +27,5 @@ func TestSearchIsCoveredOnlyIfTheArchiveStaysComplete(t *testing.T) {
 		}
 	}
 }
+
+func (*emptyStore) LacksKeyBelow(uint64, uint64, int64) (bool, error) { return false, nil }

@@ -38,7 +38,12 @@ func (s *Service) handleTotals(request) (response, error) {
 func (s *Service) handleDecisions(q request, subject proof.Subject) (response, error) {
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
+		q.meter.needsOlderBlocks = true
+		_, err := q.meter.FindHeights(subject.IndexKey()) // FindDecisions ignores this error.
 		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, math.MaxInt)}
+		if len(relay.Statements) == 0 && err != nil {
+			return nil, classifyArchiveError(err)
+		}
 		return relay.AppendTo(nil), nil
 	}}, nil
 }
@@ -68,6 +73,7 @@ func (s *Service) newMovesResponse(q request, scan challenge.MoveScan, encodePag
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		page, err := s.config.Evidence.FindMoves(scan)
+		q.meter.needsOlderBlocks = page.Height == 0
 		return encodePage(&page), classifyArchiveError(err)
 	}}
 }

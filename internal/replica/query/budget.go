@@ -64,6 +64,8 @@ func (b *budget) chargeWork(class cost, work time.Duration) {
 type meter struct {
 	Store
 	work time.Duration
+	// needsOlderBlocks is set if blocks below the start of the archive could change the answer.
+	needsOlderBlocks bool
 }
 
 func (m *meter) addWork(count int, unitCost time.Duration) { m.work += time.Duration(count) * unitCost }

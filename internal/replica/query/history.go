@@ -34,7 +34,9 @@ func (s *Service) handleHistory(q request, parameters api.HistoryQuery) (respons
 		warrantKeys = s.config.Ledger.ListWarrantIndexKeys(parameters.Warrant)
 	}
 	return newEventsResponse(func(result *api.EventsResult) error {
-		return searchHistory(q.meter, &parameters, warrantKeys, showsOrderIDs, result)
+		err := searchHistory(q.meter, &parameters, warrantKeys, showsOrderIDs, result)
+		q.meter.needsOlderBlocks = result.Pruned
+		return err
 	}), nil
 }
 

@@ -31,6 +31,8 @@ func (s *Service) handleReferences(q request, orders []api.OrderLocation) (respo
 			reference, isFound := found[id]
 			if isFound {
 				references[index] = &reference
+			} else if !archive.CoversOrder(q.meter, id) {
+				q.meter.needsOlderBlocks = true
 			}
 		}
 		return json.Marshal(references)

@@ -13,8 +13,10 @@ func (s *Service) handleRequest(q request) (response, error) {
 	}
 	id, network := receipt.OrderID(q.body), s.config.Keyring.Network()
 	return response{build: func() ([]byte, error) {
+		wasCovered := archive.CoversOrder(q.meter, id)
 		encoded, err := archive.FindRequest(q.meter, network, id)
 		if encoded == nil && err == nil {
+			q.meter.needsOlderBlocks = !wasCovered || !archive.CoversOrder(q.meter, id)
 			return nil, newError(api.ErrorCode_NOT_FOUND, "request %v is not in the archive", id)
 		}
 		return encoded, attachCode(api.ErrorCode_UNAVAILABLE, err)

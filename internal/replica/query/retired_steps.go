@@ -16,6 +16,7 @@ func (s *Service) handleRetiredSteps(q request, parameters api.RetiredStepsQuery
 	if err != nil {
 		return response{}, err
 	}
+	q.meter.needsOlderBlocks = true
 	return newArchiveResponse(func() ([]api.RetiredStep, error) {
 		return searchRetiredSteps(q.meter, s.config.Keyring.Network(), parameters)
 	}), s.checkHeight(parameters.Height)

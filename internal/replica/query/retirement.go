@@ -26,6 +26,9 @@ func (s *Service) handleSealedExports(_ request, parameters reclaim.ExportsQuery
 
 func (s *Service) handleFirstHeight(request) (response, error) {
 	height, _ := s.config.Store.FirstHeight()
+	if s.isCopyingHistory() {
+		height = 1 // A retirement skips the blocks below it for good.
+	}
 	return newJSONResponse(height), nil
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	GetStatus func() api.StatusResult
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
 	IsUpgradeRunning func() bool
+	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
+	IsCopyingHistory func() bool
 	// GetIdleCPURatio is that of the replica. Nil means 0.
 	GetIdleCPURatio func() float64
 }
@@ -121,12 +123,13 @@ func (s *Service) HandleQuery(to session.Reply, kind string, body []byte) {
 // runQuery returns the work that it did on the event loop.
 func (s *Service) runQuery(to session.Reply, definition definition, q request) time.Duration {
 	var result response
+	wasCopying := definition.cost&costArchive != 0 && s.isCopyingHistory()
 	err := s.checkRole(q, definition.role)
 	if err == nil {
 		result, err = definition.handle(s, q)
 	}
 	if err != nil {
-		sendResult(to, nil, err)
+		sendResult(to, nil, s.checkHistoryCopy(q, wasCopying, err))
 		return q.meter.takeWork()
 	}
 	var body []byte
@@ -135,7 +138,7 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 		if result.finish != nil {
 			result.finish()
 		}
-		sendResult(to, body, err)
+		sendResult(to, body, s.checkHistoryCopy(q, wasCopying, err))
 		q.meter.addWork(len(body), bodyByteCost)
 		return q.meter.takeWork()
 	}

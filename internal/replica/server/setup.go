@@ -11,6 +11,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
@@ -70,6 +71,7 @@ func (c Config) LoadGenesis() (*proof.Manifest, error) {
 func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	return storage.Options{
 		RetentionBytes: int64(c.RetentionSize),
+		AbsenceHorizon: transition.DecisionHorizon,
 		BufferedIO:     c.BufferedIO,
 		Identity:       fmt.Sprintf("network %s, ledger %d, genesis version %d", genesis.Network, c.Ledger, genesis.Version),
 	}

@@ -64,7 +64,7 @@ func (s *Store) startMerge() {
 	if s.active.endHeight() < x.mergeRetryHeight {
 		limitPages = x.failedMergePages
 	}
-	runs := x.runs
+	runs := x.runs[x.searchRuns(s.getRetainedHeight()):]
 	if len(runs) > 0 && runs[0].FirstHeight < s.getRetainedHeight() {
 		runs = runs[1:] // A merge would postpone the removal of its pruned postings.
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage/postings"
 )
@@ -53,21 +52,6 @@ func (s *Store) selectIndexStep() func() error {
 			return nil // The heights are gone, or the read has scheduled their repair.
 		}
 		return err
-	}
-}
-
-// getRetainedHeight returns the height below which all blocks are pruned. It requires the mutex.
-func (s *Store) getRetainedHeight() uint64 { return min(s.prunedHeight, s.getLowestHeight()) }
-
-// removePrunedRuns requires the mutex.
-func (s *Store) removePrunedRuns() {
-	for _, run := range slices.Clone(s.index.runs) {
-		if run.EndHeight > s.getRetainedHeight() {
-			return
-		}
-		if run != s.index.openRun {
-			s.index.removeRun(run)
-		}
 	}
 }
 

@@ -58,16 +58,22 @@ func (s *Store) searchIndex(query indexQuery) ([]uint64, error) {
 			if len(heights) >= query.limit {
 				break
 			}
-			heights, err = s.searchRun(heights, view, query)
-			if s.discardDamagedRun(view.original, err) {
-				return nil, fmt.Errorf("%w: %w", errReplaced, err)
-			}
+			heights, err = s.searchViewOrDiscard(heights, view, query)
 			if err != nil {
 				return nil, err
 			}
 		}
 		return heights, incompleteErr
 	})
+}
+
+// searchViewOrDiscard makes retryRead start again if the run is damaged or gone.
+func (s *Store) searchViewOrDiscard(heights []uint64, view runView, query indexQuery) ([]uint64, error) {
+	heights, err := s.searchRun(heights, view, query)
+	if s.discardDamagedRun(view.original, err) {
+		return nil, fmt.Errorf("%w: %w", errReplaced, err)
+	}
+	return heights, err
 }
 
 func (s *Store) getSearchBuildBytes() int64 {
@@ -104,7 +110,7 @@ func (s *Store) prepareRuns(query indexQuery) ([]runView, error) {
 func (s *Store) listRuns(query indexQuery) (views []runView, unindexedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, run := range s.index.runs[s.index.searchRuns(query.fromHeight):] {
+	for _, run := range s.index.runs[s.index.searchRuns(max(query.fromHeight, s.getLowestHeight())):] {
 		if run.lastTime >= query.minTime {
 			views = append(views, runView{*run, run, s.getLowestHeight()})
 		}

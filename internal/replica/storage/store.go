@@ -48,6 +48,8 @@ type Options struct {
 	// RetentionBytes is the size above which the oldest segments are pruned, as
 	// far as SetPruneLimit and the latest snapshot allow. Zero prunes nothing.
 	RetentionBytes int64
+	// AbsenceHorizon is how far before the first retained block LacksKeyBelow should reach.
+	AbsenceHorizon time.Duration
 	// Identity names the ledger. Open refuses a directory that was written under
 	// another identity. The empty string accepts any.
 	Identity string

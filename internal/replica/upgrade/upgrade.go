@@ -39,6 +39,8 @@ type Config struct {
 	Store              archive.Store
 	GetCommittedHeight func() uint64
 	IsLeader           func() bool
+	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
+	IsCopyingHistory func() bool
 	// RequestViewChange makes this replica time out.
 	RequestViewChange func()
 	// FramePrefix precedes the version in an announcement.

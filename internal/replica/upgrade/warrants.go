@@ -34,6 +34,8 @@ type warrantMigrator struct {
 	isSearching bool
 	// foundCount counts the numbers of the current pass.
 	foundCount int
+	// isIncomplete is set if the current pass has overlapped a copy of the history.
+	isIncomplete bool
 	// exhaustedAt is when the last pass ended if it found no number, and otherwise 0.
 	exhaustedAt clock.Instant
 	retryAt     clock.Instant
@@ -48,7 +50,7 @@ func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastR
 	m.nextSlot += message.MaxMigratedNumbers
 	m.foundCount += foundCount
 	switch {
-	case isLastRange && m.foundCount == 0:
+	case isLastRange && m.foundCount == 0 && !m.isIncomplete:
 		*m = warrantMigrator{exhaustedAt: now}
 	case isLastRange:
 		*m = warrantMigrator{}
@@ -62,6 +64,7 @@ func (u *Upgrader) maybeMigrateWarrants() {
 		return
 	}
 	migrator.isSearching = true
+	migrator.isIncomplete = migrator.isIncomplete || u.config.IsCopyingHistory != nil && u.config.IsCopyingHistory()
 	indexKeys, isLastRange := u.config.Ledger.ListUnmigratedWarrants(migrator.nextSlot, migrator.nextSlot+message.MaxMigratedNumbers)
 	var numbers []string
 	var err error

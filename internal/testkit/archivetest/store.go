@@ -117,3 +117,6 @@ func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 	heights, err := s.FindHeightsSince(indexKey, int64(GetBlockTime(fromHeight)))
 	return heights[:min(len(heights), limit)], err
 }
+
+// LacksKeyBelow implements archive.Store for an index that keeps nothing of pruned blocks.
+func (*Store) LacksKeyBelow(uint64, uint64, int64) (bool, error) { return false, nil }

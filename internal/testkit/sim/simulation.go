@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -49,7 +50,8 @@ type Options struct {
 
 // DefaultOptions returns three ledgers with production timing and small segments.
 func DefaultOptions(seed uint64) Options {
-	return Options{Seed: seed, LedgerCount: 3, Replica: replica.DefaultOptions(), Storage: storage.Options{SegmentBytes: 32 << 10}}
+	storageOptions := storage.Options{SegmentBytes: 32 << 10, AbsenceHorizon: transition.DecisionHorizon}
+	return Options{Seed: seed, LedgerCount: 3, Replica: replica.DefaultOptions(), Storage: storageOptions}
 }
 
 // WithFrequentSnapshots returns o with sizes at which a short run takes and transfers snapshots.

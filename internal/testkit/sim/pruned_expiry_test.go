@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// The simulated client knows no earlier height, like a gateway after a restart.
+func TestExpiryIsProvenByAShortArchive(t *testing.T) {
+	options := DefaultOptions(1).WithFrequentSnapshots()
+	options.Storage.RetentionBytes = 16 << 10
+	runScenario(t, options, func(s scenario) {
+		state := s.issueReceipt(source)
+		for slices.ContainsFunc(s.Replicas(source), func(node *Node) bool { first, _ := node.store.FirstHeight(); return first == 1 }) {
+			s.expect(s.Height(source) < 1000, "the source has pruned no block")
+			s.Issue(source, 20)
+			s.RunFor(time.Second)
+		}
+		call := s.Await(s.SubmitTransfer(state, source, -2*time.Second))
+		s.expect(call.Event.Reason == message.ReasonExpired, "the outcome is %+v, expected an expiry", call.Event)
+		s.expect(s.Coverage["client.ExpiriesFromArchive"] == 1, "the client has ended the order as pruned, expected a proven expiry")
+	})
+}

@@ -1,0 +1,17 @@
+# B109: an expired order ended as "pruned"
+
+**Found by:** a review of the journal. It was shown in the simulator.
+
+**Symptom:** With under two hours of archive, a gateway's retry or a new process got "pruned" for an order that no ledger had received, never `REFUSED`.
+
+**Cause:** An order can be decided up to two hours before its deadline. A replica denied a decision only if it had all those blocks.
+
+**Fix:** A replica keeps the index of the last two hours that it has pruned. If adjacent runs cover the missing time and none lists the order, the search is covered.
+This needs no clock comparison and nothing from the client.
+
+**What remains:** "Pruned" is still the answer if the order's record was pruned, or its deadline precedes the archive. The replicas then no longer have the outcome.
+It is also the answer past the size limit of those runs, and for two hours after pruned blocks were not indexed: after a restore, a lost disk, an upgrade, or a crash that lost a run in memory.
+
+**Cost:** Disk space of up to the retention size or 16 MiB. The index takes about a tenth of the space of its blocks.
+
+**Tests:** `TestExpiryIsProvenByAShortArchive`, `TestIndexProvesAbsenceFromPrunedBlocks`.
