@@ -18,7 +18,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"lock_survives_view_change", "report.go", "lock != nil && lock.BlockHash != proposal.Block.Hash()", "false"},
 		{"lock_survives_view_change", "round.go", "if isRequired {\n\t\t// The lock", "if isRequired && false {\n\t\t// The lock"},
 		{"restart_during_recovery", "state.go", "AppendBool(buffer, s.Recovering)", "AppendBool(buffer, false)"},
-		{"replayed_report_after_wipe", "state.go", "State{Recovering: true, ", "State{"},
+		{"replayed_report_after_wipe", "mark.go", "c.start.diskErr = CheckDisk(disk, c.marks)", "c.state.Recovering = false"},
 		{"replayed_nonce", "restart.go", " && nonce == c.start.nonce", ""},
 		{"report_justifies_one_height", "block.go", "view, committedHeight)", "view, 0)"},
 		{"lost_timeout", "status.go", "RequestedView: c.getOwnRequestedView()",
