@@ -101,7 +101,8 @@ func (s *session) explainUnavailability() error {
 }
 
 // pollReadiness reports whether f+1 replicas, and so an honest one, claim within
-// readinessTimeout that the ledger can commit.
+// readinessTimeout that the ledger can commit. A quorum must answer, because
+// replicas take several seconds to notice that their peers are silent.
 func (s *session) pollReadiness() bool {
 	ctx, cancel := context.WithTimeout(s.client.ctx, readinessTimeout)
 	defer cancel()
@@ -110,11 +111,15 @@ func (s *session) pollReadiness() bool {
 	for _, replica := range s.streams {
 		queryStatus(replica)
 	}
-	for ready := tracking.ReplicaSet(0); !ready.HasHonestReplica(); {
+	var ready, answered tracking.ReplicaSet
+	for !ready.HasHonestReplica() || answered.Len() < proof.QuorumSize {
 		select {
 		case <-ctx.Done():
 			return false
 		case response := <-responses:
+			if response.err == nil || errors.Is(response.err, ErrOverloaded) {
+				answered.Add(response.replica.id.Index)
+			}
 			if claimsReadiness(response) {
 				ready.Add(response.replica.id.Index)
 			} else {

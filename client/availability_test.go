@@ -16,6 +16,12 @@ func newOutageScripts(t *testing.T) map[string]fakeScript {
 	return map[string]fakeScript{
 		"no quorum":         {isReady: func(replica proof.ReplicaID) bool { return replica.Ledger != destinationLedger }},
 		"one lying replica": {isReady: func(replica proof.ReplicaID) bool { return replica.Ledger != destinationLedger || replica.Index == 0 }},
+		"two silent replicas": {exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+			if replica.Ledger == destinationLedger && replica.Index < 2 {
+				<-t.Context().Done()
+			}
+			return nil
+		}},
 		"silent": {exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
 			if replica.Ledger == destinationLedger {
 				<-t.Context().Done()

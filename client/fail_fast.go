@@ -40,6 +40,12 @@ func WithFailFast(parent context.Context) (ctx context.Context, listSkipped func
 	return context.WithValue(parent, failFastKey{}, skipped), skipped.listLedgers
 }
 
+// isSkipped reports whether a read under WithFailFast has found ledger down.
+func isSkipped(ctx context.Context, ledger label.LedgerID) bool {
+	skipped, isFailFast := ctx.Value(failFastKey{}).(*skippedLedgers)
+	return isFailFast && skipped.listLedgers().Contains(ledger)
+}
+
 // newLedgerContext returns the context of one call to ledger. Under WithFailFast it ends if ledger is down.
 func (c *Client) newLedgerContext(ctx context.Context, ledger label.LedgerID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)

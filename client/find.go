@@ -132,6 +132,9 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 				return Receipt{}, conflict.describeConflict(ErrDuplicateReceipt)
 			}
 			previous, cause = conflict, conflict.describeConflict(ErrUnavailable)
+			if isSkipped(ctx, export.MovedTo) {
+				return Receipt{}, cause
+			}
 			awaited.Add(export.MovedTo)
 		} else if !errors.Is(cause, errReceiptMoved) {
 			return Receipt{}, cause

@@ -114,6 +114,9 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
 	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))
+	if !history.Retired.IsEmpty() {
+		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
+	}
 	c.addEventTaint(ctx, history.Events)
 	return history, err
 }

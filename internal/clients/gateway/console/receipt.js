@@ -42,7 +42,7 @@ function createDetailsSection({ receipt, ledger }, state) {
   ];
   if (state.controller !== null) {
     const backing = state.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
-    if (state === receipt || !hasEndedAtRetiredLedger(receipt)) {
+    if (state === receipt || (state.version === receipt.version && !hasEndedAtRetiredLedger(receipt))) {
       fields.push(
         [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
         [state === receipt ? "Controller" : "Last controller", formatLedger(state.controller)],

@@ -51,6 +51,9 @@ test("pages stay true after the retirement of a ledger that is not the last", as
   const [soldId, splitId] = ["W-3", "W-4"].map((number) => issueWarrant(0, number));
   network.runCommand("transfer", soldId, splitId, "--from-owner", "alice", "--to-owner", "bob", "--to-ledger", "1");
   network.runCommand("split", splitId, "--quantity", "10t");
+  const endedId = issueWarrant(0, "W-5");
+  network.runCommand("transfer", endedId, "--from-owner", "alice", "--to-owner", "bob", "--to-ledger", "1");
+  network.runCommand("merge", endedId, issueWarrant(0, "W-6"), "--from-owner", "bob,alice", "--to-owner", "alice", "--to-ledger", "2");
   await tab.openPage("holdings/bob");
   await tab.waitForText("3 receipts");
   network.killLedger(1);
@@ -59,6 +62,9 @@ test("pages stay true after the retirement of a ledger that is not the last", as
   await tab.page.getByText("This result is incomplete").waitFor({ state: "hidden" });
   await tab.openPage(`receipt/${soldId}`);
   await tab.waitForText("stranded at a retired ledger");
+  assert.doesNotMatch(await tab.getSection("Receipt").innerText(), /Last owner|Last controller/);
+  await tab.openPage(`receipt/${endedId}`);
+  await tab.waitForText("was split or merged");
   assert.doesNotMatch(await tab.getSection("Receipt").innerText(), /Last owner|Last controller/);
   await tab.openPage("incidents");
   await tab.waitForText("3 of 3 ledgers show the taint");

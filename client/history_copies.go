@@ -1,0 +1,84 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Where a trail meets a retired ledger, GetHistory reads the ID at all others. That also finds the other copies of a double spend.
+
+// trailSegment is a sequence of one ID's versions that events link without a gap.
+type trailSegment struct {
+	minVersion, maxVersion uint64
+	// isExported means that the last version has left its ledger, so the trail may continue in another segment.
+	isExported bool
+}
+
+func (s *trailSegment) mayPrecede(other *trailSegment) bool {
+	return s.isExported && s.maxVersion <= other.minVersion
+}
+
+// listEventSegments returns the segment of each ID in each of events, which are in causal order.
+func listEventSegments(events []Event, retired label.Set) (eventSegments []map[receipt.ID]*trailSegment) {
+	known := map[listing.HeldVersion]*trailSegment{}
+	for index := range events {
+		event, segments := &events[index], map[receipt.ID]*trailSegment{}
+		versions := listing.AppendConsumedVersions(nil, event.Ledger, &event.Details)
+		isConsuming := len(versions) > 0
+		for _, version := range event.Details.Versions {
+			versions = append(versions, listing.HeldVersion{ReceiptVersion: version, Controller: event.Ledger})
+		}
+		for viewIndex := range event.Details.Receipts {
+			versions = append(versions, listing.HeldVersion{ReceiptVersion: listing.GetVersion(&event.Details.Receipts[viewIndex]), Controller: event.Ledger})
+		}
+		for _, held := range versions {
+			segment := cmp.Or(segments[held.ID], known[held], &trailSegment{minVersion: held.Version})
+			segments[held.ID], segment.maxVersion = segment, max(segment.maxVersion, held.Version)
+			segment.isExported = event.Details.Kind == message.EventExported || segment.isExported && !isConsuming
+			if !retired.Contains(held.Controller) { // It may have exported that version twice.
+				known[held] = segment
+			}
+		}
+		eventSegments = append(eventSegments, segments)
+	}
+	return eventSegments
+}
+
+// removeOtherCopies removes the events that can neither precede nor follow those of the copy of id at ledger, or of its ancestors.
+func removeOtherCopies(events []Event, ledger label.LedgerID, id receipt.ID, retired label.Set) []Event {
+	eventSegments, selected := listEventSegments(events, retired), map[receipt.ID]*trailSegment{}
+	for index, segments := range eventSegments {
+		if segments[id] != nil && events[index].Ledger == ledger {
+			selected[id] = segments[id]
+		}
+	}
+	isForeignID, kept := map[receipt.ID]bool{}, make([]Event, 0, len(events))
+	for index, event := range slices.Backward(events) {
+		isForeign, hasSelectedID := false, false
+		for eventID, segment := range eventSegments[index] {
+			own := selected[eventID]
+			hasSelectedID = hasSelectedID || own != nil
+			isForeign = isForeign || own != nil && own != segment && !own.mayPrecede(segment) && !segment.mayPrecede(own)
+		}
+		for eventID := range eventSegments[index] {
+			isForeign = isForeign || !hasSelectedID && isForeignID[eventID]
+		}
+		for _, input := range event.Details.Inputs {
+			if isForeign {
+				isForeignID[input.ID] = true
+			} else if selected[input.ID] == nil && hasSelectedID {
+				selected[input.ID] = eventSegments[index][input.ID]
+			}
+		}
+		if !isForeign {
+			kept = append(kept, event)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestHistoryThroughARetiredLedgerFollowsOneCopy(t *testing.T) {
+	const retired = 1
+	id, otherID, mergedID := receipt.ID{1}, receipt.ID{2}, receipt.ID{3}
+	newInput := func(id receipt.ID, version uint64, source label.LedgerID) message.SettledInput {
+		return message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: id, Version: version}, Source: source}
+	}
+	newArrival := func(ledger label.LedgerID, id receipt.ID, version uint64, inputs ...message.SettledInput) Event {
+		view := message.ReceiptView{Status: message.StatusActive, State: receipt.State{ID: id, Version: version}}
+		return Event{Ledger: ledger, Details: message.Event{Kind: message.EventSettled, Inputs: inputs, Receipts: []message.ReceiptView{view}}}
+	}
+	newExport := func(ledger label.LedgerID, id receipt.ID, version uint64) Event {
+		return Event{Ledger: ledger, Details: message.Event{Kind: message.EventExported, Versions: []message.ReceiptVersion{{ID: id, Version: version}}}}
+	}
+	events := []Event{
+		newArrival(0, id, 0), newExport(0, id, 0),
+		newArrival(2, id, 2, newInput(id, 1, retired)), newExport(2, id, 2), newArrival(4, id, 4, newInput(id, 3, retired)),
+		newArrival(3, id, 2, newInput(id, 1, retired)), newArrival(3, otherID, 0),
+		newExport(3, id, 2), newArrival(3, mergedID, 0, newInput(id, 2, 3), newInput(otherID, 0, 3)),
+	}
+	for index := range events {
+		events[index].Height = uint64(index)
+	}
+	for _, test := range []struct {
+		ledger          label.LedgerID
+		id              receipt.ID
+		expectedHeights []uint64
+	}{
+		{2, id, []uint64{0, 1, 2, 3, 4}},
+		{4, id, []uint64{0, 1, 2, 3, 4}},
+		{3, id, []uint64{0, 1, 5, 6, 7, 8}},
+		{3, mergedID, []uint64{0, 1, 5, 6, 7, 8}},
+	} {
+		var heights []uint64
+		for _, event := range removeOtherCopies(events, test.ledger, test.id, label.NewSet(retired)) {
+			heights = append(heights, event.Height)
+		}
+		if !slices.Equal(heights, test.expectedHeights) {
+			t.Errorf("history of %v at ledger %d has the heights %v, expected %v", test.id, test.ledger, heights, test.expectedHeights)
+		}
+	}
+}
