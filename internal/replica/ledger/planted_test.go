@@ -22,7 +22,7 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{
 			"input_matches_by_id_alone", "input_id_mismatch", `"r2" is not ACTIVE`, "source.go",
-			"wire.MatchesEncodedState(input, &candidate.state, candidate.encodedState)", "true",
+			"wire.MatchesEncodedState(input, &candidate.state, candidate.encodedState)", "wire.MatchesEncodedState != nil",
 		},
 		{
 			"confirm_before_return_is_lost", "confirm_overtakes_return", unsound, "confirmation.go",
@@ -40,7 +40,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"channel_clock_goes_back", "reopened_order", different, "clock.go", "max(state.clock, sendTime)", "sendTime"},
 		{"version_is_unbounded", "version_overflow", different, "../../../receipt/apply.go", "uint64 = 1<<63 - 1", "uint64 = 1<<64 - 2"},
 		{"outgoing_receipt_is_redeemed", "redeem_outgoing", different, "source.go", "if candidate.isOutgoing {", "if false {"},
-		{"empty_backing_is_valid", "empty_backing", different, "../../../receipt/backing.go", "if len(b) == 0 {", "if false {"},
+		{"empty_backing_is_valid", "empty_backing", "panic during", "../../../receipt/backing.go", "if len(b) == 0 {", "if false {"},
 		{"any_ledger_disputes", "false_confirm_and_dispute", different, "confirmation.go", "holder.pendingIssuers.Contains(m.Author) &&", ""},
 		{
 			"split_output_needs_all_issuers", "silent_issuer_in_merge", different, "settle.go",
@@ -114,7 +114,7 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"destination", "source.go", "l.checkDestination(order.Header.Destination)", "message.ReasonNone"},
 		{"outgoing", "source.go", "if candidate.isOutgoing {", "if false {"},
 		{"input_owner", "../../common/wire/wire.go", "input.Owner == state.Owner && ", ""},
-		{"input_digest", "../../common/wire/wire.go", " && input.Digest == preimage.HashEncodedState(encoded)", ""},
+		{"input_digest", "../../common/wire/wire.go", "input.Digest == preimage.HashEncodedState(encoded)", "preimage.HashEncodedState != nil"},
 		{"source_label", "source.go", "l.checkLabel(header, input.label.Ledgers(), input.label.DisputedBy)", "message.ReasonNone"},
 		{"taint", "read.go", "source.label.Ledgers().Intersect(l.faulty)", "label.Set{}"},
 		{"received_label", "export_check.go", "l.checkLabel(&export.header, export.ledgers, export.disputedBy)", "message.ReasonNone"},
@@ -132,7 +132,7 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"awaited_confirm", "confirmation.go", " && confirm.isAwaitedBy(holder)", ""},
 		{"planned_order_id", "prepare_export.go", "e.summary.orderID = digests.OrderID", ""},
 		{"planned_transit", "prepare_export.go", "e.plan.transits[0].digest = digests.Transit", ""},
-		{"planned_origin", "prepare_export.go", "digests.OrderID.Origin()", "receipt.Origin{}"},
+		{"planned_origin", "prepare_export.go", "digests.OrderID.Origin()", "new(transition.TransferDigests).OrderID.Origin()"},
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.old, New: bug.new, ExpectedOutput: `--- FAIL: Test(Scripts|RandomSchedules|ScheduleResults)`,
