@@ -155,10 +155,23 @@ func (f *ownerFilter) selectEvents(events [][]byte) (selected [][]byte) {
 		case encoded[0] == byte(message.EventDisputeNotice):
 			selected = f.appendDispute(selected, encoded)
 		case bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.inputs[receipt.OrderID(encoded[1:])] != nil):
-			selected = append(selected, encoded)
+			selected = append(selected, maybeConvertRefusal(selected, encoded))
 		}
 	}
 	return selected
+}
+
+// maybeConvertRefusal returns an EventRefused as the EventRejected that a source omits if it is also
+// the destination. That is so unless the earlier events of the block have the order's export.
+func maybeConvertRefusal(earlier [][]byte, encoded []byte) []byte {
+	if encoded[0] != byte(message.EventRefused) {
+		return encoded
+	}
+	exportPrefix := append([]byte{byte(message.EventExported)}, encoded[1:][:len(receipt.OrderID{})]...)
+	if slices.ContainsFunc(earlier, func(event []byte) bool { return bytes.HasPrefix(event, exportPrefix) }) {
+		return encoded
+	}
+	return append([]byte{byte(message.EventRejected)}, encoded[1:]...)
 }
 
 // appendDispute appends the EventDisputed of a notice for the owner. Clients of every release can decode it.
