@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,11 +40,14 @@ func IssueWarrants(ctx context.Context, warrants []message.Warrant, submit Submi
 	var mutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
-	for len(warrants) > 0 && groupContext.Err() == nil {
-		batch := warrants[:computeBatchLength(warrants)]
+	for window := newUploadWindow(); len(warrants) > 0 && groupContext.Err() == nil; {
+		batch, sizeBytes := selectBatch(warrants, min(window.waitForSpace(), maxBatchBytes))
 		warrants = warrants[len(batch):]
+		window.addBatch(sizeBytes)
 		group.Go(func() error {
+			startedAt := time.Now()
 			outcome, err := submit(groupContext, batch)
+			window.removeBatch(sizeBytes, time.Since(startedAt))
 			if err == nil {
 				err = CheckOutcome(&outcome)
 			}
@@ -87,18 +91,19 @@ func CheckOutcome(outcome *client.Outcome) error {
 	return nil
 }
 
-func computeBatchLength(warrants []message.Warrant) int {
+// selectBatch returns the first warrants that fit in maxBytes, but at least one.
+func selectBatch(warrants []message.Warrant, maxBytes int) (batch []message.Warrant, sizeBytes int) {
 	// Upper bounds of the encoded size, besides the text.
 	const warrantOverheadBytes, attributeOverheadBytes = 64, 4
-	size := 0
 	for index, warrant := range warrants {
-		size += warrantOverheadBytes + len(warrant.Number) + len(warrant.Kind)
+		size := sizeBytes + warrantOverheadBytes + len(warrant.Number) + len(warrant.Kind)
 		for _, attribute := range warrant.Attributes {
 			size += attributeOverheadBytes + len(attribute.Name) + len(attribute.Value)
 		}
-		if index == maxBatchWarrants || (index > 0 && size > maxBatchBytes) {
-			return index
+		if index == maxBatchWarrants || (index > 0 && size > maxBytes) {
+			return warrants[:index], sizeBytes
 		}
+		sizeBytes = size
 	}
-	return len(warrants)
+	return warrants, sizeBytes
 }
