@@ -23,6 +23,9 @@ const (
 	QueryFeed = "feed"
 	// QueryHoldings takes a HoldingsQuery and returns a HoldingsResult.
 	QueryHoldings = "holdings"
+	// QueryCancel has the tag of an entry that the client has abandoned, and no response of its own. Its body is
+	// the order ID of a Watch, or empty for a Query. It is a query kind, because older replicas reject those harmlessly.
+	QueryCancel = "cancel"
 )
 
 const (

@@ -188,7 +188,7 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		case query.Kind == api.QueryChannels:
 			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(s.getChannels(replica))})
 			continue
-		case s.query == nil:
+		case s.query == nil || query.Kind == api.QueryCancel:
 			continue
 		}
 		if body := s.query(replica, query); body != nil {

@@ -12,6 +12,8 @@ import (
 const (
 	// pendingReadLifetime bounds a feed read that outlives its call, and how long its result is kept.
 	pendingReadLifetime = 10 * time.Minute
+	// abandonedReadTimeout is how long such a read continues unless a call takes it over.
+	abandonedReadTimeout = 2 * time.Minute
 	// maxPendingReads bounds those reads for one ledger. A further one ends with its call.
 	maxPendingReads = 1024
 )
@@ -30,6 +32,8 @@ type feedRead struct {
 	done   chan struct{}
 	page   FeedPage
 	err    error
+	// abandonTimer runs while pendingReads holds the read.
+	abandonTimer *time.Timer
 }
 
 // pendingReads holds the feed reads that no call waits for. It is safe for concurrent use.
@@ -43,7 +47,10 @@ func (p *pendingReads) takeRead(key feedReadKey) *feedRead {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	read := p.reads[key]
-	delete(p.reads, key)
+	if read != nil {
+		read.abandonTimer.Stop()
+		delete(p.reads, key)
+	}
 	return read
 }
 
@@ -59,6 +66,11 @@ func (p *pendingReads) keepRead(key feedReadKey, read *feedRead) {
 		p.reads = map[feedReadKey]*feedRead{}
 	}
 	p.reads[key] = read
+	read.abandonTimer = time.AfterFunc(abandonedReadTimeout, func() {
+		if !isClosed(read.done) {
+			read.cancel()
+		}
+	})
 }
 
 // startRead runs readPage independently of the end of ctx. A read that fails or expires is forgotten.

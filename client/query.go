@@ -199,6 +199,9 @@ func (s *session) advanceQuery(call *queryCall) {
 	case call.replica.err != nil:
 		s.completeQuery(call.replica, tag, nil, call.replica.err)
 	case call.ctx.Err() != nil:
+		if call.isSent {
+			s.queueEntry(call.replica, &api.Query{Tag: tag, Kind: api.QueryCancel}, s.client.linger)
+		}
 		s.completeQuery(call.replica, tag, nil, fmt.Errorf("%w: replica %v did not answer: %w", ErrUnavailable, call.replica.id, call.ctx.Err()))
 	case !call.isSent:
 		call.isSent = s.queueEntry(call.replica, call.request, 0)

@@ -6,7 +6,7 @@
 
 **Cause.** A page had a fixed 3 s, after which its work was discarded and repeated.
 
-**Fix.** A read outlives its call, and the next call with that cursor continues it. A page of holdings lasts while bytes arrive. Replicas still do not cancel an abandoned query.
+**Fix.** A read outlives its call, and the next call with that cursor continues it. A page of holdings lasts while bytes arrive. A read that no call continues for 2 minutes is [canceled](new-abandoned-queries.md).
 
 **Tests.** `TestFeedPageSlowerThanItsTimeoutArrives`.
 

@@ -4,6 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // HandleClientRequests records the entries of batch.
@@ -24,7 +25,14 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry.ReceiptIds)
 	}
 	for _, entry := range batch.Queries {
-		r.queries.HandleQuery(session.Reply{Session: from, Tag: entry.Tag}, entry.Kind, entry.Body)
+		switch to := (session.Reply{Session: from, Tag: entry.Tag}); {
+		case entry.Kind != api.QueryCancel:
+			r.queries.HandleQuery(to, entry.Kind, entry.Body)
+		case len(entry.Body) == len(receipt.OrderID{}):
+			r.watches.CancelWatch(to, receipt.OrderID(entry.Body))
+		default:
+			r.queries.CancelQuery(to)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package tracking
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -19,6 +20,8 @@ const (
 	// Within expiryLeadTime of the deadline, all replicas of the decider watch an overdue order.
 	// A watch that starts before the deadline proves the expiry without an archive search.
 	expiryLeadTime = 2 * time.Second
+	// A replica ends a watch at its deadline. An abandoned one is canceled if that is over minCanceledLifetime away.
+	minCanceledLifetime = 30 * time.Second
 	// bytesPerRetryToken makes a large request cost more of the retry budget.
 	bytesPerRetryToken = 2 << 10
 )
@@ -35,8 +38,10 @@ func (m *Machine) advanceTracker(t *tracker) {
 	t.idleUntil = m.now + min(age/agePerIdleTime, maxIdleTime)
 	switch {
 	case t.isCompleted.Load():
+		m.maybeCancelWatch(t)
 		m.trackers.deleteTracker(t)
 	case t.Context.Err() != nil:
+		m.maybeCancelWatch(t)
 		m.endTracker(t, Canceled)
 	case m.now < t.retryAt:
 		t.idleUntil = t.retryAt
@@ -55,6 +60,18 @@ func (m *Machine) advanceTracker(t *tracker) {
 		m.broadcastTracker(t)
 	default:
 		m.advanceUnicast(t)
+	}
+}
+
+// maybeCancelWatch frees the memory that t holds at the replicas, which counts toward the client's quota.
+func (m *Machine) maybeCancelWatch(t *tracker) {
+	if !t.isWatch || t.ExpiresAt-m.now <= minCanceledLifetime {
+		return
+	}
+	for replica := range uint8(proof.ReplicaCount) {
+		if (t.sent &^ t.accepted).Contains(replica) && m.host.CanSend(replica) {
+			m.host.SendEntry(replica, &api.Query{Tag: t.tag, Kind: api.QueryCancel, Body: t.ID[:]}, m.Pacer.GetLinger())
+		}
 	}
 }
 

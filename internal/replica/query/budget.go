@@ -1,6 +1,8 @@
 package query
 
 import (
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -60,10 +62,14 @@ func (b *budget) chargeWork(class cost, work time.Duration) {
 	}
 }
 
+var errCanceled = errors.New("the client has canceled the query")
+
 // meter sums the work of one query. It is also that query's view of the archive.
 type meter struct {
 	Store
-	work time.Duration
+	// isCanceled makes each further read of a block fail.
+	isCanceled atomic.Bool
+	work       time.Duration
 	// needsOlderBlocks is set if blocks below the start of the archive could change the answer.
 	needsOlderBlocks bool
 }
@@ -86,6 +92,9 @@ func (m *meter) addRead(height uint64) {
 }
 
 func (m *meter) ReadArchivedBlock(height uint64) ([]byte, error) {
+	if m.isCanceled.Load() {
+		return nil, errCanceled
+	}
 	m.addRead(height)
 	block, err := m.Store.ReadArchivedBlock(height)
 	m.addWork(len(block), blockByteCost)
@@ -93,6 +102,9 @@ func (m *meter) ReadArchivedBlock(height uint64) ([]byte, error) {
 }
 
 func (m *meter) ReadCommit(height uint64) (certified, events []byte, err error) {
+	if m.isCanceled.Load() {
+		return nil, nil, errCanceled
+	}
 	m.addRead(height)
 	certified, events, err = m.Store.ReadCommit(height)
 	m.addWork(len(events), blockByteCost)

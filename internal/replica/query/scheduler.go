@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -39,6 +40,8 @@ type job struct {
 	size int
 	// serve responds or calls runInBackground, and returns the work that it did on the event loop.
 	serve func() time.Duration
+	// isCanceled is nil for a read, which many of a client's calls share.
+	isCanceled *atomic.Bool
 
 	// height is that of the last vote that the replica had cast on arrival. A quorum of answers
 	// at that height includes one from an honest voter of each certified block.
@@ -69,6 +72,15 @@ type scheduler struct {
 	waitingCount           int
 	backgroundCount        int
 	stepWork, stepBulkWork time.Duration
+	// cancelable has the isCanceled of each job that waits or runs in the background.
+	cancelable map[session.Reply]*atomic.Bool
+}
+
+// CancelQuery makes the query that to addresses end before it starts, or at its next read of the archive.
+func (s *scheduler) CancelQuery(to session.Reply) {
+	if isCanceled := s.cancelable[to]; isCanceled != nil {
+		isCanceled.Store(true)
+	}
 }
 
 func (s *scheduler) getAccount(to session.Reply) *account {
@@ -98,6 +110,9 @@ func (s *scheduler) submitJob(j job) {
 	if isReserved {
 		requester.queues[j.class] = append(requester.queues[j.class], j)
 		s.waitingCount++
+		if j.isCanceled != nil {
+			s.cancelable[j.Reply] = j.isCanceled
+		}
 	}
 }
 
@@ -146,6 +161,7 @@ func (s *scheduler) takeFirstJob(queue *[]job) job {
 	(*queue)[0], *queue = job{}, (*queue)[1:]
 	first.Session.ChargeMemory(-first.size)
 	s.waitingCount--
+	delete(s.cancelable, first.Reply)
 	return first
 }
 
@@ -186,7 +202,7 @@ func (s *scheduler) serveAccount(requester *account) {
 	for class := range costLimit {
 		for s.waitsOnlyForBudget(requester, requester.queues[class]) && s.hasBudget(requester, class) {
 			j := s.takeFirstJob(&requester.queues[class])
-			if j.Session.IsOpen() {
+			if j.Session.IsOpen() && (j.isCanceled == nil || !j.isCanceled.Load()) {
 				s.serveJob(requester, &j)
 			}
 		}
@@ -212,8 +228,13 @@ func (s *scheduler) NextServeTime() clock.Instant {
 	return clock.Never
 }
 
-// Sweep fails the reads and queries that have waited for readTimeout.
+// Sweep fails the reads and queries that have waited for readTimeout, and cancels those of closed streams.
 func (s *scheduler) Sweep() {
+	for to, isCanceled := range s.cancelable {
+		if !to.Session.IsOpen() {
+			isCanceled.Store(true)
+		}
+	}
 	for _, requester := range s.rotation {
 		for class := range costLimit {
 			queue := &requester.queues[class]

@@ -5,6 +5,7 @@ package query
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -91,7 +92,9 @@ type Service struct {
 // New returns an idle Service.
 func New(loop *eventloop.Loop, config Config) *Service {
 	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks) // It fails only for a size below 1.
-	return &Service{scheduler: scheduler{loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}}, feedBlocks: feedBlocks}
+	return &Service{feedBlocks: feedBlocks, scheduler: scheduler{
+		loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}, cancelable: map[session.Reply]*atomic.Bool{},
+	}}
 }
 
 // request is one api.Query entry.
@@ -113,8 +116,8 @@ func (s *Service) HandleQuery(to session.Reply, kind string, body []byte) {
 		return
 	}
 	body = bytes.Clone(body) // A waiting job is charged for body, and must not retain the batch around it.
-	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), serve: func() time.Duration {
-		q := request{client: to.Session.Client(), body: body, meter: &meter{Store: s.config.Store, work: queryCost}}
+	q := request{client: to.Session.Client(), body: body, meter: &meter{Store: s.config.Store, work: queryCost}}
+	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), isCanceled: &q.meter.isCanceled, serve: func() time.Duration {
 		q.meter.addWork(len(body), bodyByteCost)
 		return s.runQuery(to, definition, q)
 	}})
@@ -147,6 +150,10 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 		return respond()
 	}
 	work := q.meter.takeWork()
-	s.runInBackground(to, definition.cost, build, respond)
+	s.cancelable[to] = &q.meter.isCanceled
+	s.runInBackground(to, definition.cost, build, func() time.Duration {
+		delete(s.cancelable, to)
+		return respond()
+	})
 	return work
 }

@@ -69,7 +69,7 @@ type watch struct {
 	isExported bool
 }
 
-// maxSessionWaiters bounds one session's waiters for one request, because a client cannot cancel those that it abandons.
+// maxSessionWaiters bounds one session's waiters for one request, because a client need not cancel those that it abandons.
 const maxSessionWaiters = 4
 
 // addWaiter ignores a repeated tag. At maxSessionWaiters, it makes the session's oldest waiter ask again.
@@ -133,6 +133,23 @@ func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
 		s.maybeExpireWatch(w)
 	case height <= s.engine.CommittedHeight():
 		s.lookups.addHeight(height, w)
+	}
+}
+
+// CancelWatch removes the waiter to of request id without a response. A watch that needs the
+// archive stays, so that its lookup remains charged, and a repeated watch gets the result.
+func (s *Set) CancelWatch(to session.Reply, id receipt.OrderID) {
+	w := s.byID[id]
+	if w == nil || !w.isComplete {
+		return
+	}
+	switch index := slices.Index(w.waiters, to); {
+	case index < 0:
+	case len(w.waiters) == 1:
+		s.endWatch(w, func(session.Reply) {})
+	default:
+		to.Session.ChargeMemory(-session.EntryOverheadBytes)
+		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}
 }
 
