@@ -2,7 +2,7 @@ package api
 
 import "github.com/tevora-clearing/tessera/label"
 
-// QuerySuspects takes no body and returns the ledger's committed Suspects.
+// QuerySuspects takes no body and returns the ledger's committed SuspectsResult.
 const QuerySuspects = "suspects"
 
 // Suspects are the ledgers that taint or dispute every receipt whose label names them.
@@ -10,4 +10,12 @@ type Suspects struct {
 	Faulty label.Set `json:"faulty,omitzero"`
 	// Disputed holds the ledgers with an overdue challenge.
 	Disputed label.Set `json:"disputed,omitzero"`
+}
+
+// SuspectsResult answers a QuerySuspects.
+type SuspectsResult struct {
+	Suspects
+	// OpenedHeights has, by exporter, the height that opened its oldest overdue challenge. It tells
+	// a later dispute from one that continues. Earlier releases omit it.
+	OpenedHeights map[label.LedgerID]uint64 `json:"opened_heights,omitempty"`
 }

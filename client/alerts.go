@@ -52,6 +52,22 @@ type AlertProgress struct {
 	// Partial holds the suspects that are reported only for the receipts up to LastKey.
 	Partial api.Suspects `json:"partial,omitzero"`
 	LastKey receipt.ID   `json:"last_key,omitzero"`
+	// OpenedHeights is that of the controller's last api.SuspectsResult. The map is shared, and never modified.
+	OpenedHeights map[label.LedgerID]uint64 `json:"opened_heights,omitempty"`
+}
+
+// removeEndedDisputes returns p without the disputes that a late answer has ended, also if another challenge has become overdue since.
+func (p AlertProgress) removeEndedDisputes(current api.SuspectsResult) AlertProgress {
+	p.Reported.Disputed = p.Reported.Disputed.Intersect(current.Disputed)
+	for exporter, height := range p.OpenedHeights {
+		if current.OpenedHeights[exporter] > height {
+			p.Reported.Disputed = p.Reported.Disputed.Subtract(label.NewSet(exporter))
+		}
+	}
+	if current.OpenedHeights != nil || current.Disputed.IsEmpty() {
+		p.OpenedHeights = current.OpenedHeights
+	}
+	return p
 }
 
 // listUnreported returns the suspects to report next, of which an interrupted list comes first.
@@ -78,7 +94,8 @@ func (p *AlertProgress) appendAlerts(alerts []Alert, holdings []*message.Receipt
 			alerts, p.LastKey = append(alerts, alert), view.ComputeKey()
 		}
 	}
-	*p = AlertProgress{Reported: api.Suspects{Faulty: p.Reported.Faulty.Union(unreported.Faulty), Disputed: p.Reported.Disputed.Union(unreported.Disputed)}}
+	reported := api.Suspects{Faulty: p.Reported.Faulty.Union(unreported.Faulty), Disputed: p.Reported.Disputed.Union(unreported.Disputed)}
+	*p = AlertProgress{Reported: reported, OpenedHeights: p.OpenedHeights}
 	return alerts
 }
 
@@ -88,7 +105,7 @@ type AlertReader struct {
 	client *Client
 	mutex  sync.Mutex
 	// suspects has the last answer of each ledger, unless its last poll failed.
-	suspects        map[label.LedgerID]api.Suspects
+	suspects        map[label.LedgerID]api.SuspectsResult
 	listingFailedAt [label.MaxLedgers]time.Time
 	polling         label.Set
 	polledAt        time.Time
@@ -98,7 +115,7 @@ type AlertReader struct {
 
 // NewAlertReader returns an AlertReader that reads through c.
 func NewAlertReader(c *Client) *AlertReader {
-	return &AlertReader{client: c, suspects: map[label.LedgerID]api.Suspects{}}
+	return &AlertReader{client: c, suspects: map[label.LedgerID]api.SuspectsResult{}}
 }
 
 // ReadAlerts returns up to limit new alerts for the receipts of owner on ledgers, and advances
@@ -109,11 +126,11 @@ func (r *AlertReader) ReadAlerts(ctx context.Context, owner Owner, ledgers label
 	unreported := map[label.LedgerID]api.Suspects{}
 	for ledger, current := range r.listSuspects(ledgers) {
 		progress, isKnown := position[ledger]
-		if isKnown { // A challenge that is answered late ends its dispute, and another can follow.
-			progress.Reported.Disputed = progress.Reported.Disputed.Intersect(current.Disputed)
+		progress = progress.removeEndedDisputes(current)
+		if isKnown || progress.OpenedHeights != nil {
 			position[ledger] = progress
 		}
-		unreported[ledger] = progress.listUnreported(current)
+		unreported[ledger] = progress.listUnreported(current.Suspects)
 		if unreported[ledger] != (api.Suspects{}) {
 			affected.Add(ledger)
 		}
@@ -150,7 +167,7 @@ func (r *AlertReader) maybeDeferLedger(ctx context.Context, ledger label.LedgerI
 func (r *AlertReader) WaitForSuspects(ctx context.Context, ledgers label.Set, position AlertPosition) {
 	for timing.Sleep(ctx, suspectsLifetime) {
 		for ledger, current := range r.listSuspects(ledgers) {
-			if position[ledger].listUnreported(current) != (api.Suspects{}) {
+			if position[ledger].removeEndedDisputes(current).listUnreported(current.Suspects) != (api.Suspects{}) {
 				return
 			}
 		}
@@ -158,8 +175,8 @@ func (r *AlertReader) WaitForSuspects(ctx context.Context, ledgers label.Set, po
 }
 
 // listSuspects yields recent answers of ledgers. The loop's body runs under the mutex.
-func (r *AlertReader) listSuspects(ledgers label.Set) iter.Seq2[label.LedgerID, api.Suspects] {
-	return func(yield func(label.LedgerID, api.Suspects) bool) {
+func (r *AlertReader) listSuspects(ledgers label.Set) iter.Seq2[label.LedgerID, api.SuspectsResult] {
+	return func(yield func(label.LedgerID, api.SuspectsResult) bool) {
 		<-r.maybeStartPoll()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -196,7 +213,7 @@ func (r *AlertReader) maybeStartPoll() <-chan struct{} {
 func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
 	defer cancel()
-	suspects, err := queryMatchingJSON[api.Suspects](ctx, r.client, ledger, api.QuerySuspects, nil)
+	suspects, err := queryMatchingJSON[api.SuspectsResult](ctx, r.client, ledger, api.QuerySuspects, nil)
 	isUnknownQuery := errors.Is(err, ErrInvalidRequest)
 	suspects.Faulty = suspects.Faulty.Union(r.client.faults.getProvenFaults())
 	r.mutex.Lock()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestEachDisputeIsAlertedOnceWhileSuspectsGrow(t *testing.T) {
 		{Receipt: holdings[0], DisputedBy: label.NewSet(1)}, {Receipt: holdings[2], DisputedBy: label.NewSet(1)},
 		{Receipt: holdings[0], DisputedBy: label.NewSet(2)}, {Receipt: holdings[3], DisputedBy: label.NewSet(2)},
 	}
-	if !slices.Equal(alerts, expected) || progress != (AlertProgress{Reported: current}) {
+	if !slices.Equal(alerts, expected) || !reflect.DeepEqual(progress, AlertProgress{Reported: current}) {
 		t.Fatalf("alerts are %v with progress %+v, expected %v", alerts, progress, expected)
 	}
 }
@@ -57,6 +58,34 @@ func TestAlertNeedsOnlyTheController(t *testing.T) {
 	for len(reader.ReadAlerts(ctx, Owner{network.owner.PublicKey(), network.owner}, label.NewSet(destinationLedger), AlertPosition{}, 1)) == 0 {
 		if !timing.Sleep(ctx, suspectsGracePeriod) {
 			t.Fatal("the tainted receipt has no alert")
+		}
+	}
+}
+
+func TestDisputeThatRecursBetweenTwoReadsIsAlerted(t *testing.T) {
+	t.Parallel()
+	network, ctx := startFakeNetwork(t), newContext(t, hangTimeout)
+	view, position := network.newView(receipt.ID{1}, 1, destinationLedger), AlertPosition{}
+	view.Label.DisputedBy.Add(sourceLedger)
+	owner, ledgers := Owner{PublicKey: view.State.Owner}, label.NewSet(destinationLedger)
+	for _, openedHeight := range []uint64{10, 20} {
+		suspects := api.SuspectsResult{Suspects: api.Suspects{Disputed: view.Label.DisputedBy}, OpenedHeights: map[label.LedgerID]uint64{sourceLedger: openedHeight}}
+		answers := map[string]any{
+			api.QueryHeight: 0, api.QuerySuspects: suspects, api.QueryFeed: api.EventsResult{},
+			api.QueryHoldings: api.HoldingsResult{ReceiptIDs: view.State.ID[:], IsLastRange: true},
+		}
+		network.setScript(fakeScript{
+			query: func(_ proof.ReplicaID, query *api.Query) []byte { return encodeQuery(answers[query.Kind]) },
+			read:  func(proof.ReplicaID, receipt.ID) *message.ReceiptView { return view },
+		})
+		reader := NewAlertReader(network.client)
+		for len(reader.ReadAlerts(ctx, owner, ledgers, position, 10)) == 0 {
+			if !timing.Sleep(ctx, suspectsGracePeriod) {
+				t.Fatalf("the challenge of height %d has no alert", openedHeight)
+			}
+		}
+		if repeated := reader.ReadAlerts(ctx, owner, ledgers, position, 10); len(repeated) > 0 {
+			t.Errorf("the challenge of height %d has a second alert", openedHeight)
 		}
 	}
 }

@@ -79,6 +79,20 @@ func (l *Ledger) DisputedLedgers() label.Set {
 	return l.disputed
 }
 
+// ListOverdueOpenedHeights returns api.SuspectsResult.OpenedHeights.
+func (l *Ledger) ListOverdueOpenedHeights() map[label.LedgerID]uint64 {
+	if l.DisputedLedgers().IsEmpty() {
+		return nil
+	}
+	heights := map[label.LedgerID]uint64{}
+	for _, open := range l.ListChallenges() {
+		if earlier, isFound := heights[open.Challenge.Gap.Exporter]; open.IsOverdue() && (!isFound || open.openedHeight < earlier) {
+			heights[open.Challenge.Gap.Exporter] = open.openedHeight
+		}
+	}
+	return heights
+}
+
 func (l *Ledger) loadDisputedLedgers() {
 	l.disputed = l.getContradictedIssuers()
 	for _, open := range l.ListChallenges() {

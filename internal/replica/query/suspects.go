@@ -3,5 +3,8 @@ package query
 import "github.com/tevora-clearing/tessera/api"
 
 func (s *Service) handleSuspects(request) (response, error) {
-	return newJSONResponse(api.Suspects{Faulty: s.config.Ledger.FaultyLedgers(), Disputed: s.config.Ledger.DisputedLedgers()}), nil
+	state := s.config.Ledger
+	return newJSONResponse(api.SuspectsResult{
+		Suspects: api.Suspects{Faulty: state.FaultyLedgers(), Disputed: state.DisputedLedgers()}, OpenedHeights: state.ListOverdueOpenedHeights(),
+	}), nil
 }

@@ -252,6 +252,7 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.submitChallenge()
 		f.RunFor(duration)
 		f.scenario.expect(f.findCurrentLedger(destination).DisputedLedgers() == label.NewSet(source), "the exporter is not disputed")
+		f.scenario.expect(f.findCurrentLedger(destination).ListOverdueOpenedHeights()[source] > 0, "the dispute has no opened height")
 		heal()
 		f.RunFor(duration)
 		f.runWithoutDispute(time.Second, 0)
