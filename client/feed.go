@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,6 +24,10 @@ const feedTimeout = 3 * time.Second
 // maxLedgerFeedReads bounds a client's concurrent feed reads of one ledger. A replica would queue further ones.
 const maxLedgerFeedReads = 64
 
+// rotationPeriod is the number of successive full pages in which one prefers a ledger, in turn, to older events.
+// A dishonest ledger can invent old events without end.
+const rotationPeriod = 16
+
 var errCursorAhead = fmt.Errorf("%w", ErrInvalidRequest)
 
 // FeedCursor holds the last height that a reader has seen of each ledger. A nil
@@ -38,6 +43,9 @@ type FeedPage struct {
 	HasMore bool
 	// Unavailable holds the ledgers that gave no usable answer. A later page has their events.
 	Unavailable label.Set
+	// Pruned holds those of Unavailable that claim to have pruned blocks after the cursor.
+	// A page without events is ErrPruned instead, unless they are proven faulty.
+	Pruned label.Set
 
 	errs ledgerErrors
 }
@@ -50,13 +58,20 @@ type FeedPosition struct {
 	Heights FeedCursor        `json:"heights"`
 	// Offsets counts the events already returned from the block after each height.
 	Offsets map[label.LedgerID]int `json:"offsets,omitempty"`
+	// FullPageCount counts the successive pages with HasMore.
+	FullPageCount uint32 `json:"full_page_count,omitempty"`
+}
+
+func (p *FeedPosition) isRotationDue() bool {
+	return p.FullPageCount%rotationPeriod == rotationPeriod-1
 }
 
 // ReadFeed returns the next events after cursor in which owner gains or gives
 // up a receipt on ledgers, or a source rejects one of its requests. A page is in
 // causal order. Across pages only each ledger's order holds: compare versions.
 func (c *Client) ReadFeed(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (FeedPage, error) {
-	return c.ResumeFeed(ctx, owner, ledgers, &FeedPosition{Heights: cursor}, math.MaxInt)
+	// A cursor counts no pages, so the rotation is random.
+	return c.ResumeFeed(ctx, owner, ledgers, &FeedPosition{Heights: cursor, FullPageCount: rand.Uint32()}, math.MaxInt)
 }
 
 // ResumeFeed is ReadFeed for at most limit events. Unless it fails, it advances position past them.
@@ -75,7 +90,9 @@ func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set,
 	for _, offset := range position.Offsets {
 		skippedCount += offset
 	}
-	isFull := func(page *FeedPage) bool { return page.HasMore || len(page.Events)-skippedCount > limit }
+	isFull := func(page *FeedPage) bool {
+		return !position.isRotationDue() && (page.HasMore || len(page.Events)-skippedCount > limit)
+	}
 	return c.advanceFeed(owner, ledgers, position, limit, func(page *FeedPage) error { return c.readChangedFeeds(ctx, owner, ledgers, page, isFull) })
 }
 
@@ -89,27 +106,49 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 	if position.Network == c.Network() { // A ledger that is behind such a cursor has forked.
 		maps.DeleteFunc(page.errs, func(_ label.LedgerID, err error) bool { return errors.Is(err, errCursorAhead) })
 	}
-	err, page.errs = cmp.Or(err, c.selectFatalError(owner, page.errs, page.Unavailable == ledgers, ErrPruned, errCursorAhead)), nil
-	if err != nil {
-		return FeedPage{}, err
-	}
 	offsets := map[label.LedgerID]int{}
 	for ledger, offset := range position.Offsets {
 		if page.Next[ledger] == position.Heights[ledger] {
 			offsets[ledger] = offset
 		}
 	}
+	page.sortByPriority(position)
 	page.selectEvents(position.Offsets, limit, offsets)
+	fatalKinds := []error{errCursorAhead}
+	if len(page.Events) == 0 && !page.HasMore { // The claim of pruning may be a lie, so the other ledgers' events come first.
+		fatalKinds = append(fatalKinds, ErrPruned)
+	}
+	err, page.errs = cmp.Or(err, c.selectFatalError(owner, page.errs, page.Unavailable == ledgers, fatalKinds...)), nil
+	if err != nil {
+		return FeedPage{}, err
+	}
 	page.Events = sortCausally(page.Events)
-	*position = FeedPosition{Network: c.Network(), Owner: owner.PublicKey, Heights: page.Next, Offsets: offsets}
+	next := FeedPosition{Network: c.Network(), Owner: owner.PublicKey, Heights: page.Next, Offsets: offsets}
+	if page.HasMore {
+		next.FullPageCount = position.FullPageCount + 1
+	}
+	*position = next
 	return page, nil
 }
 
-// selectEvents keeps the oldest limit events after skippedCounts of each ledger. It
+// sortByPriority puts the oldest events first or, if a rotation is due, those of the next ledger. It keeps each ledger's order.
+func (p *FeedPage) sortByPriority(position *FeedPosition) {
+	// Block time never decreases, so a stable sort suffices.
+	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	if !position.isRotationDue() || len(p.Events) == 0 {
+		return
+	}
+	var ledgers label.Set
+	for _, event := range p.Events {
+		ledgers.Add(event.Ledger)
+	}
+	first := slices.Collect(ledgers.All())[int(position.FullPageCount/rotationPeriod)%ledgers.Len()]
+	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Ledger-first, b.Ledger-first) }) // Lower IDs wrap around.
+}
+
+// selectEvents keeps the first limit events after skippedCounts of each ledger. It
 // moves Next and nextOffsets back to the first event that a ledger has beyond them.
 func (p *FeedPage) selectEvents(skippedCounts map[label.LedgerID]int, limit int, nextOffsets map[label.LedgerID]int) {
-	// Block time never decreases, so a stable sort keeps each ledger's order.
-	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
 	type blockID struct {
 		ledger label.LedgerID
 		height uint64
@@ -146,6 +185,9 @@ func (c *Client) readLedgerFeeds(ctx context.Context, owner Owner, ledgers label
 		if response.err != nil {
 			page.Unavailable.Add(response.ledger)
 			page.errs[response.ledger] = response.err
+			if errors.Is(response.err, ErrPruned) {
+				page.Pruned.Add(response.ledger)
+			}
 			continue
 		}
 		if response.value.HasMore && c.faults.getProvenFaults().Contains(response.ledger) { // It could claim more blocks without end.

@@ -62,19 +62,22 @@ func (c *Client) waitForChange(ctx context.Context, follower *following.Follower
 	advanced = maps.Clone(cursor)
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
+	var stalled label.Set
 	group.Go(func() {
-		for ctx.Err() == nil {
+		defer cancel()
+		// One replica's report of activity wakes no reader, but stops the cursor while another replica is down.
+		for ctx.Err() == nil && stalled.IsEmpty() {
 			// All readers wake at the same time, and so share a round.
 			timing.Sleep(ctx, cursorAdvanceInterval-time.Since(clockOrigin)%cursorAdvanceInterval)
 			roundContext, cancelRound := context.WithTimeout(ctx, feedTimeout)
-			c.feedWatcher.AdvanceCursor(roundContext, follower, ledgers, advanced)
+			stalled, _ = c.feedWatcher.AdvanceCursor(roundContext, follower, ledgers, advanced)
 			cancelRound()
 		}
 	})
 	changed = c.feedWatcher.WaitForChange(ctx, follower, ledgers, cursor)
 	cancel()
 	group.Wait()
-	return changed, advanced
+	return changed.Union(stalled), advanced
 }
 
 // readChangedFeeds reads only those of ledgers that may have an event after page.Next, and advances that cursor on the others.

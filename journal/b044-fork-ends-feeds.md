@@ -8,7 +8,12 @@ Found by an independent test of the gateway. After a ledger went back to a lower
 **Fix.** Such a ledger is listed as unavailable. An error fails the result only if the client can confirm it, or if no ledger has answered.
 A faulty ledger that claims more blocks is listed too, and does not postpone the alerts.
 
-**Cost and limits.** A pruned cursor must stay an error, so a ledger that falsely answers `pruned` still fails a feed until it is proven
-faulty. One that invents events without end can still fill the pages.
+A ledger that was not yet proven faulty could still hold a feed up in two ways. It could answer `pruned`, which must stay an error. That error now comes only
+when no other ledger has an event or an alert for the cursor. Or it could invent old events without end, which filled every page and postponed the alerts.
+Every 16th successive full page now asks all ledgers and prefers one in turn, and the gateway reads alerts after 16 pages at the latest.
 
-**Tests.** `TestOneLedgerFailsNoResultOfOthers`, `TestFaultyLedgerCannotPostponeEndOfFeed`.
+**Cost.** A reader with constant traffic sees a pruned ledger in `pruned_ledgers` before it gets the error. In a long backlog, some events and alerts precede older ones
+of other ledgers. A liar can still take most pages until it is retired.
+
+**Tests.** `TestOneLedgerFailsNoResultOfOthers`, `TestFaultyLedgerCannotPostponeEndOfFeed`, `TestClaimOfPruningFollowsEventsOfOtherLedgers`,
+`TestInventedEventsCannotFillEveryPage`, `TestBacklogOfEventsDoesNotPostponeAlertsWithoutLimit`.

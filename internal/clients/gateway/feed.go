@@ -19,6 +19,8 @@ const (
 	maxPageDuration = 5 * time.Second
 	// feedManifestAge is how late a feed may learn of a new ledger. Its cursor then starts at that ledger's first block.
 	feedManifestAge = 5 * time.Second
+	// maxAlertDeferrals bounds the pages for which alerts wait, because a dishonest ledger can invent events without end.
+	maxAlertDeferrals = 16
 )
 
 func (g *gateway) readFeed(request *http.Request) (any, error) {
@@ -53,15 +55,21 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	for index := range feed.alerts {
 		events = append(events, display.NewAlertEvent(g.client.Manifest(), &feed.alerts[index], time.Now()))
 	}
-	return map[string]any{
+	result := map[string]any{
 		"events": events, "next_cursor": encodeCursor(feed.position), "has_more": feed.page.HasMore, "unavailable_ledgers": feed.page.Unavailable,
-	}, err
+	}
+	if !feed.page.Pruned.IsEmpty() {
+		result["pruned_ledgers"] = feed.page.Pruned
+	}
+	return result, err
 }
 
 // feedPosition is the content of a cursor.
 type feedPosition struct {
 	client.FeedPosition
 	Alerts client.AlertPosition `json:"alerts,omitempty"`
+	// DeferralCount counts the pages since alerts were last read.
+	DeferralCount int `json:"deferral_count,omitempty"`
 }
 
 // feedCall reads an owner's events and, once it has reached their end, its alerts.
@@ -76,19 +84,34 @@ type feedCall struct {
 }
 
 func (f *feedCall) readPage(ctx context.Context, wait time.Duration) error {
+	if f.position.DeferralCount >= maxAlertDeferrals && f.readAlertPage(ctx) {
+		return nil
+	}
 	isInterrupted, err := f.waitForEvents(ctx, wait)
 	if isInterrupted {
 		_, err = f.waitForEvents(ctx, 0)
 	}
+	if errors.Is(err, client.ErrPruned) && f.readAlertPage(ctx) {
+		return nil
+	}
 	if err != nil || f.page.HasMore {
+		f.position.DeferralCount++
 		return err
 	}
+	f.position.DeferralCount = 0
 	f.alerts = f.gateway.alerts.ReadAlerts(ctx, f.owner, f.ledgers, f.position.Alerts, f.limit-len(f.page.Events))
 	f.page.HasMore = f.position.Alerts.HasMore() && len(f.page.Events)+len(f.alerts) == f.limit
 	return nil
 }
 
-// waitForEvents changes nothing if a new suspect interrupts it.
+// readAlertPage makes the page one of alerts only, and reports whether there are any.
+func (f *feedCall) readAlertPage(ctx context.Context) bool {
+	f.page, f.position.DeferralCount = client.FeedPage{HasMore: true}, 0
+	f.alerts = f.gateway.alerts.ReadAlerts(ctx, f.owner, f.ledgers, f.position.Alerts, f.limit)
+	return len(f.alerts) > 0
+}
+
+// waitForEvents keeps its cursor also if a new suspect interrupts it, because pruning may have overtaken the earlier one.
 func (f *feedCall) waitForEvents(ctx context.Context, wait time.Duration) (isInterrupted bool, err error) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -102,11 +125,8 @@ func (f *feedCall) waitForEvents(ctx context.Context, wait time.Duration) (isInt
 	}
 	position := f.position.FeedPosition
 	page, err := f.gateway.client.WaitForFeed(waitContext, f.owner, f.ledgers, &position, f.limit, wait)
-	if waitContext.Err() != nil && ctx.Err() == nil {
-		return true, err
-	}
 	f.page, f.position.FeedPosition = page, position
-	return false, err
+	return waitContext.Err() != nil && ctx.Err() == nil && len(page.Events) == 0, err
 }
 
 func (g *gateway) parseFeedPosition(request *http.Request, ledgers label.Set) (position feedPosition, err error) {

@@ -727,6 +727,7 @@ components:
         next_cursor: {type: string}
         has_more: {type: boolean}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
     WarrantMatches:
       type: object
       required: [events, failures]

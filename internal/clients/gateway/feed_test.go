@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/inprocess"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestBacklogOfEventsDoesNotPostponeAlertsWithoutLimit(t *testing.T) {
+	sdk, profile := inprocess.StartLedgers(t, devnet.Options{LedgerCount: 1})
+	g := newGateway(t.Context(), sdk, profile, "token")
+	t.Cleanup(func() { requireNoError(t, g.settler.store.Close()) })
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	for sdk.CheckRoute(ctx, sdk.BuildEndorse(0, nil, client.Options{})) != nil { // This waits for the ledger to start.
+		requireNoError(t, ctx.Err())
+	}
+	authority, err := profile.FindKey(sdk.Manifest().AuthorityKey)
+	requireNoError(t, err)
+	owner, warrants := client.NewSigner(authority.Key), make([]message.Warrant, 8*maxAlertDeferrals)
+	for index := range warrants {
+		warrants[index] = message.Warrant{Number: receipt.ID{byte(index)}.String(), Kind: "copper/A", Quantity: receipt.Tonne, Owner: owner.PublicKey()}
+	}
+	_, err = g.wallet.IssueWarrants(ctx, 0, warrants)
+	requireNoError(t, err)
+	declaration := &proof.Declaration{Network: sdk.Network(), Reason: "test"}
+	declaration.Sign(owner)
+	_, err = incident.SubmitAccusation(ctx, sdk, declaration)
+	requireNoError(t, err)
+
+	feed := feedCall{gateway: g, owner: client.Owner{PublicKey: owner.PublicKey(), Signer: owner}, ledgers: label.NewSet(0), limit: 1}
+	feed.position.Alerts = client.AlertPosition{}
+	g.alerts.WaitForSuspects(ctx, feed.ledgers, feed.position.Alerts)
+	for eventCount := 0; len(feed.alerts) == 0; eventCount += len(feed.page.Events) {
+		if eventCount >= len(warrants)/2 {
+			t.Fatalf("no alert follows %d events, expected one after %d", eventCount, maxAlertDeferrals)
+		}
+		requireNoError(t, feed.readPage(ctx, 0))
+		requireNoError(t, ctx.Err())
+	}
+}
