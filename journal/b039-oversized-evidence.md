@@ -8,6 +8,6 @@ height of an author's first invalid statement.
 **Fix.** Evidence that fits in no request is logged and discarded. Searches prefer the smallest statements. Under rules version 3, a large invalid
 statement's record gives way to later ones and pins no block.
 
-**Not fixed.** The oversized lie itself still gives only an alarm or a dispute (B93).
+**Not fixed.** An oversized invalid statement itself still gives only an alarm or a dispute (B93).
 
 **Tests.** `TestOversizedEvidenceSuppressesNoAccusation`, `TestLargeInvalidStatementHidesNoLaterOne`, `TestDecoysHideNoEvidence`, `TestDoubleExportBecomesEvidence`.

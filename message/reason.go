@@ -65,7 +65,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonStaleVersion:            {"stale_version", "the manifest version, key epoch or policy version does not follow the current one"},
 	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
 	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
-	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all; endorse them or use several orders"},
+	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all, or make its Export exceed 1.75 MiB; endorse them or use several orders"},
 	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},

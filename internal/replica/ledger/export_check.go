@@ -7,6 +7,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// maxExportBytes lets the evidence of any two Exports that other ledgers have saved fit in a request.
+const maxExportBytes = maxProvableStatementBytes / 2
+
 // exportSummary is what a destination checks in one source's Export.
 type exportSummary struct {
 	orderID        receipt.OrderID
@@ -50,6 +53,8 @@ func (l *Ledger) checkExport(export *exportSummary) message.Reason {
 		return message.ReasonVersionLimit
 	case !export.ledgers.Union(export.removed).IsSubsetOf(l.knownLedgers):
 		return message.ReasonUnknownLedger
+	case l.rulesVersion >= rulesVersion3 && len(export.encoded) > maxExportBytes && export.author != l.id:
+		return message.ReasonLabelsTooLarge
 	}
 	return l.checkLabel(&export.header, export.ledgers, export.disputedBy)
 }
