@@ -4,9 +4,12 @@
 
 **Cause.** Replicas gossiped only the highest header of each ledger.
 
-**Fix.** A delivery with new batches under a header below the chain restarts the chain.
+**Fix.** A delivery with new batches under a header below the chain restarts the chain. A head that an unlinked header replaces within four rounds is still sent to
+all ledgers, one per round, and they compare it with their archives. `reconcile` waits for no height above a ledger's current one.
 
-**Not fixed.** `reconcile` still waits for the liar to reach that height. A liar that follows each branch at once with another inflated header
-can still keep the fork's headers from being compared.
+**Cost.** Up to one more gossip message per peer and second. A summary with such a segment lacks the receiver's own certificate, so it no longer counts as an answer.
 
-**Test.** `TestInflatedHeightHidesNoLaterFork`. `TestRepeatedInflatedHeightHidesNoFork` is expected to fail.
+**Left.** Each replica queues 64 replaced heads per ledger, so a flood of inflated headers still hides one. The liar has a simpler way that no comparison can close: it gives its branches
+disjoint heights and no links, as an idle honest ledger does. Any double spend in that fork is still evidence.
+
+**Tests.** `TestInflatedHeightHidesNoLaterFork`, `TestRepeatedInflatedHeightHidesNoFork`, `TestSummaryWithAnotherSegmentIsNoAnswer`.

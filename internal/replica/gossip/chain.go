@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// A chain in memory grows to maxChainLength headers and then drops the older half.
 	maxChainLength = 128
+	// maxReplacedHeads bounds chain.replacedHeads.
+	maxReplacedHeads = 64
 	// heightsPerIndexKey is how many of a sender's heights share an archive index key.
 	heightsPerIndexKey = 8
 )
@@ -61,8 +64,13 @@ type chain struct {
 	hashes, bodies []proof.Hash
 	// endSequence is the highest EndSequence of the observed deliveries.
 	endSequence uint64
-	// version is Node.version as of the last change of head.
-	version uint64
+	// version is Node.version as of the last change of head, at updatedAt.
+	version   uint64
+	updatedAt clock.Instant
+	// highestHeight is above the head's if the chain has restarted below an inflated header.
+	highestHeight uint64
+	// replacedHeads were followed by an unlinked header before all peers were sent them.
+	replacedHeads []*Segment
 	// keysVersion is Node.version as of the last change of keyChangeCount.
 	keysVersion    uint64
 	keyChangeCount int

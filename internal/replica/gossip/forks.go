@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -17,6 +19,10 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	}
 	chain, segment := &n.chains[ledger], Segment{Certified: delivery.Certified, Links: delivery.Links}
 	height := segment.Certified.Header.Height
+	var replaced *Segment
+	if chain.getHeight() > 0 && !segment.Covers(chain.getHeight()) && n.now.Sub(chain.updatedAt) < proof.ReplicaCount*n.options.Interval {
+		replaced = chain.cutSegment(chain.getBaseHeight())
+	}
 	isHead := height > chain.getHeight() && chain.extendTo(&segment)
 	if !isHead {
 		n.compareSegment(segment, n.keyring.EncodeEpochChain(ledger))
@@ -24,9 +30,32 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 		isHead = height < chain.getBaseHeight() && delivery.EndSequence() > chain.endSequence && chain.extendTo(&segment)
 	}
 	chain.endSequence = max(chain.endSequence, delivery.EndSequence())
-	if isHead {
-		n.version++
-		chain.version = n.version
+	if !isHead {
+		return
+	}
+	n.version++
+	chain.version, chain.updatedAt, chain.highestHeight = n.version, n.now, max(chain.highestHeight, height)
+	if replaced != nil && len(chain.replacedHeads) < maxReplacedHeads {
+		chain.replacedHeads = append(chain.replacedHeads, replaced)
+	}
+}
+
+// sendReplacedHead sends all other ledgers one replaced head. A liar could otherwise follow each branch
+// of a fork with an inflated header, so that only those are compared. Each round starts at another chain.
+func (n *Node) sendReplacedHead(round int64) {
+	for offset := range n.chains {
+		chain := &n.chains[(uint64(round)+uint64(offset))%uint64(len(n.chains))]
+		if len(chain.replacedHeads) == 0 {
+			continue
+		}
+		segment := chain.replacedHeads[0]
+		chain.replacedHeads = slices.Delete(chain.replacedHeads, 0, 1)
+		for _, peer := range n.peers {
+			if ledger := peer.id.Ledger; ledger != n.id.Ledger && ledger != segment.Certified.Header.Ledger && !n.keyring.RetiredLedgers().Contains(ledger) {
+				n.sendSummary(peer, false, segment)
+			}
+		}
+		return
 	}
 }
 
@@ -46,11 +75,15 @@ func (n *Node) handleSegment(segment *Segment, epochChain []byte) error {
 // compareSegment submits evidence if other is certified and diverges from this replica's chain.
 func (n *Node) compareSegment(other Segment, epochChain []byte) {
 	header := &other.Certified.Header
-	switch chain := &n.chains[header.Ledger]; {
-	case chain.getHeight() == 0 || n.host.IsAccused(header.Ledger):
-	case header.Height >= chain.getBaseHeight():
+	chain := &n.chains[header.Ledger]
+	if chain.getHeight() == 0 || n.host.IsAccused(header.Ledger) {
+		return
+	}
+	if header.Height >= chain.getBaseHeight() {
 		n.maybeSubmitFork(chain.cutSegment(header.Height), &other, epochChain)
-	case !n.searchedLedgers.Contains(header.Ledger):
+	}
+	mayBeArchived := header.Height < chain.getBaseHeight() || chain.getHeight() < header.Height && header.Height <= chain.highestHeight
+	if mayBeArchived && !n.searchedLedgers.Contains(header.Ledger) {
 		n.searchedLedgers.Add(header.Ledger)
 		n.host.FindSegment(header.Ledger, header.Height, func(own *Segment) {
 			n.searchedLedgers.Remove(header.Ledger)

@@ -160,6 +160,7 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 			n.sendSummary(peer, isPoll, nil)
 		}
 	}
+	n.sendReplacedHead(round)
 	return n.nextRound
 }
 
@@ -201,6 +202,9 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 			outgoing.heads = append(outgoing.heads, head{ledger, chain.getHeight(), chain.getHash(chain.getHeight())})
 		} else if segment == nil {
 			outgoing.segment = &Segment{Certified: chain.head}
+		} else {
+			// Without its own certificate, peer must neither acknowledge this version nor take the summary for an answer.
+			outgoing.version, outgoing.acknowledged = peer.acknowledged, 0
 		}
 	}
 	if segment != nil {
