@@ -4,6 +4,8 @@
 - **Symptom.** At a fast destination, an invented receipt that was transferred every 20 ms was disputed after up to 56 s instead of 3.
 - **Cause.** A `Dispute` applied only to the version that it named.
 - **Fix.** From rules version 3, the `Dispute` of an order that settled here also marks a later version of that ID that still awaits the issuer.
-- **Cost.** None known. The issuer's `Confirm` still clears the dispute.
-- **Left.** By the code, a receipt that is split, or moves between fast destinations, as often can still outrun its `Dispute`s. It stays unconfirmed.
-- **Test.** Ledger script `moving_forgery`.
+- **Second fix.** A receipt that was split, or moved between fast destinations, still outran each `Dispute`. A ledger at which one comes too late now waits for that issuer's
+  confirmations for 5 minutes. The forgery then stops there, and the next `Dispute`, about 3 s later, finds it.
+- **Cost.** In those minutes, a fast destination is as slow as the default for that issuer's receipts. Any liar can cause that. The issuer's `Confirm` still clears the dispute.
+- **Left.** Each fast destination that the forgery has not yet visited can add one round of 3 s.
+- **Tests.** Ledger scripts `moving_forgery` and `forgery_in_transit`.

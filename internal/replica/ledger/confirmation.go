@@ -131,6 +131,9 @@ func (l *Ledger) handleDispute(dispute *preparedMessage) {
 	}
 	isFound := l.findRecord(dispute.ReceiptID, holder, dispute.isAwaitedBy) ||
 		l.rulesVersion >= rulesVersion3 && l.findRecord(dispute.ReceiptID, holder, mayBeSuccessor)
+	if !isFound || holder.isOutgoing {
+		l.recordMissedDispute(dispute.Author)
+	}
 	if !isFound || holder.label.DisputedBy.Contains(dispute.Author) {
 		return
 	}

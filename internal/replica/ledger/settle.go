@@ -113,7 +113,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		}
 		switch slot := &s.inputSlots[index]; {
 		case pendingIssuers.IsEmpty():
-		case s.hasSecondarySlot || isAwaited:
+		case s.hasSecondarySlot || isAwaited || l.hasMissedDispute(pendingIssuers, s.records[input.FirstOutput].label.DisputedBy):
 			waiting.addMissingIssuers(pendingIssuers)
 			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
 		case slot.isSuccessor:

@@ -44,6 +44,7 @@ const (
 	settingDeferredStatements
 	settingVersion3Times
 	settingContradicted
+	settingMissedDisputes
 )
 
 // tables is the replicated state. Each comment gives the key and the value.
