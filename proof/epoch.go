@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // MaxEpochs bounds the key epochs of one ledger, epoch 0 included. A replica's
@@ -85,6 +86,20 @@ func (k *Keyring) LastKeyChange(ledger label.LedgerID) CertifiedHeader {
 		return epochs[len(epochs)-1].certified
 	}
 	return CertifiedHeader{}
+}
+
+// CheckKeysValidSince returns an error that matches ErrInvalidCertificate if the keys of header were replaced
+// before minTime. The header of that change is exempt, because an idle ledger has no later one.
+func (k *Keyring) CheckKeysValidSince(header *Header, minTime receipt.Timestamp) error {
+	epochs := k.getEpochs(header.Ledger)
+	if uint64(header.Epoch)+1 >= uint64(len(epochs)) {
+		return nil
+	}
+	change := &epochs[header.Epoch+1].certified.Header
+	if change.Time >= minTime || change.Hash() == header.Hash() {
+		return nil
+	}
+	return fmt.Errorf("%w: ledger %d, height %d: the keys of epoch %d were replaced at %v", ErrInvalidCertificate, header.Ledger, header.Height, header.Epoch, change.Time)
 }
 
 // EncodeEpochChain returns every known EpochChange of ledger, in order, or nil

@@ -26,7 +26,7 @@ func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded an
 }
 
 func (a application) CheckBlock(block *consensus.Block) error {
-	inputs, err := a.engine.VerifyPayload(block.Payload, a.endpoint.VerifyProposedDeliveries)
+	inputs, err := a.engine.VerifyPayload(block.Payload, a.newDeliveryVerifier(block))
 	if err == nil {
 		block.Decoded = inputs
 	}
@@ -34,7 +34,13 @@ func (a application) CheckBlock(block *consensus.Block) error {
 }
 
 func (a application) CheckParts(block *consensus.Block, parts consensus.PartSet) bool {
-	return a.engine.CheckParts(block, parts, a.endpoint.VerifyProposedDeliveries)
+	return a.engine.CheckParts(block, parts, a.newDeliveryVerifier(block))
+}
+
+func (a application) newDeliveryVerifier(block *consensus.Block) func([]*proof.Delivery) error {
+	return func(deliveries []*proof.Delivery) error {
+		return a.endpoint.VerifyProposedDeliveries(deliveries, block.Time)
+	}
 }
 
 func (a application) DecodeAhead(blocks []*consensus.Block, commitNext func() bool) {

@@ -172,7 +172,7 @@ func TestAllReplicasRejectEachForgedDeliveryOfAProposal(t *testing.T) {
 		deliveries, rejectionCount := slices.Repeat([]*proof.Delivery{genuine}, deliveryCount), 0
 		deliveries[forgedIndex] = forged
 		for _, endpoint := range network.ledgers[1].endpoints {
-			err := endpoint.VerifyProposedDeliveries(deliveries)
+			err := endpoint.VerifyProposedDeliveries(deliveries, 0)
 			if errors.Is(err, proof.ErrInvalidCertificate) {
 				rejectionCount++
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Config connects an Endpoint to its replica.
@@ -20,6 +21,8 @@ type Config struct {
 	Send func(to proof.ReplicaID, frame []byte)
 	// RunParallel calls work for each index below count and waits for all calls.
 	RunParallel func(count int, work func(index int))
+	// WallTime reads the replica's clock.
+	WallTime func() receipt.Timestamp
 }
 
 // Counters count an Endpoint's activity since its creation.

@@ -64,6 +64,7 @@ func (l *testLedger) restartEndpoints() {
 		id := proof.ReplicaID{Ledger: l.id, Index: uint8(index)}
 		l.endpoints[index] = NewEndpoint(Config{
 			ID: id, Keyring: l.network.keyring, State: l.state,
+			WallTime: func() receipt.Timestamp { return receipt.Timestamp(l.network.now) },
 			Send: func(to proof.ReplicaID, frame []byte) {
 				l.network.packets = append(l.network.packets, packet{id, to, frame})
 			},
@@ -94,7 +95,7 @@ func (l *testLedger) commitBlock(urgent bool, receivers ...label.LedgerID) {
 
 func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool, receivers ...label.LedgerID) {
 	network, parent := l.network, l.certified.Header
-	err := l.endpoints[2].VerifyProposedDeliveries(deliveries)
+	err := l.endpoints[2].VerifyProposedDeliveries(deliveries, receipt.Timestamp(network.now))
 	if err != nil {
 		network.t.Fatalf("a follower rejects the selection: %v", err)
 	}

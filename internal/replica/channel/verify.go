@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
 )
 
@@ -15,14 +17,24 @@ const (
 	taskBytes      = 256 << 10
 )
 
+// replacedKeysLifetime is how long after a key change a block may have deliveries under the old keys, which a thief
+// could use. It lets every replica learn of the change. Queued deliveries get half of it, so no follower rejects a selection.
+const replacedKeysLifetime = 10 * time.Minute
+
 // verifyEntries marks each entry verified or invalid, and reports whether all are valid.
 func (e *Endpoint) verifyEntries(entries []*entry) bool {
+	allValid, minTime := true, max(e.config.WallTime(), e.certified.Header.Time).Add(-replacedKeysLifetime/2)
+	for _, queued := range entries {
+		if !queued.isInvalid && e.config.Keyring.CheckKeysValidSince(&queued.Certified.Header, minTime) != nil {
+			queued.isVerified, queued.isInvalid, allValid = false, true, false
+			e.Counters.DeliveriesRejected++
+		}
+	}
 	entries = slices.DeleteFunc(slices.Clone(entries), func(queued *entry) bool { return queued.isVerified || queued.isInvalid })
 	deliveries := make([]*proof.Delivery, len(entries))
 	for index, queued := range entries {
 		deliveries[index] = queued.Delivery
 	}
-	allValid := true
 	for index, err := range e.verifyEach(deliveries) {
 		entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil
 		if err != nil {
@@ -48,7 +60,12 @@ func (e *Endpoint) maybeResetVerification(entries []*entry) {
 
 // VerifyProposedDeliveries checks the proofs and certificates of a proposed block's deliveries.
 // It reads no channel state.
-func (e *Endpoint) VerifyProposedDeliveries(deliveries []*proof.Delivery) error {
+func (e *Endpoint) VerifyProposedDeliveries(deliveries []*proof.Delivery, blockTime receipt.Timestamp) error {
+	for _, delivery := range deliveries {
+		if err := e.config.Keyring.CheckKeysValidSince(&delivery.Certified.Header, blockTime.Add(-replacedKeysLifetime)); err != nil {
+			return err
+		}
+	}
 	return errors.Join(e.verifyEach(deliveries)...)
 }
 
