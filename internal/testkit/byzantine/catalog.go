@@ -108,7 +108,7 @@ var (
 var Catalog = []LieKind{
 	DoubleSpend, Fork, Theft, SpendAndKeep, SettleAndReturn, InventedState, InventedCopy, VersionGap, Collusion,
 	FalseConfirm, FalseDispute, UnauthorizedNotice, WithheldStatements, EditedLabel, Disclosure, ParkedStepFlood,
-	UnknownIssuers, CompleteLabel, UnrelatedConfirms,
+	UnknownIssuers, CompleteLabel, UnrelatedConfirms, DecoyExports, EarlyArrival, ConfirmedVariant,
 }
 
 // chooseValue returns a random one of candidates, or fixed without c.Random.
