@@ -9,5 +9,6 @@
 **Cost.** The auditor reads the receipt's history at its holders. Holders on 9fe2ba7 can witness only a copy that they still hold.
 
 **Not reproduced.** In the simulator, a pause of 24 s of either ledger causes no dispute. Losing every answer for 12 s while probes are answered still does, until an answer arrives.
+A liar that replies to probes and withholds its answer sends the same messages, so a timeout must dispute both or neither. A holder's contradiction (B90) has no timeout, and cannot affect an honest ledger.
 
 **Tests.** `TestUnreachableExporterIsChallengedOnlyWithAWitness`, `TestPausedLedgerCausesNoDispute`.
