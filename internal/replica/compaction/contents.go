@@ -89,27 +89,47 @@ func (v *BlockVerifier) AddTrustedBlock(height uint64, block []byte) {
 	v.remover.compactBlock(block)
 }
 
-// VerifyBlock checks that the block of entry has exactly the requests and messages of a verified header, and that
-// RestoreProof can prove each message. After an error, v must not be used again.
+// VerifyBlock checks that the block of entry is the compact form of that of a verified header, apart from the signers of
+// its delivery proofs, and that RestoreProof can prove each message. After an error, v must not be used again.
 func (v *BlockVerifier) VerifyBlock(header *proof.Header, entry *storagetypes.Entry) (err error) {
 	if !HasCertifiedContents(entry) {
 		return fmt.Errorf("%w: height %d has other contents, or precedes the rules that commit to them", ErrUnprovenBlock, header.Height)
 	}
 	v.maybeStartWindow(header.Height)
+	outlines := codec.NewReader(entry.ProofOutlines)
 	rewriteDeliveries(entry.Block, func(encoded []byte) (prefix, suffix []byte) {
+		delivery, parseErr := proof.ParseDelivery(encoded)
 		// The digest covers every byte of a delivery that does not decode.
-		if delivery, parseErr := proof.ParseDelivery(encoded); parseErr == nil && !v.isProven(delivery, header) {
+		isProven := parseErr != nil || len(delivery.Batches) > 0 && matchesNextOutline(delivery, &outlines) && v.isProven(delivery, header)
+		prefix, suffix = v.remover.compactDelivery(encoded)
+		hasSurplusProof := prefix != nil
+		if !isProven || hasSurplusProof {
 			err = fmt.Errorf("%w: height %d has an unproven delivery", ErrUnprovenBlock, header.Height)
 		}
-		return v.remover.compactDelivery(encoded)
+		return prefix, suffix
 	})
 	return err
 }
 
-func (v *BlockVerifier) isProven(delivery *proof.Delivery, header *proof.Header) bool {
-	if len(delivery.Batches) == 0 {
-		return false
+// matchesNextOutline compares a delivery with the next certified outline that has batches. Otherwise a liar could
+// supply another valid proof, which may be too long for RestoreProof or lack the links that prove a fork.
+func matchesNextOutline(delivery *proof.Delivery, outlines *codec.Reader) bool {
+	for outlines.Len() > 0 && outlines.Err() == nil {
+		start := outlines.Offset()
+		original, hasBatches := readOutline(outlines)
+		switch {
+		case !hasBatches:
+		case HasProof(delivery):
+			return bytes.Equal(appendOutline(nil, delivery), outlines.SliceFrom(start))
+		default:
+			original.Batches = delivery.Batches
+			return !isOversized(&original)
+		}
 	}
+	return false
+}
+
+func (v *BlockVerifier) isProven(delivery *proof.Delivery, header *proof.Header) bool {
 	if HasProof(delivery) {
 		return delivery.Receiver == header.Ledger && delivery.VerifyInclusion() == nil && v.VerifyCertificate(&delivery.Certified) == nil
 	}

@@ -121,14 +121,18 @@ func (r *proofRemover) compactDelivery(encoded []byte) (prefix, suffix []byte) {
 	sender := delivery.Sender()
 	successor, hasSuccessor := r.successors[sender]
 	r.successors[sender] = channelPosition{delivery.FirstSequence, delivery.Previous}
-	isOversized := len(delivery.Steps) > maxInheritedSteps || len(delivery.Batches) > windowBatches
-	if isOversized || delivery.FirstSequence/windowBatches != delivery.EndSequence()/windowBatches {
+	if isOversized(delivery) || delivery.FirstSequence/windowBatches != delivery.EndSequence()/windowBatches {
 		delete(r.successors, sender)
 	}
-	if !HasProof(delivery) || !hasSuccessor || isOversized || !endsAt(delivery, successor) {
+	if !HasProof(delivery) || !hasSuccessor || isOversized(delivery) || !endsAt(delivery, successor) {
 		return nil, encoded
 	}
 	return r.removeProof(delivery)
+}
+
+// isOversized reports whether delivery must keep its proof, and no earlier one may depend on it.
+func isOversized(delivery *proof.Delivery) bool {
+	return len(delivery.Steps) > maxInheritedSteps || len(delivery.Batches) > windowBatches
 }
 
 // removeProof changes delivery, and returns its new encoding as compactDelivery does.
