@@ -55,6 +55,10 @@ func (env *environment) setCopyAction(command *cobra.Command, backupFlag string,
 			return fmt.Errorf("%s of %s with --%s %s: %w", command.Name(), config.DataDirectory, backupFlag, *backupPath, err)
 		}
 		return env.printResult(summary, func(output io.Writer) {
+			if isSnapshotOnly, _ := command.Flags().GetBool("snapshot-only"); isSnapshotOnly {
+				fmt.Fprintf(output, "Copied and verified the snapshot at height %d of %s.\n", summary.SnapshotHeight, escapeText(summary.Identity))
+				return
+			}
 			fmt.Fprintf(output, "Copied and verified heights %d to %d of %s.\n", summary.FirstHeight, summary.Height, escapeText(summary.Identity))
 		})
 	}
@@ -71,14 +75,20 @@ func newBackupCommand(env *environment) *cobra.Command {
 }
 
 func newRestoreCommand(env *environment) *cobra.Command {
-	return env.setCopyAction(&cobra.Command{
+	var isSnapshotOnly bool
+	command := env.setCopyAction(&cobra.Command{
 		Use:   "restore --config FILE --input DIRECTORY",
 		Short: "Fill a replica's missing or empty data directory from a backup",
 		Long: "Fill a replica's missing or empty data directory from a backup of any replica of its ledger.\n" +
 			"The replica then signs nothing until it has caught up with the other three, so it cannot fork the ledger.",
 	}, "input", func(data, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error) {
+		if isSnapshotOnly {
+			return storage.RestoreSnapshot(backup, data, identity, reportBytes)
+		}
 		return storage.Restore(backup, data, identity, reportBytes)
 	})
+	command.Flags().BoolVar(&isSnapshotOnly, "snapshot-only", false, "keep the data directory, and replace only its lost or damaged snapshot")
+	return command
 }
 
 func newRebuildCommand(env *environment) *cobra.Command {

@@ -70,7 +70,7 @@ func (r *LogRepair) CheckReady() error {
 	}
 	err := fmt.Errorf("recovering a damaged log: waiting for a peer that has block %d of %d", r.getNextHeight(), r.store.CommittedHeight())
 	if r.archiveErr != nil {
-		return fmt.Errorf("%w: %w", err, r.archiveErr)
+		return fmt.Errorf("%w: %w; if no peer has a snapshot, use 'replica restore --snapshot-only'", err, r.archiveErr)
 	}
 	return err
 }

@@ -9,12 +9,9 @@ import (
 // Restore copies a backup of the ledger named identity to a data directory that is empty except for
 // archive files of that ledger, which it keeps. The replica then starts as recovering.
 func Restore(backup, target FS, identity string, reportBytes func(count int)) (summary Summary, err error) {
-	record, err := readBackupRecord(backup)
+	record, err := readBackupOfLedger(backup, identity)
 	if err != nil {
 		return summary, err
-	}
-	if record.Identity != identity {
-		return summary, fmt.Errorf("%w: the backup's identity is %q, expected %q", ErrIdentity, record.Identity, identity)
 	}
 	err = runCopy(target, identity, reportBytes, func(c *directoryCopy) (err error) {
 		if err := c.stageRestore(backup, record); err != nil {
@@ -30,6 +27,14 @@ func Restore(backup, target FS, identity string, reportBytes func(count int)) (s
 		return c.removeSupersededFiles()
 	})
 	return summary, err
+}
+
+func readBackupOfLedger(backup FS, identity string) (backupRecord, error) {
+	record, err := readBackupRecord(backup)
+	if err == nil && record.Identity != identity {
+		err = fmt.Errorf("%w: the backup's identity is %q, expected %q", ErrIdentity, record.Identity, identity)
+	}
+	return record, err
 }
 
 func (c *directoryCopy) stageRestore(backup FS, record backupRecord) (err error) {

@@ -43,7 +43,11 @@ func readAvailablePages(directory FS, name string) (data []byte, isComplete bool
 
 // quarantineFile keeps a file that is about to be replaced, because a read error may be temporary and no peer may have a copy.
 func (s *Store) quarantineFile(name string) error {
-	newName := fmt.Sprintf("%s.%016x%s", name, generateSalt(), unreadableSuffix)
+	newName := formatQuarantineName(name)
 	s.logger.Error("a file cannot be read and is renamed; delete it once the replica is ready and lacks no history", "file", newName)
 	return renameDurably(s.volumes, name, newName)
+}
+
+func formatQuarantineName(name string) string {
+	return fmt.Sprintf("%s.%016x%s", name, generateSalt(), unreadableSuffix)
 }

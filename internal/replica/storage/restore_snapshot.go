@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// RestoreSnapshot copies only the snapshot of a backup to a data directory that has a log but no intact
+// snapshot. The directory keeps its blocks and votes, so its replica replays the later blocks and needs no recovery.
+func RestoreSnapshot(backup, target FS, identity string, reportBytes func(count int)) (summary Summary, err error) {
+	record, err := readBackupOfLedger(backup, identity)
+	if err != nil {
+		return summary, err
+	}
+	summary, err = checkSnapshotIsInLog(backup, target, identity, record.SnapshotHeight)
+	if err != nil {
+		return summary, err
+	}
+	return summary, runCopy(target, identity, reportBytes, func(c *directoryCopy) error {
+		if err := c.checkSnapshotIsLost(); err != nil {
+			return err
+		}
+		if err := c.stageSnapshot(backup, record.SnapshotHeight); err != nil {
+			return err
+		}
+		return c.publishSnapshot(record.SnapshotHeight)
+	})
+}
+
+// checkSnapshotIsInLog refuses a snapshot that would replace the end of the target's log, or that is of another chain.
+func checkSnapshotIsInLog(backup, target FS, identity string, height uint64) (summary Summary, err error) {
+	if height == 0 {
+		return summary, errors.New("the backup has no snapshot")
+	}
+	names, err := target.List()
+	if err != nil || len(parseFileHeights(names, segmentSuffix)) == 0 {
+		return summary, errors.Join(errors.New("the data directory has no log"), err)
+	}
+	reader, err := openSnapshotFile(backup, height)
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	store, err := Open(target, Options{Identity: identity})
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	summary = Summary{Identity: identity, Height: store.CommittedHeight(), SnapshotHeight: height}
+	summary.FirstHeight, _ = store.FirstHeight()
+	if height > summary.Height {
+		return summary, fmt.Errorf("the backup's snapshot is at height %d, but the log ends at height %d", height, summary.Height)
+	}
+	// If the block is missing, the replay compares the parent of the next one.
+	if entry, readErr := store.ReadEntry(height); readErr == nil && entry.Time != reader.snapshot.Entry.Time {
+		return summary, fmt.Errorf("%w: the backup has another block at height %d than the data directory", ErrIdentity, height)
+	}
+	return summary, nil
+}
+
+func (c *directoryCopy) checkSnapshotIsLost() error {
+	height := findSnapshotHeight(c.existingNames)
+	if height == 0 {
+		return nil
+	}
+	dataFileNames, err := verifySnapshotFile(c.target, height)
+	for index := 0; index < len(dataFileNames) && err == nil; index++ {
+		err = verifyDataFile(c.target, dataFileNames[index])
+	}
+	if err == nil {
+		return fmt.Errorf("%w: it has an intact snapshot at height %d", ErrExists, height)
+	}
+	return ignoreDamage(err)
+}
+
+// publishSnapshot can be repeated after a crash, because the last rename gives the directory its only snapshot.
+func (c *directoryCopy) publishSnapshot(height uint64) error {
+	for _, lostHeight := range parseFileHeights(c.existingNames, snapshotSuffix) {
+		name := formatFileName(lostHeight, snapshotSuffix)
+		if err := renameDurably(c.target, name, formatQuarantineName(name)); err != nil {
+			return err
+		}
+	}
+	snapshotName := formatFileName(height, snapshotSuffix)
+	for _, name := range slices.Concat(c.files[snapshotName].dataFileNames, []string{snapshotName}) {
+		if err := renameDurably(c.target, name+temporarySuffix, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
