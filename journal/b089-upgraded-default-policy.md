@@ -6,5 +6,8 @@
 - **Fix.** Rules version 3 turns `require_confirmed` on if the ledger has run rules before version 2 and its policy version is 0. For a ledger that is already on
   version 2, the set of informed peers shows that: only an upgrade or a policy change puts the ledger itself in it.
 - **Cost.** Arrivals there wait for their issuers. `policy set --require-confirmed=false` reverts it.
-- **Left.** A ledger that committed no block under `b3ceb6e` looks like a new one, and keeps its manifest's policy.
-- **Tests.** `TestUpgradeRequiresConfirmationUnlessTheOperatorChoseOtherwise`.
+- **A ledger without a block** started with the latest rules and kept its policy, as real processes showed. Its replicas now remember the format of their
+  empty directories. The leader gives block 1 the rules of `b3ceb6e`, and the ordinary upgrade follows.
+- **Left.** A ledger whose first block `9fe2ba7` committed has the same manifest entry and state as one that `9fe2ba7` created with
+  `--require-confirmed=false`, so no rule can change one and keep the other. A lying first leader, or one whose directory was created again, can also skip the upgrade. `status` and an alert warn of both.
+- **Tests.** `TestUpgradeRequiresConfirmationUnlessTheOperatorChoseOtherwise`, `TestLedgerOfFirstReleaseWithoutBlocksIsUpgraded`, `TestEmptyDirectoryOfFirstReleaseIsRemembered`.

@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/query"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/upgrade"
 )
 
 // Host connects a Replica to peers, clients and other threads. The server and
@@ -23,6 +24,7 @@ type Host interface {
 type Store interface {
 	consensus.Log
 	query.Store
+	upgrade.Store
 	statesync.SnapshotStore
 	statesync.LoaderStore
 	statesync.RepairStore

@@ -66,6 +66,7 @@ func (s *Store) loadDirectory(names []string) (err error) {
 		cause, _ := parseEnvelope(recoveryFileName, recoveryMagic, data)
 		s.damage = cmp.Or(string(cause), "the directory is marked for recovery")
 	}
+	s.isFromFirstRelease = slices.Contains(names, firstReleaseFileName)
 	if err := s.loadSegments(heights, last, position); err != nil {
 		return err
 	}
@@ -106,6 +107,9 @@ func (s *Store) loadSegments(heights []uint64, scan *segmentScan, position synce
 		return s.startSegment(1, nil)
 	}
 	s.active = scan.segment
+	if err := s.maybeMarkFirstRelease(scan); err != nil {
+		return err
+	}
 	if err := s.checkPosition(position, scan); err != nil {
 		return err
 	}

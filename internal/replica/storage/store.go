@@ -79,14 +79,15 @@ type Store struct {
 	dataFiles          *dataFileSet
 
 	// Only the writer uses these fields.
-	positionFile      File
-	state             []byte
-	damage            string // the content of the recovery file, while it exists
-	hasUnsynced       bool   // records other than markers await a sync
-	positionSynced    bool
-	positionBuffer    [pageBytes]byte
-	rolloverSize      int64
-	compressionBuffer []byte
+	positionFile       File
+	state              []byte
+	damage             string // the content of the recovery file, while it exists
+	hasUnsynced        bool   // records other than markers await a sync
+	positionSynced     bool
+	positionBuffer     [pageBytes]byte
+	rolloverSize       int64
+	compressionBuffer  []byte
+	isFromFirstRelease bool
 
 	// mutex guards the following fields, and is not held during I/O. The writer
 	// alone changes active, output and pendingBlocks, so it reads them without it.

@@ -19,6 +19,9 @@ const blockRequestLifetime = 30 * time.Second
 // leaderTimeout is how long a follower waits for the block of an upgrade that is due.
 const leaderTimeout = 10 * time.Second
 
+// firstReleaseRulesVersion is that of release b3ceb6e.
+const firstReleaseRulesVersion = 1
+
 // Ledger is the state that an upgrade changes.
 type Ledger interface {
 	RulesVersion() uint8
@@ -32,11 +35,18 @@ type Pool interface {
 	RequestBlock(lifetime time.Duration)
 }
 
+// Store is the replica's data directory.
+type Store interface {
+	archive.Store
+	// IsFromFirstRelease reports, before the first block, whether release b3ceb6e created the directory.
+	IsFromFirstRelease() bool
+}
+
 // Config is what New needs.
 type Config struct {
 	Ledger             Ledger
 	Pool               Pool
-	Store              archive.Store
+	Store              Store
 	GetCommittedHeight func() uint64
 	IsLeader           func() bool
 	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
@@ -69,7 +79,7 @@ func (u *Upgrader) HandleAnnouncement(from uint8, body []byte) {
 }
 
 func (u *Upgrader) hasOutdatedRules() bool {
-	return u.config.GetCommittedHeight() > 0 && u.config.Ledger.RulesVersion() < ledger.LatestRulesVersion
+	return (u.config.GetCommittedHeight() > 0 || u.config.Store.IsFromFirstRelease()) && u.config.Ledger.RulesVersion() < ledger.LatestRulesVersion
 }
 
 // isImminent reports whether the ledger may be about to adopt the latest rules.
@@ -82,6 +92,10 @@ func (u *Upgrader) IsRunning() bool { return u.isImminent() || u.isSearchingForW
 
 // SelectRulesVersion returns blockdata.Payload.RulesVersion for the next block.
 func (u *Upgrader) SelectRulesVersion() uint8 {
+	// A ledger that started with the latest rules would keep the default policy of the release that created it.
+	if u.config.GetCommittedHeight() == 0 && u.config.Store.IsFromFirstRelease() {
+		return firstReleaseRulesVersion
+	}
 	if u.config.Ledger.RulesVersion() < ledger.LatestRulesVersion && (u.config.GetCommittedHeight() == 0 || u.support.isDue(u.loop.Now())) {
 		return ledger.LatestRulesVersion
 	}

@@ -27,7 +27,9 @@ type Store struct {
 	PrunedCount uint64
 	// BlockReadCount counts the calls of ReadArchivedBlock.
 	BlockReadCount int
-	entries        []storagetypes.Entry
+	// HasFirstReleaseFormat is the result of IsFromFirstRelease.
+	HasFirstReleaseFormat bool
+	entries               []storagetypes.Entry
 }
 
 // GetBlockTime returns the time of the block at height.
@@ -120,3 +122,6 @@ func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 
 // LacksKeyBelow implements archive.Store for an index that keeps nothing of pruned blocks.
 func (*Store) LacksKeyBelow(uint64, uint64, int64) (bool, error) { return false, nil }
+
+// IsFromFirstRelease implements upgrade.Store.
+func (s *Store) IsFromFirstRelease() bool { return s.HasFirstReleaseFormat }
