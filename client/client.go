@@ -58,6 +58,7 @@ type Config struct {
 	HandleWarning func(error)
 	// IgnoreRetirements is for the network authority, which must reach a ledger while it retires
 	// it. Any other client must leave it unset, because a retired ledger's outcomes are void.
+	// With it, a sale is Saved before its issuers have it, so a retirement can undo it.
 	IgnoreRetirements bool
 }
 

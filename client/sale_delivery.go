@@ -26,23 +26,24 @@ const (
 	checksPerChannelPoll                           = 4
 )
 
-// listSaleIssuers returns the issuers of a settlement, or none if all its inputs and outputs have one owner.
-func listSaleIssuers(event *message.Event) (issuers label.Set) {
+// listSaleLedgers returns the issuers and sources of a settlement, or none if all its inputs and outputs have one owner.
+func listSaleLedgers(event *message.Event) (issuers, sources label.Set) {
 	if event.Kind != message.EventSettled || len(event.Receipts) == 0 {
-		return issuers
+		return issuers, sources
 	}
 	owner, isSale := &event.Receipts[0].State.Owner, false
 	for index := range event.Inputs {
 		isSale = isSale || event.Inputs[index].OwnerPrefix != [12]byte(owner[:])
+		sources.Add(event.Inputs[index].Source)
 	}
 	for index := range event.Receipts {
 		state := &event.Receipts[index].State
 		isSale, issuers = isSale || state.Owner != *owner, issuers.Union(state.Backing.Issuers())
 	}
 	if !isSale {
-		return label.Set{}
+		return label.Set{}, label.Set{}
 	}
-	return issuers
+	return issuers, sources
 }
 
 // channelReport is one replica's latest answer to api.QueryChannels.
@@ -82,32 +83,52 @@ type undeliveredSale struct {
 	// sentCounts holds each destination replica's first answer that covers the settling block, if hasSentCounts.
 	sentCounts    [proof.ReplicaCount][]uint64
 	hasSentCounts [proof.ReplicaCount]bool
+	// acceptsSources means that result.awaitedSources can replace the issuers.
+	acceptsSources bool
 }
 
 // removeInformedIssuers removes the issuers that no longer need a wait from s.result.awaitedIssuers.
 func (s *undeliveredSale) removeInformedIssuers(reports *channelReports) {
-	header := &s.result.outcome.certified.Header
+	result, header := &s.result, &s.result.outcome.certified.Header
 	destination := &reports[header.Ledger]
 	for index := range destination {
-		if result := &destination[index].result; !s.hasSentCounts[index] && result.Height >= header.Height {
-			s.sentCounts[index], s.hasSentCounts[index] = result.SentCounts, true
+		if report := &destination[index].result; !s.hasSentCounts[index] && report.Height >= header.Height {
+			s.sentCounts[index], s.hasSentCounts[index] = report.SentCounts, true
 		}
 	}
-	isExempt := hasHonestMatch(func(index int) bool {
-		isFast := s.hasSentCounts[index] && !destination[index].result.RequireConfirmed && !s.result.operation.isConfirmedMode
-		return isFast || destination[index].rejectedAt > s.startedAt
-	})
-	for issuer := range s.result.awaitedIssuers.All() {
+	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
+	s.acceptsSources = !result.operation.isConfirmedMode && !result.awaitedSources.Contains(header.Ledger) &&
+		hasHonestMatch(func(index int) bool { return s.hasSentCounts[index] && !destination[index].result.RequireConfirmed })
+	isEarlierRelease := hasHonestMatch(func(index int) bool { return destination[index].rejectedAt > s.startedAt })
+	if isEarlierRelease || s.acceptsSources && s.selectUninformed(reports, result.awaitedSources).IsEmpty() {
+		result.awaitedIssuers = label.Set{}
+	}
+	result.awaitedIssuers = s.selectUninformed(reports, result.awaitedIssuers)
+}
+
+// selectUninformed returns those of receivers that may lack the destination's messages up to the settling block.
+func (s *undeliveredSale) selectUninformed(reports *channelReports, receivers label.Set) (uninformed label.Set) {
+	header := &s.result.outcome.certified.Header
+	for receiver := range receivers.All() {
 		isDelivered := func(senderIndex int) bool {
-			return getPeerValue(destination[senderIndex].result.AcknowledgedHeights, issuer) >= header.Height ||
+			return getPeerValue(reports[header.Ledger][senderIndex].result.AcknowledgedHeights, receiver) >= header.Height ||
 				s.hasSentCounts[senderIndex] && hasHonestMatch(func(index int) bool {
-					return getPeerValue(reports[issuer][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], issuer)
+					return getPeerValue(reports[receiver][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], receiver)
 				})
 		}
-		if isExempt || hasHonestMatch(isDelivered) {
-			s.result.awaitedIssuers.Remove(issuer)
+		if !hasHonestMatch(isDelivered) {
+			uninformed.Add(receiver)
 		}
 	}
+	return uninformed
+}
+
+func (s *undeliveredSale) listPolledLedgers() label.Set {
+	polled := s.result.awaitedIssuers.Union(label.NewSet(s.result.outcome.certified.Header.Ledger))
+	if s.acceptsSources {
+		return polled.Union(s.result.awaitedSources)
+	}
+	return polled
 }
 
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
@@ -128,8 +149,9 @@ func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports) bool 
 	if result.err == nil && result.operation.Context.Err() == nil {
 		return false
 	}
-	result.outcome = Outcome{OrderID: result.outcome.OrderID, Cause: fmt.Errorf("%w: %s has settled the order, but its issuer %s has not recorded the settlement yet",
-		ErrUnavailable, c.Manifest().DescribeLedger(destination), c.Manifest().DescribeLedger(result.awaitedIssuers.First()))}
+	result.outcome = Outcome{OrderID: result.outcome.OrderID, Reference: result.outcome.Reference, IsSearchUnverified: result.outcome.IsSearchUnverified}
+	result.outcome.Cause = fmt.Errorf("%w: %s has settled the order, but its issuer %s has not recorded the settlement yet",
+		ErrUnavailable, c.Manifest().DescribeLedger(destination), c.Manifest().DescribeLedger(result.awaitedIssuers.First()))
 	return true
 }
 
@@ -145,6 +167,10 @@ type saleQueue struct {
 
 // finishAfterDelivery completes the call of result once its issuers have the sale. The call counts toward MaxInFlight until then.
 func (c *Client) finishAfterDelivery(result *outcomeResult) {
+	if result.awaitedIssuers.IsEmpty() {
+		result.operation.done(result.outcome, nil)
+		return
+	}
 	c.inFlight.Add(1)
 	queue := &c.sales
 	queue.mutex.Lock()
@@ -183,7 +209,7 @@ func (c *Client) monitorSales() {
 				result.operation.done(result.outcome, result.err)
 				return true
 			}
-			for ledger := range result.awaitedIssuers.Union(label.NewSet(result.outcome.certified.Header.Ledger)).All() {
+			for ledger := range sale.listPolledLedgers().All() {
 				polled.Add(ledger)
 				newestStart[ledger] = sale.startedAt
 			}

@@ -30,18 +30,27 @@ func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
 			}
 		}, Saved},
 		"acknowledged":     {func(_ proof.ReplicaID, result *api.ChannelsResult) { result.AcknowledgedHeights = []uint64{height} }, Saved},
-		"fast destination": {func(_ proof.ReplicaID, result *api.ChannelsResult) { result.RequireConfirmed = false }, Saved},
+		"fast destination": {func(_ proof.ReplicaID, result *api.ChannelsResult) { result.RequireConfirmed = false }, Pending},
+		"only the source has it": {func(_ proof.ReplicaID, result *api.ChannelsResult) {
+			result.AcknowledgedHeights = []uint64{thirdLedger: height}
+		}, Pending},
+		"only the source has it, from a fast destination": {func(replica proof.ReplicaID, result *api.ChannelsResult) {
+			result.RequireConfirmed, result.SentCounts = false, []uint64{sourceLedger: sentCount, thirdLedger: sentCount}
+			if replica.Ledger == thirdLedger {
+				result.AppliedCounts[destinationLedger] = sentCount
+			}
+		}, Saved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
 			request := network.scriptReplies(t, destinationLedger, func(r reply) {
-				r.settled.Inputs = []message.SettledInput{{OwnerPrefix: [12]byte{9}, OutputCount: 1}}
+				r.settled.Inputs = []message.SettledInput{{OwnerPrefix: [12]byte{9}, Source: thirdLedger, OutputCount: 1}}
 				r.certifyEvent(r.Ledger, r.settled)
 			})
 			script := *network.script.Load()
 			script.getChannels = func(replica proof.ReplicaID) api.ChannelsResult {
-				result := api.ChannelsResult{Height: height, SentCounts: []uint64{sentCount}, AppliedCounts: []uint64{0, sentCount - 1}, RequireConfirmed: true}
+				result := api.ChannelsResult{Height: height, SentCounts: []uint64{sentCount, 0, sentCount}, AppliedCounts: []uint64{0, sentCount - 1}, RequireConfirmed: true}
 				test.editResult(replica, &result)
 				return result
 			}

@@ -25,8 +25,9 @@ type outcomeResult struct {
 	err     error
 	// operation is set once the result completes it.
 	operation *operation
-	// awaitedIssuers must have the settlement before the caller gets Saved.
-	awaitedIssuers label.Set
+	// awaitedIssuers must have the settlement before the caller gets Saved. For a fast
+	// order at a fast destination, awaitedSources suffice unless they include the destination.
+	awaitedIssuers, awaitedSources label.Set
 }
 
 func (r *outcomeResult) finishCall(c *Client) {
@@ -37,11 +38,15 @@ func (r *outcomeResult) finishCall(c *Client) {
 		c.limiter.ReleasePermit(now, r.operation.permit, r.outcome.IsRecorded())
 	}
 	r.outcome.Reference, r.outcome.IsSearchUnverified = r.operation.reference, r.operation.isSearchUnverified
-	if r.err == nil && r.operation.isOrder && !r.awaitedIssuers.IsEmpty() {
+	switch {
+	case r.err != nil || !r.operation.isOrder || r.outcome.Status != Saved || c.ignoresRetirements:
+		r.operation.done(r.outcome, r.err)
+	case c.hasRecentReport(r.outcome.certified.Header.Ledger):
 		c.finishAfterDelivery(r)
-		return
+	default:
+		c.inFlight.Add(1)
+		go c.finishAfterRetirementCheck(new(*r))
 	}
-	r.operation.done(r.outcome, r.err)
 }
 
 type verifiedHeader struct {
@@ -98,9 +103,8 @@ func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []outcomeResu
 	for index, response := range responses {
 		result := &v.results[index]
 		result.outcome, result.err = v.verifyEvent(response, leaves[index])
-		result.awaitedIssuers = label.Set{}
 		if result.outcome.Status == Saved {
-			result.awaitedIssuers = listSaleIssuers(&v.event)
+			result.awaitedIssuers, result.awaitedSources = listSaleLedgers(&v.event)
 			result.awaitedIssuers.Remove(result.outcome.certified.Header.Ledger)
 		}
 	}

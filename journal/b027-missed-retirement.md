@@ -6,8 +6,11 @@
 
 **Fix.** Remaining replicas send the signed retirement every second, and before the gossip answer for which a starting replica waits. The retired ledger commits it, and
 reports it to its clients. Under rules version 3 a block executes it before its orders. Clients keep retirements in their profile, and a repeated command reaches the retired ledger.
-A ledger that reaches no other ledger cannot learn of it, so a client that knows nothing else can still get `SAVED` there.
 
-**Cost.** Each replica dials one replica of each retired ledger, once a second at most.
+A ledger that reaches no other ledger cannot learn of it, and an SDK client that talked only to that ledger still got `SAVED`. A client now asks the other ledgers first, unless one has
+answered within 2 s. **No fix is possible** if it reaches none: for the client and the ledger, that is the same as an outage of all others, in which receipts that do not depend on them must keep moving.
+A sale of another issuer's metal is `PENDING` even then (B84).
 
-**Tests.** `TestLedgerLearnsOfARetirementThatItMissed`, `TestRetirementIsKeptInTheProfile`.
+**Cost.** Each replica dials one replica of each retired ledger, once a second at most. A client that uses one ledger also connects to the others, and its first `SAVED` waits 3 s if all of them are down.
+
+**Tests.** `TestLedgerLearnsOfARetirementThatItMissed`, `TestRetirementIsKeptInTheProfile`, `TestOrderAtARetiredLedgerThatIsCutOffIsNotSaved`. `TestRetiredLedgerThatStaysCutOffSavesNoOrder` is expected to fail.

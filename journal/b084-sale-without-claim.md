@@ -7,12 +7,15 @@ remaining ledgers are identical whether the destination saved or refused. `--und
 
 **Fix.** The SDK, and so the command line and the gateway, reports a sale as `SAVED` only once each issuer has committed the destination's messages up to the
 settling block (`client/sale_delivery.go`). An issuer that has sealed the destination reports no applied messages and sends it no acknowledgement. So a retired
-ledger that is cut off can no longer get such a sale reported either.
+ledger that is cut off can no longer get such a sale reported either. A `fast` order to a ledger without `require_confirmed` must not depend on its issuers. For it, the sources' record suffices, which the retirement relays.
 
-**Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll. This was not timed. While an issuer is down, a sale
-of its metal inside a ledger settles, but is `PENDING`.
+**Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll, also at a fast destination. COSTLINE
+While an issuer is down, a sale of its metal inside a ledger settles, but is `PENDING`.
 
-**Not covered.** A `fast` order at a ledger without `require_confirmed`, and a destination or client of an earlier release. Reads and feeds show a sale before it is `SAVED`.
-A retired ledger that is cut off still gets `SAVED` for its own metal and for orders that keep the owner.
+**No fix is possible** for the rest. A client of an earlier release cannot be changed, and a destination of one has no query for its channels. An unconfirmed input that has passed through
+the retired ledger can depend on statements that only that ledger had; waiting for them is `require_confirmed`, which the destination's operator has turned off. Reads and feeds show a
+sale before it is `SAVED`, because they show the destination's state.
+
+**Open.** An issuer that prunes a sale's record loses the preimage. The metal then stays stranded until its holder's proof is given, which works in any later run. Keeping preimages in the registry was not attempted.
 
 **Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client.

@@ -34,10 +34,10 @@ const basketSize = 50
 
 // retirementParties have separate profiles: authority has only its key, and no certificate.
 type retirementParties struct {
-	holder                               owner
-	operators, authority, auditor, buyer profile
-	buyerKey                             receipt.PublicKey
-	cluster                              *chaos.Cluster
+	holder                    owner
+	authority, auditor, buyer profile
+	buyerKey                  receipt.PublicKey
+	cluster                   *chaos.Cluster
 }
 
 func TestRetirement(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRetirement(t *testing.T) {
 	cluster, err := chaos.StartCluster(t.Context(), operators.directory, options, forkingLedger)
 	requireNoError(t, err)
 	stopDevnetAfterTest(operators, devnet.LoopbackHost)
-	p := retirementParties{holder: operators.newOwner(), operators: operators, authority: newProfile(t), auditor: newProfile(t), buyer: newProfile(t), cluster: cluster}
+	p := retirementParties{holder: operators.newOwner(), authority: newProfile(t), auditor: newProfile(t), buyer: newProfile(t), cluster: cluster}
 	p.authority.runCommand("manifest", "install", operators.joinPath("manifest.json"))
 	oldPath, _ := identity.Profile{Directory: operators.directory}.KeyPath(identity.AuthorityKeyName)
 	newPath, _ := identity.Profile{Directory: p.authority.directory}.KeyPath(identity.AuthorityKeyName)
@@ -95,6 +95,24 @@ func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, desti
 	return request.ID.String()
 }
 
+// sellWithoutDelivery leaves the buyer with a proof of a sale that its issuer lacks, as a client of an earlier release does.
+func (p *retirementParties) sellWithoutDelivery(t *testing.T, state receipt.State) string {
+	config, err := client.LoadConfig(p.buyer.directory)
+	requireNoError(t, err)
+	config.IgnoreRetirements = true
+	sdk, err := client.New(config)
+	requireNoError(t, err)
+	defer sdk.Close()
+	request, err := sdk.BuildTransfer([]receipt.State{state}, state.Controller, p.buyerKey, client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	request.Sign(p.holder.signer)
+	outcome, err := sdk.Submit(newContext(t), request)
+	requireNoError(t, err)
+	_, err = sdk.SaveTradeProof(newContext(t), nil, &outcome)
+	requireNoError(t, err)
+	return request.ID.String()
+}
+
 func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	holder, name := p.holder, fmt.Sprint(destroyedLedger)
 	basket := driver.ListStates(slices.Concat(holder.issueReceipts(0, basketSize/2), holder.issueReceipts(1, basketSize/2)))
@@ -113,11 +131,10 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
 	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+2)
 
-	// Issuer 0 learns of two sales only from a claim and from another ledger's archive. Only a fast ledger reports the first as SAVED.
-	p.operators.runCommand("policy", "set", "--ledger", name, "--require-confirmed=false")
+	// Issuer 0 learns of two sales only from a claim and from another ledger's archive.
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(name), Peers: "0"})
 	requireNoError(t, err)
-	claimedOrderID := p.sellToBuyer(t, stranded[0].State, destroyedLedger)
+	claimedOrderID := p.sellWithoutDelivery(t, stranded[0].State)
 	p.sellToBuyer(t, stranded[1].State, fastLedger)
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: chaos.Selector(name)})
 	requireNoError(t, err)
