@@ -9,7 +9,7 @@ remaining ledgers are identical whether the destination saved or refused. `--und
 settling block (`client/sale_delivery.go`). An issuer that has sealed the destination reports no applied messages and sends it no acknowledgement. So a retired
 ledger that is cut off can no longer get such a sale reported either. A `fast` order to a ledger without `require_confirmed` must not depend on its issuers. For it, the sources' record suffices, which the retirement relays.
 
-**Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll, also at a fast destination. COSTLINE
+**Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll, also at a fast destination. With 4 ledgers at 200/s on an overloaded machine, p99 was 480 to 720 ms, against 480 to 590 ms before (4 runs each). The peak was not timed.
 While an issuer is down, a sale of its metal inside a ledger settles, but is `PENDING`.
 
 **No fix is possible** for the rest. A client of an earlier release cannot be changed, and a destination of one has no query for its channels. An unconfirmed input that has passed through
