@@ -74,7 +74,6 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			addUnread(other, id)
 		}
 	}
-	c.startFaultMonitor()
 	c.RefreshManifest(ctx)
 	addToFrontier(ledger, id)
 	seenEvents := map[string]bool{}
@@ -117,7 +116,6 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 	if !history.Retired.IsEmpty() {
 		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
 	}
-	c.addEventTaint(ctx, history.Events)
 	return history, err
 }
 

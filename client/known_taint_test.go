@@ -34,7 +34,7 @@ func TestEveryViewHasTaintThatControllerOmits(t *testing.T) {
 			switch query.Kind {
 			case api.QueryHeight:
 				return encodeQuery(1)
-			case api.QueryFeed, api.QueryHistory:
+			case api.QueryFeed:
 				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: settled.AppendTo(nil)}}})
 			}
 			return encodeQuery(api.Suspects{})
@@ -63,15 +63,8 @@ func TestEveryViewHasTaintThatControllerOmits(t *testing.T) {
 		page, err = c.ReadFeed(failFastContext, Owner{PublicKey: view.State.Owner}, label.NewSet(destinationLedger), nil)
 		requireNoError(t, cmp.Or(err, ctx.Err()))
 	}
-	var history History
-	for len(history.Events) == 0 {
-		history, err = c.GetHistory(ctx, destinationLedger, view.State.ID)
-		requireNoError(t, cmp.Or(err, ctx.Err()))
-	}
-	for name, event := range map[string]Event{"feed": page.Events[0], "history": history.Events[0]} {
-		if taint := event.Details.Receipts[0].TaintedBy; !taint.Contains(sourceLedger) {
-			t.Errorf("the receipt in the %s is tainted by %v, expected the issuer", name, taint)
-		}
+	if taint := page.Events[0].Details.Receipts[0].TaintedBy; !taint.Contains(sourceLedger) {
+		t.Errorf("the receipt in the feed is tainted by %v, expected the issuer", taint)
 	}
 }
 
