@@ -26,3 +26,4 @@ To refute either, name a message that differs between the two runs.
 ## Not attempted
 
 A liar's flood of suspects delays its own mark by about a second each, and a lagging feed slows all investigations. Faster searches have overloaded honest replicas before (challenges.md).
+`TestDecoyConflictsDelayNoMark` is expected to fail.

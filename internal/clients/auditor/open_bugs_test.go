@@ -2,6 +2,8 @@ package auditor
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
@@ -43,5 +45,24 @@ func TestInventedArrivalInAFeedHidesNoVersionGap(t *testing.T) {
 		if count := len(tracked.paths.broken); count != 1 {
 			t.Errorf("broken path count is %d, expected 1", count)
 		}
+	})
+}
+
+func TestDecoyConflictsDelayNoMark(t *testing.T) {
+	const decoyCount, timeout = 60, 20 * time.Second
+	knownbug.ExpectFailure(t, "the exporter is not accused", func(t *testing.T) {
+		runWithFakeNetwork(t, "decoys", func(t *testing.T, n *fakeNetwork) {
+			for index := range byte(decoyCount) {
+				n.queueConflict(receipt.ID{2, index})
+			}
+			n.exportTwice(issuedState)
+			n.queueConflict(issuedState.ID)
+			go n.auditor.investigateAuthor(t.Context(), exporter)
+			time.Sleep(timeout)
+			synctest.Wait()
+			if !n.accused.Contains(exporter) {
+				t.Errorf("the exporter is not accused after %v", timeout)
+			}
+		})
 	})
 }
