@@ -41,10 +41,17 @@ func TestDateFormatsOfWarrantNumbersAreRefused(t *testing.T) {
 	}
 }
 
+func TestShortenedWarrantNumbersAreRefused(t *testing.T) {
+	for number, cause := range map[string]string{"2024.10": "number or date format", "+4711": "number or date format", "340123451234567000": "rounded"} {
+		requireRefusal(t, buildFile(columnWarrant, number), cause)
+	}
+}
+
 func TestUnambiguousLayoutsAreAccepted(t *testing.T) {
 	for _, text := range []string{
 		header + "W1,tin,A,1,t,bob,,\nW2,tin,A,1,t,bob",
 		"Report,Stock,Date,2027-01-08,User,bob\nNummer,Ware,Sorte,Menge,Einheit,Halter\n" + buildFile(columnWarrant, "12-2024", "3-1-24"),
+		buildFile(columnWarrant, "3401234512345670", "3401234512345671"),
 		buildFile(columnWarrant, "MAG-12", "2024-17-01"),
 		attributeHeader + "\nW1,tin,A,bob,t,1,MSC,\"Lots\n1, 2, 3, a, b, c, d, e, f\"\nW2,tin,A,bob,t,1,MSC,\n",
 		"remarks," + header + "\"first\nsecond\",W1,tin,A,1,t,bob\n,W2,tin,A,1,t,bob\n",

@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	// numberFormatPattern matches an integer with a zero fraction, grouped digits, or the apostrophe that marks text.
-	numberFormatPattern = compileAlternatives(`\d+[.,]0*`, `\d{1,3}([.,'’ ]\d{2,3})*[.,'’ ]\d{3}([.,]0+)?`, `'.*`)
+	// numberFormatPattern matches a fraction that ends in 0 or a plus sign, which a spreadsheet drops, grouped digits, or the apostrophe that marks text.
+	numberFormatPattern = compileAlternatives(`\d+[.,](\d*0)?`, `\+\d+`, `\d{1,3}([.,'’ ]\d{2,3})*[.,'’ ]\d{3}([.,]0+)?`, `'.*`)
 	dateFormatPattern   = compileAlternatives(
 		`\d\d?[-. ]+`+englishMonths+`([-. ]+\d{2,4})?`, englishMonths+`-\d\d`,
 		`\d\d?[/.]\d\d?[/.]\d{4}`, dayPattern+`[/.]`+dayPattern+`[/.]\d\d`, dayPattern+`(-|\. )`+dayPattern+`(-|\. )`+yearPattern,
@@ -35,6 +35,8 @@ var (
 		localizedMonths+`[-./ ]+(\d\d|(`+dayPattern+`,? )?`+yearPattern+`)`, `\d\d-`+localizedMonths)
 	// timeSuffixPattern does not match a time before a counter, which no spreadsheet writes.
 	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `(:\d\d([.,]\d+)?)?( ?[+-]\d\d|[\pL. ]*([+-]\d\d:?\d\d)?)$`)
+	// A spreadsheet keeps 15 digits of a number. It has not rounded a file that has an exact longer one.
+	roundedNumberPattern, exactNumberPattern = compileAlternatives(`[1-9]\d{14}0+`), regexp.MustCompile(`\b[1-9]\d{14}0*[1-9]\d*\b`)
 	// placeholderPattern matches text that may be a grade, but is no identifier.
 	placeholderPattern = compileAlternatives(`n/a`, `none`, `true`, `false`, `[^\pL\pN]*`)
 )
@@ -51,7 +53,7 @@ func hasDateFormat(cell string) bool {
 
 // CheckIdentifier rejects a warrant number or trade ID that a spreadsheet has probably rewritten, which
 // would count as new and act twice. isLiteral accepts any format; literalOption is how users set it.
-func CheckIdentifier(cell string, isLiteral bool, literalOption string) error {
+func (t *Table) CheckIdentifier(cell string, isLiteral bool, literalOption string) error {
 	if err := CheckMissingValue(cell); err != nil {
 		return err
 	}
@@ -65,6 +67,8 @@ func CheckIdentifier(cell string, isLiteral bool, literalOption string) error {
 		problem = "has lost digits to scientific notation; format the column as text and enter it again"
 	case numberFormatPattern.MatchString(cleaned) || hasDateFormat(cleaned):
 		problem = "has a spreadsheet's number or date format; format the column as text"
+	case roundedNumberPattern.MatchString(cleaned) && !t.hasExactNumber():
+		problem = "may have been rounded to 15 digits; format the column as text and enter it again"
 	case placeholderPattern.MatchString(cleaned):
 		problem = "is a placeholder; enter the number"
 	default:

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -45,6 +46,8 @@ type Table struct {
 	// headerCellCount includes the empty cells after the last name.
 	headerCellCount int
 	body            string
+	// hasExactNumber reports whether body matches exactNumberPattern.
+	hasExactNumber func() bool
 }
 
 func newCSVReader(input io.Reader, separator rune) *csv.Reader {
@@ -74,6 +77,7 @@ func FindTable(text string, schema *Schema) (*Table, error) {
 			candidate := &Table{schema: schema, separator: separator, HeaderRow: number}
 			missing := candidate.parseHeader(text)
 			if len(missing) == 0 {
+				candidate.hasExactNumber = sync.OnceValue(func() bool { return exactNumberPattern.MatchString(candidate.body) })
 				titles, header := strings.TrimSuffix(wholeText, text), strings.TrimSuffix(text, candidate.body)
 				return candidate, cmp.Or(candidate.checkNames(), candidate.checkTitleRows(titles), candidate.checkEnclosedRows(header))
 			}

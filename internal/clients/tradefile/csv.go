@@ -45,6 +45,7 @@ type field struct{ name, cell string }
 
 // rowConverter converts the rows of one file to their JSON form.
 type rowConverter struct {
+	table             *spreadsheet.Table
 	convention        spreadsheet.NumberConvention
 	hasLiteralNumbers bool
 }
@@ -65,7 +66,7 @@ func (o Options) listRows(text string) (sources []source, _ error) {
 		}
 		names = append(names, name)
 	}
-	converter := rowConverter{spreadsheet.NewNumberConvention(o.DecimalMark, "decimal="), o.LiteralNumbers}
+	converter := rowConverter{table, spreadsheet.NewNumberConvention(o.DecimalMark, "decimal="), o.LiteralNumbers}
 	errorCount := 0
 	for row, rowError := range table.IterateRows {
 		if rowError != nil {

@@ -61,6 +61,7 @@ type SnapshotStore interface {
 	CreateDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error)
 	// SetPruneLimit protects the blocks from height on, and from time on, from pruning.
 	SetPruneLimit(height uint64, time int64)
+	SetCompactionPaused(isPaused bool)
 }
 
 // SnapshotterConfig is what NewSnapshotter needs.
@@ -191,6 +192,8 @@ func (s *Snapshotter) resetSchedule() {
 
 // updatePruneLimit also keeps the last period, whose outcomes clients may still retry for.
 func (s *Snapshotter) updatePruneLimit() {
+	// Until the rules change, a replica can return to the first release, which copies only whole blocks.
+	s.config.Store.SetCompactionPaused(s.config.Source.UsesFormatVersion1())
 	s.config.Store.SetPruneLimit(s.config.GetOldestNeededHeight(), int64(s.config.Source.CommittedTime().Add(-s.config.Options.Period)))
 }
 

@@ -33,6 +33,7 @@ func (f *fakeSource) CommittedTime() receipt.Timestamp { return f.blockTime }
 func (f *fakeSource) LogBytes() int64                  { return f.logBytes }
 func (*fakeSource) SetPruneLimit(uint64, int64)        {}
 func (f *fakeSource) UsesFormatVersion1() bool         { return !f.isIncremental }
+func (*fakeSource) SetCompactionPaused(bool)           {}
 func (*fakeSource) Close() error                       { return nil }
 
 func (*fakeSource) ReadEntry(uint64) (storagetypes.Entry, error) { return storagetypes.Entry{}, nil }
