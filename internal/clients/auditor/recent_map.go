@@ -36,8 +36,8 @@ func (m *recentMap[V]) setValue(key uint64, value V, isOld bool) {
 	delete(m.previous, key)
 	if len(m.current) >= m.capacity/2 {
 		m.evictedCount += uint64(len(m.previous))
-		m.current, m.previous = m.previous, m.current
-		clear(m.current)
+		// A cleared map keeps its tables, and each refill splits more of them.
+		m.current, m.previous = map[uint64]V{}, m.current
 		delete(m.previous, key)
 	}
 	m.current[key] = value

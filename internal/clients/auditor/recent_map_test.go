@@ -1,0 +1,29 @@
+package auditor
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestFullRecentMapStopsGrowing(t *testing.T) {
+	// A generation fills the runtime's hash tables almost to the load at which they split.
+	const generationSize, generationCount = 64 * 855, 40
+	measureHeap := func() float64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc)
+	}
+	emptyBytes, entries, key := measureHeap(), newRecentMap[versionRange](2*generationSize), uint64(0)
+	addGenerations := func(count int) (usedBytes float64) {
+		for range count * generationSize {
+			key++
+			entries.addKey(key)
+		}
+		return measureHeap() - emptyBytes
+	}
+	fullBytes := addGenerations(2)
+	if laterBytes := addGenerations(generationCount); laterBytes > 1.3*fullBytes {
+		t.Errorf("%d entries take %.0f bytes after %d generations, expected about the first %.0f", entries.countEntries(), laterBytes, generationCount, fullBytes)
+	}
+}
