@@ -93,6 +93,8 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			return nil, errNotReceived
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
+		case isDecided && errors.Is(err, ErrUnavailable):
+			return nil, err
 		case isDecided:
 			return nil, fmt.Errorf("%w: ledger %d has an outcome for order %v, but not the order that names its destination", ErrPruned, ledger, id)
 		}

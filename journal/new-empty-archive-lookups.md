@@ -13,6 +13,7 @@
 | First height for a retirement | The run skipped the blocks as pruned. | 1 during a copy |
 | Migration of warrant numbers | Gaps were reported, which an operator could accept. | The pass is repeated, and issuance stays paused. |
 | The signed order of a trade proof | "Not found" for a saved order whose source had pruned it | `ErrPruned` |
+| The request of a decided order, at a ledger that `fail_fast` had skipped | "Pruned" | `ErrUnavailable` |
 | The latest certificate of an adopted ledger | None | [Its height](b086-reverted-and-adopted-directories.md) |
 
 These needed no change. Activity reports assume an event unless the archive disproves it. Settlement heights fall back to the destination's records, and issuance digests to a
@@ -21,4 +22,4 @@ history. A challenge is answered with "no arrival" only from a complete search. 
 **Cost:** Those queries wait for the copy if fewer than two replicas have the blocks. The decisions query searches the index twice.
 
 **Tests:** `TestMissingBlocksAreUnavailableDuringAHistoryCopy`, `TestFirstHeightShowsNoPruningDuringAHistoryCopy`, `TestIncompleteIndexGivesNoEmptyListOfDecisions`,
-`TestMigrationReportsNoGapDuringAHistoryCopy`, `TestFetchedTradeProofVerifies`.
+`TestMigrationReportsNoGapDuringAHistoryCopy`, `TestFetchedTradeProofVerifies`, `TestSkippedLedgerDoesNotMakeARequestPruned`.

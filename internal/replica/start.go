@@ -53,7 +53,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		IsDiskCongested: config.IsDiskCongested, GetIdleCPURatio: config.GetIdleCPURatio, Options: options.Snapshot,
 	})
 	r.loader = statesync.NewLoader(r.loop, statesync.LoaderConfig{
-		Target: r.engine, Store: store, Snapshotter: r.snapshotter, Keyring: config.Keyring, Verifier: config.Verifier,
+		Target: r.engine, Store: store, Snapshotter: r.snapshotter, Keyring: config.Keyring, Verifier: config.Verifier, Signer: config.Signer,
 		BeforeInstall: func() { r.core.RevertExecution() }, AfterInstall: r.adoptSnapshot,
 		FrameKind: FrameSnapshot, MaxLagBlocks: options.Snapshot.MaxLagBlocks,
 	})

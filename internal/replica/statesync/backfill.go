@@ -22,7 +22,7 @@ func IsSegmentFull(entryCount, sizeBytes int) bool {
 
 // backfill fills the highest gap of the archive from its end, in rounds. One peer
 // sends entries and the others their digests. Without a second peer, the entries must be
-// proven by their headers, which is impossible for compact blocks of earlier rules.
+// proven by their headers or, if they are compact blocks of earlier rules, by attestations.
 type backfill struct {
 	*Syncer
 	source  uint8
@@ -51,6 +51,7 @@ type backfillRound struct {
 	count     int
 	startTime clock.Instant
 	entries   []storagetypes.Entry
+	response  *Message // of the source
 	digests   [proof.ReplicaCount][][32]byte
 	// lackingPeers have answered that they do not have height in the requested form.
 	lackingPeers proof.SignerSet
@@ -74,7 +75,7 @@ func (b *backfill) handleResponse(from uint8, response *Message) {
 	case from != b.source && response.Kind == b.selectKind(KindDigests):
 		round.digests[from] = response.Digests
 	case from == b.source && response.Kind == b.selectKind(KindEntries):
-		round.entries = response.Entries[:min(len(response.Entries), round.count)]
+		round.response, round.entries = response, response.Entries[:min(len(response.Entries), round.count)]
 		round.digests[from] = computeDigests(round.entries)
 	default:
 		return
@@ -201,6 +202,9 @@ func (b *backfill) startRound(now clock.Instant, height uint64, count int) {
 		request := &Message{Kind: b.selectKind(KindDigestsRequest), Height: height, Count: uint32(count)}
 		if peer == b.source {
 			request.Kind = b.selectKind(KindEntriesRequest)
+			if b.isCompact && b.mayHaveOneSource() {
+				request.Index = withAttestations
+			}
 		}
 		b.sendRequest(peer, request)
 	}

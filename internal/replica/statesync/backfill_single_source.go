@@ -17,10 +17,28 @@ func (b *backfill) shouldProveEntries(now clock.Instant) bool {
 	return len(round.entries) > 0 && !round.isUnproven && ((round.listResponders()|b.silentPeers).Len() == proof.ReplicaCount-1 || now >= b.computeDeadline())
 }
 
-// proveEntries accepts those entries of the round that their certified headers prove.
+// mayHaveOneSource spares the source the reads for attestations while a second peer confirms its entries.
+func (b *backfill) mayHaveOneSource() bool {
+	return b.failureCount > 0 || (b.silentPeers|b.peersWithoutCompact).Len() >= proof.ReplicaCount-attestationQuorum
+}
+
+// verifyAttestations is safe on any thread.
+func (s *Syncer) verifyAttestations(source uint8, response *Message, entries []storagetypes.Entry) []storagetypes.Entry {
+	if s.attester == nil || !entries[0].IsCompact {
+		return nil
+	}
+	entries = s.attester.selectAttestedEntries(source, response, entries)
+	if s.host.VerifyCertificates(entries) != nil {
+		return nil
+	}
+	return entries
+}
+
+// proveEntries accepts those entries of the round that attestations or their certified headers prove.
 func (b *backfill) proveEntries(roundDuration time.Duration) {
 	round, later := b.round, b.verified
-	entries := round.entries
+	source, response, received := b.source, round.response, round.entries
+	var entries []storagetypes.Entry
 	readLaterEntry := func(height uint64) (storagetypes.Entry, error) {
 		if len(later) > 0 && height <= later[0].Height {
 			return later[later[0].Height-height], nil
@@ -28,7 +46,12 @@ func (b *backfill) proveEntries(roundDuration time.Duration) {
 		return b.store.ReadEntry(height)
 	}
 	b.isBusy = true
-	b.host.RunInBackground(func() { entries = b.host.SelectProvenEntries(round.height, entries, readLaterEntry) }, func(clock.Instant) {
+	b.host.RunInBackground(func() {
+		entries = b.verifyAttestations(source, response, received)
+		if len(entries) == 0 {
+			entries = b.host.SelectProvenEntries(round.height, received, readLaterEntry)
+		}
+	}, func(clock.Instant) {
 		b.isBusy, round.isUnproven = false, len(entries) == 0
 		if !round.isUnproven {
 			b.finishRound(entries, roundDuration)

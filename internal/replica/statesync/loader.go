@@ -26,6 +26,7 @@ type SnapshotTarget interface {
 // LoaderStore is the disk that a Loader reads from.
 type LoaderStore interface {
 	Store
+	AttestationStore
 	// DiscardSnapshot removes the latest snapshot.
 	DiscardSnapshot() error
 	// SkipToEntry durably commits entry and leaves a gap below it.
@@ -51,6 +52,7 @@ type LoaderConfig struct {
 	Snapshotter *Snapshotter
 	Keyring     *proof.Keyring
 	Verifier    signing.Verifier
+	Signer      signing.Signer
 	// BeforeInstall and AfterInstall surround the installation of a snapshot from peers.
 	// BeforeInstall must revert any uncommitted block.
 	BeforeInstall, AfterInstall func()
@@ -75,6 +77,7 @@ type Loader struct {
 func NewLoader(loop *eventloop.Loop, config LoaderConfig) *Loader {
 	l := &Loader{loop: loop, config: config}
 	l.syncer = New(loop.ID().Index, config.Store, syncerHost{l})
+	l.syncer.attester = &attester{loop.ID(), config.Store, config.Keyring, config.Signer, config.Verifier}
 	return l
 }
 

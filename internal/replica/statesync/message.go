@@ -34,6 +34,7 @@ const (
 	KindDigests // Height, Digests
 
 	// The four kinds above are for whole entries, which only the log has. These are for compact ones.
+	// A request for entries with Index withAttestations also gets those of attachAttestations, in Digests and Data.
 	KindCompactEntriesRequest
 	KindCompactEntries
 	KindCompactDigestsRequest
@@ -44,8 +45,14 @@ const (
 	KindFragmentRequest
 	KindFragment // Height, Digests, Index, Count, Data
 
-	lastKind = KindFragment
+	// KindAttestationRequest asks for a signature of the window that ends at Height.
+	KindAttestationRequest
+	KindAttestation // Height, and Data unless the replica lacks a block
+
+	lastKind = KindAttestation
 )
+
+const withAttestations = 1
 
 // Limits of a Message.
 const (

@@ -112,6 +112,11 @@ func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotRead
 	switch {
 	case request.Kind == KindEntriesRequest || request.Kind == KindCompactEntriesRequest:
 		response.Entries = s.readEntries(request)
+		if request.Kind == KindCompactEntriesRequest && request.Index == withAttestations && s.attester != nil {
+			s.attester.attachAttestations(response)
+		}
+	case request.Kind == KindAttestationRequest && s.attester != nil:
+		response.Data = s.attester.signWindow(request.Height)
 	case request.Kind == KindDigestsRequest || request.Kind == KindCompactDigestsRequest:
 		response.Digests = computeDigests(s.readEntries(request))
 	case request.Kind == KindChunkRequest && len(request.Digests) > 0:

@@ -75,12 +75,15 @@ type Syncer struct {
 	backfill  backfill
 	repair    entryRepair
 	forkCheck forkCheck
+	// attester is nil without a Loader.
+	attester  *attester
+	collector attestationCollector
 }
 
 // New returns the Syncer of the replica at ownIndex.
 func New(ownIndex uint8, store Store, host Host) *Syncer {
 	s := &Syncer{ownIndex: ownIndex, store: store, host: host}
-	s.fetcher.Syncer = s
+	s.fetcher.Syncer, s.collector.Syncer = s, s
 	s.backfill = backfill{Syncer: s, source: s.selectNextPeer(ownIndex), timeout: minRequestTimeout}
 	return s
 }
@@ -103,6 +106,8 @@ func (s *Syncer) HandleMessage(now clock.Instant, from uint8, encoded []byte) {
 		s.backfill.handleResponse(from, message)
 		s.handleForkCheckResponse(from, message)
 		s.handleRepairResponse(from, message)
+	case KindAttestation:
+		s.collector.handleAttestation(now, from, message)
 	case KindFragmentRequest:
 		s.handleFragmentRequest(now, from, message)
 	case KindFragment:
@@ -119,7 +124,8 @@ func (s *Syncer) Advance(now clock.Instant, minSnapshotHeight uint64) (clock.Ins
 	if s.err != nil {
 		return clock.Never, s.err
 	}
-	return min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, s.store.CommittedHeight()), s.backfill.advanceBackfill(now)), nil
+	next := min(s.expireLeases(now), s.fetcher.advanceFetch(now, minSnapshotHeight, s.store.CommittedHeight()))
+	return min(next, s.backfill.advanceBackfill(now), s.collector.advanceCollection(now)), nil
 }
 
 // Progress reports on the snapshot that is being fetched. Without one, height is 0.

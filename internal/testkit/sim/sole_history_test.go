@@ -5,6 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // restartWithoutFiles removes the node's files whose names end in suffix.
@@ -25,20 +29,23 @@ func (s scenario) removeFiles(nodes []*Node, suffix string) {
 	}
 }
 
+func (s scenario) removeArchivesAndAwaitCopy(nodes []*Node) {
+	s.restartWithoutFiles(nodes, ".archive")
+	s.WaitUntil(time.Minute, func() error {
+		for _, node := range nodes {
+			if firstHeight, _ := node.store.FirstHeight(); firstHeight != 1 {
+				return fmt.Errorf("the history of replica %s starts at height %d, expected 1", node, firstHeight)
+			}
+		}
+		return nil
+	})
+}
+
 func TestHistoryOfOneReplicaIsCopied(t *testing.T) {
 	runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
 		s.issueToSource()
 		s.compactHistory(source)
-		nodes := s.Replicas(source)[1:]
-		s.restartWithoutFiles(nodes, ".archive")
-		s.WaitUntil(time.Minute, func() error {
-			for _, node := range nodes {
-				if firstHeight, _ := node.store.FirstHeight(); firstHeight != 1 {
-					return fmt.Errorf("the history of replica %s starts at height %d, expected 1", node, firstHeight)
-				}
-			}
-			return nil
-		})
+		s.removeArchivesAndAwaitCopy(s.Replicas(source)[1:])
 		s.checkArchives(source)
 		s.expect(s.Coverage["archive.RestoredProof"] > 0, "no replica has a delivery without its proof")
 	})
@@ -70,4 +77,47 @@ func TestArchiveReplacesLostSnapshots(t *testing.T) {
 			})
 		}
 	}
+}
+
+// createUpgradedHistory compacts blocks of the source under rules version 2, and then under the latest.
+func createUpgradedHistory(t *testing.T) scenario {
+	upgradeAt := receipt.Never
+	s := newScenarioWithRules(t, DefaultOptions(1).WithFrequentCompactions(), func(block ledger.BlockContext) uint8 {
+		if block.Time < upgradeAt {
+			return 2
+		}
+		return block.RulesVersion
+	})
+	s.issueToSource()
+	for range 2 {
+		s.compactHistory(source)
+	}
+	upgradeAt = s.Now()
+	s.compactHistory(source)
+	s.RunFor(15 * time.Second)
+	return s
+}
+
+func TestHistoryOfEarlierRulesIsCopiedFromOneReplica(t *testing.T) {
+	for _, replacesKeys := range []bool{false, true} {
+		s := createUpgradedHistory(t)
+		nodes := s.Replicas(source)[1:]
+		for index := 0; replacesKeys && index < len(nodes); index++ {
+			s.expectSaved(s.Await(s.RotateKeys(nodes[index])))
+			s.RunFor(15 * time.Second)
+		}
+		s.removeArchivesAndAwaitCopy(nodes)
+		s.checkArchives(source)
+		err := s.Finish()
+		s.expect(err == nil, "%v", err)
+	}
+}
+
+func TestUnattestedHistoryIsCopiedFromOneReplica(t *testing.T) {
+	knownbug.ExpectFailure(t, "starts at height [0-9]+, expected 1", func(t *testing.T) {
+		s := createUpgradedHistory(t)
+		s.restartWithoutFiles(s.Replicas(source)[:1], "ATTESTATIONS")
+		s.removeArchivesAndAwaitCopy(s.Replicas(source)[1:])
+		s.expect(s.Err() == nil, "%v", s.Err())
+	})
 }
