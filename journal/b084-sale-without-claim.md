@@ -18,4 +18,4 @@ sale before it is `SAVED`, because they show the destination's state.
 
 **Open.** An issuer that prunes a sale's record loses the preimage. The metal then stays stranded until its holder's proof is given, which works in any later run. Keeping preimages in the registry was not attempted.
 
-**Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client.
+**Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client. `TestRetirementReturnsAPrunedSaleWithoutAClaim` is expected to fail.
