@@ -1,6 +1,6 @@
 # B86: reverted images and wrong commands undo saved orders (partly fixed)
 
-**Found by:** a review of the documented limits. Causes 3 and 4 were found by reading the code for this fix.
+**Found by:** a review of the documented limits. Causes 3 and 4 were found by reading the code for this fix. An independent test also showed cause 4 on real processes, with a receipt saved to two buyers.
 
 **Symptom:** Replicas sign again on an older state after a revert of their machine images, after `--new-ledger` on three of them, or after `adopt` with too low
 a height. On real processes, three recreated replicas issued a warrant a second time. During a rebuild on copies, `adopt` said to start the replicas.
@@ -10,7 +10,7 @@ a height. On real processes, three recreated replicas issued a warrant a second 
 | 1. The mark was not synced, and `adopt` ignored an archive that was ahead of the log. | The mark is synced. `adopt` and `rebuild` refuse such a log, and print instructions that hold for every procedure. | `TestAdoptionRefusesLogBelowKeptArchive`, `TestRebuildRefusesArchiveAheadOfIntactDisks` |
 | 2. Two peers sufficed for a first start. | A directory from `replica create --new-ledger` needs all three. A devnet generates its keys, so two still suffice there. | `TestThreeRecreatedReplicasStartNoSecondChain` |
 | 3. After an outage, the 2 s for other ledgers could pass before the network was up. The first answer then sufficed. A resumed memory image did not wait for the rest at all. | The replica polls all ledgers, and waits 5 s from the first answer. Only an answer to its own poll counts. | `TestOldImagesWaitForAllLedgersAfterTheFirstAnswer`, `TestClockStepWaitsForAllLedgers` |
-| 4. A restarted ledger that had pruned its latest certificate of the adopted one answered as if it had none. | It reports the height from its channel state, and the adoption waits. | `TestAdoptionHearsOfBlocksWhoseCertificateIsPruned` |
+| 4. A restarted ledger that had pruned its latest certificate of the adopted one answered as if it had none. | A replica saves pruned certificates in a file. Without one, it reports the height from its channel state, and an adoption waits. | `TestRevertedImagesGetAPrunedCertificate`, `TestAdoptionHearsOfBlocksWhoseCertificateIsPruned` |
 
 **Cost:** That of [the synced mark](b088-erased-last-sync.md). A silent replica blocks the first start of its ledger, which then has no receipts. While another ledger
 is down, a ledger resumes 5 s later after a long outage or a clock step. A ledger that reports a false height blocks an adoption, as a silent one does, until `--skip-ledger`.

@@ -114,7 +114,7 @@ so a protocol that prevents it must also block that run.
 - **Two or more machines are reverted to images, with their marks.** Every byte that they can read equals that of an ordinary restart at the earlier time.
   Only another party can know better, and waiting for all of them would stop a ledger whenever any other is down. A hardware counter would
   detect it, and is not portable.
-- **`--new-ledger` on three replicas of an existing ledger, or `replica adopt` with a false height.** The operator asserts the one fact that no disk has any more.
+- **`--new-ledger` on all four replicas of an existing ledger, or `replica adopt` with a false height.** The operator asserts the one fact that no disk has any more.
 - **A retirement undoes an order that only the destroyed ledger knew to be saved.** The issuers hold the same messages whether it settled or refused.
   The buyer's proof is the only other record, and is accepted as a claim.
 - **A client misses a taint while every ledger with the evidence is unreachable.** That equals an outage without evidence. A read that waited for

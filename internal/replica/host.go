@@ -25,6 +25,7 @@ type Store interface {
 	consensus.Log
 	query.Store
 	upgrade.Store
+	detection.Store
 	statesync.SnapshotStore
 	statesync.LoaderStore
 	statesync.RepairStore

@@ -88,7 +88,7 @@ type Config struct {
 	Engine        Engine
 	Ledger        Ledger
 	Channels      Channels
-	Store         archive.Store
+	Store         Store
 	Keyring       *proof.Keyring
 	Signer        signing.Signer
 	VerifyAuditor challenge.AuditorVerifier
@@ -129,6 +129,7 @@ type Detector struct {
 	refusedForwards map[forwardID]bool
 	manifestVersion uint64
 	submittedAt     clock.Instant
+	savedHeads      savedHeads
 }
 
 // New returns a Detector that knows the other ledgers' headers in the latest blocks.
@@ -151,12 +152,12 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {
-		// Without a pruned block, the sender's next delivery starts its chain.
-		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height)
+		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height) // restoreHeads replaces a pruned block.
 		for _, delivery := range deliveries {
 			d.gossip.ObserveDelivery(delivery)
 		}
 	}
+	d.restoreHeads()
 	return d
 }
 
@@ -265,6 +266,7 @@ func (d *Detector) Advance() clock.Instant {
 	d.submittedAt = d.loop.Now()
 	d.updateQuotas()
 	d.logKeyConflicts()
+	d.maybeSaveHeads()
 	d.repeatRetirements()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))

@@ -29,14 +29,16 @@ func TestOldImagesWaitForAllLedgersAfterTheFirstAnswer(t *testing.T) {
 	})
 }
 
-func TestAdoptionHearsOfBlocksWhoseCertificateIsPruned(t *testing.T) {
+// runWithPrunedCertificate calls start once the source is stopped on old volumes, and the
+// destination has pruned its latest certificate of the source.
+func runWithPrunedCertificate(t *testing.T, copyVolumes func(*Node) volumes, start func(s scenario, nodes, receivers []*Node)) {
 	options := DefaultOptions(1).WithFrequentSnapshots()
 	options.Storage.RetentionBytes = 16 << 10
 	runScenario(t, options, func(s scenario) {
 		nodes, copies := s.Replicas(source), map[*Node]volumes{}
 		state := s.issueReceipt(source)
 		s.RunFor(5 * time.Second)
-		ApplyToNodes(nodes, func(node *Node) { copies[node] = node.copyVolumes() })
+		ApplyToNodes(nodes, func(node *Node) { copies[node] = copyVolumes(node) })
 		s.moveReceipt(state, destination)
 		s.RunFor(5 * time.Second)
 		swapVolumes(nodes, copies)
@@ -46,12 +48,25 @@ func TestAdoptionHearsOfBlocksWhoseCertificateIsPruned(t *testing.T) {
 			s.Issue(destination, 20)
 			s.RunFor(time.Second)
 		}
-		ApplyToNodes(receivers, (*Node).Kill)
-		ApplyToNodes(receivers, (*Node).Start)
-		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
+		s.RunFor(5 * time.Second)
+		start(s, nodes, receivers)
 		s.expectNeverReady(nodes, 10*time.Second)
 		swapVolumes(nodes, copies)
 		ApplyToNodes(nodes, (*Node).Start)
+	})
+}
+
+func TestAdoptionHearsOfBlocksWhoseCertificateIsPruned(t *testing.T) {
+	runWithPrunedCertificate(t, (*Node).copyVolumes, func(s scenario, nodes, receivers []*Node) {
+		s.restartWithoutFiles(receivers, "HEADS")
+		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
+	})
+}
+
+func TestRevertedImagesGetAPrunedCertificate(t *testing.T) {
+	runWithPrunedCertificate(t, (*Node).snapshotVolumes, func(_ scenario, nodes, receivers []*Node) {
+		ApplyToNodes(receivers, (*Node).Kill)
+		ApplyToNodes(slices.Concat(receivers, nodes), (*Node).Start)
 	})
 }
 
