@@ -16,7 +16,7 @@ const largeOrderInputCount = 40
 type shedError label.LedgerID
 
 func (e shedError) Error() string {
-	return fmt.Sprintf("%v: this client's orders queue for longer than MaxQueueDelay at ledger %d; this attempt sent nothing, and can be repeated",
+	return fmt.Sprintf("%v: this client's orders queue for longer than MaxQueueDelay or their lifetime allows at ledger %d; this attempt sent nothing, and can be repeated",
 		ErrOverloaded, label.LedgerID(e))
 }
 
@@ -34,6 +34,7 @@ func (r *Request) getLimiterRoute() (route tracking.Route, isOrder bool) {
 	}
 	route.Ledgers = [...]label.LedgerID{source, r.Order.Header.Destination, issuer}
 	route.IsLarge = r.Order.InputCount() > largeOrderInputCount
+	route.Lifetime = time.Until(r.Order.Header.Deadline.Time())
 	return route, true
 }
 

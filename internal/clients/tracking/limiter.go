@@ -13,6 +13,8 @@ type Route struct {
 	Ledgers [roleCount]label.LedgerID
 	// IsLarge orders wait in queues of their own at the source.
 	IsLarge bool
+	// Lifetime is the time left until the order's deadline, or 0 if that is unknown.
+	Lifetime time.Duration
 }
 
 const (
@@ -48,6 +50,7 @@ type Permit struct {
 	admittedAt  time.Duration
 	route       Route
 	isEvaluated [roleCount]bool
+	sequences   [roleCount]uint64
 }
 
 func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
@@ -76,7 +79,7 @@ func (l *Limiter) checkWindows(now time.Duration, route Route) (bottleneck label
 	windows := l.getWindows(route)
 	for role, w := range windows {
 		w.advanceSlots(now)
-		if w.isFull() {
+		if w.isFull() || w.isFullForLifetime(route.Lifetime) {
 			bottleneck, isShed = route.Ledgers[role], true
 		}
 	}
@@ -99,6 +102,7 @@ func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, 
 	permit = Permit{admittedAt: now, route: route}
 	for role, w := range l.getWindows(route) {
 		permit.isEvaluated[role] = w.addOrder(now)
+		permit.sequences[role] = w.lastSequence
 	}
 	return permit, 0, false
 }
@@ -124,6 +128,7 @@ func (l *Limiter) releasePermit(now time.Duration, permit Permit, isMeasured [ro
 		w.removeOrder(permit.admittedAt)
 		if isMeasured[role] {
 			w.recordOutcome(now, now-permit.admittedAt, permit.isEvaluated[role])
+			w.lastFinishedSequence = max(w.lastFinishedSequence, permit.sequences[role])
 		}
 	}
 }

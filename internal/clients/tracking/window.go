@@ -60,6 +60,8 @@ type window struct {
 	lastSecond int64
 	// recentCount is the sum of slots.
 	recentCount, unfinishedCount int
+	// Orders are numbered at their admission. lastFinishedSequence is the highest number with a measured outcome.
+	lastSequence, lastFinishedSequence uint64
 
 	periodStart     time.Duration
 	period, history periodTotals
@@ -97,9 +99,20 @@ func (w *window) getShedFraction() float64 {
 	return w.history.shedCount / max(w.history.shedCount+w.history.outcomeCount, 1)
 }
 
+func (w *window) getBaseLatency() time.Duration { return max(w.baseLatency, w.limits.minBaseLatency) }
+
+// getThroughput returns the recent outcomes per second.
+func (w *window) getThroughput() float64 {
+	throughput := w.period.outcomeCount / measurementPeriod.Seconds()
+	if w.history.outcomeCount > 0 {
+		throughput = max(throughput, w.history.outcomeCount/w.history.duration)
+	}
+	return throughput
+}
+
 // getLatencyLimits returns the latency from which the window is enforced, and the one that it then permits.
 func (w *window) getLatencyLimits() (threshold, target float64) {
-	baseLatency := max(w.baseLatency, w.limits.minBaseLatency).Seconds()
+	baseLatency := w.getBaseLatency().Seconds()
 	queueDelay := w.limits.maxQueueDelay.Seconds()
 	yieldFraction := maxYieldFraction * min(w.getShedFraction()/fullYieldShedFraction, 1)
 	target = max(baseLatency+(1-yieldFraction)*queueDelay, w.latencyFloor)
@@ -116,7 +129,7 @@ func (w *window) isFull() bool {
 	if latency < threshold && w.getShedFraction() < fullYieldShedFraction {
 		return false
 	}
-	throughput := max(history.outcomeCount/history.duration, w.period.outcomeCount/measurementPeriod.Seconds())
+	throughput := w.getThroughput()
 	throughput += max(w.peakThroughput-throughput, 0) * (1 - w.getShedFraction())
 	if latency < target {
 		// Older orders are not in the queue that these outcomes have passed. They wait for a ledger that is down.
@@ -128,6 +141,7 @@ func (w *window) isFull() bool {
 // addOrder reports whether the order's latency will show the effect of shedding.
 func (w *window) addOrder(now time.Duration) (isEvaluated bool) {
 	w.adjustCount(now, 1)
+	w.lastSequence++
 	return w.history.shedCount >= 1 && w.unfinishedCount == w.recentCount
 }
 
