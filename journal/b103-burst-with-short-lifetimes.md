@@ -1,12 +1,25 @@
-# B103: a backlog drains very slowly (open)
+# B103: a backlog drained very slowly
 
 **Found by** overload runs, and runs with repeated power losses.
 
-**Symptom.** Three ledgers on one core got 200,000 transfers with a lifetime of 2 s. After 45 s, 95,000 were saved, at about 2,000/s, after 4 s in which none was.
-With long lifetimes the burst takes 18 s. The power losses were not repeated.
+**Symptom.** Three ledgers on one core got 200,000 transfers with a lifetime of 2 s. They did drain, but in 60 to 98 s instead of about 23 s, with 135,000 to 197,000 expired attempts.
 
-**Cause.** In part, the SDK's window has no limit before its first outcomes, so it admits orders that expire in the queue. By the code, it also counts a recorded expiry as throughput.
+**Cause.** The SDK's window has no limit until outcomes are late, and ignored the lifetime. So it admitted orders that expired in the queue. Their refusals
+caused more expiries: in one profile, a third of the replicas' CPU time went to archive searches for expired orders.
 
-**State.** No fix was attempted.
+**Fix.** An order with at most 12 s left is admitted only if the measured throughput drains the queue ahead of it in a third of that time.
 
-**Test.** `TestBurstIsAdmittedOnlyWithinAShortLifetime` shows the first cause in a queue model, and is expected to fail.
+| Lifetime | Time to drain, s | Expired attempts |
+|---|---|---|
+| 3 s | 24 | 11,000 |
+| 2 s | 29; 75 | 18,000; 93,000 |
+| 1 s | 56 | 37,000 |
+
+Each is one run, on a machine with a load average of 45 to 70. A stall longer than the lifetime still expires what was admitted.
+
+**Cost.** A client with short lifetimes starts with 256 unfinished orders per ledger, and is shed for about a second until it has measured more.
+
+**Repeated outages.** The same network got 2,000 transfers/s, and all replicas were killed three times, 30 s apart. Backlogs of 24,000, 22,000 and 42,000 orders drained
+within 5 s of the first outcomes in bulk, and none failed. The full-size runs were not repeated. Their busiest ledger was 66 to 90% busy, and at 90% a backlog takes nine times the outage to drain, which exceeds the 70 s between their cuts.
+
+**Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`.

@@ -15,9 +15,9 @@ func init() { registerReplicaCommand(newConfirmClockCommand) }
 func newConfirmClockCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use: "confirm-clock --config FILE", Short: "Confirm that this machine's clock is right", Args: cobra.NoArgs,
-		Long: "After its clock has jumped ahead, a replica waits until another ledger confirms the time. If none is reachable,\n" +
-			"check the clock and run this for two replicas, running or not. Block time never decreases, so a ledger that\n" +
-			"commits with a clock that is ahead expires all orders until that time has come.",
+		Long: "At a ledger's first start, and after its clock has jumped ahead, a replica waits until another ledger confirms the time.\n" +
+			"If none is reachable, check the clock and run this for two replicas, running or not. Block time never decreases,\n" +
+			"so a ledger that commits with a clock that is ahead expires all orders until that time has come.",
 	}
 	configPath := command.Flags().String("config", "replica.toml", "the replica's configuration file")
 	command.RunE = func(*cobra.Command, []string) error {

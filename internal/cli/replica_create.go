@@ -95,6 +95,11 @@ func (c *replicaCreation) createReplica(*cobra.Command, []string) error {
 			return err
 		}
 	}
+	if c.isNewLedger && len(genesis.Ledgers) > 1 {
+		if err := server.RequireClockConfirmation(resolved.DataDirectory); err != nil {
+			return err
+		}
+	}
 	if err := c.config.WriteFile(c.configPath); err != nil {
 		return err
 	}

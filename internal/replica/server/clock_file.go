@@ -35,6 +35,11 @@ func ConfirmClock(dataDirectory string, now time.Time) error {
 	return durable.ReplaceFile(filepath.Join(dataDirectory, clockFileName), now.UTC().AppendFormat(nil, time.RFC3339Nano), 0o644)
 }
 
+// RequireClockConfirmation makes the replica of a new ledger wait until another ledger or the operator confirms its clock.
+func RequireClockConfirmation(dataDirectory string) error {
+	return ConfirmClock(dataDirectory, time.Unix(1, 0)) // Every start is a jump from this time. 0 would mean no record.
+}
+
 func openClockFile(dataDirectory string, logger *slog.Logger) *clockFile {
 	f := &clockFile{directory: dataDirectory, logger: logger}
 	if err := f.loadTime(); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -17,15 +17,21 @@ import (
 
 // runLedgerWithClock runs the replicas of ledger 0 in this process, with clocks that are ahead by clockLead.
 func runLedgerWithClock(t *testing.T, network *devnet.Network, clockLead time.Duration) (configs []server.Config, stop func()) {
+	for index := range uint8(proof.ReplicaCount) {
+		config, err := network.LoadConfig(proof.ReplicaID{Index: index})
+		requireNoError(t, err)
+		configs = append(configs, config)
+	}
+	return configs, runReplicasWithClock(t, configs, clockLead)
+}
+
+func runReplicasWithClock(t *testing.T, configs []server.Config, clockLead time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	stop = func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
-	for index := range uint8(proof.ReplicaCount) {
-		config, err := network.LoadConfig(proof.ReplicaID{Index: index})
-		requireNoError(t, err)
+	for index, config := range configs {
 		config.SharedMachine = false // It would change the thread count of the test process.
-		configs = append(configs, config)
 		running.Go(func() {
 			dependencies := server.Dependencies{Clock: func() time.Time { return time.Now().Add(clockLead) }, Logger: slog.New(slog.DiscardHandler)}
 			if err := server.Run(ctx, config, dependencies); err != nil {
@@ -33,7 +39,34 @@ func runLedgerWithClock(t *testing.T, network *devnet.Network, clockLead time.Du
 			}
 		})
 	}
-	return configs, stop
+	return stop
+}
+
+func TestIsolatedFirstStartWithClocksAhead(t *testing.T) {
+	t.Parallel()
+	addresses, authority := findFreeAddresses(t, 2*proof.ReplicaCount), newProfile(t)
+	alpha, beta := newOperator(t, "Alpha", addresses[:4]), newOperator(t, "Beta", addresses[4:])
+	authority.runCommand("manifest", "create", alpha.joinPath("ledger.json"), beta.joinPath("ledger.json"))
+	enrollClient(authority, alpha.profile, "--name", alpha.name, "--role", "operator", "--ledger", alpha.name)
+	alpha.runCommand("key", "create", "alice")
+	var configs []server.Config
+	for index := range proof.ReplicaCount {
+		alpha.createReplica(index, "--new-ledger")
+		config, err := server.LoadConfig(alpha.joinReplicaPath(index, "replica.toml"))
+		requireNoError(t, err)
+		configs = append(configs, config)
+	}
+	issue := []string{"issue", "--ledger", "Alpha", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"}
+
+	stop := runReplicasWithClock(t, configs, 24*time.Hour)
+	alpha.tryCommand(append(issue, "--timeout", "6s")...) // Only a block could prove that it has expired.
+	stop()
+
+	runReplicasWithClock(t, configs, 0)
+	for index := range 2 {
+		alpha.runCommand("replica", "confirm-clock", "--config", alpha.joinReplicaPath(index, "replica.toml"))
+	}
+	alpha.runCommand(issue...)
 }
 
 func TestIsolatedStartWithClocksAhead(t *testing.T) {

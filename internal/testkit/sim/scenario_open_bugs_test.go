@@ -24,6 +24,7 @@ func TestLeaderWithSlowUplinkIsReplaced(t *testing.T) {
 	})
 }
 
+// In a network of one ledger, no other ledger can confirm a clock.
 func TestLedgerRecoversFromFirstStartWithClocksAhead(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "no issuance is saved after the correction", func(t *testing.T) {
