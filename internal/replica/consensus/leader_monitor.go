@@ -57,6 +57,7 @@ type leaderMonitor struct {
 	pingedAt time.Duration
 	// roundTrip averages the replies of the other followers.
 	roundTrip time.Duration
+	proposals proposalDelays
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration
@@ -209,6 +210,7 @@ func (c *Core) isSuspicionShared() bool {
 
 func (m *leaderMonitor) recordTimeout(now time.Duration) {
 	m.expectsBlock, m.fastRoundCount = true, 0
+	m.proposals.recordTimeout()
 	m.backoffCount, m.backoffEnd = min(m.backoffCount+1, maxSuspicionBackoffCount), now+suspicionBackoffDuration
 }
 

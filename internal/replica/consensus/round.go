@@ -15,7 +15,7 @@ type round struct {
 	// partlyChecked is the block of a follower's partial prepare, until partialDeadline.
 	partlyChecked   *Block
 	partialDeadline time.Duration
-	// startedAt is when a follower began to check the proposal, if isTimed.
+	// startedAt is when a follower began to check the proposal, less its excess delay, if isTimed.
 	startedAt time.Duration
 	isTimed   bool
 	// probedAt is when confirmTimeout last synced the disk, or 0.
@@ -129,7 +129,7 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	leader.proposal = nil
-	c.round.startedAt, c.round.isTimed = c.timers.elapsed, true
+	c.round.startedAt, c.round.isTimed = c.timers.elapsed-c.measureProposalExcess(proposal.Block, leader.proposalTime), true
 	c.measureWork()
 	if c.isOfCurrentRound(leader.lock) {
 		return // The others have prepared it, so the check of its signatures is not needed.

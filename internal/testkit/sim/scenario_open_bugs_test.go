@@ -5,24 +5,10 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-func TestLeaderWithSlowUplinkIsReplaced(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "the view changed 0 times", func(t *testing.T) {
-		runWhileBusy(t, "source", func(s *busyScenario) {
-			// Only a proposal is large enough to queue on such a link.
-			leader := s.FindLeader(source)
-			s.delayPackets(func() time.Duration { return 300 * time.Millisecond }, func(p *Packet) bool { return p.From == leader && carries[*consensus.Proposal](p) })
-			s.measureWorstLatency(20 * time.Second)
-			s.expectViewChanges(1)
-		})
-	})
-}
 
 // In a network of one ledger, no other ledger can confirm a clock.
 func TestLedgerRecoversFromFirstStartWithClocksAhead(t *testing.T) {

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+)
+
+// delayProposals models slow uplinks, on which only a proposal is large enough to queue.
+func (s *busyScenario) delayProposals(isSlow func(*Node) bool) {
+	s.delayPackets(func() time.Duration { return 300 * time.Millisecond }, func(p *Packet) bool { return carries[*consensus.Proposal](p) && isSlow(p.From) })
+}
+
+func TestLeaderWithSlowUplinkIsReplaced(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		leader := s.FindLeader(source)
+		s.delayProposals(func(node *Node) bool { return node == leader })
+		s.measureWorstLatency(20 * time.Second)
+		s.expectViewChanges(1)
+	})
+}
+
+func TestEquallySlowUplinksChangeTheViewOnce(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		s.delayProposals(func(node *Node) bool { return node.ID.Ledger == source })
+		s.measureWorstLatency(10 * time.Second)
+		// One prompt proposal shows the followers that the next leader's are late too.
+		rules := s.rules
+		s.rules = nil
+		s.measureWorstLatency(400 * time.Millisecond)
+		s.rules = rules
+		s.measureWorstLatency(30 * time.Second)
+		s.expectViewChanges(1)
+	})
+}
+
+func TestSecondSilentLeaderIsReplacedWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		for range 3 {
+			leader := s.FindLeader(source)
+			leader.Pause()
+			worst := s.measureWorstLatency(4 * time.Second)
+			s.expect(worst <= 2*time.Second, "the worst latency is %v, expected at most 2s", worst)
+			leader.Resume()
+			s.measureWorstLatency(11 * time.Second)
+		}
+		s.expectViewChanges(3)
+	})
+}
