@@ -1,11 +1,25 @@
-# B104: a leader on a slow host or uplink is not replaced (open)
+# B104: a leader on a slow host or uplink was not replaced
 
 **Found by** runs on several machines.
 
-**Symptom.** In the simulator, a leader whose proposals each take 300 ms still leads after 20 s. It was not reproduced on real processes of one machine.
+**Symptom.** A real leader that ran for 8 ms in every 98 kept its view for about 20 s in two runs at 7,000 transfers/s, and p99 was 9 and 11 s.
+In the simulator, a leader whose proposals each took 300 ms was never replaced.
 
-**Cause.** A follower times a round from the arrival of its proposal.
+**Causes.**
 
-**State.** No fix was attempted.
+- A follower excuses a round by four of its round trips to the other followers. It measured those only in rounds that they did not excuse, so an estimate from an earlier
+  load stayed. In a trace, one of 169 ms from a bulk issuance excused the slow leader for 16 s.
+- A follower timed a round from the arrival of its proposal.
 
-**Test.** `TestLeaderWithSlowUplinkIsReplaced` is expected to fail.
+**Fix.** Every round that is over 200 ms late renews the estimate. A proposal also counts as late by how much older it is than the view's youngest, beyond 200 ms and 1 s per MiB.
+The real leader was now replaced after 3 and 4 s, with a p99 of 1.3 and 1.7 s. Three runs that overloaded one core with honest replicas had no suspicion.
+
+**Cost.** One view change if all four uplinks become that slow, or if the leader's clock steps back.
+
+**What stays.** A leader that is less than about four times slower than its followers keeps its view, and so does one whose proposals are all equally late from its first.
+Such a ledger keeps committing. A backlog that reaches the followers still replaces the second (`TestLeaderWithSlowUplinkAndBacklogIsReplaced`).
+
+**Faults 15 s apart.** Each timeout doubles the ping timeout for 20 s, so that a busy host does not keep changing leaders. Three pauses in the simulator
+cost 0.6, 1.0 and 1.0 s. That is unchanged (`TestSecondSilentLeaderIsReplacedWithinTwoSeconds`).
+
+**Tests.** `TestRoundTripOfAnEarlierLoadIsMeasuredAgain`, `TestLeaderWithSlowUplinkIsReplaced`, `TestEquallySlowUplinksChangeTheViewOnce`, `TestClockOffsetAndDriftAreNoProposalDelay`.

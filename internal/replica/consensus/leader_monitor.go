@@ -118,15 +118,17 @@ func (c *Core) monitorRound(interval time.Duration) {
 	// The leader needs only the two fastest followers, so at most one follower waits for another.
 	// The leader may take as long again as this replica did.
 	delay := c.timers.elapsed - c.round.startedAt - 2*c.timers.workTime
-	if delay <= minRoundDelay+roundTripMultiple*m.roundTrip {
+	isSlow := delay > minRoundDelay+roundTripMultiple*m.roundTrip
+	// workTime is measured only from the second slow round on, so a small first delay may be own work.
+	// A long delay renews roundTrip even if that excuses it, since the estimate may date from an earlier load.
+	if (isSlow && m.slowTime > 0 || delay > minPingTimeout) && c.timers.elapsed-m.pingedAt >= minPingTimeout {
+		c.pingPeers(false)
+	}
+	if !isSlow {
 		// The decay renews an estimate that has become too high.
 		m.slowTime, m.roundTrip = max(m.slowTime-2*interval, 0), m.roundTrip-m.roundTrip/64
 		m.fastRoundCount = min(m.fastRoundCount+1, fastRoundLimit)
 		return
-	}
-	// workTime is measured only from the second slow round on, so a small first delay may be own work.
-	if (m.slowTime > 0 || delay > minPingTimeout) && c.timers.elapsed-m.pingedAt >= minPingTimeout {
-		c.pingPeers(false)
 	}
 	limit := slowPeriod
 	if m.fastRoundCount < fastRoundLimit {

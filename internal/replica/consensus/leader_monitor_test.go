@@ -20,3 +20,19 @@ func TestOccasionalSlowRoundsDoNotKeepTheBackoff(t *testing.T) {
 		t.Errorf("fastRoundCount is %d, expected %d", core.monitor.fastRoundCount, fastRoundLimit)
 	}
 }
+
+func TestRoundTripOfAnEarlierLoadIsMeasuredAgain(t *testing.T) {
+	const roundDuration = 400 * time.Millisecond
+	follower := newCluster(t).nodes[1]
+	follower.start()
+	core := follower.core
+	core.monitor.roundTrip = roundDuration / 2
+	core.round = round{startedAt: core.timers.elapsed, isTimed: true}
+	core.timers.elapsed += roundDuration
+	core.monitorRound(roundDuration)
+	core.timers.elapsed += time.Millisecond
+	core.recordPingResponse(2, core.monitor.ping)
+	if core.monitor.roundTrip > roundDuration/3 {
+		t.Errorf("roundTrip is %v, expected a ping to lower it to at most %v", core.monitor.roundTrip, roundDuration/3)
+	}
+}
