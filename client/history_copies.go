@@ -40,7 +40,8 @@ func listEventSegments(events []Event, retired label.Set) (eventSegments []map[r
 			segment := cmp.Or(segments[held.ID], known[held], &trailSegment{minVersion: held.Version})
 			segments[held.ID], segment.maxVersion = segment, max(segment.maxVersion, held.Version)
 			segment.isExported = event.Details.Kind == message.EventExported || segment.isExported && !isConsuming
-			if !retired.Contains(held.Controller) { // It may have exported that version twice.
+			// A retired ledger may have exported that version twice, whereas each issuer reclaims its share of one copy.
+			if !retired.Contains(held.Controller) || event.Details.Kind == message.EventReclaimed {
 				known[held] = segment
 			}
 		}
