@@ -34,8 +34,8 @@ func testIDsWithoutLeadingZeros(t *testing.T, f *fixture) {
 			t.Errorf("id %q has order %s, expected %s of id %q", second, repeated.OrderID, original.OrderID, first)
 		}
 	}
-	other := f.requireResult(f.postBatch(formatTrade("017", "issue", formatIssue(f.bob)))["017"], "SAVED")
-	f.requireResult(f.postBatch(formatTrade("019", "split", formatSplit(other.Receipts[0].ID)), formatTrade("20", "transfer", formatSale("19#1", f.bob, f.carol)))["20"], "SAVED")
+	f.requireResult(f.postBatch(formatTrade("017", "issue", formatIssue(f.bob)))["017"], "idempotency_key_reused")
+	f.requireResult(f.postBatch(formatTrade("019", "split", formatSplit(f.issueCopper(f.bob))), formatTrade("20", "transfer", formatSale("19#1", f.bob, f.carol)))["20"], "SAVED")
 }
 
 func testTwoNamesOfOneReceipt(t *testing.T, f *fixture) {

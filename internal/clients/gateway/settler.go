@@ -109,7 +109,7 @@ func (s *settler) findBinding(ctx context.Context, operation *keyedOperation) (*
 	return s.resolveBinding(ctx, operation, key, records, nil)
 }
 
-// resolveBinding is selectBinding, but also finds an equal operation under one of otherHeaders.
+// resolveBinding is selectBinding, but also considers the records of otherHeaders.
 func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation, key string, records []orderstore.Record, signed *client.Request) (*binding, error) {
 	bound, conflict := s.selectBinding(operation, key, records, signed)
 	if bound != nil || signed != nil {
@@ -121,9 +121,10 @@ func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation,
 			return nil, err
 		}
 		bound, err = s.selectBinding(operation, otherKey, otherRecords, nil)
-		if !errors.Is(err, errKeyReused) && (bound != nil || err != nil) {
-			return bound, err
+		if bound != nil {
+			return bound, nil
 		}
+		conflict = cmp.Or(conflict, err) // The spreadsheet may have changed other cells of that trade too.
 	}
 	return nil, conflict
 }

@@ -200,7 +200,7 @@ func (p *parser) registerNumber(number string, rowNumber int) error {
 	if err := message.CheckNewWarrantNumber(number); err != nil {
 		return err
 	}
-	if err := p.table.CheckIdentifier(number, p.options.LiteralNumbers, "--literal-numbers"); err != nil {
+	if err := p.table.CheckIdentifier("warrant", number, p.options.LiteralNumbers, "--literal-numbers"); err != nil {
 		return err
 	}
 	normalized := message.ComputeWarrantSkeleton(number)

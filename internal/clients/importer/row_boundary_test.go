@@ -45,6 +45,7 @@ func TestShortenedWarrantNumbersAreRefused(t *testing.T) {
 	for number, cause := range map[string]string{"2024.10": "number or date format", "+4711": "number or date format", "340123451234567000": "rounded"} {
 		requireRefusal(t, buildFile(columnWarrant, number), cause)
 	}
+	requireRefusal(t, "lot,"+header+"2027010912345678,340123451234567000,tin,A,1,t,bob\n", "rounded")
 }
 
 func TestUnambiguousLayoutsAreAccepted(t *testing.T) {

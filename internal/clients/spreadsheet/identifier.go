@@ -35,8 +35,8 @@ var (
 		localizedMonths+`[-./ ]+(\d\d|(`+dayPattern+`,? )?`+yearPattern+`)`, `\d\d-`+localizedMonths)
 	// timeSuffixPattern does not match a time before a counter, which no spreadsheet writes.
 	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `(:\d\d([.,]\d+)?)?( ?[+-]\d\d|[\pL. ]*([+-]\d\d:?\d\d)?)$`)
-	// A spreadsheet keeps 15 digits of a number. It has not rounded a file that has an exact longer one.
-	roundedNumberPattern, exactNumberPattern = compileAlternatives(`[1-9]\d{14}0+`), regexp.MustCompile(`\b[1-9]\d{14}0*[1-9]\d*\b`)
+	// A spreadsheet keeps 15 digits of a number. It has not rounded a column that has an exact longer one.
+	roundedNumberPattern, exactNumberPattern = compileAlternatives(`[1-9]\d{14}0+`), compileAlternatives(`[1-9]\d{14}0*[1-9]\d*`)
 	// placeholderPattern matches text that may be a grade, but is no identifier.
 	placeholderPattern = compileAlternatives(`n/a`, `none`, `true`, `false`, `[^\pL\pN]*`)
 )
@@ -53,7 +53,7 @@ func hasDateFormat(cell string) bool {
 
 // CheckIdentifier rejects a warrant number or trade ID that a spreadsheet has probably rewritten, which
 // would count as new and act twice. isLiteral accepts any format; literalOption is how users set it.
-func (t *Table) CheckIdentifier(cell string, isLiteral bool, literalOption string) error {
+func (t *Table) CheckIdentifier(column, cell string, isLiteral bool, literalOption string) error {
 	if err := CheckMissingValue(cell); err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (t *Table) CheckIdentifier(cell string, isLiteral bool, literalOption strin
 		problem = "has lost digits to scientific notation; format the column as text and enter it again"
 	case numberFormatPattern.MatchString(cleaned) || hasDateFormat(cleaned):
 		problem = "has a spreadsheet's number or date format; format the column as text"
-	case roundedNumberPattern.MatchString(cleaned) && !t.hasExactNumber():
+	case roundedNumberPattern.MatchString(cleaned) && !t.hasExactNumber(column):
 		problem = "may have been rounded to 15 digits; format the column as text and enter it again"
 	case placeholderPattern.MatchString(cleaned):
 		problem = "is a placeholder; enter the number"
@@ -75,4 +75,17 @@ func (t *Table) CheckIdentifier(cell string, isLiteral bool, literalOption strin
 		return nil
 	}
 	return fmt.Errorf("%.128q %s, or pass %s if it is correct", cell, problem, literalOption)
+}
+
+// hasExactNumber reports whether a cell of column matches exactNumberPattern. It reads the rows once.
+func (t *Table) hasExactNumber(column string) bool {
+	t.findExactColumns.Do(func() {
+		t.isExactColumn = map[int]bool{}
+		for row := range t.IterateRows {
+			for index, cell := range row.Cells {
+				t.isExactColumn[index] = t.isExactColumn[index] || exactNumberPattern.MatchString(cell)
+			}
+		}
+	})
+	return t.isExactColumn[t.indexesByName[column]]
 }

@@ -46,8 +46,9 @@ type Table struct {
 	// headerCellCount includes the empty cells after the last name.
 	headerCellCount int
 	body            string
-	// hasExactNumber reports whether body matches exactNumberPattern.
-	hasExactNumber func() bool
+	// findExactColumns fills isExactColumn for hasExactNumber.
+	findExactColumns sync.Once
+	isExactColumn    map[int]bool
 }
 
 func newCSVReader(input io.Reader, separator rune) *csv.Reader {
@@ -77,7 +78,6 @@ func FindTable(text string, schema *Schema) (*Table, error) {
 			candidate := &Table{schema: schema, separator: separator, HeaderRow: number}
 			missing := candidate.parseHeader(text)
 			if len(missing) == 0 {
-				candidate.hasExactNumber = sync.OnceValue(func() bool { return exactNumberPattern.MatchString(candidate.body) })
 				titles, header := strings.TrimSuffix(wholeText, text), strings.TrimSuffix(text, candidate.body)
 				return candidate, cmp.Or(candidate.checkNames(), candidate.checkTitleRows(titles), candidate.checkEnclosedRows(header))
 			}

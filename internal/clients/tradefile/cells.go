@@ -44,7 +44,7 @@ func splitQuantity(text string) (number, unit string) {
 func (c *rowConverter) convertValue(name, value string) (string, error) {
 	switch {
 	case name == "id" || name == "warrant":
-		return value, c.table.CheckIdentifier(value, c.hasLiteralNumbers, "literal_numbers=true")
+		return value, c.table.CheckIdentifier(name, value, c.hasLiteralNumbers, "literal_numbers=true")
 	case name == "kind":
 		commodity, grade, _ := strings.Cut(value, "/")
 		return value, cmp.Or(spreadsheet.CheckMissingValue(commodity), spreadsheet.CheckMissingValue(grade))

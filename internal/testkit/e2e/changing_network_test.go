@@ -212,9 +212,13 @@ func (n *changingNetwork) testMovedReplicas(t *testing.T, addresses []string) {
 		authority.waitForLedger(1)
 	}
 	requireContains(t, participant.runCommand("status", "--ledger", "Beta"), "4/4")
-	if status := gateway.sendRequest(t, "/v1/status", ""); !strings.HasPrefix(status, "HTTP 200") || strings.Contains(status, `"reachable":false`) {
-		t.Fatalf("status is %s, expected every replica to be reachable", status)
-	}
+	waitUntil(t, func() error { // The gateway reconnects after a backoff.
+		status := gateway.sendRequest(t, "/v1/status", "")
+		if !strings.HasPrefix(status, "HTTP 200") || strings.Contains(status, `"reachable":false`) {
+			return fmt.Errorf("status is %s, expected every replica to be reachable", status)
+		}
+		return nil
+	})
 }
 
 func (n *changingNetwork) testLedgerThatIsDown(t *testing.T) {
