@@ -1,9 +1,14 @@
 # B106: an auditor's memory still grew after an hour
 
-**Found by** a review of the journal: 5.5 GiB after an hour at the peak. **Not reproduced, and not changed.**
+**Found by** a review of the journal: 5.5 GiB after an hour at the peak. **One cause is fixed. The reported growth was probably the tables filling up.**
 
-The tables of receipts, orders and paths are bounded by count. They fill up to `--max-receipts`, by default 40 million, so growth at 5.5 GiB is expected.
+The tables of receipts, orders and paths are bounded by count. They fill up to `--max-receipts`, by default 40 million. At about 140 bytes per receipt, that gives
+5 to 6 GiB, or twice that before a collection. The manual says 13 GiB.
 
-An independent check fed 9 million moves of 3 million receipts to those tables alone, with a bound of 400,000. The live heap reached 120 MiB once the
-table of orders was full too, and stayed there. At about 140 bytes per receipt, the default bound gives 5 to 6 GiB, or twice that before a collection.
-The manual says 13 GiB. No auditor process has been run up to the default bound.
+**Cause.** A full table could still grow. It cleared and reused its older Go map, and each refill split more of that map's hash tables, towards twice the memory.
+With a bound of 3.5 million, three such tables grew from 402 to 549 MiB in 14 refills. With a sixteenth of the default bound, which loads the hash tables as the default does, they did not grow.
+
+**Fix.** Each generation gets a new map. **Cost.** The old one becomes garbage. **Test.** `TestFullRecentMapStopsGrowing`.
+
+**Measured** before that fix, on 3 ledgers at 500 to 1,000 transfers/s, with `--max-receipts 10000`. The auditor's resident memory rose to 226 MiB in 57 minutes, by when its table of orders
+should have been full. Over half as many claims again it reached 239 MiB, and it peaked at 261 MiB afterwards. No auditor process has been run up to the default bound.
