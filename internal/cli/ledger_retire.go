@@ -171,7 +171,7 @@ func checkRetirementIsComplete(manifest *proof.Manifest, report *retirement.Repo
 		return fmt.Errorf("receipts are still stranded at %s, whose claims this profile lacks; repeat 'ledger retire' for each, with its claims",
 			display.DescribeLedgers(manifest, report.Deferred))
 	case len(report.HeldOrders) > 0 && policy != retirement.UndecidedHold:
-		return fmt.Errorf("the inputs of %d orders are still stranded, because an issuer may have settled them and pruned the record; "+
+		return fmt.Errorf("the inputs of %d orders are still stranded, because a ledger may have pruned the record of their settlement; "+
 			"repeat the command with their proofs as --claim, or with --undecided return", len(report.HeldOrders))
 	}
 	return nil

@@ -62,17 +62,25 @@ func (p *planner) isAttested(digest receipt.Digest) bool {
 	return found
 }
 
-// completeSettles returns the Settle of every known item of each order that a record or an output shows
-// to be settled. An issuer's own copy has only that issuer's items, or only the order ID.
+// completeSettles returns the Settle of every known item of each order that a record, an output or a source
+// shows to be settled. An issuer's own copy has only that issuer's items, or only the order ID.
 func (p *planner) completeSettles() (settles []*statement) {
 	type settlement struct {
 		orderID receipt.OrderID
 		author  label.LedgerID
 	}
 	witnesses, undecided := map[settlement][]witness{}, p.collectUndecidedOrders()
+	stateWitnesses := p.collectStateWitnesses()
 	for _, found := range p.known {
-		if found.Kind.IsStatement() && undecided[found.OrderID] != nil && p.hasProvenOutput(buildSettle(found, p.states)) {
-			witnesses[settlement{found.OrderID, found.Order.Header.Destination}] = []witness{{isOutput: true}}
+		order := undecided[found.OrderID]
+		if !found.Kind.IsStatement() || order == nil {
+			continue
+		}
+		key, settle := settlement{found.OrderID, found.Order.Header.Destination}, buildSettle(found, p.states)
+		if p.hasProvenOutput(settle) || p.isSettledAtSource(found.OrderID, order) {
+			witnesses[key] = []witness{{isInferred: true}}
+		} else if settle != nil {
+			witnesses[key] = append(witnesses[key], settle.selectOutputWitnesses(stateWitnesses)...)
 		}
 	}
 	for _, found := range p.archived {
@@ -96,6 +104,21 @@ func (p *planner) completeSettles() (settles []*statement) {
 		}
 	}
 	return settles
+}
+
+// collectStateWitnesses returns, by digest, the records in which a retired ledger names one of its own states as an input.
+// Such a state exists only if that ledger has settled the order that produces it.
+func (p *planner) collectStateWitnesses() map[receipt.Digest][]witness {
+	witnesses := map[receipt.Digest][]witness{}
+	for _, found := range p.archived {
+		for index := range found.States {
+			if state := &found.States[index]; state.Controller == found.Author {
+				digest := state.Digest()
+				witnesses[digest] = append(witnesses[digest], found.witnesses...)
+			}
+		}
+	}
+	return witnesses
 }
 
 // hasProvenOutput reports whether a holder has proven an output of settle, which may be nil, or an
@@ -166,7 +189,7 @@ func (p *planner) maybeApplyArchived(ctx context.Context, found *statement) erro
 }
 
 func (p *planner) verifyWitness(ctx context.Context, unverified *witness) (bool, error) {
-	if unverified.isOutput {
+	if unverified.isInferred {
 		return true, nil
 	}
 	isProven, err := p.Network.VerifyRecord(ctx, unverified.ledger, &unverified.record)

@@ -24,7 +24,7 @@ func (r *run) supplyStates(states ...receipt.State) {
 	}
 }
 
-// collectSuppliedStates sets r.claims, r.sealedExports and r.suppliedStates.
+// collectSuppliedStates sets r.claims, r.sealedExports, r.openSources and r.suppliedStates.
 func (r *run) collectSuppliedStates(ctx context.Context) error {
 	r.indexClaims()
 	var bySource [label.MaxLedgers][]reclaim.SealedExport
@@ -34,6 +34,12 @@ func (r *run) collectSuppliedStates(ctx context.Context) error {
 		}
 		return err
 	})
+	r.openSources = map[receipt.OrderID]label.Set{}
+	for source := range r.remaining.All() {
+		for _, export := range bySource[source] {
+			r.openSources[export.OrderID] = r.openSources[export.OrderID].Union(label.NewSet(source))
+		}
+	}
 	for _, exports := range append(bySource[:], r.SavedExports) {
 		r.sealedExports = append(r.sealedExports, exports...)
 	}

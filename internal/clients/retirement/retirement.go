@@ -79,6 +79,8 @@ type run struct {
 
 	claims
 	sealedExports []reclaim.SealedExport
+	// openSources holds, for each order, the sources that have answered with a sealed export of it.
+	openSources map[receipt.OrderID]label.Set
 	// suppliedStates holds the states of the claims and of sealedExports, by digest.
 	suppliedStates map[receipt.Digest]receipt.State
 	// heldPreimages holds the inputs of Report.HeldOrders.

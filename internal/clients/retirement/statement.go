@@ -14,8 +14,8 @@ import (
 type witness struct {
 	ledger label.LedgerID
 	record reclaim.Record
-	// isOutput replaces the record: an output of the order exists, so the order was settled.
-	isOutput bool
+	// isInferred replaces the record: an output or a source's state shows that the order was settled.
+	isInferred bool
 }
 
 // origin is what a statement is built from: an archive's record and, if that is the request of an own export, the input's state.
@@ -61,6 +61,22 @@ func (s *statement) isSettlement() bool {
 // producesAny reports whether isSelected accepts a digest that s produces.
 func (s *statement) producesAny(isSelected func(receipt.Digest) bool) bool {
 	return slices.ContainsFunc(s.Steps, func(step transition.Step) bool { return slices.ContainsFunc(step.Produced, isSelected) })
+}
+
+// selectOutputWitnesses returns the witnesses of the digests that s produces.
+func (s *statement) selectOutputWitnesses(byDigest map[receipt.Digest][]witness) (selected []witness) {
+	for _, step := range s.Steps {
+		for _, digest := range step.Produced {
+			selected = append(selected, byDigest[digest]...)
+		}
+	}
+	return selected
+}
+
+// isFromChannel reports whether a ledger has archived s as a message of its author's channel.
+func (s *statement) isFromChannel() bool {
+	record := s.origin.record
+	return record != nil && record.Request == nil && record.SendTime != receipt.Never
 }
 
 // newPreimage copies state, so that the result does not keep s in memory.

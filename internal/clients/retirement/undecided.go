@@ -15,7 +15,7 @@ type UndecidedPolicy string
 
 // The policies. Metal that is held stays in its issuer's registry, so a later run can still apply a claim.
 const (
-	// UndecidedAuto returns the metal to the seller, unless another issuer may have settled the order and pruned the record.
+	// UndecidedAuto returns the metal to the seller, unless an issuer or a source may have settled the order and pruned the record.
 	UndecidedAuto   UndecidedPolicy = ""
 	UndecidedHold   UndecidedPolicy = "hold"
 	UndecidedReturn UndecidedPolicy = "return"
@@ -32,6 +32,10 @@ type undecidedOrder struct {
 	inputCount int
 	// hasReturn and hasSettle mean that an archive has such a record, which did not apply or was not proven.
 	hasReturn, hasSettle bool
+	// hasRestore means that a source has received a Return.
+	hasRestore bool
+	// exporters holds the sources whose Export an issuer has archived. Channels are FIFO, so it would also have their Restore.
+	exporters label.Set
 }
 
 func (p *planner) collectUndecidedOrders() map[receipt.OrderID]*undecidedOrder {
@@ -57,6 +61,10 @@ func (p *planner) collectUndecidedOrders() map[receipt.OrderID]*undecidedOrder {
 	for _, found := range p.known {
 		if order := orders[found.OrderID]; order != nil {
 			order.hasReturn, order.hasSettle = order.hasReturn || found.Kind == message.KindReturn, order.hasSettle || found.isSettlement()
+			order.hasRestore = order.hasRestore || found.Kind == message.KindRestore
+			if found.Kind == message.KindExport && found.isFromChannel() {
+				order.exporters.Add(found.Author)
+			}
 			for index := range found.Order.Items {
 				order.items[found.Order.ItemIndex(index)] = &found.Order.Items[index]
 			}
@@ -87,11 +95,34 @@ func (o *undecidedOrder) isWhollyInTransit(remaining label.Set) bool {
 	})
 }
 
-// mayHavePrunedDecision reports whether an archive starts after the earliest time at which the order can have been decided.
-func (r *run) mayHavePrunedDecision(orderID receipt.OrderID) bool {
-	return slices.ContainsFunc(r.listPrunedLedgers().Members(), func(ledger label.LedgerID) bool {
-		return r.scans[ledger].firstTime > orderID.Deadline().Add(-transition.DecisionHorizon)
-	})
+// mayHavePrunedDecision reports whether the archive starts after the earliest time at which the order can have been decided.
+func (s *archiveScan) mayHavePrunedDecision(orderID receipt.OrderID) bool {
+	return s.isPruned() && s.firstTime > orderID.Deadline().Add(-transition.DecisionHorizon)
+}
+
+// selectUnexplainedSources returns the remaining sources whose export of order is not known to be open
+// or refused, and that may have pruned the settlement.
+func (r *run) selectUnexplainedSources(orderID receipt.OrderID, order *undecidedOrder) (sources label.Set) {
+	if order.hasReturn || order.hasRestore {
+		return sources
+	}
+	for _, preimage := range order.preimages {
+		source := preimage.State.Controller
+		if r.remaining.Contains(source) && !r.openSources[orderID].Contains(source) && r.scans[source].mayHavePrunedDecision(orderID) {
+			sources.Add(source)
+		}
+	}
+	return sources
+}
+
+// isSettledAtSource reports whether a source has closed its export without a Restore, which only a settlement does.
+// A source has no proof of that. So it counts only for an order that would apply wholly, as a claim does.
+func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) bool {
+	destination := order.preimages[0].Order.Header.Destination
+	listsOpenExports := func(source label.LedgerID) bool {
+		return r.progress[source].KeepsExports && !r.progress[source].EarlierSeals.Contains(destination)
+	}
+	return slices.ContainsFunc(r.selectUnexplainedSources(orderID, order).Intersect(order.exporters).Members(), listsOpenExports) && order.isWhollyInTransit(r.remaining)
 }
 
 // decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
@@ -102,7 +133,10 @@ func (p *planner) decideUndecidedOrders() {
 		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
 			continue
 		}
-		mayBeSettled := (order.hasSettle || !order.isWhollyInTransit(p.remaining)) && p.mayHavePrunedDecision(orderID)
+		mayBePruned := !p.selectScans(func(scan *archiveScan) bool { return scan.mayHavePrunedDecision(orderID) }).IsEmpty()
+		// With a sealed export, also one from the profile, some source lacked the settlement, so no client has relied on the sources.
+		mayBeSettled := mayBePruned && (order.hasSettle || !order.isWhollyInTransit(p.remaining) ||
+			order.inputCount == 0 && !p.selectUnexplainedSources(orderID, order).IsEmpty())
 		if p.Undecided == UndecidedReturn || p.Undecided == UndecidedAuto && !mayBeSettled {
 			p.report.ReturnedOrders = append(p.report.ReturnedOrders, orderID)
 			continue

@@ -46,6 +46,8 @@ type Progress struct {
 	HasParkedExport bool `json:"has_parked_export"`
 	// KeepsExports means that the ledger's rules keep a SealedExport at a seal.
 	KeepsExports bool `json:"keeps_exports,omitzero"`
+	// EarlierSeals holds the ledgers that it sealed before its rules kept SealedExports.
+	EarlierSeals label.Set `json:"earlier_seals,omitzero"`
 }
 
 // Heights selects up to MaxPageBlocks committed blocks: those after After, up to and including Through.

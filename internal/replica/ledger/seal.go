@@ -27,6 +27,7 @@ func (l *Ledger) GetRetirement(retired label.LedgerID) []byte {
 // GetRetirementProgress answers reclaim.QueryProgress. In a dry run, retired has a ledger that is not sealed.
 func (l *Ledger) GetRetirementProgress(retired label.Set) reclaim.Progress {
 	progress := reclaim.Progress{Seals: l.loadSeals(), Clocks: map[label.LedgerID]receipt.Timestamp{}, KeepsExports: l.RulesVersion() >= rulesVersion3}
+	progress.EarlierSeals = decodeSet(l.getSetting(settingEarlierSeals))
 	for ledger := range retired.All() {
 		progress.Clocks[ledger], _ = l.ChannelProgress(ledger)
 	}

@@ -45,6 +45,7 @@ const (
 	settingVersion3Times
 	settingContradicted
 	settingMissedDisputes
+	settingEarlierSeals
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

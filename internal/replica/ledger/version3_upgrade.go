@@ -14,6 +14,9 @@ func (l *Ledger) upgradeToVersion3(previousVersion uint8) {
 	if previousVersion < rulesVersion2 {
 		l.settings.Put([]byte{settingVersion1PeersUntil}, appendTime(nil, l.block.Time.Add(version1GracePeriod)))
 	}
+	if !l.retired.IsEmpty() {
+		l.settings.Put([]byte{settingEarlierSeals}, l.retired.AppendTo(nil))
+	}
 	// Only an upgrade or a policy change informs all ledgers, this one included. So a ledger that was
 	// created with rulesVersion2, whose operator chose to omit RequireConfirmed, keeps its policy.
 	predatesVersion2 := previousVersion < rulesVersion2 || l.informedPeers.Contains(l.id)
