@@ -101,8 +101,8 @@ func (s *session) explainUnavailability() error {
 }
 
 // pollReadiness reports whether f+1 replicas, and so an honest one, claim within
-// readinessTimeout that the ledger can commit. A quorum must answer, because
-// replicas take several seconds to notice that their peers are silent.
+// readinessTimeout that the ledger can commit. After the first check a quorum must answer,
+// because the interval between checks adds to the seconds in which replicas notice that their peers are silent.
 func (s *session) pollReadiness() bool {
 	ctx, cancel := context.WithTimeout(s.client.ctx, readinessTimeout)
 	defer cancel()
@@ -112,7 +112,8 @@ func (s *session) pollReadiness() bool {
 		queryStatus(replica)
 	}
 	var ready, answered tracking.ReplicaSet
-	for !ready.HasHonestReplica() || answered.Len() < proof.QuorumSize {
+	needsQuorum := s.hasCheckedReadiness.Swap(true)
+	for !ready.HasHonestReplica() || needsQuorum && answered.Len() < proof.QuorumSize {
 		select {
 		case <-ctx.Done():
 			return false

@@ -37,17 +37,18 @@ func (callback callbackFunc) finishCall(*Client) { callback() }
 // session multiplexes all calls to one ledger onto one stream per replica. Its
 // methods need its lock unless they take it themselves.
 type session struct {
-	client          *Client
-	ledger          label.LedgerID
-	streams         [proof.ReplicaCount]*stream
-	headerCache     [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
-	certifiedHeight atomic.Uint64
-	reportedAt      atomic.Int64 // the time since which a quorum has sent a fault report
-	isReady         atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
-	callCount       atomic.Int64 // the calls between beginCall and endCall
-	readinessCheck  singleflight.Group
-	feedSlots       *semaphore.Weighted
-	pendingReads    pendingReads
+	client              *Client
+	ledger              label.LedgerID
+	streams             [proof.ReplicaCount]*stream
+	headerCache         [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
+	certifiedHeight     atomic.Uint64
+	reportedAt          atomic.Int64 // the time since which a quorum has sent a fault report
+	isReady             atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
+	callCount           atomic.Int64 // the calls between beginCall and endCall
+	readinessCheck      singleflight.Group
+	hasCheckedReadiness atomic.Bool
+	feedSlots           *semaphore.Weighted
+	pendingReads        pendingReads
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken

@@ -8,4 +8,6 @@
 
 **Fix.** Events are grouped into linked segments. A segment stays only if it can precede or follow that of the requested copy.
 
+The first version of this fix dropped all but one issuer's reclaim of a merged receipt; `TestRetirement` showed that, and they now share a segment.
+
 **Test.** `TestHistoryThroughARetiredLedgerFollowsOneCopy`. It calls a new function; the tester's script failed before the fix and passes with it.

@@ -4,8 +4,8 @@
 
 **Cause.** The other two replicas report that they are ready until they notice the silence, and two such answers were enough.
 
-**Fix.** Three replicas must answer. The tester's script now sends its last order after 3.5 s.
+**Fix.** After a client's first check, three replicas must answer. The tester's script now sends its last order after 3.5 s.
 
-**Cost.** A client that reaches only two replicas of a healthy ledger sends it no order that would lock inputs elsewhere.
+**Cost.** A long-running client that reaches only two replicas of a healthy ledger sends it no order that would lock inputs elsewhere.
 
 **Test.** `TestOrderIsNotSentWhileLedgerIsDown/two_silent_replicas`.

@@ -27,3 +27,14 @@ func (l *Ledger) hasMissedDispute(pendingIssuers, disputedBy label.Set) bool {
 	}
 	return false
 }
+
+// separatesIssuers reports whether each output of an input has fewer issuers, which a forgery cannot repeat for long.
+func (s *settlement) separatesIssuers(inputIndex int) bool {
+	input, issuers := &s.inputs[inputIndex], s.transits[inputIndex].issuers
+	for outputIndex := range input.OutputCount {
+		if issuers.IsSubsetOf(s.records[input.FirstOutput+outputIndex].state.Backing.Issuers()) {
+			return false
+		}
+	}
+	return true
+}

@@ -113,7 +113,9 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 		}
 		switch slot := &s.inputSlots[index]; {
 		case pendingIssuers.IsEmpty():
-		case s.hasSecondarySlot || isAwaited || l.hasMissedDispute(pendingIssuers, s.records[input.FirstOutput].label.DisputedBy):
+		case s.hasSecondarySlot || isAwaited || l.hasMissedDispute(pendingIssuers, s.records[input.FirstOutput].label.DisputedBy) &&
+			// An owner must be able to separate other metal from that of an issuer that sends false disputes.
+			(input.Source != l.id || transit.changesOwner || !s.separatesIssuers(index)):
 			waiting.addMissingIssuers(pendingIssuers)
 			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
 		case slot.isSuccessor:
