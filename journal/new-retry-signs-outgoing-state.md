@@ -5,8 +5,9 @@
 **Cause.** A client learns of a refusal from the destination, before the source has restored the inputs. The command line and the gateway then signed the `OUTGOING`
 state, which no order can spend.
 
-**Fix.** They search again until no input is `OUTGOING`. After 10 s they fail as `unavailable`, without having signed anything or used the idempotency key.
+**Fix.** They search again for up to 5 s, until the input is restored to the same owner. Otherwise the order is refused, as before. The first version
+of this fix took any later state, and an independent test had a split signed with the buyer's key.
 
-**Cost.** An order for a receipt with an open order waits up to 10 s, where it was refused at once.
+**Cost.** An order for a receipt with an open order waits up to 5 s, where it was refused at once.
 
-**Tests.** `TestOutgoingStateIsNoInput`, `TestUserCommandsWhileLedgerIsDown`.
+**Tests.** `TestOnlyARestoredStateReplacesAnOutgoingInput`, `TestUserCommandsWhileLedgerIsDown`.

@@ -151,7 +151,9 @@ func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, options *cli
 	if w.Locator != nil {
 		search = w.Locator.LocateReceipts
 	}
-	found, err := waitForOpenOrders(ctx, func() ([]client.Receipt, error) { return w.findKnownReceipts(ctx, ledger, search, idTexts...) })
+	found, err := waitForOpenOrders(ctx, func(ctx context.Context) ([]client.Receipt, error) {
+		return w.findKnownReceipts(ctx, ledger, search, idTexts...)
+	})
 	if err != nil {
 		return nil, err
 	}

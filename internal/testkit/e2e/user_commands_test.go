@@ -176,7 +176,7 @@ func TestUserCommandsWhileLedgerIsDown(t *testing.T) {
 	requireContains(t, holdings.stderr, "no answer from Baltimore")
 	shown := runForResult[display.Receipt](user, "show", id)
 	requireDeepEqual(t, "status and taint_unverified", []any{shown.Status, shown.TaintUnverified}, []any{"OUTGOING", true})
-	requireContains(t, user.requireExitCode(1, "transfer", id, "--from-ledger", "0", "--to-ledger", "0").stderr, "is OUTGOING")
+	requireContains(t, user.requireExitCode(3, "transfer", id, "--from-ledger", "0", "--to-ledger", "0").stdout, "input_not_active")
 
 	user.runCommand("devnet", "up", "--detach")
 	requireContains(t, user.requireExitCode(3, "order", "status", orderID, "--timeout", "1m").stdout, "expired")
