@@ -10,7 +10,7 @@ which a client notices an outage, the versions after a refusal, when `fast` orde
 
 **Open,** because the code keeps the weaker statement:
 
-- A command that cannot store its proof warns and exits with 0.
+- A command that cannot store its proof warns and exits with 0. The manual now says so in both places.
 - The authority can settle an undecided order after its deadline.
 - Duplicates of a warrant number from `b3ceb6e` remain, and `--accept-gaps` allows new ones.
 - The losses of [B86](b086-reverted-and-adopted-directories.md).
