@@ -4,8 +4,10 @@
 
 **Cause.** The certified expiries of orders that waited for the issuer counted as latencies of their source and destination, which then seemed to have a queue.
 
-**Fix.** A refusal as `expired` or `issuer_unresponsive` is measured only in the issuer's window.
+**Fix.** A refusal as `expired` or `issuer_unresponsive` is measured only in the issuer's window. The script then passed, but not on a busy machine: once the healthy orders
+took over 0.36 s, the waiting ones again counted as a queue. A window now leaves out the orders that it shares with a ledger that has had no outcome for
+0.5 s while it has had others, and the orders that are shed for that ledger. Deciding this at admission was tried first, and missed the first 1.6 s of an outage.
 
-**Cost.** If an overloaded source or destination makes orders expire, those expiries shed per issuer. Its saved orders still count for all routes.
+**Cost.** Six more counters per order. If an overloaded source or destination makes orders expire, those expiries shed per issuer. Its saved orders still count for all routes.
 
-**Test.** `TestExpiriesShedOnlyOrdersOfTheirIssuer`.
+**Tests.** `TestExpiriesShedOnlyOrdersOfTheirIssuer`, `TestOrdersThatWaitForAnIssuerAreNoQueueAtOtherLedgers`.

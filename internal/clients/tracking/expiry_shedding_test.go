@@ -34,3 +34,24 @@ func TestExpiriesShedOnlyOrdersOfTheirIssuer(t *testing.T) {
 		t.Error("no order was shed on the route whose orders expire")
 	}
 }
+
+func TestOrdersThatWaitForAnIssuerAreNoQueueAtOtherLedgers(t *testing.T) {
+	// healthyLatency is enough to enforce the windows, but is within the permitted delay.
+	const interval, healthyLatency, outageStart = 5 * time.Millisecond, 600 * time.Millisecond, time.Hour + 5*time.Second
+	limiter := NewLimiter(1200 * time.Millisecond)
+	blocked, healthy := Route{Ledgers: [roleCount]label.LedgerID{0, 1, 2}}, Route{Ledgers: [roleCount]label.LedgerID{0, 1, 3}}
+	var settling []Permit
+	for now := time.Hour; now < outageStart+20*time.Second; now += interval {
+		for ; len(settling) > 0 && now-settling[0].admittedAt >= healthyLatency; settling = settling[1:] {
+			limiter.ReleasePermit(now, settling[0], true)
+		}
+		if permit, _, isShed := limiter.AcquirePermit(now, blocked); !isShed && now < outageStart {
+			settling = append(settling, permit)
+		}
+		permit, bottleneck, isShed := limiter.AcquirePermit(now, healthy)
+		if isShed {
+			t.Fatalf("an order of the healthy issuer was shed for ledger %d, %v after the start of the outage", bottleneck, now-outageStart)
+		}
+		settling = append(settling, permit)
+	}
+}

@@ -77,18 +77,19 @@ func (l *Limiter) CheckRoute(now time.Duration, route Route) (bottleneck label.L
 
 func (l *Limiter) checkWindows(now time.Duration, route Route) (bottleneck label.LedgerID, isShed bool) {
 	windows := l.getWindows(route)
+	var full *window
 	for role, w := range windows {
 		w.advanceSlots(now)
-		if w.isFull() || w.isFullForLifetime(route.Lifetime) {
-			bottleneck, isShed = route.Ledgers[role], true
+		if w.isFull(now) || w.isFullForLifetime(route.Lifetime) {
+			bottleneck, full = route.Ledgers[role], w
 		}
 	}
-	if isShed {
-		for _, w := range windows {
+	for _, w := range windows {
+		if full != nil && !w.isAheadOf(full) { // Another ledger's outage must not make w yield.
 			w.period.shedCount++
 		}
 	}
-	return bottleneck, isShed
+	return bottleneck, full != nil
 }
 
 // AcquirePermit is CheckRoute, and counts an order that is not shed until ReleasePermit.
@@ -100,33 +101,42 @@ func (l *Limiter) AcquirePermit(now time.Duration, route Route) (permit Permit, 
 		return Permit{}, bottleneck, true
 	}
 	permit = Permit{admittedAt: now, route: route}
-	for role, w := range l.getWindows(route) {
-		permit.isEvaluated[role] = w.addOrder(now)
-		permit.sequences[role] = w.lastSequence
+	windows := l.getWindows(route)
+	for role, w := range windows {
+		if w.unfinishedCount == 0 {
+			w.progressAt = now
+		}
+		w.adjustCounts(&route, &windows, now, 1)
+		w.lastSequence++
+		permit.isEvaluated[role], permit.sequences[role] = w.isEvaluated(), w.lastSequence
 	}
 	return permit, 0, false
 }
 
 // ReleasePermit ends an order. Only one with a certified outcome counts as throughput.
 func (l *Limiter) ReleasePermit(now time.Duration, permit Permit, hasOutcome bool) {
-	l.releasePermit(now, permit, [roleCount]bool{hasOutcome, hasOutcome, hasOutcome})
+	l.releasePermit(now, permit, hasOutcome, false)
 }
 
 // ReleaseExpiredPermit ends an order whose certified refusal may follow a wait for its issuer. Only the issuer's window
 // measures it: that suffices to shed its route in an overload, and an outage sheds no other issuer's orders.
 func (l *Limiter) ReleaseExpiredPermit(now time.Duration, permit Permit) {
-	l.releasePermit(now, permit, [roleCount]bool{issuerRole: true})
+	l.releasePermit(now, permit, true, true)
 }
 
-func (l *Limiter) releasePermit(now time.Duration, permit Permit, isMeasured [roleCount]bool) {
+func (l *Limiter) releasePermit(now time.Duration, permit Permit, hasOutcome, isExpired bool) {
 	if permit.admittedAt == 0 {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for role, w := range l.getWindows(permit.route) {
-		w.removeOrder(permit.admittedAt)
-		if isMeasured[role] {
+	windows := l.getWindows(permit.route)
+	for role, w := range windows {
+		w.adjustCounts(&permit.route, &windows, permit.admittedAt, -1)
+		if hasOutcome && !isExpired {
+			w.progressAt = now
+		}
+		if hasOutcome && (!isExpired || role == issuerRole) {
 			w.recordOutcome(now, now-permit.admittedAt, permit.isEvaluated[role])
 			w.lastFinishedSequence = max(w.lastFinishedSequence, permit.sequences[role])
 		}

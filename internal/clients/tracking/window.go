@@ -10,6 +10,8 @@ const (
 	minWindowSize      = 256
 	minLargeWindowSize = 32
 	slotCount          = 4
+	// stallDuration exceeds the usual time between two outcomes of a busy ledger.
+	stallDuration = 500 * time.Millisecond
 	// measurementPeriod is at least the time between two blocks.
 	measurementPeriod = 250 * time.Millisecond
 	// Each period halves the weight of the earlier ones.
@@ -55,11 +57,11 @@ func (p *periodTotals) getMeanLatency() float64 { return p.latency / p.outcomeCo
 type window struct {
 	limits  *delayLimits
 	minSize int
-	// slots counts the unfinished orders by the second of their admission, up to lastSecond.
-	slots      [slotCount]int
-	lastSecond int64
-	// recentCount is the sum of slots.
-	recentCount, unfinishedCount int
+	orderCounts
+	// byPeer is by role and ledger.
+	byPeer [roleCount][]peerCounts
+	// progressAt is the time of the last outcome other than an expiry, or of an order that found the window empty.
+	progressAt time.Duration
 	// Orders are numbered at their admission. lastFinishedSequence is the highest number with a measured outcome.
 	lastSequence, lastFinishedSequence uint64
 
@@ -83,16 +85,6 @@ type evaluation struct {
 	timelyCount float64
 	// followsIneffective is set after one ineffective period, which the start of a burst or a stall can explain.
 	followsIneffective bool
-}
-
-func (w *window) advanceSlots(now time.Duration) {
-	second := int64(now / time.Second)
-	w.lastSecond = max(w.lastSecond, second-slotCount)
-	for w.lastSecond < second {
-		w.lastSecond++
-		w.recentCount -= w.slots[w.lastSecond%slotCount]
-		w.slots[w.lastSecond%slotCount] = 0
-	}
 }
 
 func (w *window) getShedFraction() float64 {
@@ -119,7 +111,7 @@ func (w *window) getLatencyLimits() (threshold, target float64) {
 	return baseLatency + enforcementFraction*queueDelay, target
 }
 
-func (w *window) isFull() bool {
+func (w *window) isFull(now time.Duration) bool {
 	history := &w.history
 	if w.recentCount < w.minSize || history.outcomeCount == 0 {
 		return false
@@ -131,29 +123,20 @@ func (w *window) isFull() bool {
 	}
 	throughput := w.getThroughput()
 	throughput += max(w.peakThroughput-throughput, 0) * (1 - w.getShedFraction())
+	recentCount, unfinishedCount := w.countOwnOrders(now)
+	if recentCount < w.minSize {
+		return false
+	}
 	if latency < target {
 		// Older orders are not in the queue that these outcomes have passed. They wait for a ledger that is down.
-		return float64(w.recentCount) >= throughput*target
+		return float64(recentCount) >= throughput*target
 	}
-	return float64(w.unfinishedCount) >= throughput*target
+	return float64(unfinishedCount) >= throughput*target
 }
 
-// addOrder reports whether the order's latency will show the effect of shedding.
-func (w *window) addOrder(now time.Duration) (isEvaluated bool) {
-	w.adjustCount(now, 1)
-	w.lastSequence++
+// isEvaluated reports whether the latency of the order that was just added will show the effect of shedding.
+func (w *window) isEvaluated() bool {
 	return w.history.shedCount >= 1 && w.unfinishedCount == w.recentCount
-}
-
-func (w *window) removeOrder(admittedAt time.Duration) { w.adjustCount(admittedAt, -1) }
-
-func (w *window) adjustCount(admittedAt time.Duration, difference int) {
-	second := int64(admittedAt / time.Second)
-	if second > w.lastSecond-slotCount {
-		w.slots[second%slotCount] += difference
-		w.recentCount += difference
-	}
-	w.unfinishedCount += difference
 }
 
 // recordOutcome ends a period only at an outcome, so a period holds whole blocks.
