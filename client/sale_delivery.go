@@ -131,8 +131,26 @@ func (s *undeliveredSale) listPolledLedgers() label.Set {
 	return polled
 }
 
+// shouldFailFast reports whether a call under WithFailFast waits for one of downLedgers, which no other ledger can replace.
+func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
+	result := &s.result
+	if downLedgers.IsEmpty() || result.operation.Context.Value(failFastKey{}) == nil || time.Since(clockOrigin)-s.startedAt < failFastDelay {
+		return false
+	}
+	answerCount := 0
+	for _, hasAnswered := range s.hasSentCounts {
+		if hasAnswered {
+			answerCount++
+		}
+	}
+	if answerCount < proof.QuorumSize { // Only a quorum's answers decide acceptsSources.
+		return downLedgers.Contains(result.outcome.certified.Header.Ledger)
+	}
+	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || result.awaitedSources.Intersects(downLedgers))
+}
+
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
-func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports) bool {
+func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downLedgers label.Set) bool {
 	s.removeInformedIssuers(reports)
 	result, destination := &s.result, s.result.outcome.certified.Header.Ledger
 	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
@@ -146,7 +164,7 @@ func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports) bool 
 	if c.ctx.Err() != nil {
 		result.err = ErrClosed
 	}
-	if result.err == nil && result.operation.Context.Err() == nil {
+	if result.err == nil && result.operation.Context.Err() == nil && !s.shouldFailFast(downLedgers) {
 		return false
 	}
 	result.outcome = Outcome{OrderID: result.outcome.OrderID, Reference: result.outcome.Reference, IsSearchUnverified: result.outcome.IsSearchUnverified}
@@ -196,6 +214,7 @@ func (q *saleQueue) takeSales(sales []*undeliveredSale) []*undeliveredSale {
 
 func (c *Client) monitorSales() {
 	queue := &c.sales
+	var downLedgers label.Set
 	for sales := queue.takeSales(nil); len(sales) > 0; sales = queue.takeSales(sales) {
 		for len(queue.responses) > 0 {
 			c.recordChannelReport(<-queue.responses)
@@ -204,7 +223,7 @@ func (c *Client) monitorSales() {
 		var newestStart [label.MaxLedgers]time.Duration
 		sales = slices.DeleteFunc(sales, func(sale *undeliveredSale) bool {
 			result := &sale.result
-			if sale.maybeEndWait(c, queue.reports) {
+			if sale.maybeEndWait(c, queue.reports, downLedgers) {
 				c.inFlight.Add(-1)
 				result.operation.done(result.outcome, result.err)
 				return true
@@ -216,7 +235,11 @@ func (c *Client) monitorSales() {
 			return false
 		})
 		interval, now := max(minChannelPollInterval, time.Duration(polled.Len())*channelPollIntervalPerLedger), time.Since(clockOrigin)
+		downLedgers = label.Set{}
 		for ledger := range polled.Intersect(c.keyring.RemainingLedgers()).All() {
+			if c.getSession(ledger).seemsDown() {
+				downLedgers.Add(ledger)
+			}
 			c.pollChannels(ledger, now, min(max(interval, (now-newestStart[ledger])/channelPollsPerAge), maxChannelPollInterval))
 		}
 		time.Sleep(interval / checksPerChannelPoll)

@@ -153,8 +153,12 @@ func (b *batchCall) settleTrade(ctx context.Context, job batchJob) (client.Outco
 		isBuilt = true
 		return b.buildRequest(ctx, job)
 	}
+	settleContext := ctx
+	if job.isCongested { // Sales that wait for an issuer that is down must leave slots for the file's other trades.
+		settleContext, _ = client.WithFailFast(ctx)
+	}
 	for delay := overloadRetryDelay; ; delay = min(2*delay, maxOverloadRetryDelay) {
-		outcome, isReplayed, err := b.gateway.settler.settleOnce(ctx, operation)
+		outcome, isReplayed, err := b.gateway.settler.settleOnce(settleContext, operation)
 		if !errors.Is(err, client.ErrOverloaded) {
 			b.locator.recordOutcome(&outcome, !isReplayed && len(job.trade.Dependents) > 0)
 			return outcome, isReplayed && !isBuilt, err

@@ -15,6 +15,8 @@ type batchJob struct {
 	trade *tradefile.Trade
 	// failed is a direct or indirect dependency that ran and was not saved, or nil.
 	failed *tradefile.Trade
+	// isCongested means that the file has more trades than slots, and that half of the slots were taken at the job's start.
+	isCongested bool
 }
 
 type batchCompletion struct {
@@ -33,12 +35,13 @@ type batchSchedule struct {
 	jobs                      chan batchJob
 	completions               chan batchCompletion
 	runningCount, workerCount int
+	exceedsSlots              bool
 }
 
 func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchCompletion) *batchSchedule {
 	capacity := min(len(trades), maxRunningTrades)
 	s := &batchSchedule{
-		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{},
+		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{}, exceedsSlots: len(trades) > capacity,
 		jobs: make(chan batchJob, capacity), completions: make(chan batchCompletion, capacity),
 	}
 	for _, trade := range slices.Backward(trades) {
@@ -53,7 +56,7 @@ func (s *batchSchedule) startReadyJobs() {
 	for len(s.ready) > 0 && s.runningCount < cap(s.jobs) {
 		trade := s.ready[len(s.ready)-1]
 		s.ready = s.ready[:len(s.ready)-1]
-		s.jobs <- batchJob{trade, s.failedDependencies[trade]}
+		s.jobs <- batchJob{trade, s.failedDependencies[trade], s.exceedsSlots && s.runningCount >= maxRunningTrades/2}
 		s.runningCount++
 		if s.workerCount < s.runningCount {
 			s.workerCount++
