@@ -20,3 +20,13 @@ settled (`isSettledAtSource`). A seal under rules version 2 keeps nothing, so th
 **Cost.** The inference has no certificate. A dishonest source that has pruned can get a signed order settled that the retired ledger had not decided, or whose refusal no archive shows. It applies only wholly.
 
 **Tests.** `TestRetirementKeepsASaleThatItsSourceHasPruned`, and the three tests after it for an open, a refused and an earlier sealed order.
+
+## Open
+
+Both cases were found while fixing the above, in tests only. No fix was attempted.
+
+An order inside the source keeps its outputs confirmed, and goes only to the issuer. If that is down, no remaining ledger gets the owner's signature that links the sale's input to the registry.
+A fix must either keep such a sale `PENDING` while its issuer is down, or copy those orders to another ledger. `TestRetirementKeepsAFastSaleAfterAnOrderInsideItsSource` is expected to fail.
+
+A destination stops pinning the source's `Export` once the unconfirmed receipt has left it. A fix must keep the pin until the issuer confirms.
+`TestRetirementKeepsAFastSaleThatItsDestinationHasPassedOnAndPruned` is expected to fail.
