@@ -81,7 +81,10 @@ func (t *Table) CheckIdentifier(column, cell string, isLiteral bool, literalOpti
 func (t *Table) hasExactNumber(column string) bool {
 	t.findExactColumns.Do(func() {
 		t.isExactColumn = map[int]bool{}
-		for row := range t.IterateRows {
+		for row, err := range t.IterateRows {
+			if err != nil {
+				continue // The caller's own iteration reports it.
+			}
 			for index, cell := range row.Cells {
 				t.isExactColumn[index] = t.isExactColumn[index] || exactNumberPattern.MatchString(cell)
 			}

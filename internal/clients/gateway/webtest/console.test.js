@@ -35,7 +35,8 @@ before(async () => {
   const { id } = issueCopper("0", "W-1001", "facility=Shed 14", "brand=Olen", "origin=Belgium").receipts[0];
   for (const ledger of ["1", "2"]) network.runCommand("transfer", id, "--to-ledger", ledger, "--confirmed");
   network.runCommand("endorse", id);
-  for (const ledger of ["3", "4"]) transfer = network.runCommand("transfer", id, "--to-ledger", ledger, "--to-owner", "bob", "--confirmed");
+  network.runCommand("transfer", id, "--to-ledger", "3", "--from-owner", "alice", "--to-owner", "bob", "--confirmed");
+  transfer = network.runCommand("transfer", id, "--to-ledger", "4", "--confirmed");
   const profiles = {
     auditor: network,
     operator: await network.startClient("operator", "bob", "--ledger", "4"),
