@@ -102,20 +102,42 @@ replica 0 was down during the transfer, and a copy of its directory was adopted 
 
 The replacement checked three or four refusals instead of one, but took the voters from the replicas' own logs. With a planted bug that freezes the mark of replica 0,
 the old test failed and the replacement passed (run). The reviewer added that every signer of the transfer's certificate must refuse. That implies the quorum, and fails with the bug (run).
-Nobody else has reviewed this addition.
+[A fifth reviewer](b113-changed-tests.md) added a case with fixed signers.
 
 **The simulator's `StartDuplicate`: as strict.** It now copies `mayHaveDamagedFile` with the disk. Without the change, seed 212 of `TestCheckpointSeeds` fails when
 the duplicate of replica 1/0 rejects the file that the simulator had damaged 0.6 s earlier (run). That is the required behavior. The flag excuses only `ErrDamagedFile`,
 and only on a disk with injected damage. The seed, the schedule and the other checks are the same.
 
 `TestBackupOfAReplicaThatPrunes` failed once without a snapshot in its log. The checkpoint interval now follows the state's size, so its four segments need not
-make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. Nobody else has checked this change.
+make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. [A fifth reviewer](b113-changed-tests.md) accepted it.
 
-## Changes with rules version 3 that await an independent check
+## Changes with rules version 3
 
-- The planted bug `no_pace_timeout` survived, because a request's own timer now also replaces a crawling leader. It now raises the allowance that both use.
-  `TestBacklogPace` still fails with the earlier substitution.
-- The planted bug `no_follower_quota` survived, probably because forwards now overtake the leader's backlog during verification. `TestBacklogs` has a
-  further case, which forwards later and catches it. The other cases are unchanged.
-- `TestReleasedNetworks` failed once, with `status` and `policy show` in disagreement. The new rules can turn the policy on between the two commands,
-  so the test now compares them only if the policy is the same before and after.
+The fifth reviewer wrote none of these, and read the diff of every test, script and simulator file that changed between `9fe2ba7` and `0ff5fab`.
+Four were weaker, and are restored. Nobody else has reviewed the restorations, which remove no check.
+
+| Test | Loss | Now |
+|---|---|---|
+| `TestRandomSchedulesUnderRequireConfirmed` | Half of the seeds that upgraded from rules version 1 started on version 2 instead. | Each odd seed runs from both. |
+| `TestPendingOrdersAreBounded` | It delivered one `Export` per block, because a burst now fills only 11 of the 32 MiB. | The burst runs too, and must stay within the limit. |
+| `TestReleasedNetworks` | The retry hides no mismatch. But the upgrade now turns the policy on, so no test was sure to see the warning of `status`. | `TestPolicyChange` requires it. |
+| Planted bug `no_pace_timeout` | The new substitution disables two timers, so nothing was planted in the pace check alone. | Consensus plants the old one, and `TestBacklogPace` catches it (run). |
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Planted bug `no_follower_quota` | A further case of `TestBacklogs` | The other cases are unchanged, and this one catches it (run). |
+| Planted bug `replayed_report_after_wipe` | It removes both guards of a wiped disk. | It is caught, and `two_lost_replicas` catches the old substitution (runs). |
+| Eight other planted bugs of the ledger and the client | The substitution or the expected output follows the code. | Each is caught (run). |
+| `TestRetirementIgnoresSettleThatArrivesAfterCollection` | The inputs come from other ledgers. | A local swap now waits for its issuers, so it had no `Settle` to ignore. It catches `messages_after_seal` (run). |
+| `TestRetirementInRandomSchedules`, `TestRetirementDoesNotHalfApplyAProvenTrade` | They repeat the command without a claim that it cannot apply. | That order still counts as recorded, and the final checks are the same. |
+| End-to-end `TestRetirement` | The claimed sale comes from a client that does not wait for the issuer. | No other client gets that proof. The faults and assertions remain. |
+| `TestOverloadIsRejectedAndDrains` | It sends a batch if none is open. | The old loop hung in that state. |
+| Promisecheck's overload | It fills the client's window before the last ten calls. | That establishes the shedding that the rule needs. It no longer shows that the burst alone is shed. |
+| `TestPowerLossKeepsMarkBound` | The mark must survive, instead of not being synced. | The behavior changed (B88). |
+| `TestBackupDuringACompactionIsComplete` | The compaction runs at each of the first callbacks, instead of at every third. | The number of cases now follows the files. |
+| Script `outgoing_id_blocks_order` | The issuer's channel is blocked at first. | Its expected output is unchanged. |
+| `TestOnlyUnreportedExpiryIsRenewed`, `TestOnlyUndecidedRequestIsReplaced` | Replaced | They required the renewal that caused B18. |
+| The simulator's exemption for a retired honest ledger, and its comparison of archives without outlines | New | Only the new seeds use the first. Earlier entries had no outlines. |
+| Six more lies in the catalog | Each old lie is drawn 27% less often. | All ten dishonest planted bugs are still caught in their 300 seeds (run). Two were caught only past the 30 seeds of CI. |
+
+`TestFaultScenarios/key_proof`, `TestVersionGaps` and `TestSearchWhileAnEarlierControllerIsDown` are stricter. The other changes add cases or follow new signatures and flags.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades a devnet of an earlier release under load, as docs/upgrading.md says, and checks all that the release stored.
 # It needs jq and curl. After a failure it keeps its work directory.
-# Usage: [RATE=500] [LOAD_SECONDS=120] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
+# Usage: [RATE=500] [LOAD_SECONDS=120] [SCHEDULE=by_ledger|by_index] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
 set -euo pipefail
 
 usage="usage: scripts/test_upgrade.sh OLD_BINARY NEW_BINARY"
@@ -9,9 +9,10 @@ old_binary=$(realpath "${1:?$usage}")
 new_binary=$(realpath "${2:?$usage}")
 rate=${RATE:-500}
 load_seconds=${LOAD_SECONDS:-120}
+schedule=${SCHEDULE:-by_ledger}
 wait_timeout_seconds=120
 faulty_ledger=3
-# Each combination of old and new replicas runs under load for this long.
+# With SCHEDULE=by_ledger, each combination of old and new replicas runs under load for this long.
 mixed_version_seconds=2
 work_directory=$(mktemp -d)
 cd "$work_directory"
@@ -106,6 +107,37 @@ check_answers() {
     | debug | length == 0'
 }
 
+# upgrade_replica LEDGER INDEX crashes one replica of each ledger, at another stage of its upgrade.
+upgrade_replica() {
+  if (($1 == $2)); then signal=KILL; else signal=TERM; fi
+  stop_process $signal "$(get_replica_field "$1" "$2" pid)"
+  start_replica "$1" "$2"
+}
+finish_upgrade() {
+  wait_until has_latest_rules "$1"
+  stop_process KILL "$(get_replica_field "$1" 3 pid)"
+  start_replica "$1" 3
+  "$new_binary" policy set --ledger "$1" --require-confirmed
+  "$new_binary" ledger migrate-warrants --ledger "$1"
+}
+# upgrade_by_ledger runs ledgers on the new rules beside ledgers of the old release.
+upgrade_by_ledger() {
+  for ledger in 0 1 2 3; do
+    for replica in 0 1 2 3; do
+      upgrade_replica $ledger $replica
+      sleep $mixed_version_seconds
+    done
+    if ((ledger != faulty_ledger)); then finish_upgrade $ledger; fi
+  done
+}
+# upgrade_by_index runs all ledgers with mixed releases at once, and restarts replicas without a pause.
+upgrade_by_index() {
+  for replica in 0 1 2 3; do
+    for ledger in 0 1 2 3; do upgrade_replica $ledger $replica; done
+  done
+  for ledger in 0 1 2; do finish_upgrade $ledger; done
+}
+
 "$old_binary" devnet up --ledgers 4 --detach
 for owner in alice bob; do "$old_binary" key create $owner; done
 moved=$(issue_copper "$old_binary" 0 "w 1" --quiet)
@@ -143,21 +175,7 @@ start_load "$old_binary" 2 20000 "$load_seconds"
 old_load_pid=$!
 start_load "$new_binary" 3 20000 "$load_seconds"
 new_load_pid=$!
-for ledger in 0 1 2 3; do
-  for replica in 0 1 2 3; do
-    # Each ledger has one crash, at another stage of its upgrade.
-    if ((replica == ledger)); then signal=KILL; else signal=TERM; fi
-    stop_process $signal "$(get_replica_field $ledger $replica pid)"
-    start_replica $ledger $replica
-    sleep $mixed_version_seconds
-  done
-  ((ledger != faulty_ledger)) || continue
-  wait_until has_latest_rules $ledger
-  stop_process KILL "$(get_replica_field $ledger 3 pid)"
-  start_replica $ledger 3
-  "$new_binary" policy set --ledger $ledger --require-confirmed
-  "$new_binary" ledger migrate-warrants --ledger $ledger
-done
+"upgrade_$schedule"
 # If a load has already ended, raise LOAD_SECONDS.
 for pid in $old_load_pid $new_load_pid; do kill -0 "$pid"; done
 report_step "upgraded 16 replicas under load, with SIGKILL of 4 old and 3 new ones"

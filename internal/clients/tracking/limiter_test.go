@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -123,14 +124,26 @@ func TestYieldingKeepsGoodputAtLatencyThatLoadDoesNotCause(t *testing.T) {
 
 // At half of the capacity, a client without a limiter drains the backlog in the duration of the outage.
 func TestRetriedBacklogDrainsAfterOutage(t *testing.T) {
+	checkDrainAfterOutage(t, modelBlockTime, 13*time.Second)
+	checkDrainAfterOutage(t, 700*time.Millisecond, 15*time.Second)
+}
+
+// The window needs two evaluation periods to accept a latency that shedding does not reduce.
+func TestLongLatencyDoesNotProlongTheDrain(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected shedding for at most 13s", func(t *testing.T) {
+		checkDrainAfterOutage(t, 700*time.Millisecond, 13*time.Second)
+	})
+}
+
+func checkDrainAfterOutage(t *testing.T, latency, maxDrainDuration time.Duration) {
+	t.Helper()
 	const outageStart, outageDuration = 5 * time.Second, 10 * time.Second
-	for _, latency := range []time.Duration{modelBlockTime, 700 * time.Millisecond} {
-		load := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 2, retryRate: 3 * modelCapacity, end: time.Minute}
-		bottleneck{latency: latency, stallStart: outageStart, stallEnd: outageStart + outageDuration}.runFlows(load)
-		drainDuration := load.lastShedAt - outageStart - outageDuration
-		if load.shedCount == 0 || drainDuration > outageDuration*3/2 {
-			t.Errorf("latency %v: drainDuration is %v with shedCount %d, expected shedding for at most 1.5 times %v", latency, drainDuration, load.shedCount, outageDuration)
-		}
+	load := &flow{limiter: NewLimiter(testQueueDelay), rate: modelCapacity / 2, retryRate: 3 * modelCapacity, end: time.Minute}
+	bottleneck{latency: latency, stallStart: outageStart, stallEnd: outageStart + outageDuration}.runFlows(load)
+	drainDuration := load.lastShedAt - outageStart - outageDuration
+	t.Logf("latency %v: drainDuration is %v", latency, drainDuration)
+	if load.shedCount == 0 || drainDuration > maxDrainDuration {
+		t.Errorf("latency %v: drainDuration is %v with shedCount %d, expected shedding for at most %v", latency, drainDuration, load.shedCount, maxDrainDuration)
 	}
 }
 

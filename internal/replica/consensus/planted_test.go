@@ -51,5 +51,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: []string{".", "-run", "TestScripts/" + defect.script}, ExpectedOutput: "FAIL: TestScripts/" + defect.script,
 		})
 	}
-	planted.Run(t, bugs)
+	planted.Run(t, append(bugs, planted.Bug{
+		Name: "no_pace_timeout", File: "view.go", Old: "c.pace.excess >= c.getCensorshipTimeout()", New: "false",
+		TestArguments: []string{".", "-run", "TestBacklogPace"}, ExpectedOutput: "the view is",
+	}))
 }

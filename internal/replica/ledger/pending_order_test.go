@@ -15,6 +15,11 @@ import (
 
 // TestPendingOrdersAreBounded floods a destination with large Exports that no issuer confirms.
 func TestPendingOrdersAreBounded(t *testing.T) {
+	t.Run("one Export per block", func(t *testing.T) { checkPendingOrderFlood(t, false) })
+	t.Run("one burst", func(t *testing.T) { checkPendingOrderFlood(t, true) })
+}
+
+func checkPendingOrderFlood(t *testing.T, isBurst bool) {
 	const liar, issuer, destination = 0, 1, 2
 	const orderCount, outputCount = 600, 500
 	n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
@@ -28,15 +33,19 @@ func TestPendingOrdersAreBounded(t *testing.T) {
 		})
 		forgery := byzantine.ForgeStatement(message.KindExport, request, []receipt.State{state}, label.Set{})
 		n.enqueueMessage(liar, sentMessage{to: destination, encoded: forgery.Encoded, sendTime: n.now})
-		n.deliverMessages() // Past a block's budget, no order becomes pending.
+		if !isBurst {
+			n.deliverMessages()
+		}
 	}
+	n.deliverMessages()
 	for _, step := range []struct {
 		duration                          time.Duration
 		expectedPendingMiB, expectedCount int
 	}{{0, ledger.MaxPendingTableBytes >> 20, orderCount}, {15 * time.Second, 0, orderCount}, {time.Minute, 0, 0}} {
 		n.advanceTime(step.duration, label.Set{}, func() {})
 		pendingMiB, count := n.nodes[destination].CountPendingBytes()>>20, n.nodes[destination].CountRecords().WaitingOrders
-		if pendingMiB != step.expectedPendingMiB || count != step.expectedCount {
+		// Past a block's budget, no order becomes pending, so a burst need not fill the table.
+		if pendingMiB > step.expectedPendingMiB || !isBurst && pendingMiB < step.expectedPendingMiB || count != step.expectedCount {
 			t.Fatalf("after another %v, %d orders wait and %d MiB are pending, expected %d and %d",
 				step.duration, count, pendingMiB, step.expectedCount, step.expectedPendingMiB)
 		}

@@ -50,23 +50,25 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
-// TestRandomSchedulesUnderRequireConfirmed starts all ledgers with that policy. With an odd seed
-// they start on rules version 1 or 2, and each upgrades at a random step, while orders are open.
+// TestRandomSchedulesUnderRequireConfirmed starts all ledgers with that policy. An odd seed runs twice,
+// from rules version 1 and from 2, and each ledger upgrades at a random step, while orders are open.
 func TestRandomSchedulesUnderRequireConfirmed(t *testing.T) {
 	for seed := range *scheduleCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScheduleWithPolicy(t, seed, []uint8{ledger.LatestRulesVersion, 1, ledger.LatestRulesVersion, 2}[seed%4], 1)
-			for range scheduleStepCount {
-				s.runStep()
-				if s.drawOneIn(10) {
-					s.nodes[s.drawLedger()].rulesVersion = ledger.LatestRulesVersion
+		for _, rulesVersion := range [][]uint8{{ledger.LatestRulesVersion}, {1, 2}}[seed%2] {
+			t.Run(fmt.Sprint(seed, "/rules_", rulesVersion), func(t *testing.T) {
+				s := newScheduleWithPolicy(t, seed, rulesVersion, 1)
+				for range scheduleStepCount {
+					s.runStep()
+					if s.drawOneIn(10) {
+						s.nodes[s.drawLedger()].rulesVersion = ledger.LatestRulesVersion
+					}
+					if seed%2 == 0 {
+						s.maybeChangePolicy()
+					}
 				}
-				if seed%2 == 0 {
-					s.maybeChangePolicy()
-				}
-			}
-			s.finishAndCheck()
-		})
+				s.finishAndCheck()
+			})
+		}
 	}
 }
 

@@ -42,6 +42,7 @@ func TestOldDisks(t *testing.T) {
 		run  func(diskTest)
 	}{
 		{"four_old_directories", diskTest.testFourOldDirectories},
+		{"three_old_signers", diskTest.testThreeOldSigners},
 		{"two_old_and_one_lagging", diskTest.testTwoOldAndOneLagging},
 		{"old_marks_and_isolation", diskTest.testOldMarksAndIsolation},
 		{"three_created_again", diskTest.testThreeCreatedAgain},
@@ -172,6 +173,17 @@ func (d diskTest) testFourOldDirectories() {
 	d.killAndRun(`rm -r "$DATA"; mv "$DATA.latest" "$DATA"`, allIndexes...)
 	d.startAndWaitForCause("was copied", allIndexes...)
 	d.adoptLedger("--height", "1")
+	d.startAndRequireActive(transferred)
+}
+
+// testThreeOldSigners stops replica 3, so that the signers do not depend on timing.
+func (d diskTest) testThreeOldSigners() {
+	_, transferred, _ := d.copyAndTransfer(`cp -a "$DATA" "$DATA.old"`, 0, 3)
+	d.killAndRun(`mv "$DATA" "$DATA.latest"; mv "$DATA.old" "$DATA"`, allIndexes...)
+	for index := range uint8(proof.QuorumSize) {
+		requireContains(d.t, d.adoptReplica(1, index, "--height", "0"), "before its high-water mark")
+	}
+	d.killAndRun(`rm -r "$DATA"; mv "$DATA.latest" "$DATA"`, allIndexes...)
 	d.startAndRequireActive(transferred)
 }
 

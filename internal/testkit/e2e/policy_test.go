@@ -57,6 +57,7 @@ func TestPolicyChange(t *testing.T) {
 	user.requirePolicy(message.Policy{Version: 1, ManualEndorsement: true, RequireConfirmed: true, AcceptedSources: label.NewSet(1)})
 	user.runCommand("policy", "set", "--ledger", "0", "--require-confirmed=false", "--accept-unconfirmed-from", "")
 	user.requirePolicy(message.Policy{Version: 2, ManualEndorsement: true})
+	requireContains(t, user.runCommand("status"), "tessera policy set --ledger 0 --require-confirmed")
 }
 
 func TestOrdersNameAnIssuerThatIsDown(t *testing.T) {
