@@ -35,7 +35,7 @@ func listDisputes(manifest *proof.Manifest, reports []label.Set) []Dispute {
 		}
 		if !dispute.ReportedBy.IsEmpty() {
 			dispute.Description = fmt.Sprintf("%s exported two versions of a receipt, and has not answered an auditor's challenge "+
-				"to show that the receipt came back in between.", manifest.DescribeLedger(accused))
+				"to show that the receipt came back in between, or a holder's own record contradicts it.", manifest.DescribeLedger(accused))
 			disputes = append(disputes, dispute)
 		}
 	}

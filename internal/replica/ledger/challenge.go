@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -89,6 +90,9 @@ func (l *Ledger) ListOverdueOpenedHeights() map[label.LedgerID]uint64 {
 		if earlier, isFound := heights[open.Challenge.Gap.Exporter]; open.IsOverdue() && (!isFound || open.openedHeight < earlier) {
 			heights[open.Challenge.Gap.Exporter] = open.openedHeight
 		}
+	}
+	for issuer := range l.getContradictedIssuers().All() {
+		heights[issuer] = math.MaxUint64 // It is permanent, so it counts as later than every challenge.
 	}
 	return heights
 }

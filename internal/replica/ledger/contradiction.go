@@ -12,8 +12,9 @@ import (
 
 // preparedContradiction is what execution needs of a challenge.Contradiction.
 type preparedContradiction struct {
-	issuer     label.LedgerID
-	exportTime receipt.Timestamp
+	issuer       label.LedgerID
+	exportTime   receipt.Timestamp
+	witnessEpoch uint32
 	// merged is nil unless the witness is a merge.
 	merged *message.SettledInput
 }
@@ -28,7 +29,7 @@ func (p *preparer) openContradiction(body *requestBody, verify bool) error {
 		return fmt.Errorf("the witness is an event of ledger %d, expected %d", holder, p.id)
 	}
 	merged, err := contradiction.Check()
-	body.contradiction = &preparedContradiction{contradiction.Export.Author(), contradiction.Export.Time, merged}
+	body.contradiction = &preparedContradiction{contradiction.Export.Author(), contradiction.Export.Time, contradiction.Witness.Certified.Header.Epoch, merged}
 	if err != nil || !verify {
 		return err
 	}
@@ -40,7 +41,9 @@ func (l *Ledger) handleContradiction(id receipt.OrderID, contradiction *prepared
 	issuer := contradiction.issuer
 	// Under earlier rules, an honest issuer exports the copy that it has restored after a false Return.
 	announcedAt := receipt.Timestamp(l.getLedgerCounter(settingVersion3Times, issuer))
-	if announcedAt == 0 || contradiction.exportTime <= announcedAt || contradiction.merged != nil && !l.hasConsumedBackingOf(contradiction.merged, issuer) {
+	// Replaced keys can certify an event that this ledger never had.
+	hasReplacedKeys := contradiction.witnessEpoch != l.KeyEpoch()
+	if hasReplacedKeys || announcedAt == 0 || contradiction.exportTime <= announcedAt || contradiction.merged != nil && !l.hasConsumedBackingOf(contradiction.merged, issuer) {
 		l.rejectRequest(id, message.ReasonNotConfirmed)
 		return
 	}

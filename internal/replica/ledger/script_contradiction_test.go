@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"math"
+
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -29,6 +31,11 @@ func (s *script) submitContradiction(a *arguments) {
 	witness.Certified.Header.Ledger = holder
 	contradiction := challenge.Contradiction{Receipt: id, Export: export, Witness: witness}
 	s.submitToLedger(a, &message.Request{Kind: message.RequestContradiction, Payload: contradiction.AppendTo(nil)})
+	for issuer := range s.nodes[holder].DisputedLedgers().All() {
+		if height := s.nodes[holder].ListOverdueOpenedHeights()[issuer]; height != math.MaxUint64 {
+			s.t.Errorf("the dispute of ledger %d has the opened height %d, so an alert reader takes it for an earlier one", issuer, height)
+		}
+	}
 }
 
 type outcomeKey struct {
