@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// RestoreSnapshot copies only the snapshot of a backup to a data directory that has a log but no intact
-// snapshot. The directory keeps its blocks and votes, so its replica replays the later blocks and needs no recovery.
+// RestoreSnapshot copies only the snapshot of a backup to a data directory that has a log but no intact snapshot at or
+// above that height. The directory keeps its blocks and votes, so its replica replays the later blocks and needs no recovery.
 func RestoreSnapshot(backup, target FS, identity string, reportBytes func(count int)) (summary Summary, err error) {
 	record, err := readBackupOfLedger(backup, identity)
 	if err != nil {
@@ -18,7 +18,7 @@ func RestoreSnapshot(backup, target FS, identity string, reportBytes func(count 
 		return summary, err
 	}
 	return summary, runCopy(target, identity, reportBytes, func(c *directoryCopy) error {
-		if err := c.checkSnapshotIsLost(); err != nil {
+		if err := c.checkSnapshotIsReplaceable(record.SnapshotHeight, summary.FirstHeight); err != nil {
 			return err
 		}
 		if err := c.stageSnapshot(backup, record.SnapshotHeight); err != nil {
@@ -59,9 +59,10 @@ func checkSnapshotIsInLog(backup, target FS, identity string, height uint64) (su
 	return summary, nil
 }
 
-func (c *directoryCopy) checkSnapshotIsLost() error {
+// checkSnapshotIsReplaceable accepts any later snapshot, because an intact one is useless without the blocks after it.
+func (c *directoryCopy) checkSnapshotIsReplaceable(backupHeight, firstHeight uint64) error {
 	height := findSnapshotHeight(c.existingNames)
-	if height == 0 {
+	if height < backupHeight {
 		return nil
 	}
 	dataFileNames, err := verifySnapshotFile(c.target, height)
@@ -71,7 +72,12 @@ func (c *directoryCopy) checkSnapshotIsLost() error {
 	if err == nil {
 		return fmt.Errorf("%w: it has an intact snapshot at height %d", ErrExists, height)
 	}
-	return ignoreDamage(err)
+	err = ignoreDamage(err)
+	if err == nil && backupHeight < height && backupHeight+1 < firstHeight {
+		return fmt.Errorf("%w: the backup's snapshot needs block %d, but the log starts at height %d; use a later backup, or start a peer "+
+			"that can repair the snapshot at height %d", ErrPruned, backupHeight+1, firstHeight, height)
+	}
+	return err
 }
 
 // publishSnapshot can be repeated after a crash, because the last rename gives the directory its only snapshot.

@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"bytes"
+	"errors"
+	"math"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -50,4 +52,41 @@ func TestSnapshotIsRestoredOnlyIntoALogThatHasItsBlock(t *testing.T) {
 			t.Errorf("%s: error is %v, expected a refusal that adds no snapshot", name, err)
 		}
 	}
+}
+
+func TestSnapshotBelowPrunedBlocksDoesNotBlockRepair(t *testing.T) {
+	target, store := createHistory(t, 30)
+	requireNoError(t, writeSnapshot(store, 20))
+	oldBackup := takeBackup(t, target, memfs.New(2))
+	requireNoError(t, store.Close())
+	options := smallSegments
+	options.RetentionBytes = 1
+	store = openStore(t, target, options)
+	commitThrough(t, store, 200)
+	requireNoError(t, writeSnapshot(store, 190))
+	store.SetPruneLimit(math.MaxUint64, math.MaxInt64)
+	commitThrough(t, store, 220)
+	runTasks(store)
+	if firstHeight, _ := store.FirstHeight(); firstHeight <= 21 {
+		t.Fatalf("the first height is %d, expected more than 21", firstHeight)
+	}
+	newBackup := takeBackup(t, target, memfs.New(3))
+	requireNoError(t, store.Close())
+	restore := func(backup storage.FS) error {
+		_, err := storage.RestoreSnapshot(backup, target, options.Identity, ignoreProgress)
+		return err
+	}
+	for _, name := range listFiles(t, target, ".data") {
+		damageFile(target, name)
+	}
+	if err := restore(oldBackup); !errors.Is(err, storage.ErrPruned) {
+		t.Errorf("the restore over a later snapshot returned %v, expected %v", err, storage.ErrPruned)
+	}
+	for _, name := range listFiles(t, target, ".snapshot") {
+		requireNoError(t, target.Remove(name))
+	}
+	requireNoError(t, restore(oldBackup))
+	requireNoError(t, restore(newBackup))
+	requireError(t, restore(newBackup), storage.ErrExists)
+	requireNoError(t, verifySnapshot(openStore(t, target, options), 190))
 }
