@@ -52,4 +52,5 @@ func (r *Replica) adoptSnapshot() {
 	r.watches.FailAll(errBlocksSkipped)
 	r.core.InstallSnapshot(r.loop.Reading(), r.engine.Committed())
 	r.pool.RemoveDecided()
+	r.detector.HandleSnapshot()
 }

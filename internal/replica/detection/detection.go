@@ -130,6 +130,7 @@ type Detector struct {
 	manifestVersion uint64
 	submittedAt     clock.Instant
 	savedHeads      savedHeads
+	archivedHeads   archivedHeads
 }
 
 // New returns a Detector that knows the other ledgers' headers in the latest blocks.
@@ -158,6 +159,8 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		}
 	}
 	d.restoreHeads()
+	firstHeight, _ := config.Store.FirstHeight() // The history copy may be incomplete.
+	d.archivedHeads.unreadHeights = slices.DeleteFunc(config.Channels.ListHeadBlocks(), func(height uint64) bool { return height >= firstHeight })
 	return d
 }
 
@@ -266,6 +269,7 @@ func (d *Detector) Advance() clock.Instant {
 	d.submittedAt = d.loop.Now()
 	d.updateQuotas()
 	d.logKeyConflicts()
+	d.maybeReadHeads()
 	d.maybeSaveHeads()
 	d.repeatRetirements()
 	confirmedTime := d.config.ConfirmedTime.Load()

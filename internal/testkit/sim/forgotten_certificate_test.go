@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // Only the destination has the later certificate, and it answers 3 s after the issuer.
@@ -100,4 +101,43 @@ func (s scenario) expectNeverReady(nodes []*Node, duration time.Duration) {
 		s.RunFor(interval)
 		ApplyToNodes(nodes, func(node *Node) { s.expect(!node.Status().Ready, "replica %s is ready on an old directory", node) })
 	}
+}
+
+// replaceDisks gives each node an empty disk, after the previous one has recovered.
+func (s scenario) replaceDisks(nodes []*Node) {
+	for _, node := range nodes {
+		node.Kill()
+		node.Wipe()
+		node.Start()
+		s.RunFor(20 * time.Second)
+		s.expect(node.Status().Ready, "replica %s is not ready on its new disk", node)
+		s.expect(node.Status().Consensus.SnapshotsInstalled > 0, "replica %s installed no snapshot", node)
+	}
+}
+
+func TestRevertedImagesGetACertificateFromCopiedHistory(t *testing.T) {
+	runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
+		nodes, images := s.Replicas(source), map[*Node]volumes{}
+		state := s.issueReceipt(source)
+		s.RunFor(5 * time.Second)
+		ApplyToNodes(nodes, func(node *Node) { images[node] = node.snapshotVolumes() })
+		s.moveReceipt(state, destination)
+		s.RunFor(5 * time.Second)
+		swapVolumes(nodes, images)
+		s.compactHistory(destination)
+		s.replaceDisks(s.Replicas(destination))
+		ApplyToNodes(nodes, (*Node).Start)
+		s.expectNeverReady(nodes, 10*time.Second)
+		swapVolumes(nodes, images)
+		ApplyToNodes(nodes, (*Node).Start)
+	})
+}
+
+func TestRevertedImagesGetAPrunedCertificateFromReplacedDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, "is ready on an old directory", func(t *testing.T) {
+		runWithPrunedCertificate(t, (*Node).snapshotVolumes, func(s scenario, nodes, receivers []*Node) {
+			s.replaceDisks(receivers)
+			ApplyToNodes(nodes, (*Node).Start)
+		})
+	})
 }

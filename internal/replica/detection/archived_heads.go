@@ -1,0 +1,45 @@
+package detection
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// archivedHeads tracks the blocks with a sender's latest delivery that the replica has neither executed nor read.
+type archivedHeads struct {
+	unreadHeights []uint64
+	isReading     bool
+}
+
+// HandleSnapshot schedules a read of the senders' latest deliveries, which an installed snapshot may have skipped.
+func (d *Detector) HandleSnapshot() {
+	d.archivedHeads.unreadHeights = d.config.Channels.ListHeadBlocks()
+}
+
+// maybeReadHeads passes gossip the deliveries of those unreadHeights that the history copy has reached.
+func (d *Detector) maybeReadHeads() {
+	heads := &d.archivedHeads
+	firstHeight, _ := d.config.Store.FirstHeight()
+	heights := slices.DeleteFunc(slices.Sorted(slices.Values(heads.unreadHeights)), func(height uint64) bool { return height < firstHeight })
+	if heads.isReading || len(heights) == 0 {
+		return
+	}
+	var deliveries []*proof.Delivery
+	var readHeights []uint64
+	heads.isReading = true
+	host{d}.RunInBackground(func() {
+		for _, height := range slices.Compact(heights) {
+			if inBlock, err := archive.ReadCertifiedDeliveries(d.config.Store, height); err == nil {
+				deliveries, readHeights = append(deliveries, inBlock...), append(readHeights, height)
+			}
+		}
+	}, func() {
+		heads.isReading = false
+		heads.unreadHeights = slices.DeleteFunc(heads.unreadHeights, func(height uint64) bool { return slices.Contains(readHeights, height) })
+		for _, delivery := range deliveries {
+			d.gossip.ObserveDelivery(delivery)
+		}
+	})
+}
