@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -28,4 +29,19 @@ func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
 		o.startReplica(index)
 	}
 	requireContains(t, o.requireExitCode(4, append(issue, "--timeout", "5s")...).stdout, "PENDING")
+}
+
+func TestFirstStartWithOneLostReplica(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "PENDING", func(t *testing.T) {
+		o, authority := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount)), newProfile(t)
+		authority.runCommand("manifest", "create", o.joinPath("ledger.json"))
+		enrollClient(authority, o.profile, "--name", o.name, "--role", "operator", "--ledger", o.name)
+		for index := range proof.QuorumSize {
+			o.createReplica(index, "--new-ledger")
+			o.startReplica(index)
+		}
+		o.runCommand("key", "create", "alice")
+		o.runCommand("issue", "--ledger", "Alpha", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1", "--timeout", "5s")
+	})
 }
