@@ -17,6 +17,9 @@ caused more expiries: in one profile, a third of the replicas' CPU time went to 
 
 Each is one run, on a machine with a load average of 45 to 70. A stall longer than the lifetime still expires what was admitted.
 
+On an idle machine, the script exceeds its default limit of 45 s, and so does its control: the issuances of its set-up take 17 to 37 s instead of 6 to 8. That was so before this
+fix, and is not profiled. With `TIME_LIMIT=100` it exits with 0. The load then took 34 s, as with `9fe2ba7`, and had 25,000 expired attempts instead of 71,000; the control's took 16 s.
+
 **Cost.** A client with short lifetimes starts with 256 unfinished orders per ledger, and is shed for about a second until it has measured more.
 
 **Repeated outages.** The same network got 2,000 transfers/s, and all replicas were killed three times, 30 s apart. Backlogs of 24,000, 22,000 and 42,000 orders drained

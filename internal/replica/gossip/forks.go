@@ -13,8 +13,12 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	if int(ledger) >= len(n.chains) {
 		n.syncWithKeyring()
 	}
+	if int(ledger) >= len(n.chains) {
+		return
+	}
 	// An acknowledgement alone has no links, and would break the chain.
-	if len(delivery.Batches) == 0 || int(ledger) >= len(n.chains) {
+	if len(delivery.Batches) == 0 {
+		n.chains[ledger].acknowledgementHeight = max(n.chains[ledger].acknowledgementHeight, delivery.Certified.Header.Height)
 		return
 	}
 	chain, segment := &n.chains[ledger], Segment{Certified: delivery.Certified, Links: delivery.Links}
