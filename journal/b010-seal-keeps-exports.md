@@ -20,3 +20,5 @@ profile, or in the holder's order file. `--force` makes none of an order that th
 **Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
 
 **Tests.** `TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned`, `TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported`, `TestHonestRetirementSeeds`.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -14,3 +14,5 @@ A sale of another issuer's metal is `PENDING` even then (B84).
 **Cost.** Each replica dials one replica of each retired ledger, once a second at most. A client that uses one ledger also connects to the others, and its first `SAVED` waits 3 s if all of them are down.
 
 **Tests.** `TestLedgerLearnsOfARetirementThatItMissed`, `TestRetirementIsKeptInTheProfile`, `TestOrderAtARetiredLedgerThatIsCutOffIsNotSaved`. `TestRetiredLedgerThatStaysCutOffSavesNoOrder` is expected to fail.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

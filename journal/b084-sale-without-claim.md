@@ -19,3 +19,5 @@ sale before it is `SAVED`, because they show the destination's state.
 **Open.** An issuer that prunes a sale's record loses the preimage. The metal then stays stranded until its holder's proof is given, which works in any later run. Keeping preimages in the registry was not attempted.
 
 **Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client. `TestRetirementReturnsAPrunedSaleWithoutAClaim` is expected to fail.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

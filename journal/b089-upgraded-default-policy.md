@@ -11,3 +11,5 @@
 - **Left.** A ledger whose first block `9fe2ba7` committed has the same manifest entry and state as one that `9fe2ba7` created with
   `--require-confirmed=false`, so no rule can change one and keep the other. A lying first leader, or one whose directory was created again, can also skip the upgrade. `status` and an alert warn of both.
 - **Tests.** `TestUpgradeRequiresConfirmationUnlessTheOperatorChoseOtherwise`, `TestLedgerOfFirstReleaseWithoutBlocksIsUpgraded`, `TestEmptyDirectoryOfFirstReleaseIsRemembered`.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -38,3 +38,5 @@ if the first copy is never confirmed, or if it invents an arrival in its feed an
 **Tests.** Ledger scripts `contradicted_issuer`, `uncontradicted_issuer` and `issuer_with_false_return`; `TestNoAnswerKeepsAContradictionFromTheHolder`,
 `TestLiveCopiesAreInvestigatedWithoutABrokenPath`, `TestVersionGaps`, `TestExcuseRaisesAnAlarmOnlyWithAWitness`. Expected to fail, for the second copy: `TestFalseExcuseClosesNoChallenge`,
 `TestForgedArrivalHidesNoVersionGap`, `TestInventedArrivalInAFeedHidesNoVersionGap`.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -27,3 +27,5 @@ To refute either, name a message that differs between the two runs.
 
 A liar's flood of suspects delays its own mark by about a second each, and a lagging feed slows all investigations. Faster searches have overloaded honest replicas before (challenges.md).
 `TestDecoyConflictsDelayNoMark` is expected to fail.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -14,3 +14,5 @@ one ledger could stop all searches. Whoever passes an order file on can remove i
 **Cost.** A lookup of a saved order by ID reads its inputs at all ledgers, for at most 2 s.
 
 **Tests.** `TestOrderFileKeepsUnverifiedSearch`, `TestOutcomeByIDReportsUnverifiedInputs`, `TestSearchWhileAnEarlierControllerIsDown`.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

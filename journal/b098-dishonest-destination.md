@@ -27,3 +27,5 @@ To refute either argument, name a message that an honest party gets in only one 
 | An issuer that had learned of the `Settle` by relay exported its own returned copy | Rules version 3 rejects the order (B90). |
 
 **Tests.** Ledger scripts `lies_under_require_confirmed` and `issuer_with_false_return`.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -27,3 +27,5 @@ The documented replacement overwrites the key file. `TestReplacedKeysForgeNoEvid
 **Test.** `TestReplacedKeysForgeNoDelivery`.
 
 **Left.** Relayed statements and proof files must verify under old epochs, so the thief can still forge those.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

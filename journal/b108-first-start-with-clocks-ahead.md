@@ -14,3 +14,5 @@ Letting block time fall instead could revive an order that a client has seen exp
 **Still open.** A network of one ledger checks no clock, at any start. Only its operator could confirm one, after every long outage and during an upgrade from `b3ceb6e`.
 
 **Tests.** `TestIsolatedFirstStartWithClocksAhead`. `TestLedgerRecoversFromFirstStartWithClocksAhead` has one ledger, and is expected to fail.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

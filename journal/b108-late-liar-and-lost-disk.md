@@ -10,3 +10,5 @@
 Joining on those answers can fork the ledger. Requiring all four replicas before block 1 would remove the case, but one silent liar could then stop a new ledger, which is a single fault.
 
 **Test.** `TestFalseJoinRecords` checks that such lies alone stop nothing, and that no honest replica signs twice if a disk is lost too.
+
+An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.

@@ -1,0 +1,60 @@
+# Review of the arguments that no fix is possible
+
+A reviewer who wrote none of them tried to refute each argument in this directory, by reading. None of the fixes below is built. The P numbers are the promises
+at release `9fe2ba7`. Where this file refutes an argument, that bug is open.
+
+## Refuted, worst first
+**B84, destination on an earlier release (lost data).** "It has no query for its channels" is true, but the client need not ask the destination. `api.QueryRegistration` is open to
+every role, and exists in b3ceb6e and 9fe2ba7. client/sale_delivery.go `removeInformedIssuers` gives up at `isEarlierRelease` and reports SAVED.
+Fix: in that case poll each awaited issuer for the digest of an output with its metal (`QueryMatching`, as `isRegistered` in find_verify.go does). An output that the buyer has already
+spent has left the registry, so also accept a read of the destination that shows that ID confirmed at that version or later, or a registered successor. Else PENDING. Cost: P19 for fast orders there, unless
+the sources' MOVED tombstones are accepted, as their records are now. Old *clients* cannot be fixed. The unconfirmed input through the retired ledger is a trade-off with P19, not an impossibility: the same poll closes it.
+
+**B98, settled and returned (wrong answer), the buyer's half.** The argument considers only the source's messages. The buyer has one that differs: the honest issuer's registry, which
+accepts only the first of Settle and Return. Today `selectUninformed` believes the destination's own AcknowledgedHeights and SentCounts, so a dishonest one gets SAVED reported while the issuer has registered
+the Return; its retirement then gives the metal to the seller. Fix: the same poll, for every sale (or an issuer query "order applied as Settle", which also covers spent outputs). The source's half stands, and so does the omitted colluder.
+
+**B10, `--force` (lost data).** Rules version 2 deletes the state at the seal, but the command decides when a source gets the seal (ledgers forward a retirement only to the retired ledger: detection/retirement.go).
+`--force` joins two things: skipping the drain (needed against the dishonest retired ledger) and skipping `checkExportsAreKept` (which concerns a remaining ledger).
+Fix: with `--force`, do not seal a rules-2 source whose open exports were not all copied; exit 1 with "upgrade or retire that ledger". P54 already needs every remaining ledger to cooperate. Cost: availability only.
+
+**B93, fork without overlapping headers.** The runs are equal only while nobody asks. The message that differs is the answer to "link header h1 to header h2": an honest ledger has one, a forked one has none.
+Fix: a challenge for the links, with a dispute on no answer as for version gaps. For pruned ledgers put a Merkle accumulator of earlier headers in the header, and keep its nodes (consistency proofs, as in Certificate Transparency).
+It gives a dispute, not evidence, and is a format change. The silent liar stands.
+
+**B89, first block committed by 9fe2ba7.** No rule can change one ledger and keep the other, but one can change both: turn require_confirmed on for every ledger with policy version 0 that upgrades from rules 2.
+It overrides a creation flag once, in the safe direction, and `policy set` reverts it. Cost: availability. The lying first leader needs a separate check.
+
+**B108, one ledger with clocks ahead.** The objection (a confirmation after every long outage and upgrade) does not apply to the first start, which is the case of the expected failure.
+Fix: `--new-ledger` needs `confirm-clock` in a network of one ledger too; later starts stay as they are.
+
+**B108, late liar.** It rejects "all four replicas before block 1" because one silent liar could stop a new ledger. B86 has since accepted exactly that cost for `--new-ledger` (NeedsAllPeers, join.go:59).
+Fix: for such directories, vote for block 1 only once all four have joined; test with TestFalseJoinRecords, since a join can itself be a lie. That two faults can halt a ledger at other times stands.
+
+## Refuted in part
+**B100.** It stands for a thief who acts before any cut-off. It does not for a later theft (a discarded disk): the verifier's input that differs is the authority's manifest, and the authority can already condemn any ledger (P56).
+Fix: after a key change the authority closes the epoch with a Merkle root over that epoch's headers which the ledger or any other ledger holds, forks included. Evidence, relays and proofs under a closed epoch need a path to it.
+A liar gains nothing, because the closing waits for every ledger and later deliveries are rejected. Cost: a format change, a path for old proof files, and keys stay dangerous until the closing. Too large for this round.
+
+**B27.** It stands for the retired ledger's own metal, given P7. A same-owner order of another issuer's metal does depend on that issuer (it is in the label), so P7 does not forbid PENDING when no ledger answers.
+Fix: in `finishAfterRetirementCheck`, return Pending if `waitForReport` fails and an output has a foreign issuer. Cost: P19. Low value: the owner keeps the metal.
+
+**B95.** Its example fails: an issued ID is a hash of the issuer's signed request (message/warrant.go:82), so a liar cannot show the preimage of another's ID; a search could demand it.
+The conclusion stands with another example: a former holder that shows its stale copy while the issuer and the holder are down.
+
+**B90.** It stands with a colluder. For a lone liar it depends on honest ledgers that prune, but the default keeps everything. Fix: certify the retention setting in the policy, and accept "pruned" only from a ledger that had declared
+it before its first export. A liar can declare it, but buyers can then see that. Unreadable or not yet copied history needs a dispute that clears with a late answer, which is the objection to weigh.
+
+## Stand
+- **B86**, given P7 and P23 as written. The failed attempt tried only "wait for all ledgers". Intersecting quorums (SAVED needs the header at k other ledgers; a restart needs all but k-1) would cover reverts with honest witnesses, also for "P is only a client", but weaken P7.
+- **B85** (as narrowed; serving certified events is possible, as it says), **B92**, **B91**, **B49**, **B105** (released binary).
+- Not arguments of impossibility, only untried work: B97 kinds, B108 slow links, B84 "Open", B93 floods.
+
+## Leads that nobody has run
+
+- `docs/consensus.md` bounds a censoring leader by 11 s. The allowance for a replica's own stall can add 1.9 s.
+- `maybeConfirmPendingOrder` ignores the block budget, and `Sealed` does not wait for a `Return` that is held for an issuer outside the manifest.
+- `handleContradiction` trusts the export time that the liar chooses. Replayed deliveries count against an honest sender's share of the disk reserve.
+- Two retired ledgers that are cut off together may satisfy a client's checks for each other. One old replica and one liar can skip the wait for issuers.
+- A history past 100,000 events drops the newest ones of a ledger, although the manual says the oldest.
+- Replicas of mixed releases disagree on a feed's `rejected` events, which could shift a cursor.
