@@ -72,6 +72,8 @@ func (b *backfill) handleResponse(from uint8, response *Message) {
 	switch {
 	case round == nil || response.Height != round.height:
 		return
+	case b.isBusy && from == b.source: // Its first response is being verified, and the round's end reads it again.
+		return
 	case from != b.source && response.Kind == b.selectKind(KindDigests):
 		round.digests[from] = response.Digests
 	case from == b.source && response.Kind == b.selectKind(KindEntries):
