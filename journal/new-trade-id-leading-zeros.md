@@ -9,6 +9,6 @@ A different operation there is a reused key: a second test showed that the `refe
 Storing one spelling instead would have missed the keys of earlier releases. A file with both spellings is rejected.
 
 **Cost and limit.** Up to 19 more reads of the store for each new trade with a numeric `id`. Two files with different spellings that run at
-the same moment can still both sign.
+the same moment can still both sign, and a single request checks no other padding.
 
 **Tests.** `TestWithLedger/IDs_without_leading_zeros`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.

@@ -106,6 +106,25 @@ func TestRetirementDoesNotSettleARefusalThatItsSourceHasPruned(t *testing.T) {
 	}
 }
 
+func TestRetirementKeepsAResaleAfterARefusalThatItsSourceHasPruned(t *testing.T) {
+	c := newReceiptAtC(t)
+	_, request := c.buildOrder(ledgerF, []receipt.State{c.ofAlice}, receipt.NewTransfer(&c.ofAlice, bob))
+	c.blocked[route{ledgerC, ledgerF}] = true
+	c.requireNoError(c.submitRequest(ledgerC, request, true))
+	c.submitRetirementOfF(ledgerF)
+	delete(c.blocked, route{ledgerC, ledgerF})
+	c.advanceTime(time.Minute, label.Set{}, c.deliverMessages)
+	c.ofAlice = c.nodes[ledgerC].ReadReceipt(c.ofAlice.ID).State
+	c.transferReceipt(&c.ofAlice, ledgerB, bob)
+	c.pruneArchives(ledgerC)
+	report, err := c.retireLedgers(label.NewSet(ledgerF))
+	c.requireNoError(err)
+	c.advanceTime(time.Minute, label.Set{}, c.deliverMessages)
+	if view := c.nodes[ledgerB].ReadReceipt(c.ofAlice.ID); report.ReclaimedCount > 0 || !view.Confirmed || view.State.Owner != bob {
+		t.Errorf("%d receipts are reclaimed and the buyer's is %+v, expected none and a confirmed one", report.ReclaimedCount, view)
+	}
+}
+
 func TestRetirementHoldsAnOrderThatAPrunedSourceSealedUnderEarlierRules(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
 	n.archives, n.nodes[ledgerC].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
