@@ -11,14 +11,15 @@ orders. It refuses to seal while a ledger on rules version 2 has a pruned archiv
 The new simulator run found a related gap: when an order *from* the retired ledger was refused or undecided and every archive had pruned it, no proof had its
 preimage. An order file is now accepted as a claim. Without one, that metal stays stranded, with the warning about pruning.
 
-`--force` skipped the copy of a rules version 2 source's open exports. It now tries that for a minute (`TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal`).
-It also skipped a source that had already pruned. Such a source pins the block of each open order, so the command takes the order from there, and reads the `OUTGOING` state itself.
+**Sources on rules version 2** delete the state at the seal, and their execution cannot change. But the command decides when the first seal happens. It sealed without a complete copy in
+three cases: with `--force`; while the source was down, which then got the seal from another ledger; and if an order was exported after the copy. Now it needs every remaining ledger's answer. At such a
+source it declares the ledger faulty, lists the `OUTGOING` receipts, and finds each one's order. If one is missing, nothing is sealed. The retired ledger has no part in that. A remaining ledger
+that prevents it can be retired next, because the profile already has the first retirement.
 
-**No fix is possible** for what remains, because rules version 2 deletes the state at the seal, and its execution cannot change. A copy must then exist elsewhere: in the authority's
-profile, or in the holder's order file. `--force` makes none of an order that the source no longer pins, or that it does not reach in that minute. Upgrading the source first avoids both.
+**What remains** is the loss of that profile between the seal and the reclaim, if the source and the issuer also prune the order meanwhile. The seal has then happened, and only the holder's order file has the state.
 
 **Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
+While a remaining ledger is down, no ledger seals; the others used to, although the command failed.
 
-**Tests.** `TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned`, `TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported`, `TestHonestRetirementSeeds`.
-
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+**Tests.** `TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned`, `TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported`, `TestHonestRetirementSeeds`,
+`TestForcedRetirementSealsNothingIfAnOpenOrderIsPruned`, `TestRetirementSealsNothingWhileASourceIsDown`, `TestSourceOpensNoExportAfterTheCopy`.

@@ -120,13 +120,13 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	signed := proof.NewRetirement(authority, sdk.Network(), ledger, options.reason)
 	err = claims.SaveCopies()
 	if err == nil {
-		err = prepareSeal(ctx, config, clientConfig, authority, signed, retirement.DrainConfig{IsForced: options.isForced, SaveExports: claims.SaveExports})
+		err = prepareSeal(ctx, config, clientConfig, authority, signed, retirement.DrainConfig{
+			IsForced: options.isForced, SaveExports: claims.SaveExports,
+			SaveRetirement: func() error { return env.getProfile().SaveRetirement(ledger, signed.AppendTo(nil)) },
+		})
 	}
 	if err == nil {
 		err = claims.LoadExports()
-	}
-	if err == nil {
-		err = env.getProfile().SaveRetirement(ledger, signed.AppendTo(nil))
 	}
 	if err != nil {
 		return addRetirementAdvice(err)

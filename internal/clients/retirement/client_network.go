@@ -137,13 +137,6 @@ func (n ClientNetwork) IsProvenDishonest(ctx context.Context, witness, ledger la
 	return err == nil && accusation.RequestKind() == message.RequestEvidence
 }
 
-// ReadReceipts implements DrainNetwork.
-func (n ClientNetwork) ReadReceipts(ctx context.Context, ledger label.LedgerID, receiptIDs []receipt.ID) ([]message.ReceiptView, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return n.Client.ReadClaims(ctx, ledger, receiptIDs...)
-}
-
 // Now implements DrainNetwork.
 func (ClientNetwork) Now() receipt.Timestamp { return receipt.NewTimestamp(time.Now()) }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -35,16 +34,17 @@ type DrainNetwork interface {
 	NotifyRetiredLedger(ctx context.Context, ledger label.LedgerID, retirement []byte) bool
 	// IsProvenDishonest reports whether witness has evidence against ledger. A declaration is none.
 	IsProvenDishonest(ctx context.Context, witness, ledger label.LedgerID) bool
-	// ReadReceipts returns what ledger holds under receiptIDs.
-	ReadReceipts(ctx context.Context, ledger label.LedgerID, receiptIDs []receipt.ID) ([]message.ReceiptView, error)
 	Now() receipt.Timestamp
 }
 
 // DrainConfig describes a call of PrepareSeal.
 type DrainConfig struct {
 	Network DrainNetwork
-	// IsForced skips the drain and ignores failed checks, so that a dishonest ledger cannot prevent a seal.
+	// IsForced skips the drain, so that a dishonest ledger cannot prevent its own seal. It also accepts a pruned source on rules version 2.
 	IsForced bool
+	// SaveRetirement, unless nil, durably keeps the retirement once the ledger is drained. If a remaining ledger then
+	// prevents the seal, the run that retires that one must not count this one as remaining.
+	SaveRetirement func() error
 	// SaveExports durably keeps the open exports of a source on rules version 2, for Config.SavedExports. Calls can be concurrent.
 	SaveExports func([]reclaim.SealedExport) error
 }
@@ -52,7 +52,6 @@ type DrainConfig struct {
 type drain struct {
 	*run
 	network     DrainNetwork
-	isForced    bool
 	saveExports func([]reclaim.SealedExport) error
 	// answers holds each remaining ledger's progress according to its replicas.
 	answers [label.MaxLedgers][]reclaim.Progress
@@ -60,17 +59,32 @@ type drain struct {
 
 // PrepareSeal must precede RetireLedger, since a seal discards the messages in transit. It makes each retired ledger
 // that still answers refuse further orders, and waits until the remaining ledgers have applied all that it has sent.
+// Then it copies the exports that a seal would delete.
 func PrepareSeal(ctx context.Context, config Config, drainConfig DrainConfig, retirement *proof.Retirement) error {
 	config.Network = drainConfig.Network
 	d := &drain{run: newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(retirement.Declaration.Ledger))), network: drainConfig.Network}
-	d.isForced, d.saveExports = drainConfig.IsForced, drainConfig.SaveExports
+	d.saveExports = drainConfig.SaveExports
+	var err error
 	if drainConfig.IsForced {
 		d.network.NotifyRetiredLedger(ctx, retirement.Declaration.Ledger, retirement.AppendTo(nil))
-		return d.saveReachableExports(ctx)
+		err = config.Keyring.AddRetirement(retirement.AppendTo(nil))
+	} else {
+		err = d.drainLedgers(ctx, retirement)
 	}
+	if err == nil && drainConfig.SaveRetirement != nil {
+		err = drainConfig.SaveRetirement()
+	}
+	if err != nil {
+		return err
+	}
+	// Sealed messages spread a seal to every ledger, so one failure must prevent all seals.
+	return d.callLedgers(ctx, d.remaining, d.copyOpenExports)
+}
+
+func (d *drain) drainLedgers(ctx context.Context, retirement *proof.Retirement) error {
 	err := d.callLedgers(ctx, d.remaining, d.checkExportsAreKept)
 	if err == nil {
-		err = config.Keyring.AddRetirement(retirement.AppendTo(nil))
+		err = d.Keyring.AddRetirement(retirement.AppendTo(nil))
 	}
 	for ledger := range d.retired.All() {
 		if err == nil && (ledger == retirement.Declaration.Ledger || !d.listUnsealed(ledger).IsEmpty()) {
@@ -116,7 +130,7 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 	return unsealed
 }
 
-// checkExportsAreKept saves the states that are OUTGOING at source if a seal would delete them, and fails if some may be pruned, unless d.isForced.
+// checkExportsAreKept fails if, after a seal, only the profile might have the states that are OUTGOING at source.
 func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) error {
 	err := d.pollProgress(ctx, source)
 	wouldDelete := func(answer reclaim.Progress) bool { return !answer.KeepsExports && len(answer.Seals) < d.retired.Len() }
@@ -124,31 +138,10 @@ func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) 
 		return err
 	}
 	heights, err := d.network.GetArchivedHeights(ctx, source)
-	if err != nil {
-		return err
-	}
-	if heights.After > 0 && !d.isForced {
+	if err == nil && heights.After > 0 {
 		return fmt.Errorf("%w: it has pruned its archive and is not on rules version 3; upgrade it first", ErrUnsafeSeal)
 	}
-	d.ReportProgress("Searching the open exports of ledger %d, which is not on rules version 3.", source)
-	exports, err := d.fetchOpenExports(ctx, source, heights)
-	if len(exports) == 0 {
-		return err
-	}
-	return errors.Join(err, d.saveExports(exports))
-}
-
-// saveReachableExports is checkExportsAreKept for all sources, except that none can prevent the seal, or delay it beyond drainTimeout.
-func (d *drain) saveReachableExports(ctx context.Context) error {
-	searchContext, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	return d.callLedgers(ctx, d.remaining, func(_ context.Context, source label.LedgerID) error {
-		err := d.checkExportsAreKept(searchContext, source)
-		if err != nil {
-			d.ReportProgress("Warning: the open exports of ledger %d are not all saved: %v.", source, err)
-		}
-		return ctx.Err()
-	})
+	return err
 }
 
 func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {

@@ -1,85 +1,142 @@
 package retirement
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
-	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Before rules version 3, a seal deletes a source's OUTGOING states and lets it prune their blocks at once. So the authority keeps them.
 
-// fetchOpenExports returns source's exports to retired ledgers for which its archive has no decision, one for each input.
-// With an error, it returns those that it has found.
-func (d *drain) fetchOpenExports(ctx context.Context, source label.LedgerID, heights reclaim.Heights) (exports []reclaim.SealedExport, _ error) {
-	isDecided := map[receipt.OrderID]bool{}
-	reader := (&archiveScan{run: d.run, ledger: source, heights: heights}).newArchiveReader(heights, func(id receipt.OrderID) bool { return !isDecided[id] })
-	for reader.hasUnreadBlocks() {
-		highestHeight := reader.unread.Through
+// ErrExportsNotCopied means that a seal would delete OUTGOING states whose orders the run has not found.
+var ErrExportsNotCopied = errors.New("sealing now would lose receipts")
+
+// copyOpenExports saves all the exports that source would delete at a seal, or fails.
+func (d *drain) copyOpenExports(ctx context.Context, source label.LedgerID) error {
+	err := d.fetchProgress(ctx, source)
+	for destination := range d.retired.All() {
+		if progress := &d.progress[source]; err == nil && !progress.KeepsExports && progress.Seals[destination].IsEmpty() {
+			err = d.copyExportsTo(ctx, source, destination)
+		}
+	}
+	return err
+}
+
+func (d *drain) copyExportsTo(ctx context.Context, source, destination label.LedgerID) error {
+	d.ReportProgress("Copying the open exports of ledger %d, which is not on rules version 3.", source)
+	// A source opens no export to a faulty ledger, so none can follow the copy.
+	retirement, _ := proof.ParseRetirement(d.Keyring.GetRetirement(destination)) // The keyring has verified it.
+	_, err := d.network.SubmitRequest(ctx, source, message.RequestDeclareFaulty, retirement.Declaration.AppendTo(nil))
+	if err != nil {
+		return err
+	}
+	heights, err := d.network.GetArchivedHeights(ctx, source)
+	if err != nil {
+		return err
+	}
+	inputs := map[receipt.OrderID][]receipt.State{}
+	for page := (outgoingPage{}); !page.isLast; {
+		page, err = d.fetchOutgoingPage(ctx, source, auditquery.ReceiptScan{Cursor: page.cursor, Ledger: &destination}, heights.Through)
+		if err != nil {
+			return err
+		}
+		for _, view := range page.views {
+			inputs[view.OrderID] = append(inputs[view.OrderID], view.State)
+		}
+	}
+	exports, err := d.findExports(ctx, source, heights, inputs)
+	if err != nil || len(exports) == 0 {
+		return err
+	}
+	return d.saveExports(exports)
+}
+
+// outgoingPage is the part of a page of auditquery.QueryReceipts that is OUTGOING to one ledger.
+type outgoingPage struct {
+	cursor uint64
+	isLast bool
+	views  []message.ReceiptView
+}
+
+func parseOutgoingPage(answer []byte, destination label.LedgerID, minHeight uint64) (_ outgoingPage, isUsable bool) {
+	page, err := auditquery.ParsePage(answer)
+	parsed := outgoingPage{cursor: page.Cursor, isLast: page.IsLast}
+	for index := 0; err == nil && index < len(page.Items); index++ {
+		var view message.ReceiptView
+		view, err = message.ParseReceiptView(page.Items[index])
+		if view.Status == message.StatusOutgoing && view.MovedTo == destination {
+			parsed.views = append(parsed.views, view)
+		}
+	}
+	return parsed, err == nil && page.Height >= minHeight
+}
+
+// fetchOutgoingPage returns a page on which f+1 replicas at minHeight or above agree. Their whole answers differ by their heights.
+func (d *drain) fetchOutgoingPage(ctx context.Context, source label.LedgerID, scan auditquery.ReceiptScan, minHeight uint64) (outgoingPage, error) {
+	body, err := json.Marshal(scan)
+	for startTime := d.network.Now(); err == nil && d.network.Now().Sub(startTime) < callTimeout; err = d.network.WaitForPoll(ctx) {
+		var pages []outgoingPage
+		for _, answer := range d.network.QueryReplicas(ctx, source, auditquery.QueryReceipts, body) {
+			page, isUsable := parseOutgoingPage(answer, *scan.Ledger, minHeight)
+			if !isUsable || !page.isLast && page.cursor <= scan.Cursor {
+				continue
+			}
+			pages = append(pages, page)
+			if countMatches(pages, func(other outgoingPage) bool { return reflect.DeepEqual(page, other) }) > proof.MaxFaultyReplicas {
+				return page, nil
+			}
+		}
+	}
+	return outgoingPage{}, fmt.Errorf("list the OUTGOING receipts: %w", cmp.Or(err, client.ErrUnavailable))
+}
+
+// findExports takes the order of each entry of inputs from source's archive, and deletes the entry.
+func (d *drain) findExports(ctx context.Context, source label.LedgerID, heights reclaim.Heights, inputs map[receipt.OrderID][]receipt.State) (exports []reclaim.SealedExport, _ error) {
+	reader := (&archiveScan{run: d.run, ledger: source, heights: heights}).newArchiveReader(heights, selectAllOrders)
+	for len(inputs) > 0 && reader.hasUnreadBlocks() {
 		records, err := reader.readRecords(ctx)
 		if err != nil {
-			return exports, err
+			return nil, err
 		}
 		for _, record := range records {
-			if record.Request != nil {
-				reader.awaitInputs(&record)
-			} else if parsed, err := transition.ParseStatement(d.Keyring.Network(), record.Author, record.Message); err == nil && d.retired.Contains(record.Author) {
-				isDecided[parsed.OrderID] = isDecided[parsed.OrderID] || parsed.Kind == message.KindReturn || (&statement{Statement: parsed}).isSettlement()
+			if order, orderID := d.parseOrder(record.Request); order != nil && inputs[orderID] != nil {
+				exports = append(exports, describeExport(order, orderID, inputs[orderID]))
+				delete(inputs, orderID)
 			}
 		}
-		maps.DeleteFunc(isDecided, func(id receipt.OrderID, _ bool) bool {
-			return reader.time < id.Deadline().Add(-transition.DecisionHorizon)
-		})
-		statements, err := d.readOutgoingInputs(ctx, reader, highestHeight)
-		if err != nil {
-			return exports, err
-		}
-		statements, err = reader.appendOwnExports(ctx, statements, reclaim.Heights{After: reader.unread.Through, Through: highestHeight})
-		if err != nil {
-			return exports, err
-		}
-		for _, found := range statements {
-			if destination := found.Order.Header.Destination; d.retired.Contains(destination) && len(found.Steps) == 1 {
-				summary, _ := found.Order.ComputeSummary() // The order has an ID, so it is well formed.
-				exports = append(exports, reclaim.SealedExport{
-					Destination: destination, OrderID: found.OrderID, Order: &reclaim.OrderOutline{Summary: summary, InputCount: found.Order.InputCount()},
-					Inputs: []reclaim.ExportedInput{{State: found.States[0], Position: found.Steps[0].Position}},
-				})
-			}
-		}
+	}
+	if len(inputs) > 0 {
+		return nil, fmt.Errorf("%w: it is not on rules version 3, and its archive lacks %d of its open orders; upgrade it, or retire it too", ErrExportsNotCopied, len(inputs))
 	}
 	return exports, nil
 }
 
-// readOutgoingInputs returns the Exports of the orders up to highestHeight whose awaited inputs are still OUTGOING.
-// The source pins the block of an open order, but may have pruned the one that created its input.
-func (d *drain) readOutgoingInputs(ctx context.Context, reader *archiveReader, highestHeight uint64) (statements []*statement, _ error) {
-	var receiptIDs []receipt.ID
-	for _, exports := range reader.awaitedInputs {
-		for _, export := range exports {
-			if export.record.Height <= highestHeight {
-				receiptIDs = append(receiptIDs, export.input.ID)
-			}
+func describeExport(order *receipt.Order, orderID receipt.OrderID, states []receipt.State) reclaim.SealedExport {
+	summary, _ := (&receipt.PartialOrder{Order: *order}).ComputeSummary() // A complete order has one.
+	export := reclaim.SealedExport{Destination: order.Header.Destination, OrderID: orderID, Order: &reclaim.OrderOutline{Summary: summary, InputCount: order.InputCount()}}
+	for position, input := range order.Inputs {
+		if index := slices.IndexFunc(states, func(state receipt.State) bool { return state.ID == input.ID }); index >= 0 {
+			export.Inputs = append(export.Inputs, reclaim.ExportedInput{State: states[index], Position: position})
 		}
 	}
-	views, err := d.network.ReadReceipts(ctx, reader.ledger, receiptIDs)
-	for index := range views {
-		if views[index].Status == message.StatusOutgoing {
-			statements = reader.appendExportsOf(statements, views[index].State)
-		}
-	}
-	return statements, err
+	return export
 }
 
 // SaveExports is a DrainConfig.SaveExports.

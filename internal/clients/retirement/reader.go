@@ -114,16 +114,23 @@ func checkPageEnd(heights reclaim.Heights, after uint64) error {
 	return nil
 }
 
+// parseOrder returns nil unless encodedRequest has a valid order.
+func (r *run) parseOrder(encodedRequest []byte) (*receipt.Order, receipt.OrderID) {
+	request, err := message.ParseRequest(encodedRequest)
+	if err != nil || request.Order.Validate(label.MaxLedgers) != nil {
+		return nil, receipt.OrderID{}
+	}
+	return new(request.Order), request.Order.ComputeID(r.Keyring.Network())
+}
+
 func (a *archiveReader) awaitInputs(record *reclaim.Record) {
-	request, err := message.ParseRequest(record.Request)
-	order := request.Order
-	if err != nil || order.Validate(label.MaxLedgers) != nil {
+	order, orderID := a.parseOrder(record.Request)
+	if order == nil {
 		return
 	}
-	orderID := order.ComputeID(a.Keyring.Network())
 	for _, input := range order.Inputs {
 		if input.Source == a.ledger && a.isSelected(orderID) {
-			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, &order, input, record})
+			a.awaitedInputs[input.Digest] = append(a.awaitedInputs[input.Digest], ownExport{orderID, order, input, record})
 			if _, isSupplied := a.suppliedStates[input.Digest]; isSupplied {
 				a.suppliedInputs = append(a.suppliedInputs, input.Digest)
 			}

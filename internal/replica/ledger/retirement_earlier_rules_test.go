@@ -6,19 +6,34 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// networkWithoutF is a retirement.DrainNetwork in which F does not answer.
-type networkWithoutF struct{ *authorityNetwork }
+// networkWithoutF is a retirement.DrainNetwork in which F and the ledgers in down do not answer.
+type networkWithoutF struct {
+	*authorityNetwork
+	down label.Set
+}
+
+func (n networkWithoutF) QueryMatching(ctx context.Context, id label.LedgerID, kind string, body []byte) ([]byte, error) {
+	if n.down.Contains(id) {
+		return nil, client.ErrUnavailable
+	}
+	return n.authorityNetwork.QueryMatching(ctx, id, kind, body)
+}
 
 func (n networkWithoutF) QueryReplicas(ctx context.Context, id label.LedgerID, kind string, body []byte) [][]byte {
-	if id == ledgerF {
+	if id == ledgerF || n.down.Contains(id) {
 		return nil
+	}
+	if kind == auditquery.QueryReceipts {
+		return n.scanReceipts(id)
 	}
 	answer, err := n.QueryMatching(ctx, id, kind, body)
 	n.requireNoError(err)
@@ -31,18 +46,22 @@ func (networkWithoutF) NotifyRetiredLedger(context.Context, label.LedgerID, []by
 
 func (networkWithoutF) IsProvenDishonest(_ context.Context, _, _ label.LedgerID) bool { return false }
 
-func (n networkWithoutF) ReadReceipts(_ context.Context, id label.LedgerID, receiptIDs []receipt.ID) (views []message.ReceiptView, _ error) {
-	for _, receiptID := range receiptIDs {
-		views = append(views, n.nodes[id].ReadReceipt(receiptID))
-	}
-	return views, nil
+// scanReceipts answers auditquery.QueryReceipts. The first answer is a lie that omits all receipts.
+func (n networkWithoutF) scanReceipts(id label.LedgerID) [][]byte {
+	page := auditquery.Page{Height: n.nodes[id].height, IsLast: true}
+	lie := page.Encode()
+	n.nodes[id].ScanReceipts(0, func(view *message.ReceiptView) bool {
+		page.Items = append(page.Items, view.AppendTo(nil))
+		return true
+	})
+	return [][]byte{lie, page.Encode(), page.Encode()}
 }
 
 func (n networkWithoutF) Now() receipt.Timestamp { return n.now }
 
-// prepareSealOnRulesVersion2 returns PrepareSeal's error. Issuer A has one settled export to F and one open one.
+// newExportOnRulesVersion2 returns a case in which issuer A has one settled export to F and one open one.
 // If isPruned, its archive starts at the open export's order, which it has pinned.
-func prepareSealOnRulesVersion2(t *testing.T, directory string, isForced, isPruned bool) (*retirementCase, error) {
+func newExportOnRulesVersion2(t *testing.T, isPruned bool) *retirementCase {
 	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
 	n.archives, n.nodes[ledgerA].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
 	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0], ofBob: n.issueStates(ledgerB, 1)[0]}
@@ -53,8 +72,15 @@ func prepareSealOnRulesVersion2(t *testing.T, directory string, isForced, isPrun
 		c.pruneArchives(ledgerA)
 	}
 	c.transferReceipt(&c.ofAlice, ledgerF, alice)
-	drainConfig := retirement.DrainConfig{Network: networkWithoutF{c.authorityNetwork}, IsForced: isForced, SaveExports: (&retirement.ClaimFiles{Directory: directory}).SaveExports}
-	return c, retirement.PrepareSeal(t.Context(), c.newConfig(nil), drainConfig, proof.NewRetirement(authority, networkID, ledgerF, "test"))
+	return c
+}
+
+func (c *retirementCase) prepareSealOfF(directory string, isForced bool, down ...label.LedgerID) error {
+	delete(c.honest, ledgerF)
+	drainConfig := retirement.DrainConfig{
+		Network: networkWithoutF{c.authorityNetwork, label.NewSet(down...)}, IsForced: isForced, SaveExports: (&retirement.ClaimFiles{Directory: directory}).SaveExports,
+	}
+	return retirement.PrepareSeal(c.t.Context(), c.newConfig(nil), drainConfig, proof.NewRetirement(authority, networkID, ledgerF, "test"))
 }
 
 func TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal(t *testing.T) {
@@ -65,8 +91,8 @@ func TestRetirementReturnsAReceiptThatEarlierRulesPruneAfterTheSeal(t *testing.T
 
 func checkPruningAfterTheSeal(t *testing.T, isForced, isPruned bool) {
 	files := retirement.ClaimFiles{Directory: t.TempDir()}
-	c, err := prepareSealOnRulesVersion2(t, files.Directory, isForced, isPruned)
-	c.requireNoError(err)
+	c := newExportOnRulesVersion2(t, isPruned)
+	c.requireNoError(c.prepareSealOfF(files.Directory, isForced))
 	c.submitRetirementOfF(ledgerA)
 	c.pruneArchives(ledgerA)
 	files.Config = new(c.newConfig(nil))
@@ -74,13 +100,39 @@ func checkPruningAfterTheSeal(t *testing.T, isForced, isPruned bool) {
 	if count := len(files.Config.SavedExports); count != 1 {
 		t.Errorf("the profile has %d exports, expected only the open one", count)
 	}
-	_, err = retirement.RetireLedger(t.Context(), *files.Config, proof.NewRetirement(authority, networkID, ledgerF, "test"))
+	_, err := retirement.RetireLedger(t.Context(), *files.Config, proof.NewRetirement(authority, networkID, ledgerF, "test"))
 	c.requireNoError(err)
 	c.requireOwner(ledgerA, alice)
 }
 
 func TestRetirementSealsNothingIfEarlierRulesHavePruned(t *testing.T) {
-	if _, err := prepareSealOnRulesVersion2(t, t.TempDir(), false, true); !errors.Is(err, retirement.ErrUnsafeSeal) {
+	if err := newExportOnRulesVersion2(t, true).prepareSealOfF(t.TempDir(), false); !errors.Is(err, retirement.ErrUnsafeSeal) {
 		t.Errorf("error is %v, expected %v", err, retirement.ErrUnsafeSeal)
+	}
+}
+
+func TestForcedRetirementSealsNothingIfAnOpenOrderIsPruned(t *testing.T) {
+	c := newExportOnRulesVersion2(t, false)
+	c.pruneArchives(ledgerA)
+	if err := c.prepareSealOfF(t.TempDir(), true); !errors.Is(err, retirement.ErrExportsNotCopied) {
+		t.Fatalf("error is %v, expected %v", err, retirement.ErrExportsNotCopied)
+	}
+}
+
+func TestRetirementSealsNothingWhileASourceIsDown(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		if err := newExportOnRulesVersion2(t, false).prepareSealOfF(t.TempDir(), isForced, ledgerA); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("with isForced %t, error is %v, expected %v", isForced, err, client.ErrUnavailable)
+		}
+	}
+}
+
+func TestSourceOpensNoExportAfterTheCopy(t *testing.T) {
+	c := newExportOnRulesVersion2(t, false)
+	state := c.issueStates(ledgerA, 1)[0]
+	c.requireNoError(c.prepareSealOfF(t.TempDir(), true))
+	c.transferReceipt(&state, ledgerF, bob)
+	if view := c.nodes[ledgerA].ReadReceipt(state.ID); view.Status != message.StatusActive {
+		t.Errorf("the input has status %v, expected ACTIVE", view.Status)
 	}
 }

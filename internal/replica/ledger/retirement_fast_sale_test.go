@@ -85,7 +85,8 @@ func TestRetirementReturnsAnOrderThatIsOpenAtAPrunedSource(t *testing.T) {
 	c.requireOwner(ledgerA, alice)
 }
 
-func TestRetirementDoesNotSettleARefusalThatItsSourceHasPruned(t *testing.T) {
+// newRefusedSaleToF returns a case in which C has restored alice's receipt, and A lacks F's Return.
+func newRefusedSaleToF(t *testing.T) *retirementCase {
 	c := newReceiptAtC(t)
 	_, request := c.buildOrder(ledgerF, []receipt.State{c.ofAlice}, receipt.NewTransfer(&c.ofAlice, bob))
 	c.blocked[route{ledgerC, ledgerF}] = true
@@ -96,6 +97,11 @@ func TestRetirementDoesNotSettleARefusalThatItsSourceHasPruned(t *testing.T) {
 	if view := c.nodes[ledgerC].ReadReceipt(c.ofAlice.ID); view.Status != message.StatusActive {
 		t.Fatalf("the input has status %v, expected ACTIVE after a refusal", view.Status)
 	}
+	return c
+}
+
+func TestRetirementDoesNotSettleARefusalThatItsSourceHasPruned(t *testing.T) {
+	c := newRefusedSaleToF(t)
 	c.pruneArchives(ledgerC)
 	report, err := c.retireLedgers(label.NewSet(ledgerF))
 	c.requireNoError(err)
@@ -107,13 +113,7 @@ func TestRetirementDoesNotSettleARefusalThatItsSourceHasPruned(t *testing.T) {
 }
 
 func TestRetirementKeepsAResaleAfterARefusalThatItsSourceHasPruned(t *testing.T) {
-	c := newReceiptAtC(t)
-	_, request := c.buildOrder(ledgerF, []receipt.State{c.ofAlice}, receipt.NewTransfer(&c.ofAlice, bob))
-	c.blocked[route{ledgerC, ledgerF}] = true
-	c.requireNoError(c.submitRequest(ledgerC, request, true))
-	c.submitRetirementOfF(ledgerF)
-	delete(c.blocked, route{ledgerC, ledgerF})
-	c.advanceTime(time.Minute, label.Set{}, c.deliverMessages)
+	c := newRefusedSaleToF(t)
 	c.ofAlice = c.nodes[ledgerC].ReadReceipt(c.ofAlice.ID).State
 	c.transferReceipt(&c.ofAlice, ledgerB, bob)
 	c.pruneArchives(ledgerC)

@@ -18,7 +18,6 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -184,14 +183,6 @@ func (a *authorityNetwork) NotifyRetiredLedger(_ context.Context, ledger label.L
 }
 
 func (*authorityNetwork) IsProvenDishonest(_ context.Context, _, _ label.LedgerID) bool { return false }
-
-func (a *authorityNetwork) ReadReceipts(_ context.Context, ledger label.LedgerID, receiptIDs []receipt.ID) (views []message.ReceiptView, _ error) {
-	if len(receiptIDs) > 0 {
-		a.Client.Read(ledger, receiptIDs, func(result []message.ReceiptView) { views = result })
-		a.RunUntil(LivenessTimeout, func() bool { return views != nil })
-	}
-	return views, a.checkDeadline()
-}
 
 func (a *authorityNetwork) WaitForPoll(context.Context) error {
 	a.RunFor(authorityPollInterval)
