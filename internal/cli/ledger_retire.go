@@ -104,7 +104,7 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 		env.printProgress(format, arguments...)
 	}
 	claims := retirement.ClaimFiles{Directory: filepath.Join(env.directory, "retirements", "claims"), Config: &config, Ledger: ledger}
-	err = cmp.Or(options.validate(config.Keyring, ledger), claims.LoadClaims(options.claimPaths))
+	err = cmp.Or(env.addSavedRetirements(config.Keyring), options.validate(config.Keyring, ledger), claims.LoadClaims(options.claimPaths))
 	if err != nil {
 		return err
 	}
@@ -137,6 +137,17 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 		return addRetirementAdvice(err)
 	}
 	return errors.Join(env.printRetirement(sdk.Manifest(), &report, false), checkRetirementIsComplete(sdk.Manifest(), &report, config.Undecided))
+}
+
+// addSavedRetirements adds the profile's retirements, because no ledger has that of a run that stopped before its seal.
+func (env *environment) addSavedRetirements(keyring *proof.Keyring) error {
+	retirements, err := env.getProfile().LoadRetirements()
+	for _, encoded := range retirements {
+		if err := keyring.AddRetirement(encoded); err != nil {
+			env.printProgress("Warning: a retirement in the profile is ignored: %v.", err)
+		}
+	}
+	return err
 }
 
 func prepareSeal(ctx context.Context, config retirement.Config, clientConfig client.Config, authority client.Signer, signed *proof.Retirement,

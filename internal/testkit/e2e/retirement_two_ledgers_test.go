@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// The first run seals nothing, so only the profile can tell the second one of that retirement.
+func TestRetirementOfTwoDestroyedLedgers(t *testing.T) {
+	t.Parallel()
+	authority := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), authority.directory, devnet.Options{LedgerCount: 3, Policies: proof.DefaultPolicies()})
+	requireNoError(t, err)
+	stopDevnetAfterTest(authority, devnet.LoopbackHost)
+	holder := authority.newOwner()
+	holder.transferReceipt(holder.issueReceipt(0), 1)
+	holder.transferReceipt(holder.issueReceipt(0), 2)
+	for _, target := range []chaos.Selector{"1", "2"} {
+		_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: target})
+		requireNoError(t, err)
+	}
+	arguments := []string{"ledger", "retire", "--reason", "destroyed", "--yes", "--force"}
+	authority.requireExitCode(1, append(arguments, "1", "--timeout", "2s")...)
+	requireDeepEqual(t, "reclaimed count", runForResult[retirement.Report](authority, append(arguments, "2")...).ReclaimedCount, 2)
+}
