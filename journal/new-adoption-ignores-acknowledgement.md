@@ -1,12 +1,10 @@
-# An adoption ignored a later block that had only acknowledged messages (partly fixed)
+# An adoption ignored a later block that had only acknowledged messages
 
 **Found by** an independent test of `replica adopt` with too low a height. A saved sale was undone, and the channel from the other ledger stopped.
 
 **Cause.** Only headers that delivered messages counted as known.
 
-**Fix.** A replica also reports the highest header of an acknowledgement.
+**Fix.** A replica keeps the certificate of every delivery, so it also stops reverted images. A first fix kept only the height, in memory. Compaction removes acknowledgements,
+so the certificates are [saved](new-certificate-after-replaced-disks.md#with-pruning) before each snapshot, and a start takes the later ones from the blocks that it replays.
 
-**Open.** That height is only in memory, and a restart recovers it from recent blocks alone. The start of reverted images needs a certificate, and does not use it.
-Storing it in the channel's state would close the first gap. Neither has an expected-to-fail test.
-
-**Test.** `TestAnswerCoversAHeaderThatOnlyAcknowledged`.
+**Test.** `TestRevertedImagesGetACertificateThatOnlyAcknowledged`.

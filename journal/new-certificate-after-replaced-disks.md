@@ -1,4 +1,4 @@
-# Replaced disks dropped another ledger's latest certificate (fixed without pruning)
+# Replaced disks dropped another ledger's latest certificate
 
 **Found by:** an independent test of the fix for [B86](b086-reverted-and-adopted-directories.md).
 
@@ -12,7 +12,14 @@
 
 **Test:** `TestRevertedImagesGetACertificateFromCopiedHistory`.
 
-## What remains
+## With pruning
 
-If the block is pruned, the certificate is only in `HEADS`, which no snapshot transfer, backup or rebuild copies, and which release 9fe2ba7 did not write. The replica then has none
-until the sender's next delivery. `TestRevertedImagesGetAPrunedCertificateFromReplacedDisks` is expected to fail. A fix needs a message in which peers supply the certificate; none was attempted.
+The certificate of a pruned block was only in `HEADS`, which no snapshot transfer, backup or rebuild copied. A replica now asks its three peers for their certificates at each start
+and after installing a snapshot, verifies them and saves them. Backups include the file. The replicated state cannot hold them, because a replay of the archive has no signatures.
+
+Release 9fe2ba7 kept no pruned certificate. An upgraded ledger announces its rules to all others, and [their acknowledgements](new-adoption-ignores-acknowledgement.md) bring new ones.
+A sender whose images are reverted before that is the case of B86 in which no party has a later certificate.
+
+**Cost:** One small synced file per snapshot, and three requests per start. A peer of an earlier release never answers, and is asked once a second.
+
+**Tests:** `TestRevertedImagesGetAPrunedCertificateFromReplacedDisks`, `TestRevertedImagesGetAPrunedCertificateFromRestoredBackups`, `TestExchangeSavesOnlyVerifiedHeads`.

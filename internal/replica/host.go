@@ -5,6 +5,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/detection"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/query"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
@@ -25,7 +26,7 @@ type Store interface {
 	consensus.Log
 	query.Store
 	upgrade.Store
-	detection.Store
+	heads.Store
 	statesync.SnapshotStore
 	statesync.LoaderStore
 	statesync.RepairStore

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
 	"github.com/tevora-clearing/tessera/internal/replica/pacing"
@@ -45,6 +46,7 @@ type Replica struct {
 
 	engine       *execution.Engine
 	endpoint     *channel.Endpoint
+	heads        *heads.Set
 	backpressure channel.Backpressure
 	snapshotter  *statesync.Snapshotter
 	loader       *statesync.Loader

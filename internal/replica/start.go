@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
@@ -33,13 +34,15 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	config.ConfirmedTime = cmp.Or(config.ConfirmedTime, new(atomic.Int64))
 	options := &config.Options
 	r := &Replica{config: config, host: host, store: store, loop: eventloop.New(config.ID, host, config.Logger, now), idleSyncAt: clock.Never}
+	r.heads = heads.LoadSet(store)
 	r.engine = execution.New(r.loop, execution.Config{
 		Ledger: ledger.Config{
 			ID: config.ID.Ledger, Genesis: config.Genesis, Keyring: config.Keyring, VerifyAuditor: config.VerifyAuditor,
 			TombstoneMemoryBytes: options.TombstoneMemoryBytes, ParkedStepMemoryBytes: options.ParkedStepMemoryBytes,
 		},
 		Verifier: config.Verifier, Tables: config.Tables, Channel: options.Channel, NewExecutor: config.NewExecutor,
-		AfterCommit: func() {
+		AfterCommit: func(inputs *execution.Inputs) {
+			r.heads.RecordDeliveries(inputs.Deliveries)
 			r.adoptState()
 			r.snapshotter.HandleCommit()
 		},
@@ -49,7 +52,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		FrameKind: FrameDelivery, Send: host.Send, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
 	})
 	r.snapshotter = statesync.NewSnapshotter(r.loop, statesync.SnapshotterConfig{
-		Source: r.engine, Store: store, Keyring: config.Keyring, GetOldestNeededHeight: r.engine.Ledger().OldestNeededHeight,
+		Source: r.engine, Store: store, Keyring: config.Keyring, GetOldestNeededHeight: r.engine.Ledger().OldestNeededHeight, SaveHeads: r.heads.Save,
 		IsDiskCongested: config.IsDiskCongested, GetIdleCPURatio: config.GetIdleCPURatio, Options: options.Snapshot,
 	})
 	r.loader = statesync.NewLoader(r.loop, statesync.LoaderConfig{
@@ -130,7 +133,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		RequestViewChange: core.RequestViewChange, IsCopyingHistory: r.isCopyingHistory,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
-		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Keyring: config.Keyring, Signer: config.Signer,
+		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,
 		VerifyAuditor: config.VerifyAuditor, ConfirmedTime: config.ConfirmedTime, SubmitPayload: r.pool.SubmitPayload,
 		HandleOwnCertificate: func(certified proof.CertifiedHeader) { core.HandleCertificate(r.loop.Reading(), certified) },
 		FrameKind:            FrameDetection, Options: config.Options.Detection,

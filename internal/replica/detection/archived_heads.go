@@ -16,6 +16,7 @@ type archivedHeads struct {
 // HandleSnapshot schedules a read of the senders' latest deliveries, which an installed snapshot may have skipped.
 func (d *Detector) HandleSnapshot() {
 	d.archivedHeads.unreadHeights = d.config.Channels.ListHeadBlocks()
+	d.headExchange.Restart()
 }
 
 // maybeReadHeads passes gossip the deliveries of those unreadHeights that the history copy has reached.
@@ -38,8 +39,14 @@ func (d *Detector) maybeReadHeads() {
 	}, func() {
 		heads.isReading = false
 		heads.unreadHeights = slices.DeleteFunc(heads.unreadHeights, func(height uint64) bool { return slices.Contains(readHeights, height) })
-		for _, delivery := range deliveries {
-			d.gossip.ObserveDelivery(delivery)
-		}
+		d.observeArchivedDeliveries(deliveries)
 	})
+}
+
+// observeArchivedDeliveries also records their heads, which earlier releases did not save.
+func (d *Detector) observeArchivedDeliveries(deliveries []*proof.Delivery) {
+	d.config.Heads.RecordDeliveries(deliveries)
+	for _, delivery := range deliveries {
+		d.gossip.ObserveDelivery(delivery)
+	}
 }

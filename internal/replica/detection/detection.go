@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
+	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/resolver"
 	"github.com/tevora-clearing/tessera/label"
@@ -37,6 +38,7 @@ const (
 	ComponentRulesVersion
 	componentChallenges
 	componentRetirement
+	componentHeads
 )
 
 // Options configures the detection of dishonest ledgers.
@@ -88,7 +90,8 @@ type Config struct {
 	Engine        Engine
 	Ledger        Ledger
 	Channels      Channels
-	Store         Store
+	Store         archive.Store
+	Heads         *heads.Set
 	Keyring       *proof.Keyring
 	Signer        signing.Signer
 	VerifyAuditor challenge.AuditorVerifier
@@ -129,7 +132,7 @@ type Detector struct {
 	refusedForwards map[forwardID]bool
 	manifestVersion uint64
 	submittedAt     clock.Instant
-	savedHeads      savedHeads
+	headExchange    *heads.Exchange
 	archivedHeads   archivedHeads
 }
 
@@ -138,7 +141,8 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	d := &Detector{
 		loop: loop, config: config, faulty: config.Ledger.FaultyLedgers(), quotas: map[label.LedgerID]deliveryQuota{},
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[forwardID]bool{},
-		archive: newResolverArchive(config.Keyring, config.Store),
+		archive:      newResolverArchive(config.Keyring, config.Store),
+		headExchange: heads.NewExchange(loop, config.Heads, config.Keyring, []byte{config.FrameKind, componentHeads}),
 	}
 	d.learnRetirements()
 	d.updateQuotas()
@@ -153,12 +157,10 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {
-		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height) // restoreHeads replaces a pruned block.
-		for _, delivery := range deliveries {
-			d.gossip.ObserveDelivery(delivery)
-		}
+		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height) // RestoreChains replaces a pruned block.
+		d.observeArchivedDeliveries(deliveries)
 	}
-	d.restoreHeads()
+	d.gossip.RestoreChains()
 	firstHeight, _ := config.Store.FirstHeight() // The history copy may be incomplete.
 	d.archivedHeads.unreadHeights = slices.DeleteFunc(config.Channels.ListHeadBlocks(), func(height uint64) bool { return height >= firstHeight })
 	return d
@@ -199,6 +201,8 @@ func (d *Detector) HandleFrame(from proof.ReplicaID, body []byte) {
 	case body[0] == componentGossip:
 		d.maybeSendRetirement(from) // It precedes the answer for which a starting replica waits.
 		err = d.gossip.HandleMessage(d.loop.Reading(), from, body[1:])
+	case body[0] == componentHeads:
+		d.headExchange.HandleMessage(from, body[1:])
 	case body[0] == componentChallenges:
 		err = d.challenges.HandleMessage(d.loop.Now(), from, body[1:])
 	case body[0] == componentResolver:
@@ -270,7 +274,7 @@ func (d *Detector) Advance() clock.Instant {
 	d.updateQuotas()
 	d.logKeyConflicts()
 	d.maybeReadHeads()
-	d.maybeSaveHeads()
+	d.headExchange.SendRequests()
 	d.repeatRetirements()
 	confirmedTime := d.config.ConfirmedTime.Load()
 	d.config.ConfirmedTime.CompareAndSwap(confirmedTime, int64(d.gossip.RenewConfirmedTime(d.loop.Reading(), receipt.Timestamp(confirmedTime))))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/archivetest"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -86,7 +87,7 @@ func newFixture(t *testing.T, deliveries ...*proof.Delivery) *fixture {
 		f.store.AppendBlock(blockdata.Payload{Deliveries: [][]byte{delivery.Encoded}})
 	}
 	f.detector = New(f.host.Loop, Config{
-		Engine: f, Ledger: f, Channels: f, Store: &f.store, Keyring: f.keyring, ConfirmedTime: new(atomic.Int64), Options: DefaultOptions(),
+		Engine: f, Ledger: f, Channels: f, Store: &f.store, Heads: heads.LoadSet(&f.store), Keyring: f.keyring, ConfirmedTime: new(atomic.Int64), Options: DefaultOptions(),
 		SubmitPayload: func(kind message.RequestKind, payload []byte) {
 			f.submitted = append(f.submitted, message.Request{Kind: kind, Payload: payload})
 		},

@@ -62,6 +62,10 @@ func (h host) GetReceivedHeight(ledger label.LedgerID) uint64 {
 	return 0
 }
 
+func (h host) GetHead(ledger label.LedgerID) proof.CertifiedHeader {
+	return h.config.Heads.GetHead(ledger)
+}
+
 func (h host) FindSegment(ledger label.LedgerID, height uint64, done func(*gossip.Segment)) {
 	var segment *gossip.Segment
 	h.RunInBackground(func() { segment = findSegment(h.config.Store, ledger, height) }, func() { done(segment) })

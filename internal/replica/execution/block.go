@@ -128,7 +128,7 @@ func (e *Engine) RevertBlock() {
 // CommitBlock makes the executed block final. Its Events must have their certified header.
 // A failure halts the loop.
 func (e *Engine) CommitBlock() {
-	events := e.executed.Events
+	events, inputs := e.executed.Events, e.executed.Inputs
 	e.executed = nil
 	e.loop.Halt(e.tables.Commit())
 	if e.loop.Err() != nil {
@@ -138,7 +138,7 @@ func (e *Engine) CommitBlock() {
 	if e.ledger.KeyEpoch() != e.committed.Header.Epoch {
 		e.loop.Halt(e.learnOwnKeys(events))
 	}
-	e.config.AfterCommit()
+	e.config.AfterCommit(inputs)
 }
 
 func (e *Engine) learnOwnKeys(events *blockdata.Events) error {

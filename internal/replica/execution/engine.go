@@ -36,7 +36,7 @@ type Config struct {
 	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// AfterCommit is called after each commit, including those of a replay.
-	AfterCommit func()
+	AfterCommit func(*Inputs)
 }
 
 // Engine holds the committed state and at most one executed, uncommitted block.

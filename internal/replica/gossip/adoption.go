@@ -105,7 +105,7 @@ func (n *Node) recordAnswer(from proof.ReplicaID, received *summary) {
 // listUncertifiedHeads returns the heads without a hash in a summary for peer. See summary.heads.
 func (n *Node) listUncertifiedHeads(peer *peer) (heads []head) {
 	if ledger := peer.id.Ledger; ledger != n.id.Ledger {
-		if height := max(n.host.GetReceivedHeight(ledger), n.chains[ledger].acknowledgementHeight); height > n.chains[ledger].getHeight() {
+		if height := n.host.GetReceivedHeight(ledger); height > n.host.GetHead(ledger).Header.Height {
 			heads = append(heads, head{ledger: ledger, height: height})
 		}
 		return heads

@@ -69,8 +69,6 @@ type chain struct {
 	updatedAt clock.Instant
 	// highestHeight is above the head's if the chain has restarted below an inflated header.
 	highestHeight uint64
-	// acknowledgementHeight is that of the highest observed header that delivered no batch.
-	acknowledgementHeight uint64
 	// replacedHeads were followed by an unlinked header before all peers were sent them.
 	replacedHeads []*Segment
 	// keysVersion is Node.version as of the last change of keyChangeCount.

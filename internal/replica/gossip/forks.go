@@ -13,12 +13,8 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	if int(ledger) >= len(n.chains) {
 		n.syncWithKeyring()
 	}
-	if int(ledger) >= len(n.chains) {
-		return
-	}
 	// An acknowledgement alone has no links, and would break the chain.
-	if len(delivery.Batches) == 0 {
-		n.chains[ledger].acknowledgementHeight = max(n.chains[ledger].acknowledgementHeight, delivery.Certified.Header.Height)
+	if int(ledger) >= len(n.chains) || len(delivery.Batches) == 0 {
 		return
 	}
 	chain, segment := &n.chains[ledger], Segment{Certified: delivery.Certified, Links: delivery.Links}
@@ -41,6 +37,19 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	chain.version, chain.updatedAt, chain.highestHeight = n.version, n.now, max(chain.highestHeight, height)
 	if replaced != nil && len(chain.replacedHeads) < maxReplacedHeads {
 		chain.replacedHeads = append(chain.replacedHeads, replaced)
+	}
+}
+
+// RestoreChains starts each chain that is still empty from Host.GetHead, if its ledger has delivered batches.
+func (n *Node) RestoreChains() {
+	for index := range n.chains {
+		ledger, chain := label.LedgerID(index), &n.chains[index]
+		head := n.host.GetHead(ledger)
+		if chain.getHeight() == 0 && head.Header.Height > 0 && n.host.GetReceivedHeight(ledger) > 0 {
+			chain.extendTo(&Segment{Certified: head})
+			n.version++
+			chain.version = n.version
+		}
 	}
 }
 

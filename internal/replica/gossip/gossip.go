@@ -34,6 +34,8 @@ type Host interface {
 	HandleOwnCertificate(certified proof.CertifiedHeader)
 	// GetReceivedHeight returns the height of the highest header of ledger that has delivered messages to this ledger.
 	GetReceivedHeight(ledger label.LedgerID) uint64
+	// GetHead returns the highest header that ledger has delivered, also with only an acknowledgement, or the zero value.
+	GetHead(ledger label.LedgerID) proof.CertifiedHeader
 	// FindSegment searches the archive for a received segment that covers the
 	// height of ledger, and later calls done, on the Node's thread, with it or nil.
 	FindSegment(ledger label.LedgerID, height uint64, done func(*Segment))
@@ -195,17 +197,15 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	for index := range n.chains {
 		ledger, chain := label.LedgerID(index), &n.chains[index]
 		outgoing.epochs = append(outgoing.epochs, uint64(n.keyring.CurrentEpoch(ledger)))
-		if chain.version <= peer.acknowledged || peer.id.Ledger == n.id.Ledger {
-			continue
-		}
-		if ledger != peer.id.Ledger {
+		if chain.version > peer.acknowledged && peer.id.Ledger != n.id.Ledger && ledger != peer.id.Ledger {
 			outgoing.heads = append(outgoing.heads, head{ledger, chain.getHeight(), chain.getHash(chain.getHeight())})
-		} else if segment == nil {
-			outgoing.segment = &Segment{Certified: chain.head}
-		} else {
-			// Without its own certificate, peer must neither acknowledge this version nor take the summary for an answer.
-			outgoing.version, outgoing.acknowledged = peer.acknowledged, 0
 		}
+	}
+	if certificate := n.findUnsentCertificate(peer); segment == nil {
+		outgoing.segment = certificate
+	} else if certificate != nil {
+		// Without its own certificate, peer must neither acknowledge this version nor take the summary for an answer.
+		outgoing.version, outgoing.acknowledged = peer.acknowledged, 0
 	}
 	if segment != nil {
 		outgoing.segmentEpochs = n.keyring.EncodeEpochChain(segment.Certified.Header.Ledger)
@@ -215,6 +215,19 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	}
 	peer.isAcknowledgementPending = false
 	n.host.SendGossip(peer.id, outgoing.appendTo(nil))
+}
+
+// findUnsentCertificate returns the head of the ledger of peer, or nil if peer has acknowledged it. A head
+// that delivered no batch changes no version, so only a peer that has polled gets it.
+func (n *Node) findUnsentCertificate(peer *peer) *Segment {
+	ledger := peer.id.Ledger
+	if ledger == n.id.Ledger || peer.acknowledged != 0 && n.chains[ledger].version <= peer.acknowledged {
+		return nil
+	}
+	if head := n.host.GetHead(ledger); head.Header.Height > 0 {
+		return &Segment{Certified: head}
+	}
+	return nil
 }
 
 // HandleMessage applies a message from another replica's Node. An error only

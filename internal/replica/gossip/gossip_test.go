@@ -68,6 +68,10 @@ func (r *testReplica) HandleOwnCertificate(certified proof.CertifiedHeader) {
 
 func (r *testReplica) GetReceivedHeight(label.LedgerID) uint64 { return 0 }
 
+func (r *testReplica) GetHead(ledger label.LedgerID) proof.CertifiedHeader {
+	return r.chains[ledger].head
+}
+
 func (r *testReplica) FindSegment(_ label.LedgerID, height uint64, done func(*Segment)) {
 	var found *Segment
 	if index := slices.IndexFunc(r.archive, func(segment Segment) bool { return segment.Covers(height) }); index >= 0 {

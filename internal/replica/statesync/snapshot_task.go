@@ -133,6 +133,9 @@ func (t *snapshotTask) writeSnapshotFile(writeChunks func(write func([]byte) err
 		t.skipCause = errors.New("the block is compacted")
 		return nil
 	}
+	if err := t.config.SaveHeads(); err != nil {
+		return err
+	}
 	file, err := t.config.Store.CreateSnapshot(entry, t.config.Keyring.EncodeEpochChain(t.ledger))
 	if err != nil {
 		return err

@@ -71,6 +71,8 @@ type SnapshotterConfig struct {
 	Keyring *proof.Keyring
 	// GetOldestNeededHeight returns the lowest block that the state refers to.
 	GetOldestNeededHeight func() uint64
+	// SaveHeads runs on any thread before a snapshot is written, since no start replays the blocks up to that one.
+	SaveHeads func() error
 	// A write pauses while IsDiskCongested, unless GetIdleCPURatio is low. If either is nil, it never pauses.
 	IsDiskCongested func() bool
 	GetIdleCPURatio func() float64

@@ -69,6 +69,7 @@ func newTestSnapshotter(t *testing.T, loop *eventloop.Loop) (*Snapshotter, *fake
 	source.records = source.tables.NewTable("records", 8, 1<<10)
 	return NewSnapshotter(loop, SnapshotterConfig{
 		Source: source, Store: source, Keyring: prooftest.NewKeyring(1), GetOldestNeededHeight: source.CommittedHeight, Options: DefaultSnapshotOptions(),
+		SaveHeads: func() error { return nil },
 	}), source
 }
 

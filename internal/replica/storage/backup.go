@@ -25,6 +25,9 @@ func Backup(source, target FS, reportBytes func(count int)) (summary Summary, er
 		if err := errors.Join(err, pinned.closeFiles()); err != nil {
 			return err
 		}
+		if err := copyHeads(source, target); err != nil {
+			return err
+		}
 		summary = next.Summary
 		return c.commitBackup(previous, next)
 	})

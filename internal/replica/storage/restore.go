@@ -21,6 +21,9 @@ func Restore(backup, target FS, identity string, reportBytes func(count int)) (s
 		if err != nil {
 			return err
 		}
+		if err := copyHeads(backup, target); err != nil {
+			return err
+		}
 		if err := c.publishFiles(); err != nil {
 			return errors.Join(err, removeFiles(target, slices.DeleteFunc(c.files.listNames(), isArchiveName)...))
 		}

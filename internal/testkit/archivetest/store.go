@@ -127,8 +127,8 @@ func (*Store) LacksKeyBelow(uint64, uint64, int64) (bool, error) { return false,
 // IsFromFirstRelease implements upgrade.Store.
 func (s *Store) IsFromFirstRelease() bool { return s.HasFirstReleaseFormat }
 
-// ReadHeads implements detection.Store for a directory without that file.
+// ReadHeads implements heads.Store for a directory without that file.
 func (*Store) ReadHeads() ([]byte, error) { return nil, fs.ErrNotExist }
 
-// WriteHeads implements detection.Store, and discards the heads.
+// WriteHeads implements heads.Store, and discards the heads.
 func (*Store) WriteHeads([]byte) error { return nil }

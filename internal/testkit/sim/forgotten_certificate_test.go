@@ -7,7 +7,9 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // Only the destination has the later certificate, and it answers 3 s after the issuer.
@@ -134,10 +136,54 @@ func TestRevertedImagesGetACertificateFromCopiedHistory(t *testing.T) {
 }
 
 func TestRevertedImagesGetAPrunedCertificateFromReplacedDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, "is ready on an old directory", func(t *testing.T) {
-		runWithPrunedCertificate(t, (*Node).snapshotVolumes, func(s scenario, nodes, receivers []*Node) {
-			s.replaceDisks(receivers)
-			ApplyToNodes(nodes, (*Node).Start)
-		})
+	runWithPrunedCertificate(t, (*Node).snapshotVolumes, func(s scenario, nodes, receivers []*Node) {
+		s.replaceDisks(receivers)
+		ApplyToNodes(receivers, (*Node).CutPower)
+		ApplyToNodes(slices.Concat(receivers, nodes), (*Node).Start)
 	})
+}
+
+func TestRevertedImagesGetAPrunedCertificateFromRestoredBackups(t *testing.T) {
+	runWithPrunedCertificate(t, (*Node).snapshotVolumes, func(s scenario, nodes, receivers []*Node) {
+		ApplyToNodes(receivers, func(node *Node) {
+			backup, restored, identity := memfs.New(1), memfs.New(2), node.store.Identity()
+			node.Kill()
+			_, backupErr := storage.Backup(node.Disk, backup, func(int) {})
+			_, restoreErr := storage.Restore(backup, restored, identity, func(int) {})
+			s.expect(backupErr == nil && restoreErr == nil, "backup error is %v, restore error is %v", backupErr, restoreErr)
+			node.ReplaceDisk(restored)
+		})
+		s.adoptAndStart(receivers, rebuild.AdoptionOptions{SkippedLedgers: label.NewSet(source)})
+		ApplyToNodes(nodes, (*Node).Start)
+	})
+}
+
+// The destination's only delivery after the images acknowledges the issuer's Confirm.
+func TestRevertedImagesGetACertificateThatOnlyAcknowledged(t *testing.T) {
+	for name, options := range map[string]Options{"from the log": DefaultOptions(1), "from the file": DefaultOptions(1).WithFrequentSnapshots()} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, options, func(s scenario) {
+				state, nodes, images := s.issueToSource(), s.Replicas(destination), map[*Node]volumes{}
+				restoreChannel := s.DropPackets(func(p *Packet) bool {
+					return len(p.Frame) > 0 && p.Frame[0] == replica.FrameDelivery && p.From.ID.Ledger == issuer && p.To.ID.Ledger == destination
+				})
+				s.SubmitTransfer(state, destination, time.Minute)
+				s.RunFor(3 * time.Second)
+				ApplyToNodes(nodes, func(node *Node) { images[node] = node.snapshotVolumes() })
+				s.issueReceipt(destination)
+				restoreChannel()
+				s.RunFor(10 * time.Second)
+				swapVolumes(nodes, images)
+				for range 100 {
+					s.Issue(issuer, 5)
+					s.RunFor(100 * time.Millisecond)
+				}
+				ApplyToNodes(s.Replicas(issuer), (*Node).CutPower)
+				ApplyToNodes(slices.Concat(s.Replicas(issuer), nodes), (*Node).Start)
+				s.expectNeverReady(nodes, 10*time.Second)
+				swapVolumes(nodes, images)
+				ApplyToNodes(nodes, (*Node).Start)
+			})
+		})
+	}
 }
