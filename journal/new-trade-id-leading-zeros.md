@@ -8,7 +8,11 @@
 A different operation there is a reused key: a second test showed that the `reference` loses its zeros too.
 Storing one spelling instead would have missed the keys of earlier releases. A file with both spellings is rejected.
 
-**Cost and limit.** Up to 19 more reads of the store for each new trade with a numeric `id`. Two files with different spellings that run at
-the same moment can still both sign, and a single request checks no other padding.
+That left two concurrent files, and a single request after a file. All paddings now share one lock in the store, and a key is bound only if
+none of them has changed since it was read. A single request checks them too. It skips the bindings of other single requests, which the store
+now marks, because no spreadsheet has touched either key.
 
-**Tests.** `TestWithLedger/IDs_without_leading_zeros`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.
+**Cost.** Up to 38 more reads of the store for each new numeric key. Bindings of 9fe2ba7 have no mark, so they count as those of a file: a new
+single request under another padding of one is a retry or a reused key.
+
+**Tests.** `TestWithLedger/IDs_without_leading_zeros`, `TestWithLedger/padded_key_of_single_request`, `TestPaddingThatIsBoundDuringTheBuildIsReplayed`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.

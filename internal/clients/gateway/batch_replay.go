@@ -16,7 +16,7 @@ import (
 func (b *batchCall) newKeyedOperation(job batchJob) (*keyedOperation, error) {
 	fingerprint, err := hashOperation("/v1/"+job.trade.Op, job.trade.Operation)
 	checkInputs := func(stored *client.Request) error { return b.checkProducedInputs(job, stored) }
-	return &keyedOperation{header: job.trade.ID, otherHeaders: job.trade.ListOtherIDs(), fingerprint: fingerprint, limits: &b.limits, checkInputs: checkInputs}, err
+	return &keyedOperation{header: job.trade.ID, isFromFile: true, fingerprint: fingerprint, limits: &b.limits, checkInputs: checkInputs}, err
 }
 
 // checkProducedInputs is needed because a fingerprint covers the name T#N, which can mean another receipt in another file.

@@ -38,6 +38,19 @@ func testIDsWithoutLeadingZeros(t *testing.T, f *fixture) {
 	f.requireResult(f.postBatch(formatTrade("019", "split", formatSplit(f.issueCopper(f.bob))), formatTrade("20", "transfer", formatSale("19#1", f.bob, f.carol)))["20"], "SAVED")
 }
 
+func testPaddedKeyOfSingleRequest(t *testing.T, f *fixture) {
+	fields := formatSale(f.issueCopper(f.alice), f.alice, f.bob)
+	original := f.requireResult(f.postBatch(formatTrade("0031", "transfer", fields))["0031"], "SAVED")
+	for _, key := range []string{`31`, `"031"`} {
+		if repeated := f.postOperation("transfer", key, fields, "SAVED"); repeated.OrderID != original.OrderID {
+			t.Errorf("key %s has order %s, expected %s", key, repeated.OrderID, original.OrderID)
+		}
+	}
+	f.postOperation("issue", "31", formatIssue(f.bob), "idempotency_key_reused")
+	f.postOperation("issue", "32", formatIssue(f.bob), "SAVED")
+	f.postOperation("issue", "032", formatIssue(f.bob), "SAVED")
+}
+
 func testTwoNamesOfOneReceipt(t *testing.T, f *fixture) {
 	for op, fields := range map[string]string{"issue": formatIssue(f.alice), "split": formatSplit(f.issueCopper(f.alice))} {
 		file := formatTrade(op, op, fields)

@@ -50,8 +50,8 @@ func TestWithLedger(t *testing.T) {
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { log.observeRequest(mux, response, request) })
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"refusal is final": testRefusalIsFinal, "lookup stores proof": testLookupStoresProof, "proof without store": testProofWithoutStore,
-		"proof file needs no ledger": testProofFileNeedsNoLedger,
-		"reused trade IDs":           testReusedTradeIDs, "two names of one receipt": testTwoNamesOfOneReceipt, "keys of two desks": testKeysOfTwoDesks,
+		"proof file needs no ledger": testProofFileNeedsNoLedger, "padded key of single request": testPaddedKeyOfSingleRequest,
+		"reused trade IDs": testReusedTradeIDs, "two names of one receipt": testTwoNamesOfOneReceipt, "keys of two desks": testKeysOfTwoDesks,
 		"IDs without leading zeros": testIDsWithoutLeadingZeros, "limited history": testLimitedHistory, "revocation": testRevocationOfOpenRequests,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
+	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -35,10 +37,10 @@ type settler struct {
 type keyedOperation struct {
 	// header is the key as the client has spelled it.
 	header string
-	// otherHeaders are keys under which the same operation may have been sent. They are only read.
-	otherHeaders []string
-	fingerprint  receipt.Digest
-	limits       *TokenLimits
+	// isFromFile means that a spreadsheet may have changed the leading zeros of header.
+	isFromFile  bool
+	fingerprint receipt.Digest
+	limits      *TokenLimits
 	// build is the only step that validates the operation: an error for a retry would hide that its order was sent.
 	build func() (*client.Request, error)
 	// checkInputs, unless nil, tells apart operations with equal fingerprints. It returns errKeyReused for the request of another one.
@@ -76,9 +78,9 @@ func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (ou
 func (s *settler) bindKey(ctx context.Context, operation *keyedOperation) (*binding, error) {
 	key, records, err := s.findRecords(ctx, operation.header)
 	var signed *client.Request
-	// A further iteration follows if another call has meanwhile bound the key, or stored an equal request.
+	// A further iteration follows if another call has meanwhile bound the key in any padding, or stored an equal request.
 	for err == nil {
-		bound, selectError := s.resolveBinding(ctx, operation, key, records, signed)
+		bound, paddings, selectError := s.resolveBinding(ctx, operation, key, records, signed)
 		if bound != nil || selectError != nil {
 			return bound, selectError
 		}
@@ -86,7 +88,9 @@ func (s *settler) bindKey(ctx context.Context, operation *keyedOperation) (*bind
 		if err != nil {
 			return s.findConcurrentBinding(ctx, operation, err)
 		}
-		records, err = s.store.BindKey(ctx, key, records, orderstore.Record{OrderID: signed.ID, Fingerprint: operation.fingerprint, Request: encodeStoredRequest(signed)})
+		record := orderstore.Record{OrderID: signed.ID, Fingerprint: operation.fingerprint, Request: encodeStoredRequest(signed)}
+		record.IsKeyLiteral = len(paddings) > 0 && !operation.isFromFile
+		records, err = s.store.BindKey(ctx, key, records, record, paddings...)
 	}
 	return nil, err
 }
@@ -106,27 +110,34 @@ func (s *settler) findBinding(ctx context.Context, operation *keyedOperation) (*
 	if err != nil {
 		return nil, err
 	}
-	return s.resolveBinding(ctx, operation, key, records, nil)
+	bound, _, err := s.resolveBinding(ctx, operation, key, records, nil)
+	return bound, err
 }
 
-// resolveBinding is selectBinding, but also considers the records of otherHeaders.
-func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation, key string, records []orderstore.Record, signed *client.Request) (*binding, error) {
+// resolveBinding is selectBinding, but also considers the other paddings of key. Without a binding, it returns the state in which it has read them.
+func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation, key string, records []orderstore.Record, signed *client.Request) (_ *binding, paddings []orderstore.KeyState, _ error) {
 	bound, conflict := s.selectBinding(operation, key, records, signed)
-	if bound != nil || signed != nil {
-		return bound, conflict
+	if bound != nil {
+		return bound, nil, nil
 	}
-	for _, header := range operation.otherHeaders {
+	for _, header := range tradefile.ListOtherIDs(parseKey(operation.header)) {
 		otherKey, otherRecords, err := s.findRecords(ctx, header)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if otherKey != "" {
+			paddings = append(paddings, orderstore.NewKeyState(otherKey, otherRecords))
+		}
+		if !operation.isFromFile {
+			otherRecords = slices.DeleteFunc(otherRecords, func(record orderstore.Record) bool { return record.IsKeyLiteral })
 		}
 		bound, err = s.selectBinding(operation, otherKey, otherRecords, nil)
 		if bound != nil {
-			return bound, nil
+			return bound, nil, nil
 		}
 		conflict = cmp.Or(conflict, err) // The spreadsheet may have changed other cells of that trade too.
 	}
-	return nil, conflict
+	return nil, paddings, conflict
 }
 
 // findRecords returns an empty key for a file of format version 1.

@@ -121,3 +121,23 @@ func TestRecordUnderQuotedKeyIsFoundByBothSpellings(t *testing.T) {
 		requireNoError(t, err)
 	}
 }
+
+func TestPaddingThatIsBoundDuringTheBuildIsReplayed(t *testing.T) {
+	s := newTestSettler(t)
+	for key, isFromFile := range map[string][2]bool{"1": {true, true}, "2": {true, false}, "3": {false, true}, "4": {false, false}} {
+		fast, slow := newTestOperation(s, "00"+key, "fast"+key, 1), newTestOperation(s, key, "slow"+key, 1)
+		fast.isFromFile, slow.isFromFile = isFromFile[0], isFromFile[1]
+		var first *binding
+		build := slow.build
+		slow.build = func() (_ *client.Request, err error) {
+			first, err = s.bindKey(t.Context(), fast)
+			requireNoError(t, err)
+			return build()
+		}
+		second, err := s.bindKey(t.Context(), slow)
+		requireNoError(t, err)
+		if isShared, expected := first.request.ID == second.request.ID, fast.isFromFile || slow.isFromFile; isShared != expected {
+			t.Errorf("with isFromFile %v, isShared is %t, expected %t", isFromFile, isShared, expected)
+		}
+	}
+}

@@ -13,6 +13,17 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// KeyState identifies the records that Key had when it was read.
+type KeyState struct {
+	Key         string
+	LastOrderID receipt.OrderID
+}
+
+// NewKeyState returns the state of a key for which FindByKey has returned records.
+func NewKeyState(key string, records []Record) KeyState {
+	return KeyState{key, getLastOrderID(records)}
+}
+
 // keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
 type keyLock struct {
 	sync.Mutex
@@ -20,8 +31,9 @@ type keyLock struct {
 	unboundKey []byte
 }
 
+// lockKey takes the one lock of all encoded keys that differ from key only in leading zeros.
 func (d *database) lockKey(key []byte) *keyLock {
-	lock := &d.keyLocks[xxhash.Sum64(key)%keyLockCount]
+	lock := &d.keyLocks[xxhash.Sum64(bytes.TrimLeft(key[1:], "0"))%keyLockCount]
 	lock.Lock()
 	return lock
 }
@@ -46,6 +58,12 @@ func (d *database) executeKeyCommand(command *Command) (current []Record, err er
 	}
 	if err != nil || command.Kind == commandFindByKey || getLastOrderID(current) != command.OrderID {
 		return current, err
+	}
+	for _, padding := range command.Paddings {
+		records, err := d.readBindings(encodeIdempotencyKey(padding.Key))
+		if err != nil || getLastOrderID(records) != padding.LastOrderID {
+			return current, err
+		}
 	}
 	defer d.lockOrder(command.Record.OrderID).Unlock()
 	duplicate, err := d.readOrder(command.Record.OrderID)
@@ -90,7 +108,11 @@ func (d *database) readBindings(key []byte) (records []Record, _ error) {
 		if !record.Exists() {
 			return nil, fmt.Errorf("a key is bound to a request with deadline %v, which is missing", id.Deadline().Time())
 		}
-		record.Fingerprint = receipt.Digest(binding[len(id):])
+		literalFlag, err := readValue(d.db, encodeOrderKey(id, suffixLiteral))
+		if err != nil {
+			return nil, err
+		}
+		record.Fingerprint, record.IsKeyLiteral = receipt.Digest(binding[len(id):]), literalFlag != nil
 		records = append(records, record)
 	}
 	return records, err

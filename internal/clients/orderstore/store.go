@@ -39,6 +39,8 @@ type Record struct {
 	OrderID receipt.OrderID
 	// Fingerprint identifies the operation that an idempotency key was first used for.
 	Fingerprint receipt.Digest
+	// IsKeyLiteral means that the key is a number whose leading zeros are known to be those that the client chose.
+	IsKeyLiteral bool
 	// Request and Outcome are opaque. Outcome is nil until one is stored.
 	Request, Outcome []byte
 }
@@ -70,7 +72,7 @@ func (s *Store) FindByKey(ctx context.Context, key string) ([]Record, error) {
 	return s.executeCommand(ctx, &Command{Kind: commandFindByKey, Key: key})
 }
 
-// FindByOrder returns the record of id, without a Fingerprint.
+// FindByOrder returns the record of id, without Fingerprint and IsKeyLiteral.
 func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, error) {
 	records, err := s.executeCommand(ctx, &Command{Kind: commandFindByOrder, OrderID: id})
 	if err != nil {
@@ -81,8 +83,9 @@ func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, er
 
 // BindKey adds record to the records of key, and returns them. It adds nothing if the last of them is not
 // that of expected, or if the store already has the order of record, so two keys never share an order.
-func (s *Store) BindKey(ctx context.Context, key string, expected []Record, record Record) ([]Record, error) {
-	return s.executeCommand(ctx, &Command{Kind: commandBindKey, Key: key, OrderID: getLastOrderID(expected), Record: record})
+// It also adds nothing if one of paddings is outdated. Their keys must differ from key only in leading zeros.
+func (s *Store) BindKey(ctx context.Context, key string, expected []Record, record Record, paddings ...KeyState) ([]Record, error) {
+	return s.executeCommand(ctx, &Command{Kind: commandBindKey, Key: key, OrderID: getLastOrderID(expected), Record: record, Paddings: paddings})
 }
 
 // SaveFirstOutcome stores outcome unless the request id has one.

@@ -13,12 +13,12 @@ func trimLeadingZeros(id string) (trimmed string, isNumber bool) {
 	return strings.TrimLeft(id[:len(id)-1], "0") + id[len(id)-1:], true
 }
 
-// ListOtherIDs returns the ids that differ from t.ID only in leading zeros, which spreadsheets drop.
-func (t *Trade) ListOtherIDs() (ids []string) {
-	id, isNumber := trimLeadingZeros(t.ID)
-	for ; isNumber && len(id) <= maxPaddedIDDigits; id = "0" + id {
-		if id != t.ID {
-			ids = append(ids, id)
+// ListOtherIDs returns the ids that differ from id only in leading zeros, which spreadsheets drop.
+func ListOtherIDs(id string) (ids []string) {
+	padded, isNumber := trimLeadingZeros(id)
+	for ; isNumber && len(padded) <= maxPaddedIDDigits; padded = "0" + padded {
+		if padded != id {
+			ids = append(ids, padded)
 		}
 	}
 	return ids
