@@ -11,7 +11,16 @@ do: the newest log can survive while older tables are lost. A store without numb
 
 **Cost and limits.** Two syncs in sequence per group of writes, and the log is replayed twice at a start. In a log that 9fe2ba7
 wrote, an invalid record counts as damage if it was written completely, or if a valid one follows; an independent test had damaged a length in the middle of a log.
-A truncation, or damage to the last record's header or a zeroed sector in it, still passes for a torn write. A power loss that leaves old data inside such a record, or a gap in the last sync of a store's first log, causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
+The last record also counts as damaged if the trailer of a clean shutdown ends the file, or if its checksum fits after one bit, the length or the log
+number is corrected. A torn write passes for that by chance in under 1 of 10,000 cases. A power loss that leaves old data inside such a record, or a gap in the last sync of a store's first log, causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
 
-**Tests.** `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`, `TestDamagedLogTailOfFirstReleaseUnbindsNoKey`,
+**What no check can find.** 9fe2ba7 records an acknowledgement nowhere but in the log, and a clean shutdown only in the log's last 11 bytes. So a directory whose
+newest log was cut at an offset equals one that a power loss left when the log had that length. The same holds for a killed gateway's last record
+whose sectors became zeros. The ledgers never see a key. Refusing both would refuse every store whose last gateway crashed, although
+another must then take over. In a reused log file, any bytes can follow the last record, so a trailer inside it is not used as evidence.
+All this ends at the first start of a later release.
+
+**Tests.** `TestTruncatedLogOfFirstReleaseUnbindsNoKey` is expected to fail. `TestEachFlippedBitInLastRecordOfFirstReleaseIsDetected`,
+`TestErasedLastRecordInClosedLogOfFirstReleaseIsDetected`, `TestEachTornWriteOfFirstReleaseIsAccepted`, `TestLogOfFirstReleaseThatEndsNearBlockBoundary`,
+`TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`, `TestDamagedLogTailOfFirstReleaseUnbindsNoKey`,
 `TestDamagedChunkHeaderOfFirstReleaseUnbindsNoKey`, `TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math/bits"
 	"path/filepath"
 	"slices"
 
@@ -68,7 +67,7 @@ func checkTableVersion(name string, content *io.SectionReader) error {
 	return nil
 }
 
-// checkLogTail returns an error if the log's first invalid record was written completely or precedes another,
+// checkLogTail returns an error if the log's first invalid record was written completely, or precedes another or the trailer,
 // which an interrupted write cannot explain.
 func checkLogTail(name string, content *io.SectionReader) error {
 	logNumber, _, isLog := wal.ParseLogFilename(name)
@@ -82,7 +81,9 @@ func checkLogTail(name string, content *io.SectionReader) error {
 		err = skipRecord(reader)
 	}
 	laterData := data[min(offset+shortHeaderBytes, len(data)):] // Padding can precede the invalid record's own header.
-	if hasRecordStart(laterData, uint32(logNumber)) || !errors.Is(err, io.EOF) && isRecordComplete(data, offset, uint32(logNumber)) {
+	number, start := uint32(logNumber), min(skipPadding(data, offset), len(data))
+	if hasRecordStart(laterData, number) || hasLaterTrailer(data[start:], number) || hasCorrectableChunk(data, start, number) ||
+		!errors.Is(err, io.EOF) && isRecordComplete(data, start, number) {
 		return fmt.Errorf("%s has an invalid record at offset %d", name, offset)
 	}
 	return nil
@@ -93,26 +94,36 @@ func newLogReader[N ~uint64](newReader func(io.Reader, N) *record.Reader, log []
 	return newReader(bytes.NewReader(log), N(logNumber))
 }
 
+func getChunkHeaderBytes(log []byte) int {
+	if len(log) > chunkTypeOffset && log[chunkTypeOffset] >= minLongHeaderType {
+		return longHeaderBytes
+	}
+	return shortHeaderBytes
+}
+
+// skipPadding returns the start of the next block if no header fits at offset.
+func skipPadding(log []byte, offset int) int {
+	return max(offset, (offset+getChunkHeaderBytes(log)-1)/logBlockBytes*logBlockBytes)
+}
+
+// hasLaterTrailer reports whether tail has data before the header that ends a closed log.
+func hasLaterTrailer(tail []byte, logNumber uint32) bool {
+	trailer := binary.LittleEndian.AppendUint32([]byte{chunkTypeOffset: fullChunkType}, logNumber+1)
+	return len(tail) > len(trailer) && bytes.HasSuffix(tail, trailer)
+}
+
 // isRecordComplete reports whether the log has all chunks of the record at offset, with no unwritten sector.
 // A reused file has old data instead of zeros, so the record must also end the file or precede a header of this log.
 func isRecordComplete(log []byte, offset int, logNumber uint32) bool {
-	chunkHeaderBytes := shortHeaderBytes
-	if len(log) > chunkTypeOffset && log[chunkTypeOffset] >= minLongHeaderType {
-		chunkHeaderBytes = longHeaderBytes
-	}
 	hasLogNumber := func(offset int, expected uint32) bool {
 		return bytes.HasPrefix(log[min(offset+chunkLogNumberOffset, len(log)):], binary.LittleEndian.AppendUint32(nil, expected))
 	}
-	skipPadding := func(offset int) int {
-		return max(offset, (offset+chunkHeaderBytes-1)/logBlockBytes*logBlockBytes)
-	}
-	offset = skipPadding(offset)
 	for hasLogNumber(offset, logNumber) {
-		end := offset + chunkHeaderBytes + int(binary.LittleEndian.Uint16(log[offset+chunkLengthOffset:]))
+		end := offset + getChunkHeaderBytes(log) + int(binary.LittleEndian.Uint16(log[offset+chunkLengthOffset:]))
 		if end > len(log) || hasZeroSector(log[offset/sectorBytes*sectorBytes:end]) {
 			return false
 		}
-		offset = skipPadding(end)
+		offset = skipPadding(log, end)
 		if offset%logBlockBytes != 0 { // Only a chunk that fills its block can have a continuation.
 			// A closed log ends with a header that has the next log number.
 			return offset == len(log) || hasLogNumber(offset, logNumber) || hasLogNumber(offset, logNumber+1)
@@ -130,16 +141,11 @@ func hasRecordStart(log []byte, logNumber uint32) bool {
 			continue
 		}
 		end := shortHeaderBytes + int(binary.LittleEndian.Uint16(log[chunkLengthOffset:]))
-		if end <= len(log) && binary.LittleEndian.Uint32(log) == computeChunkChecksum(log[chunkTypeOffset:end]) {
+		if end <= len(log) && binary.LittleEndian.Uint32(log) == maskChecksum(crc32.Checksum(log[chunkTypeOffset:end], checksumTable)) {
 			return true
 		}
 	}
 	return false
-}
-
-// computeChunkChecksum is the masked CRC of Pebble's logs, which it does not export.
-func computeChunkChecksum(data []byte) uint32 {
-	return bits.RotateLeft32(crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)), 17) + 0xa282ead8
 }
 
 func hasZeroSector(data []byte) bool {
