@@ -81,3 +81,25 @@ func TestFollowerCannotFillTheDiskReserve(t *testing.T) {
 		t.Errorf("the followers added %d and %d requests, expected at most 10 and exactly 1", admittedCount, f.Len()-admittedCount)
 	}
 }
+
+func TestParticipantHasATotalForALongShortage(t *testing.T) {
+	f, shortage := newFixture(t, 0, 64<<20), errors.New("the disk is full")
+	f.config.CheckStorage = func() (api.ErrorCode, error) { return api.ErrorCode_OVERLOADED, shortage }
+	countAdmittedReads := func(duration time.Duration) (admittedCount int) {
+		for range duration / time.Second {
+			f.host.AdvanceTime(time.Second)
+			if _, err := f.checkLoad(f.client.Reply.Session, f.encodeRead(0)); err == nil {
+				admittedCount++
+			}
+		}
+		return admittedCount
+	}
+	if firstCount, laterCount := countAdmittedReads(12*time.Hour), countAdmittedReads(time.Hour); firstCount < 5000 || laterCount > 0 {
+		t.Errorf("%d reads were admitted in 12 hours and %d afterwards, expected at least 5000 and 0", firstCount, laterCount)
+	}
+	for _, shortage = range []error{nil, shortage} {
+		if count := countAdmittedReads(time.Minute); count != 60 {
+			t.Errorf("%d of 60 reads were admitted after the first shortage, with shortage %v", count, shortage)
+		}
+	}
+}

@@ -139,6 +139,8 @@ type Pool struct {
 	committedQuotaCount float64
 	// invalidBudget limits the requests that fail verification, and reserveBudget those that use up the disk reserve.
 	invalidBudget, reserveBudget byteBudget
+	// usedReserveBytes is what each certificate has been charged in this shortage of storage.
+	usedReserveBytes map[receipt.PublicKey]int
 }
 
 // New returns an empty Pool.
@@ -147,6 +149,7 @@ func New(loop *eventloop.Loop, config Config) *Pool {
 	p.oldestTimerStart = clock.Never
 	p.invalidBudget = newByteBudget(invalidBytesPerSecond, invalidBurstBytes)
 	p.reserveBudget = newByteBudget(reserveBytesPerSecond, reserveBurstBytes)
+	p.usedReserveBytes = map[receipt.PublicKey]int{}
 	for index := range p.replicaSessions {
 		p.replicaSessions[index] = config.Sessions.NewReplicaSession()
 	}

@@ -20,6 +20,7 @@ const (
 	// blockOverheadBytes, and reserveExpansion times its size for its events.
 	reserveBytesPerSecond = 1 << 10
 	reserveBurstBytes     = 1 << 20
+	reserveTotalBytes     = 32 << 20
 	blockOverheadBytes    = 4 << 10
 	reserveExpansion      = 16
 )
@@ -42,7 +43,9 @@ func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode
 		return 0, nil
 	}
 	code, err := p.config.CheckStorage()
-	if err != nil && !p.tryUseReserve(sender.Client(), encoded) {
+	if err == nil {
+		clear(p.usedReserveBytes)
+	} else if !p.tryUseReserve(sender.Client(), encoded) {
 		return code, err
 	}
 	if !isSheddable(encoded) {
@@ -74,14 +77,21 @@ func (p *Pool) tryUseReserve(client session.Client, encoded []byte) bool {
 	case kind != message.RequestRead && client.CanSeeLedger(p.loop.ID().Ledger):
 		return true
 	}
-	return p.tryChargeReserve(sender{certificate: client.Key}, encoded)
+	// A rate alone would fill the reserve in a long shortage.
+	if p.usedReserveBytes[client.Key] >= reserveTotalBytes || !p.tryChargeReserve(sender{certificate: client.Key}, encoded) {
+		return false
+	}
+	p.usedReserveBytes[client.Key] += estimateDiskBytes(encoded)
+	return true
 }
+
+func estimateDiskBytes(encoded []byte) int { return blockOverheadBytes + reserveExpansion*len(encoded) }
 
 func (p *Pool) tryChargeReserve(key sender, encoded []byte) bool {
 	if p.reserveBudget.isExhausted(key, p.loop.Now()) {
 		return false
 	}
-	p.reserveBudget.chargeBytes(key, p.loop.Now(), blockOverheadBytes+reserveExpansion*len(encoded))
+	p.reserveBudget.chargeBytes(key, p.loop.Now(), estimateDiskBytes(encoded))
 	return true
 }
 
