@@ -5,6 +5,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // chargeReserve counts a block that is about to be committed.
 func (r *Replica) chargeReserve(block *consensus.Block, inputs *execution.Inputs) {
-	defer r.diskGuard.ChargeDeliveries(inputs.Deliveries)
+	defer r.diskGuard.ChargeDeliveries(proof.LeaderIndex(r.core.View()), inputs.Deliveries, r.endpoint.MeasureNewMessages)
 	if code, _ := r.diskGuard.CheckAdmission(); code != api.ErrorCode_OVERLOADED || r.core.IsLeader() {
 		r.usedReserveBytes = 0
 		return

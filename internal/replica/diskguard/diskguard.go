@@ -32,14 +32,14 @@ type Guard struct {
 	shortUntil   [proof.ReplicaCount]clock.Instant
 	// freeBytes holds this replica's free space, and each peer's last announced one.
 	freeBytes [proof.ReplicaCount]int64
-	// usedBytes estimates the space that each ledger's deliveries have taken in this shortage.
-	usedBytes map[label.LedgerID]int64
+	// usages has an entry for each ledger that has delivered in this shortage.
+	usages map[label.LedgerID]senderUsage
 }
 
 // New returns a Guard. checkStorage returns why this replica should take no
 // more orders. frameKind is the frame that announces a shortage.
 func New(loop *eventloop.Loop, checkStorage func() error, frameKind byte) *Guard {
-	g := &Guard{loop: loop, checkStorage: checkStorage, frameKind: frameKind, usedBytes: map[label.LedgerID]int64{}}
+	g := &Guard{loop: loop, checkStorage: checkStorage, frameKind: frameKind, usages: map[label.LedgerID]senderUsage{}}
 	g.freeBytes[loop.ID().Index] = unlimitedBytes
 	return g
 }

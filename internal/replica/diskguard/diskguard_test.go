@@ -1,6 +1,7 @@
 package diskguard
 
 import (
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -54,5 +55,20 @@ func TestShortageIsAnnouncedAtEachCheckUntilItEnds(t *testing.T) {
 	next := guard.Advance()
 	if expected := checkCount * (proof.ReplicaCount - 1); len(host.Frames) != expected || next != clock.Never {
 		t.Errorf("sent %d frames and the next check is at %d, expected %d frames and no check", len(host.Frames), next, expected)
+	}
+}
+
+func TestOneLeadersReplaysUseNoQuota(t *testing.T) {
+	const freeBytes, sender = 1 << 20, 0
+	guard := New(looptest.NewHost().Loop, func() error { return SpaceError{FreeBytes: freeBytes} }, 0)
+	guard.Advance()
+	guard.HandleAnnouncement(1, binary.BigEndian.AppendUint64(nil, freeBytes))
+	replayed := []*proof.Delivery{{Batches: make([]proof.Batch, 1), Encoded: make([]byte, freeBytes)}}
+	// The liar's successor commits its last block. Only the sender can cause replays under a third leader.
+	for leader, expected := range []bool{true, true, false} {
+		guard.ChargeDeliveries(uint8(leader), replayed, func([]*proof.Delivery) []int { return []int{0} })
+		if guard.HasQuota(sender) != expected {
+			t.Errorf("HasQuota is %t after replays under %d leaders, expected %t", !expected, leader+1, expected)
+		}
 	}
 }

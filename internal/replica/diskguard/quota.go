@@ -35,19 +35,35 @@ func (g *Guard) getFreeBytes() int64 {
 	return freeBytes[proof.MaxFaultyReplicas]
 }
 
+// senderUsage holds the bytes of one ledger's deliveries.
+type senderUsage struct {
+	newMessageBytes int64
+	// otherBytes counts proofs and repeated messages, by the leader that logged them.
+	otherBytes [proof.ReplicaCount]int64
+}
+
+// estimateDiskBytes omits the two highest otherBytes: a lying leader can repeat an honest sender's messages, also in a
+// block that its successor commits. A sender's own padding gets each leader replaced, and so reaches the others.
+func (u senderUsage) estimateDiskBytes() int64 {
+	slices.Sort(u.otherBytes[:])
+	return deliveryExpansion * (u.newMessageBytes + u.otherBytes[0] + u.otherBytes[1])
+}
+
 // ChargeDeliveries counts those of a block. Received ones would let one replica use up the quota of its ledger.
-func (g *Guard) ChargeDeliveries(deliveries []*proof.Delivery) {
+func (g *Guard) ChargeDeliveries(leader uint8, deliveries []*proof.Delivery, measureNewMessages func([]*proof.Delivery) []int) {
 	if g.getFreeBytes() == unlimitedBytes {
-		clear(g.usedBytes)
+		clear(g.usages)
 		return
 	}
-	for _, delivery := range deliveries {
-		sender := delivery.Sender()
+	for index, newBytes := range measureNewMessages(deliveries) {
+		delivery, sender := deliveries[index], deliveries[index].Sender()
 		if len(delivery.Batches) == 0 {
 			continue
 		}
-		hadQuota := g.HasQuota(sender)
-		g.usedBytes[sender] += deliveryExpansion * int64(len(delivery.Encoded))
+		hadQuota, usage := g.HasQuota(sender), g.usages[sender]
+		usage.newMessageBytes += int64(newBytes)
+		usage.otherBytes[leader] += int64(len(delivery.Encoded) - newBytes)
+		g.usages[sender] = usage
 		if hadQuota && !g.HasQuota(sender) {
 			g.loop.Logger().Warn("dropping the deliveries of a ledger that has used its share of the disk reserve", "sender", sender)
 		}
@@ -57,5 +73,5 @@ func (g *Guard) ChargeDeliveries(deliveries []*proof.Delivery) {
 // HasQuota reports whether to take deliveries of sender. During a shortage, each ledger may use as much
 // space as stays free. Nothing else stops a dishonest one, whose messages look like an honest backlog.
 func (g *Guard) HasQuota(sender label.LedgerID) bool {
-	return len(g.usedBytes) == 0 || g.usedBytes[sender] < g.getFreeBytes()
+	return len(g.usages) == 0 || g.usages[sender].estimateDiskBytes() < g.getFreeBytes()
 }
