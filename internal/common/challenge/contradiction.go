@@ -56,6 +56,13 @@ func (c *Contradiction) Check() (merged *message.SettledInput, err error) {
 	return nil, nil
 }
 
+// ComputeExportTime returns the earliest time at which an honest issuer can have sent the Export. c must have passed Check.
+// A dishonest one chooses the send time, but no destination saves an order whose deadline it has backdated too.
+func (c *Contradiction) ComputeExportTime() receipt.Timestamp {
+	export, _ := transition.ParseStatement(c.Export.Network(), c.Export.Author(), c.Export.Message)
+	return max(c.Export.Time, export.OrderID.Deadline().Add(-message.MaxLifetime))
+}
+
 // VerifyProofs checks that both ledgers have certified their messages.
 func (c *Contradiction) VerifyProofs(keyring *proof.Keyring) error {
 	if err := c.Export.Verify(keyring); err != nil {

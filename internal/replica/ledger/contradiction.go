@@ -29,9 +29,12 @@ func (p *preparer) openContradiction(body *requestBody, verify bool) error {
 		return fmt.Errorf("the witness is an event of ledger %d, expected %d", holder, p.id)
 	}
 	merged, err := contradiction.Check()
-	body.contradiction = &preparedContradiction{contradiction.Export.Author(), contradiction.Export.Time, contradiction.Witness.Certified.Header.Epoch, merged}
-	if err != nil || !verify {
+	if err != nil {
 		return err
+	}
+	body.contradiction = &preparedContradiction{contradiction.Export.Author(), contradiction.ComputeExportTime(), contradiction.Witness.Certified.Header.Epoch, merged}
+	if !verify {
+		return nil
 	}
 	return contradiction.VerifyProofs(p.keyring)
 }
