@@ -1,4 +1,4 @@
-# A key that is lost before the first start halts its ledger (open)
+# A key that is lost before the first start halted its ledger
 
 **Found by:** an independent test of the fix for [B86](b086-reverted-and-adopted-directories.md).
 
@@ -6,7 +6,11 @@
 
 **Cause:** Since that fix, a first start needs all three peers, and a key change needs a running ledger.
 
-**Why it is open:** The three replicas cannot tell this case from `TestThreeRecreatedReplicasStartNoSecondChain`, in which the silent one has the only copy of a chain.
-Starting them needs an outside statement, such as a replacement of the key that the authority signs. None was attempted.
+**Fix:** `replica confirm-first-start` lets the three start, and then the key can be replaced. It refuses a directory that has blocks or is recovering.
 
-**Test:** `TestFirstStartWithOneLostReplica` is expected to fail.
+No automatic rule can do that. The three have the same disks and messages as in `TestThreeRecreatedReplicasStartNoSecondChain`, in which the silent one has the only copy of a chain.
+It is a separate command, not a flag of `replica create`, so that a repeated provisioning script does not include it.
+
+**Cost:** One manual step that release 9fe2ba7 did not need. An operator who confirms falsely causes B86's loss.
+
+**Test:** `TestFirstStartWithOneLostReplica`.

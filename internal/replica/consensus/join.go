@@ -85,5 +85,9 @@ func (c *Core) describeJoin() string {
 	if c.needsAllPeersToJoin() {
 		expectedCount = proof.ReplicaCount - 1
 	}
-	return fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.peersWithoutRecord.Len(), expectedCount)
+	text := fmt.Sprintf("%d peers have confirmed that it never ran on another disk, expected %d", c.start.join.peersWithoutRecord.Len(), expectedCount)
+	if c.state.NeedsAllPeers && c.highest == nil && c.start.join.peersWithRecord == 0 {
+		text += "; if a peer is lost and the ledger has never run, use 'tessera replica confirm-first-start'"
+	}
+	return text
 }

@@ -46,6 +46,20 @@ func DeclaredGenesisState() []byte {
 	return State{Unused: true, NeedsAllPeers: true, Unjoined: allReplicas}.Encode()
 }
 
+// PlanFirstStart returns the encoded State in which two peers suffice to join, for an
+// operator who knows that the silent one has no chain.
+func PlanFirstStart(log Log) ([]byte, error) {
+	state, err := ParseState(log.State())
+	if err != nil {
+		return nil, err
+	}
+	if state.Recovering || log.HighestHeight() > 0 {
+		return nil, errors.New("the directory has blocks or is recovering, so this is not its ledger's first start")
+	}
+	state.NeedsAllPeers = false
+	return state.Encode(), nil
+}
+
 // unusedNeedingAllPeers takes the place of the boolean State.Unused in an encoding.
 const unusedNeedingAllPeers = 2
 

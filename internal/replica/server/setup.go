@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -40,6 +41,25 @@ func createDataDirectory(config Config, state []byte) error {
 		return fmt.Errorf("create %s: %w", config.DataDirectory, err)
 	}
 	return nil
+}
+
+// ConfirmFirstStart applies consensus.PlanFirstStart to the data directory of a stopped replica.
+func ConfirmFirstStart(config Config) (err error) {
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return err
+	}
+	store, err := storage.Open(config.LocateVolumes(), config.StorageOptions(genesis))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	state, err := consensus.PlanFirstStart(store)
+	if err != nil {
+		return fmt.Errorf("%s: %w", config.DataDirectory, err)
+	}
+	store.AppendState(state)
+	return store.Sync()
 }
 
 // LocateVolumes returns the data directory together with the archive directory.

@@ -3,10 +3,10 @@ package e2e
 import (
 	"errors"
 	"os"
+	"strconv"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/server"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -33,15 +33,19 @@ func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
 
 func TestFirstStartWithOneLostReplica(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "PENDING", func(t *testing.T) {
-		o, authority := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount)), newProfile(t)
-		authority.runCommand("manifest", "create", o.joinPath("ledger.json"))
-		enrollClient(authority, o.profile, "--name", o.name, "--role", "operator", "--ledger", o.name)
-		for index := range proof.QuorumSize {
-			o.createReplica(index, "--new-ledger")
-			o.startReplica(index)
-		}
-		o.runCommand("key", "create", "alice")
-		o.runCommand("issue", "--ledger", "Alpha", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1", "--timeout", "5s")
-	})
+	const lostIndex = 3
+	o, authority := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount)), newProfile(t)
+	authority.runCommand("manifest", "create", o.joinPath("ledger.json"))
+	enrollClient(authority, o.profile, "--name", o.name, "--role", "operator", "--ledger", o.name)
+	confirm := []string{"replica", "confirm-first-start", "--yes", "--config"}
+	for index := range proof.QuorumSize {
+		o.createReplica(index, "--new-ledger")
+		o.runCommand(append(confirm, o.joinReplicaPath(index, "replica.toml"))...)
+		o.startReplica(index)
+	}
+	o.runCommand("key", "create", "alice")
+	o.runCommand("issue", "--ledger", "Alpha", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1")
+	o.runCommand("ledger", "replace-key", o.runCommand("replica", "generate-key", o.joinReplicaPath(lostIndex, "next.key")), "--ledger", "Alpha", "--replica", strconv.Itoa(lostIndex))
+	o.stopReplica[0]()
+	requireContains(t, o.requireExitCode(1, append(confirm, o.joinReplicaPath(0, "replica.toml"))...).stderr, "not its ledger's first start")
 }
