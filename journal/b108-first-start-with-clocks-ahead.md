@@ -11,8 +11,9 @@ Letting block time fall instead could revive an order that a client has seen exp
 
 **Cost.** A network's first ledger waits for a second one, or for its operator.
 
-**Still open.** A network of one ledger checks no clock, at any start. Only its operator could confirm one, after every long outage and during an upgrade from `b3ceb6e`.
+**One ledger.** No other ledger can confirm its clocks. Its wrong block only served to prove that a client's request had expired. It now commits no first block
+for deadlines that are over 10 minutes old. A review proposed `confirm-clock` instead, which would add a manual step to every such network.
 
-**Tests.** `TestIsolatedFirstStartWithClocksAhead`. `TestLedgerRecoversFromFirstStartWithClocksAhead` has one ledger, and is expected to fail.
+**Still open.** That network is not protected if its first client's clock is as wrong, as on one machine, or at a later start. Only its operator could tell, after every long outage.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+**Tests.** `TestIsolatedFirstStartWithClocksAhead`, `TestFirstStartOfOnlyLedgerWithClocksAhead`. `TestLedgerRecoversFromFirstStartWithClocksAhead` has the wrong client, and is expected to fail.

@@ -34,6 +34,8 @@ const (
 	idleSyncDelay = time.Second
 	// blockRequestLifetime is the lifetime of the request that advances the time of an idle ledger.
 	blockRequestLifetime = 10 * time.Second
+	// maxFirstBlockLead is how far past its clients' deadlines a network's only ledger starts its chain to prove their expiry.
+	maxFirstBlockLead = 10 * time.Minute
 )
 
 // Replica is one replica of one ledger. One thread calls all its methods, and
@@ -199,12 +201,18 @@ func (r *Replica) maybeSweep() clock.Instant {
 		r.sweepAt = r.loop.Now().Add(sweepInterval)
 		r.pool.Sweep()
 		needsBlock := r.watches.Sweep()
-		if needsBlock && r.getOldestPendingTime() == clock.Never {
+		if needsBlock && r.getOldestPendingTime() == clock.Never && !r.isFirstBlockTimeSuspect() {
 			r.pool.RequestBlock(blockRequestLifetime)
 		}
 		r.queries.Sweep()
 	}
 	return r.sweepAt
+}
+
+// isFirstBlockTimeSuspect reports whether the watched deadlines, which are all that a network of one ledger can compare
+// its first block's time with, are far behind the clock. Block time never decreases, so that block would expire all later orders.
+func (r *Replica) isFirstBlockTimeSuspect() bool {
+	return r.engine.CommittedHeight() == 0 && r.config.Keyring.LedgerCount() == 1 && !r.watches.HasDeadlineAfter(r.loop.WallTime().Add(-maxFirstBlockLead))
 }
 
 func (r *Replica) advanceStorage() clock.Instant {

@@ -54,6 +54,11 @@ func NewSet(loop *eventloop.Loop, engine Engine, decisions Ledger, store archive
 // Len returns the number of watches that Sweep has yet to remove.
 func (s *Set) Len() int { return len(s.queue) }
 
+// HasDeadlineAfter reports whether a watched request expires, or has expired, after limit.
+func (s *Set) HasDeadlineAfter(limit receipt.Timestamp) bool {
+	return slices.ContainsFunc(s.queue, func(w *watch) bool { return w.id.Deadline() > limit })
+}
+
 // watch holds the clients that wait for the decision on one request.
 type watch struct {
 	id receipt.OrderID

@@ -42,11 +42,28 @@ func runReplicasWithClock(t *testing.T, configs []server.Config, clockLead time.
 	return stop
 }
 
+func TestFirstStartOfOnlyLedgerWithClocksAhead(t *testing.T) {
+	t.Parallel()
+	alpha := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount))
+	issue := startWithClocksAheadAndCorrect(t, alpha)
+	alpha.runCommand(issue...)
+}
+
 func TestIsolatedFirstStartWithClocksAhead(t *testing.T) {
 	t.Parallel()
-	addresses, authority := findFreeAddresses(t, 2*proof.ReplicaCount), newProfile(t)
+	addresses := findFreeAddresses(t, 2*proof.ReplicaCount)
 	alpha, beta := newOperator(t, "Alpha", addresses[:4]), newOperator(t, "Beta", addresses[4:])
-	authority.runCommand("manifest", "create", alpha.joinPath("ledger.json"), beta.joinPath("ledger.json"))
+	issue := startWithClocksAheadAndCorrect(t, alpha, beta.joinPath("ledger.json"))
+	for index := range 2 {
+		alpha.runCommand("replica", "confirm-clock", "--config", alpha.joinReplicaPath(index, "replica.toml"))
+	}
+	alpha.runCommand(issue...)
+}
+
+// startWithClocksAheadAndCorrect starts no other ledger. It returns the command that it has tried before the correction.
+func startWithClocksAheadAndCorrect(t *testing.T, alpha *operator, otherLedgerPaths ...string) []string {
+	authority := newProfile(t)
+	authority.runCommand(append([]string{"manifest", "create", alpha.joinPath("ledger.json")}, otherLedgerPaths...)...)
 	enrollClient(authority, alpha.profile, "--name", alpha.name, "--role", "operator", "--ledger", alpha.name)
 	alpha.runCommand("key", "create", "alice")
 	var configs []server.Config
@@ -63,10 +80,7 @@ func TestIsolatedFirstStartWithClocksAhead(t *testing.T) {
 	stop()
 
 	runReplicasWithClock(t, configs, 0)
-	for index := range 2 {
-		alpha.runCommand("replica", "confirm-clock", "--config", alpha.joinReplicaPath(index, "replica.toml"))
-	}
-	alpha.runCommand(issue...)
+	return issue
 }
 
 func TestIsolatedStartWithClocksAhead(t *testing.T) {

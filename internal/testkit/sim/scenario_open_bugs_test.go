@@ -10,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// In a network of one ledger, no other ledger can confirm a clock.
+// In a network of one ledger, no other ledger can confirm a clock. Here the first client's clock is as far ahead as the replicas'.
 func TestLedgerRecoversFromFirstStartWithClocksAhead(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "no issuance is saved after the correction", func(t *testing.T) {
