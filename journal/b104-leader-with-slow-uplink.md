@@ -19,6 +19,10 @@ The real leader was now replaced after 3 and 4 s, with a p99 of 1.3 and 1.7 s. T
 **What stays.** A leader that is less than about four times slower than its followers keeps its view, and so does one whose proposals are all equally late from its first.
 Such a ledger keeps committing. A backlog that reaches the followers still replaces the second (`TestLeaderWithSlowUplinkAndBacklogIsReplaced`).
 
+Neither can pass the bound of 11 s, which does not depend on the monitor. A review suspected that the allowance for a follower's own stall adds 1.9 s to it. That allowance postpones
+only the view timer, from 8 to 9.9 s, and not the censorship timer: `TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds`. Time in which the followers themselves are paused is not counted.
+`TestLeaderWhoseUplinkIsSlowFromItsFirstProposalIsReplaced` is expected to fail. Its worst latency is 1.5 s.
+
 **Faults 15 s apart.** Each timeout doubles the ping timeout for 20 s, so that a busy host does not keep changing leaders. Three pauses in the simulator
 cost 0.6, 1.0 and 1.0 s. That is unchanged (`TestSecondSilentLeaderIsReplacedWithinTwoSeconds`).
 

@@ -7,8 +7,8 @@
 **Cause.** That is two faulty replicas of four. The block that ends a recovery needs the votes of all three others, so a liar can halt that ledger by silence too, at any time.
 
 **Why it stays.** The halt outlasts the lie, because the liar's unused disk then gets the same answers as a recreated disk that has signed: one peer with a record, and one that is recovering.
-Joining on those answers can fork the ledger. Requiring all four replicas before block 1 would remove the case, but one silent liar could then stop a new ledger, which is a single fault.
+Joining on those answers can fork the ledger. A review proposed to vote for block 1 only once all four have joined. A liar passes that by telling all three peers, and its
+disk then gets exactly the answers of a recreated one.
 
 **Test.** `TestFalseJoinRecords` checks that such lies alone stop nothing, and that no honest replica signs twice if a disk is lost too.
-
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+`TestLateLiarAndLostDiskRecover` has the lie to all three, and is expected to fail.

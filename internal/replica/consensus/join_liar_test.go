@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -61,4 +62,19 @@ func (s *schedule) falsifyStatus(sent envelope) {
 		}
 		s.queue[len(s.queue)-1].frame = lie.AppendTo(slices.Clone(sent.frame[:2]))
 	}
+}
+
+// The liar tells all peers that it has joined, so waiting for four joins before block 1 would not help.
+func TestLateLiarAndLostDiskRecover(t *testing.T) {
+	knownbug.ExpectFailure(t, "is stuck", func(t *testing.T) {
+		s := &schedule{cluster: newCluster(t)}
+		victim, liar := s.nodes[2], s.nodes[3]
+		s.runFor(0, deliverAll)
+		liar.core, liar.log, liar.marks = nil, &memoryLog{records: []logRecord{{state: GenesisState()}}}, memoryMarks{}
+		s.nodes[0].application.addInput("first", s.now)
+		s.nodes[0].tick()
+		s.runFor(time.Second, deliverAll)
+		victim.core, victim.log = nil, new(memoryLog)
+		s.checkLiveness()
+	})
 }

@@ -87,3 +87,31 @@ func TestSlowLeaderGainsNothingByLeavingFollowersBehindInTurn(t *testing.T) {
 		t.Errorf("%d followers timed out, expected at least %d", timeoutCount, weakQuorumSize)
 	}
 }
+
+// The followers have the longest view timeout, and always the largest allowance for their own stalls.
+func TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds(t *testing.T) {
+	const maxDelay, step = 11 * time.Second, 50 * time.Millisecond
+	for _, blockInterval := range []time.Duration{step, time.Second, 7 * time.Second, 9500 * time.Millisecond, time.Hour} {
+		c := newCluster(t)
+		c.runFor(0, deliverAll)
+		leader, followers := c.nodes[0], c.nodes[1:]
+		for _, n := range followers {
+			n.application.addInput("censored", c.now)
+		}
+		for elapsed := step; elapsed <= maxDelay; elapsed += step {
+			for _, n := range followers {
+				n.core.timers.peakLatency = DefaultOptions().MaxViewTimeout
+				n.core.timers.stall.addSample(n.core.timers.elapsed, maxStallSample)
+				n.tick()
+			}
+			if elapsed%blockInterval == 0 {
+				leader.application.addInput(fmt.Sprint(elapsed), c.now)
+				leader.tick()
+			}
+			c.runFor(step, deliverAll)
+		}
+		if !followers[0].application.hasCommitted("censored") {
+			t.Errorf("with a block every %v, the input is not committed after %v", blockInterval, maxDelay)
+		}
+	}
+}

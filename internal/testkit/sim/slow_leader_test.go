@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // delayProposals models slow uplinks, on which only a proposal is large enough to queue.
@@ -19,6 +20,24 @@ func TestLeaderWithSlowUplinkIsReplaced(t *testing.T) {
 		s.delayProposals(func(node *Node) bool { return node == leader })
 		s.measureWorstLatency(20 * time.Second)
 		s.expectViewChanges(1)
+	})
+}
+
+// Followers cannot tell a constant delay of the proposals from an offset of the leader's clock.
+func TestLeaderWhoseUplinkIsSlowFromItsFirstProposalIsReplaced(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the slow successor is still the leader", func(t *testing.T) {
+		runWhileBusy(t, "source", func(s *busyScenario) {
+			leader := s.FindLeader(source)
+			successor := s.Replicas(source)[leader.ID.Index+1]
+			s.delayProposals(func(node *Node) bool { return node == successor })
+			leader.Kill()
+			s.measureWorstLatency(time.Second)
+			leader.Start()
+			worst := s.measureWorstLatency(20 * time.Second)
+			s.expect(worst <= 11*time.Second, "the worst latency is %v, expected at most 11s", worst)
+			s.expect(s.FindLeader(source) != successor, "the slow successor is still the leader; the worst latency is %v", worst)
+		})
 	})
 }
 
