@@ -9,4 +9,4 @@
 | 64 decoy `Return`s | A search kept 64 moves per author. | Pages (B40) | `TestNothingHidesAVersionGap` |
 | The liar reports 100 `Export`s from itself | False conflicts filled the queue. | Such observations are ignored, and a full queue drops no conflict. | `TestLedgerCannotInventConflictsWithItsOwnExports` |
 
-A colluder's invented observations still delay the liar's mark by about a second each.
+For a colluder's invented observations, see [B93](b093-late-marks.md).

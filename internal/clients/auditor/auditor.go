@@ -26,8 +26,6 @@ import (
 const (
 	// maxQueuedSuspects bounds the observations of one author that wait for an investigation.
 	maxQueuedSuspects = 64
-	// maxDeferredConflicts bounds the conflicting observations of one author that wait outside its full queue.
-	maxDeferredConflicts = 1 << 16
 	// manifestInterval is the period at which the auditor looks for admitted ledgers.
 	manifestInterval = 5 * time.Second
 )
@@ -65,11 +63,10 @@ type auditor struct {
 	reportedEvictionCount uint64
 	// suspects has one queue per author, so that one ledger's flood hides no other's conflict.
 	// Those of the backfill wait in oldSuspects until that queue is empty.
-	// conflicts precedes both, and holds the observations of class observationConflicting.
-	conflicts, suspects, oldSuspects [label.MaxLedgers]chan auditquery.Observation
-	hasOverflowed                    [label.MaxLedgers]atomic.Bool
-	// deferredConflicts refills conflicts. The mutex of progress guards it.
-	deferredConflicts [label.MaxLedgers][]auditquery.Observation
+	suspects, oldSuspects [label.MaxLedgers]chan auditquery.Observation
+	hasOverflowed         [label.MaxLedgers]atomic.Bool
+	// conflicts holds the suspects of class observationConflicting instead. The mutex of progress guards it.
+	conflicts [label.MaxLedgers]conflictQueue
 	// refusingCount is the number of ledgers that currently refuse the certificate.
 	refusingCount atomic.Int64
 	// caughtUpAt is, by ledger, the start of the last poll that left no known block unread, in Unix nanoseconds.
@@ -122,7 +119,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		}),
 	}
 	for author := range a.suspects {
-		a.conflicts[author] = make(chan auditquery.Observation, maxQueuedSuspects)
+		a.conflicts[author] = newConflictQueue()
 		a.suspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)
 		a.oldSuspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)
 	}
@@ -216,24 +213,30 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 
 // queueSuspect needs the mutex of a.progress.
 func (a *auditor) queueSuspect(added suspect, isOld bool) {
-	queue := a.suspects[added.Author]
 	if added.class == observationConflicting {
-		queue = a.conflicts[added.Author]
-	} else if isOld {
+		a.progress.suspects[added.Observation] = added.class
+		dropped, hasDropped := a.conflicts[added.Author].addConflict(added)
+		if hasDropped {
+			delete(a.progress.suspects, dropped.Observation)
+			a.reportDroppedSuspect(added.Author, maxQueuedConflicts)
+		}
+		return
+	}
+	queue := a.suspects[added.Author]
+	if isOld {
 		queue = a.oldSuspects[added.Author]
 	}
 	select {
 	case queue <- added.Observation:
 		a.progress.suspects[added.Observation] = added.class
 	default:
-		if deferred := &a.deferredConflicts[added.Author]; added.class == observationConflicting && len(*deferred) < maxDeferredConflicts {
-			*deferred = append(*deferred, added.Observation)
-			a.progress.suspects[added.Observation] = added.class
-			return
-		}
-		a.droppedCount.Inc()
-		if !a.hasOverflowed[added.Author].Swap(true) {
-			a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", added.Author, "limit", maxQueuedSuspects)
-		}
+		a.reportDroppedSuspect(added.Author, maxQueuedSuspects)
+	}
+}
+
+func (a *auditor) reportDroppedSuspect(author label.LedgerID, limit int) {
+	a.droppedCount.Inc()
+	if !a.hasOverflowed[author].Swap(true) {
+		a.logger.Warn("dropping suspects because their author's queue is full; run tessera reconcile", "author", author, "limit", limit)
 	}
 }

@@ -50,6 +50,7 @@ func (a *auditor) decodeState(reader *codec.Reader) {
 		reader.ReadInto(decoded.Subject.Order[:])
 		reader.ReadInto(decoded.Subject.Receipt[:])
 		decoded.Subject.Version = reader.ReadUint64()
+		decoded.feeds = feedPair{decoded.Author, decoded.Author} // They are not stored. No new conflict has this pair.
 		a.queueSuspect(decoded, len(a.oldSuspects[decoded.Author]) < maxQueuedSuspects)
 	}
 }

@@ -57,9 +57,9 @@ func TestRestartsReadEachBlockOnce(t *testing.T) {
 	}
 	a.auditBlock(2, 1, nil, false)
 	a.auditBlock(2, 1, archive[blocksPerStart-1], false)
-	if slices.Min(readCounts) != 1 || slices.Max(readCounts) != 1 || len(a.oldSuspects[0]) != 1 || len(a.conflicts[0]) != 0 {
+	if slices.Min(readCounts) != 1 || slices.Max(readCounts) != 1 || len(a.oldSuspects[0]) != 1 || a.conflicts[0].length != 0 {
 		t.Fatalf("blocks were read %d to %d times, with %d suspects and %d conflicts, expected once, 1 and 0",
-			slices.Min(readCounts), slices.Max(readCounts), len(a.oldSuspects[0]), len(a.conflicts[0]))
+			slices.Min(readCounts), slices.Max(readCounts), len(a.oldSuspects[0]), a.conflicts[0].length)
 	}
 }
 
@@ -104,8 +104,8 @@ func TestRestartRepeatsUnfinishedWork(t *testing.T) {
 	a.auditBlock(2, 1, encodeExportObservation(0, 1, 0), false)
 	a = restartAuditor(t, a)
 	returnHeights := newBackfill(a, 0, 7).returnHeights
-	if !slices.Equal(returnHeights, []uint64{7}) || len(a.conflicts[0]) != 1 {
-		t.Fatalf("return heights are %v and conflict count is %d, expected [7] and 1", returnHeights, len(a.conflicts[0]))
+	if !slices.Equal(returnHeights, []uint64{7}) || a.conflicts[0].length != 1 {
+		t.Fatalf("return heights are %v and conflict count is %d, expected [7] and 1", returnHeights, a.conflicts[0].length)
 	}
 }
 

@@ -1,5 +1,7 @@
 package auditor
 
+import "github.com/tevora-clearing/tessera/label"
+
 const (
 	// chunkSize is the number of consecutive versions that share a bitmap.
 	chunkSize = 64
@@ -74,6 +76,15 @@ func (e *exportedVersions) addVersion(receiptKey, version uint64, route exportRo
 	}
 	e.receipts.setValue(receiptKey, known, isOld)
 	return class
+}
+
+// findOtherDestination takes a route for which addVersion has just returned observationConflicting.
+func (e *exportedVersions) findOtherDestination(receiptKey uint64, route exportRoute) label.LedgerID {
+	known, _ := e.receipts.getValue(receiptKey)
+	if route.conflictsWith(known.firstRoute) {
+		return label.LedgerID(known.firstRoute)
+	}
+	return label.LedgerID(known.lastRoute)
 }
 
 func makeChunkKey(receiptKey, chunk uint64) uint64 { return receiptKey + chunk }

@@ -23,53 +23,62 @@ const (
 // investigateAuthor examines the suspect observations of author until it is proven dishonest.
 func (a *auditor) investigateAuthor(ctx context.Context, author label.LedgerID) {
 	var proving auditquery.Observation
-	for observation := a.takeSuspect(ctx, author); ctx.Err() == nil; observation = a.takeSuspect(ctx, author) {
+	for taken := a.takeSuspect(ctx, author); ctx.Err() == nil; {
 		isFinished := true
 		if !a.submitter.isAccused(author) {
-			isFinished, proving = a.investigateObservation(ctx, observation), observation
+			isFinished, proving = a.investigateObservation(ctx, taken.Observation), taken.Observation
 		}
 		// The observation that gave evidence stays, so that a restart submits it again.
-		if ctx.Err() == nil && (!a.submitter.isAccused(author) || observation != proving) {
-			a.finishSuspect(observation, isFinished)
+		if ctx.Err() == nil && (!a.submitter.isAccused(author) || taken.Observation != proving) {
+			a.finishSuspect(taken, isFinished)
 		}
+		taken = a.takeNextSuspect(ctx, taken)
 	}
 }
 
-// finishSuspect refills the queue of conflicts. A conflict returns to its end until every ledger has answered.
-func (a *auditor) finishSuspect(observation auditquery.Observation, isFinished bool) {
+// finishSuspect queues a conflict again until every ledger has answered.
+func (a *auditor) finishSuspect(finished suspect, isFinished bool) {
 	a.progress.mutex.Lock()
 	defer a.progress.mutex.Unlock()
-	queue, deferred := a.conflicts[observation.Author], &a.deferredConflicts[observation.Author]
-	for ; len(*deferred) > 0 && len(queue) < cap(queue); *deferred = (*deferred)[1:] {
-		queue <- (*deferred)[0]
-	}
-	class := a.progress.suspects[observation]
-	delete(a.progress.suspects, observation)
-	if !isFinished && class == observationConflicting {
-		// Another suspect precedes it, because a ledger can stay silent forever.
-		for _, others := range []chan auditquery.Observation{a.suspects[observation.Author], a.oldSuspects[observation.Author]} {
-			if len(others) > 0 && len(queue) < cap(queue) {
-				queue <- <-others
-			}
-		}
-		a.queueSuspect(suspect{observation, class}, false)
+	delete(a.progress.suspects, finished.Observation)
+	if !isFinished && finished.class == observationConflicting {
+		a.queueSuspect(finished, false)
 	}
 }
 
-// takeSuspect waits for the queued observation of author that has the highest priority, or until ctx ends.
-func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) (observation auditquery.Observation) {
-	for _, queue := range []chan auditquery.Observation{a.conflicts[author], a.suspects[author]} {
-		if len(queue) > 0 {
-			return <-queue
+// takeNextSuspect lets another suspect follow each conflict, because conflicts can be invented, or stay unfinished forever.
+func (a *auditor) takeNextSuspect(ctx context.Context, previous suspect) suspect {
+	for _, queue := range []chan auditquery.Observation{a.suspects[previous.Author], a.oldSuspects[previous.Author]} {
+		if previous.class == observationConflicting && len(queue) > 0 {
+			return suspect{Observation: <-queue, class: observationSuspect}
 		}
 	}
-	select {
-	case <-ctx.Done():
-	case observation = <-a.conflicts[author]:
-	case observation = <-a.suspects[author]:
-	case observation = <-a.oldSuspects[author]:
+	return a.takeSuspect(ctx, previous.Author)
+}
+
+// takeSuspect waits for the suspect of author that has the highest priority, or until ctx ends.
+func (a *auditor) takeSuspect(ctx context.Context, author label.LedgerID) suspect {
+	for {
+		a.progress.mutex.Lock()
+		taken, found := a.conflicts[author].takeConflict()
+		a.progress.mutex.Unlock()
+		if found {
+			return taken
+		}
+		oldSuspects := a.oldSuspects[author]
+		if len(a.suspects[author]) > 0 {
+			oldSuspects = nil
+		}
+		select {
+		case <-a.conflicts[author].added:
+			continue
+		case <-ctx.Done():
+		case taken.Observation = <-a.suspects[author]:
+		case taken.Observation = <-oldSuspects:
+		}
+		taken.class = observationSuspect
+		return taken
 	}
-	return observation
 }
 
 // investigateObservation reports whether it has proven the author dishonest, or every other ledger has answered.

@@ -24,7 +24,7 @@ func newVersion(version uint64) receipt.State {
 
 func (n *fakeNetwork) queueConflict(id receipt.ID) {
 	observation := auditquery.Observation{Author: exporter, Kind: message.KindExport, Subject: proof.Subject{Receipt: id}}
-	n.auditor.queueSuspect(suspect{observation, observationConflicting}, false)
+	n.auditor.queueSuspect(suspect{Observation: observation, class: observationConflicting}, false)
 }
 
 func (n *fakeNetwork) exportTwice(state receipt.State) {

@@ -19,6 +19,8 @@ const (
 type suspect struct {
 	auditquery.Observation
 	class observationClass
+	// feeds is set for observationConflicting.
+	feeds feedPair
 }
 
 // tracker finds the observations that may conflict with an earlier one. It is safe for concurrent use.
@@ -63,8 +65,12 @@ func (t *tracker) addBlock(receiver label.LedgerID, block []byte, isOld bool) (c
 			counts.returnCount++
 		default:
 		}
-		if class := t.addObservation(receiver, &observation, isOld); class != observationNew {
-			suspects = append(suspects, suspect{observation, class})
+		added := suspect{Observation: observation, class: t.addObservation(receiver, &observation, isOld)}
+		if added.class == observationConflicting {
+			added.feeds = feedPair{t.exports.findOtherDestination(t.hashExport(receiver, &observation)), receiver}
+		}
+		if added.class != observationNew {
+			suspects = append(suspects, added)
 		}
 	})
 	return counts, suspects, err
@@ -76,11 +82,16 @@ func (t *tracker) countEvictedReceipts() uint64 {
 	return t.exports.receipts.evictedCount
 }
 
+func (t *tracker) hashExport(receiver label.LedgerID, observation *auditquery.Observation) (receiptKey uint64, route exportRoute) {
+	receiptKey = t.seed.hashBytes(observation.Subject.Receipt[:])
+	hash := t.seed.hashWords(receiptKey, observation.Subject.Version, uint64(observation.Author))
+	return receiptKey, exportRoute(hash<<ledgerBits) | exportRoute(receiver)
+}
+
 func (t *tracker) addObservation(receiver label.LedgerID, observation *auditquery.Observation, isOld bool) observationClass {
 	if observation.Kind == message.KindExport {
-		key := t.seed.hashBytes(observation.Subject.Receipt[:])
-		hash := t.seed.hashWords(key, observation.Subject.Version, uint64(observation.Author))
-		return t.exports.addVersion(key, observation.Subject.Version, exportRoute(hash<<ledgerBits)|exportRoute(receiver), isOld)
+		key, route := t.hashExport(receiver, observation)
+		return t.exports.addVersion(key, observation.Subject.Version, route, isOld)
 	}
 	key := t.seed.hashBytes(observation.Subject.Order[:]) + uint64(observation.Author)
 	previous, found := t.outcomes.getValue(key)
