@@ -57,6 +57,7 @@ type auditor struct {
 	challenger *challenger
 	locations  *locationTable
 	alarms     *alarmSet
+	moveBytes  sharedMoveBytes
 	// scanBudgetMutex serializes the delays of the scanners.
 	scanBudgetMutex sync.Mutex
 	// reportedEvictionCount is the value of evictedCount.

@@ -30,6 +30,7 @@ const (
 // isFinished is false if a ledger did not list all its moves, or a gap needs another attempt.
 func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID) (isFinished, hasChallenged bool) {
 	search, checks := a.newMoveSearch(id), map[label.LedgerID]*gapCheck{}
+	defer search.releaseQuota()
 	for round, timeout := 1, firstMovesTimeout; ; round, timeout = round+1, investigationTimeout {
 		advancing := search.collectMoves(ctx, timeout)
 		isFinished = search.listIncompleteLedgers().IsEmpty()
@@ -62,7 +63,7 @@ func (a *auditor) investigateMoves(ctx context.Context, id receipt.ID) (isFinish
 			for _, check := range checks {
 				isFinished, hasChallenged = isFinished && !check.needsRetry, hasChallenged || check.hasChallenged
 			}
-			return isFinished && !search.hasUnverifiedMoves(), hasChallenged
+			return isFinished && !search.hasUnverifiedMoves() && !search.lacksSharedQuota, hasChallenged
 		}
 	}
 }

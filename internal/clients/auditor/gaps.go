@@ -31,6 +31,8 @@ const (
 	gapRetryDelay = 30 * time.Second
 	// firstMovesTimeout keeps a silent ledger from delaying a gap that the others' archives show.
 	firstMovesTimeout = time.Second
+	// maxRunningInvestigations applies to each exporter, which can prolong those of its own gaps.
+	maxRunningInvestigations = 1 << 10
 )
 
 // investigateBrokenPaths turns the paths that stay broken into challenges, until ctx ends.
@@ -46,7 +48,7 @@ func (a *auditor) investigateBrokenPaths(ctx context.Context) {
 		if !found {
 			continue
 		}
-		schedule.runningIDs.Store(broken.id, true)
+		schedule.runningIDs.Store(broken.id, broken.exporter)
 		a.brokenPathCount.Inc()
 		investigations.Go(func() {
 			defer schedule.runningIDs.Delete(broken.id)
@@ -65,8 +67,15 @@ type gapSchedule struct {
 	nextLaggingTime time.Time
 	// nextTime is the earliest start for any path, in Unix nanoseconds.
 	nextTime atomic.Int64
-	// runningIDs holds the receipts under investigation, which can outlast gapRetryDelay.
+	// runningIDs maps the receipts under investigation, which can outlast gapRetryDelay, to their exporters.
 	runningIDs sync.Map
+}
+
+func (s *gapSchedule) countRunningInvestigations() (byExporter [label.MaxLedgers]int) {
+	for _, exporter := range s.runningIDs.Range {
+		byExporter[exporter.(label.LedgerID)]++
+	}
+	return byExporter
 }
 
 // updateNextTime is called at the start and at the end of the investigation of broken.
@@ -92,12 +101,14 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 	isLagging := func(broken brokenPath) bool {
 		return isStarting || allCaughtUpAt <= broken.since.UnixNano() || now.Sub(time.Unix(0, allCaughtUpAt)) > maxFeedLag
 	}
+	runningCounts := schedule.countRunningInvestigations()
 	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 		age, since := now.Sub(broken.since), broken.since.UnixNano()
 		if _, isRunning := schedule.runningIDs.Load(broken.id); isRunning || isLagging(broken) && now.Before(schedule.nextLaggingTime) {
 			return false
 		}
-		return age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
+		return runningCounts[broken.exporter] < maxRunningInvestigations &&
+			age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
 	})
 	if !found {
 		return taken, false

@@ -7,6 +7,9 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 )
 
+// maxHeightRanges bounds a heightSet. Past it, the lowest gap is filled, because a block must not be audited twice.
+const maxHeightRanges = 1 << 10
+
 // heightSet holds heights as ascending ranges that neither overlap nor touch.
 type heightSet []auditquery.HeightRange
 
@@ -21,7 +24,12 @@ func (s *heightSet) addHeight(height uint64) (isNew bool) {
 		}
 		added.After, added.Through = min(added.After, ranges[end].After), max(added.Through, ranges[end].Through)
 	}
-	*s = slices.Replace(ranges, first, end, added)
+	ranges = slices.Replace(ranges, first, end, added)
+	if len(ranges) > maxHeightRanges {
+		ranges[1].After = ranges[0].After
+		ranges = ranges[1:]
+	}
+	*s = ranges
 	return true
 }
 

@@ -20,19 +20,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	// moveQuotaBytes bounds what a search keeps of one author's moves, separately for those over
-	// largeMoveBytes, so that a few large ones displace no others. Exceeding it raises an alarm.
-	moveQuotaBytes = 64 << 20
-	largeMoveBytes = 256 << 10
-	// movePageDelayFactor times the duration of a page separates it from the next, because searches must not load a replica.
-	movePageDelayFactor = 3
-)
-
-type moveQuotaKey struct {
-	author  label.LedgerID
-	isLarge bool
-}
+// movePageDelayFactor times the duration of a page separates it from the next, because searches must not load a replica.
+const movePageDelayFactor = 3
 
 type statementKey struct {
 	author label.LedgerID
@@ -53,6 +42,8 @@ type moveSearch struct {
 	isKnown    map[statementKey]bool
 	usedBytes  map[moveQuotaKey]int
 	decisions  decisionTable
+	// lacksSharedQuota means that other searches have kept this one from storing a move.
+	lacksSharedQuota bool
 }
 
 func (a *auditor) newMoveSearch(id receipt.ID) *moveSearch {
@@ -158,18 +149,4 @@ func (s *moveSearch) addMoves(ctx context.Context, statements []verifiedStatemen
 			s.reportConflicts(ctx, s.decisions, proof.Subject{Receipt: s.id, Version: state.Version}, statement, parsed)
 		}
 	}
-}
-
-func (s *moveSearch) chargeQuota(author label.LedgerID, size int) (isWithinQuota bool) {
-	key := moveQuotaKey{author, size > largeMoveBytes}
-	if s.usedBytes[key] >= moveQuotaBytes {
-		return false
-	}
-	s.usedBytes[key] += size
-	if s.usedBytes[key] >= moveQuotaBytes {
-		s.alarmCount.Inc()
-		s.logger.Error("alarm: a ledger has sent more moves of a receipt than can be checked; run tessera reconcile",
-			"author", author, "receipt", s.id, "limit_bytes", moveQuotaBytes)
-	}
-	return true
 }

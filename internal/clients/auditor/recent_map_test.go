@@ -5,15 +5,16 @@ import (
 	"testing"
 )
 
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
 func TestFullRecentMapStopsGrowing(t *testing.T) {
 	// A generation fills the runtime's hash tables almost to the load at which they split.
 	const generationSize, generationCount = 64 * 855, 40
-	measureHeap := func() float64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return float64(statistics.HeapAlloc)
-	}
 	emptyBytes, entries, key := measureHeap(), newRecentMap[versionRange](2*generationSize), uint64(0)
 	addGenerations := func(count int) (usedBytes float64) {
 		for range count * generationSize {
