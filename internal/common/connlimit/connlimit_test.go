@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 type fakeConnection struct {
@@ -60,5 +62,23 @@ func TestIdleTrackingKeepsRequests(t *testing.T) {
 	pool.TrackIdleHTTPState(&latest, http.StateNew)
 	if inRequest.isClosed || !idle.isClosed || latest.isClosed {
 		t.Errorf("closed are inRequest=%t, idle=%t, latest=%t, expected only idle", inRequest.isClosed, idle.isClosed, latest.isClosed)
+	}
+}
+
+func TestFloodClosesNoHonestHandshake(t *testing.T) {
+	for name, hostStep := range map[string]byte{"same_address": 0, "many_addresses": 1} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "the honest handshake is closed", func(t *testing.T) {
+				const capacity = 8
+				pool := NewPool(capacity)
+				honest := addConnection(pool, 0, true)
+				for index := range byte(capacity) {
+					addConnection(pool, (1+index)*hostStep, true)
+				}
+				if honest.isClosed {
+					t.Error("the honest handshake is closed")
+				}
+			})
+		})
 	}
 }

@@ -5,16 +5,32 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-func TestOversizedEvidenceSuppressesNoAccusation(t *testing.T) {
-	const sender, accused = 1, 2
-	f, chain := newFixture(t), prooftest.Chain{Ledger: accused}
+func (f *fixture) submitOversizedEvidence(accused label.LedgerID) {
+	chain := prooftest.Chain{Ledger: accused}
 	malformed := chain.ProveMessage(0, bytes.Repeat([]byte{byte(message.KindExport)}, message.MaxPayloadSize))
 	host{f.detector}.SubmitAccusation(proof.FindEvidence(f.keyring, malformed))
+}
+
+func TestOversizedInvalidStatementGetsItsAuthorAccused(t *testing.T) {
+	knownbug.ExpectFailure(t, `accused.*expected`, func(t *testing.T) {
+		const accused = 2
+		f := newFixture(t)
+		f.submitOversizedEvidence(accused)
+		f.expectAccusedAfter(resubmitInterval, accused)
+	})
+}
+
+func TestOversizedEvidenceSuppressesNoAccusation(t *testing.T) {
+	const sender, accused = 1, 2
+	f := newFixture(t)
+	f.submitOversizedEvidence(accused)
 	f.expectAccusedAfter(resubmitInterval)
 	f.forwarded[sender] = []ledger.Fault{newDeclaredFault(accused, prooftest.Authority)}
 	f.expectAccusedAfter(resubmitInterval, accused)

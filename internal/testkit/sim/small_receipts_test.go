@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -20,5 +21,19 @@ func TestMilligramSplitsLeaveRoomForOtherReceipts(t *testing.T) {
 		s.expect(!split.IsDone(), "the outcome is %+v, expected the last split to be shed", split.Event)
 		s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, receipt.NewMerge(parts, Owner(1))), parts))
 		s.expectSaved(split)
+	})
+}
+
+func TestMilligramSplitsLeaveRoomForOtherSmallReceipts(t *testing.T) {
+	knownbug.ExpectFailure(t, "another receipt's split is not saved", func(t *testing.T) {
+		runScenario(t, limitReceiptMemory(destination, 220), func(s scenario) {
+			split := s.submitMilligramSplit(s.issueReceipt(issuer), destination, 10)
+			for s.RunFor(3 * time.Second); split.IsSaved(); s.RunFor(3 * time.Second) {
+				split = s.submitMilligramSplit(split.Outputs()[0], destination, 10)
+			}
+			other := s.submitMilligramSplit(s.moveReceipt(s.issueReceipt(issuer), destination), destination, 10)
+			s.RunFor(10 * time.Second)
+			s.expect(other.IsSaved(), "another receipt's split is not saved")
+		})
 	})
 }
