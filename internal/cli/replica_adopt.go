@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/rebuild"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func init() { registerReplicaCommand(newReplicaAdoptCommand) }
@@ -27,6 +28,7 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 	configPath := flags.String("config", "replica.toml", "the replica's configuration file")
 	flags.Uint64Var(&options.MinHeight, "height", 0, "the ledger's last height before it stopped, from its logs or monitoring; never take it from the copy")
 	skippedLedgers := flags.UintSlice("skip-ledger", nil, "number of a retired or unreachable ledger not to wait for; may be repeated")
+	skippedReplica := flags.Uint8("skip-replica", 0, "index of a peer not to wait for, because its key is lost")
 	command.RunE = func(*cobra.Command, []string) error {
 		if !flags.Changed("height") {
 			return newUsageError("--height is required: the ledger's last height before it stopped")
@@ -36,6 +38,12 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 				return newUsageError("--skip-ledger is %d, expected 0 to %d", ledger, label.MaxLedgers-1)
 			}
 			options.SkippedLedgers.Add(label.LedgerID(ledger))
+		}
+		if *skippedReplica >= proof.ReplicaCount {
+			return newUsageError("--skip-replica is %d, expected 0 to %d", *skippedReplica, proof.ReplicaCount-1)
+		}
+		if flags.Changed("skip-replica") {
+			options.SkippedReplicas = 1 << *skippedReplica
 		}
 		config, err := server.LoadConfig(*configPath)
 		if err != nil {

@@ -18,8 +18,8 @@ type adoptionState struct {
 	isPending bool
 	// silentLedgers have not sent their latest certificate of this ledger.
 	silentLedgers, skippedLedgers label.Set
-	// responders have shown that they have committed no later block.
-	responders proof.SignerSet
+	// responders have shown that they have committed no later block. The operator vouches for skippedReplicas.
+	responders, skippedReplicas proof.SignerSet
 	// lockedHeight is the next height if one of them has a lock there.
 	lockedHeight uint64
 }
@@ -72,12 +72,16 @@ func (c *Core) SetSilentLedgers(ledgers label.Set) {
 // maybeConfirmAdoption has no timeout: the one that is silent may have the later state.
 func (c *Core) maybeConfirmAdoption() {
 	adoption := &c.start.adoption
-	if !adoption.isPending || adoption.responders.Len() < proof.ReplicaCount-1 || !adoption.silentLedgers.IsEmpty() || c.isBehind() {
+	if !adoption.isPending || c.listSilentPeers() != 0 || !adoption.silentLedgers.IsEmpty() || c.isBehind() {
 		return
 	}
 	adoption.isPending, c.start.diskErr = false, nil
 	c.syncLog()
 	c.broadcastStatus()
+}
+
+func (c *Core) listSilentPeers() proof.SignerSet {
+	return allReplicas &^ (1<<c.index | c.start.adoption.responders | c.start.adoption.skippedReplicas)
 }
 
 // resendAdoptionQuery asks each peer for the next block, committed or locked.
@@ -107,8 +111,9 @@ func (c *Core) describeAdoption() string {
 	switch {
 	case c.isBehind():
 		return fmt.Sprintf("it ends at height %d, but the ledger has certified height %d", c.CommittedHeight(), c.CertifiedHeight())
-	case c.start.adoption.responders.Len() < proof.ReplicaCount-1:
-		return fmt.Sprintf("%d peers have answered, expected %d", c.start.adoption.responders.Len(), proof.ReplicaCount-1)
+	case c.listSilentPeers() != 0:
+		answerCount := c.start.adoption.responders.Len()
+		return fmt.Sprintf("%d peers have answered, expected %d", answerCount, answerCount+c.listSilentPeers().Len())
 	}
 	return fmt.Sprintf("ledgers %v have not sent their latest certificate of this ledger, or report a later block", c.start.adoption.silentLedgers)
 }

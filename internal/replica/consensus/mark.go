@@ -35,10 +35,11 @@ type Mark struct {
 	// LockRank is one above the view of the lock at the next height, or 0 without a lock.
 	LockRank uint64
 	Joined   proof.SignerSet
-	// IsAdopted is set from PlanAdoption until the peers, and the other ledgers
-	// except SkippedLedgers, have shown no later state.
-	IsAdopted      bool
-	SkippedLedgers label.Set
+	// IsAdopted is set from PlanAdoption until the peers and the other ledgers,
+	// except the skipped ones, have shown no later state.
+	IsAdopted       bool
+	SkippedLedgers  label.Set
+	SkippedReplicas proof.SignerSet
 }
 
 // Encode returns the argument for MarkStore.WriteMark.
@@ -47,7 +48,8 @@ func (m Mark) Encode() []byte {
 	for _, field := range [...]uint64{m.View, m.RequestedView, m.CommittedHeight, m.LockRank} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return m.SkippedLedgers.AppendTo(codec.AppendBool(append(buffer, byte(m.Joined)), m.IsAdopted))
+	buffer = m.SkippedLedgers.AppendTo(codec.AppendBool(append(buffer, byte(m.Joined)), m.IsAdopted))
+	return appendTrailingSet(buffer, m.SkippedReplicas, 0)
 }
 
 // ReadMark returns the zero Mark if store has none.
@@ -61,6 +63,7 @@ func ReadMark(store MarkStore) (Mark, error) {
 		LockRank: reader.ReadUvarint(), Joined: proof.SignerSet(reader.ReadUint8()), IsAdopted: reader.ReadBool(),
 	}
 	reader.Advance(mark.SkippedLedgers.DecodeAt(reader.Position()))
+	mark.SkippedReplicas = readTrailingSet(&reader, 0)
 	if err := reader.Finish(); err != nil {
 		return Mark{}, fmt.Errorf("read high-water mark: %w", err)
 	}
@@ -124,7 +127,7 @@ func (c *Core) checkStartDisk(disk Disk) {
 	case errors.Is(c.start.diskErr, ErrOldDisk):
 		c.beginRecovery()
 	case errors.Is(c.start.diskErr, ErrAdoptionPending):
-		c.start.adoption = adoptionState{isPending: true, skippedLedgers: mark.SkippedLedgers}
+		c.start.adoption = adoptionState{isPending: true, skippedLedgers: mark.SkippedLedgers, skippedReplicas: mark.SkippedReplicas}
 	}
 	c.advanceMark()
 }
@@ -137,7 +140,7 @@ func (c *Core) advanceMark() {
 	}
 	mark := Disk{State: c.state, CommittedHeight: c.CommittedHeight(), Lock: c.lock}.Mark()
 	if c.needsLockedBlock() {
-		mark.IsAdopted, mark.SkippedLedgers = true, c.start.adoption.skippedLedgers
+		mark.IsAdopted, mark.SkippedLedgers, mark.SkippedReplicas = true, c.start.adoption.skippedLedgers, c.start.adoption.skippedReplicas
 	}
 	if err := c.marks.WriteMark(mark.Encode()); err != nil {
 		c.halt(fmt.Errorf("write high-water mark at height %d: %w", mark.VotedHeight(), err))

@@ -15,6 +15,8 @@ type AdoptionOptions struct {
 	MinHeight uint64
 	// SkippedLedgers are not asked for a later certificate.
 	SkippedLedgers label.Set
+	// SkippedReplicas has the peer, if any, whose answer is not needed.
+	SkippedReplicas proof.SignerSet
 }
 
 // Adoption is the result of AdoptDisk.
@@ -38,7 +40,7 @@ func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption,
 		return Adoption{}, fmt.Errorf("%s: %w", disk.Name, err)
 	}
 	result := Adoption{DataDirectory: disk.Name, Height: mark.VotedHeight()}
-	mark.SkippedLedgers = options.SkippedLedgers
+	mark.SkippedLedgers, mark.SkippedReplicas = options.SkippedLedgers, options.SkippedReplicas
 	if err := opened.marks.BindMark(mark.Encode()); err != nil {
 		return Adoption{}, err
 	}

@@ -3,6 +3,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -50,6 +51,7 @@ func RecreateReplicas(intact, lost [2]Disk, identity string, reportBytes func(co
 	for _, disk := range disks {
 		mark := disk.summary.Mark()
 		mark.IsAdopted, mark.SkippedLedgers = first.IsAdopted || second.IsAdopted, first.SkippedLedgers.Union(second.SkippedLedgers)
+		mark.SkippedReplicas = cmp.Or(first.SkippedReplicas, second.SkippedReplicas)
 		if err := disk.marks.BindMark(mark.Encode()); err != nil {
 			return Result{}, err
 		}

@@ -20,6 +20,20 @@ func TestAdoption(t *testing.T) {
 	runUnderLoad(t, "old_copy", runAdoptionOfOldCopy)
 }
 
+func TestAdoptionWaitsForALostReplicaUnlessItIsSkipped(t *testing.T) {
+	runScenario(t, DefaultOptions(1), func(s scenario) {
+		state, nodes, lost := s.issueToSource(), s.Replicas(source)[:3], s.Replicas(source)[3]
+		lost.Kill()
+		ApplyToNodes(nodes, moveVolumes)
+		s.adoptAndStart(nodes, rebuild.AdoptionOptions{SkippedReplicas: 1 << nodes[0].ID.Index})
+		s.expectNeverReady(nodes, 10*time.Second)
+		s.adoptAndStart(nodes, rebuild.AdoptionOptions{SkippedReplicas: 1 << lost.ID.Index})
+		s.moveReceipt(state, destination)
+		s.expectSaved(s.RotateKeys(lost))
+		lost.Start()
+	})
+}
+
 func (s scenario) adoptAndStart(nodes []*Node, options rebuild.AdoptionOptions) {
 	for _, node := range nodes {
 		node.Kill()
