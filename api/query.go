@@ -104,6 +104,9 @@ type ArchivedEvent struct {
 	Height uint64            `json:"height"`
 	Time   receipt.Timestamp `json:"time"`
 	Event  []byte            `json:"event"`
+	// IsForeign marks a feed's rejection of an order whose signature by the owner the ledger has not
+	// checked. A client must omit it, but count it in a cursor, as earlier releases do.
+	IsForeign bool `json:"foreign,omitempty"`
 }
 
 // HoldingsQuery selects an owner's live receipts in one range of the receipt

@@ -15,8 +15,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// MaxHistoryEvents is the event count at which GetHistory stops following ancestors.
+// MaxHistoryEvents is the event count at which GetHistory stops following ancestors, and drops the oldest events.
 const MaxHistoryEvents = 100_000
+
+// maxReadEvents ends the search for a ledger's newest events, because a dishonest one can invent them without end.
+const maxReadEvents = 20 * MaxHistoryEvents
 
 // Event is one step of one receipt, or one item of a settled order. Two replicas
 // of Ledger vouch for it.
@@ -27,6 +30,8 @@ type Event struct {
 	Details message.Event
 	// Reference is that of the event's order. AddReferences sets it.
 	Reference *string
+	// isForeign is that of api.ArchivedEvent. No such event is returned to a caller.
+	isForeign bool
 }
 
 // History is the past of a receipt and of those that were merged or split into it.
@@ -55,10 +60,12 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		id     receipt.ID
 	}
 	readHeights, frontier := map[ledgerReceipt]uint64{}, map[label.LedgerID][]receipt.ID{}
-	addUnread := func(ledger label.LedgerID, id receipt.ID) {
-		if _, isRead := readHeights[ledgerReceipt{ledger, id}]; !isRead && !history.Unavailable.Contains(ledger) {
-			readHeights[ledgerReceipt{ledger, id}] = math.MaxUint64
-			frontier[ledger] = append(frontier[ledger], id)
+	addUnread := func(ledger label.LedgerID, addedID receipt.ID) {
+		_, isRead := readHeights[ledgerReceipt{ledger, addedID}]
+		// Past the limit, any ledger of the receipt itself may still have some of the newest events.
+		if !isRead && !history.Unavailable.Contains(ledger) && (addedID == id || !history.IsTruncated) {
+			readHeights[ledgerReceipt{ledger, addedID}] = math.MaxUint64
+			frontier[ledger] = append(frontier[ledger], addedID)
 		}
 	}
 	retiredSteps := newRetiredStepSearch(c, &history, id)
@@ -77,7 +84,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 	c.RefreshManifest(ctx)
 	addToFrontier(ledger, id)
 	seenEvents := map[string]bool{}
-	for len(frontier) > 0 && !history.IsTruncated {
+	for len(frontier) > 0 {
 		current, firstIndex := frontier, len(history.Events)
 		frontier = map[label.LedgerID][]receipt.ID{}
 		responses := callAllLedgers(c, func(ledger label.LedgerID) (ledgerHistory, error) { return c.readHistory(ctx, ledger, current[ledger]) })
@@ -96,9 +103,10 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 				readHeights[ledgerReceipt{response.ledger, id}] = response.value.height
 			}
 		}
+		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 		for _, event := range history.Events[firstIndex:] {
 			for _, input := range event.Details.Inputs {
-				if key := (ledgerReceipt{input.Source, input.ID}); input.SourceHeight > readHeights[key] {
+				if key := (ledgerReceipt{input.Source, input.ID}); input.SourceHeight > readHeights[key] && !history.IsTruncated {
 					delete(readHeights, key) // The receipt has passed through the source again since that was read.
 				}
 				addToFrontier(input.Source, input.ID)
@@ -110,12 +118,12 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 			}
 		}
 		retiredSteps.collectSteps(ctx, addToFrontier)
-		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 	}
 	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))
 	if !history.Retired.IsEmpty() {
 		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
 	}
+	history.Events = history.Events[max(len(history.Events)-MaxHistoryEvents, 0):]
 	return history, err
 }
 
@@ -174,7 +182,7 @@ type ledgerHistory struct {
 }
 
 // readHistory returns the events of ids at one ledger, including all that it
-// certified before the call.
+// certified before the call. Past MaxHistoryEvents it omits the oldest ones, and the last of ids.
 func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []receipt.ID) (history ledgerHistory, err error) {
 	if len(ids) == 0 {
 		return ledgerHistory{}, nil
@@ -186,23 +194,27 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 		return ledgerHistory{}, err
 	}
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
-		firstIndex := len(history.events)
-		for lastHeight := uint64(0); lastHeight < height && len(history.events) < MaxHistoryEvents; {
+		var events []Event
+		for lastHeight, readCount := uint64(0), 0; lastHeight < height && len(history.events) < MaxHistoryEvents; {
+			if readCount > maxReadEvents {
+				return ledgerHistory{}, fmt.Errorf("%w: ledger %d lists over %d events", ErrUnavailable, ledger, maxReadEvents)
+			}
 			query := api.HistoryQuery{ReceiptIDs: chunk, FromHeight: lastHeight + 1, MinHeight: height}
 			page, err := c.queryHistoryPage(ctx, ledger, query, selectHistoryPageTimeout(ctx))
 			if err != nil {
 				return ledgerHistory{}, err
 			}
 			if page.isPruned { // The earlier pages would hide a gap before this one.
-				history.events = history.events[:firstIndex]
-				history.isPruned = true
+				events, history.isPruned = nil, true
 			}
-			history.events, err = appendEvents(history.events, ledger, page.events)
+			events, err = appendEvents(events, ledger, page.events)
 			if err != nil {
 				return ledgerHistory{}, err
 			}
-			lastHeight = page.lastHeight
+			events = events[max(len(events)-MaxHistoryEvents, 0):]
+			lastHeight, readCount = page.lastHeight, readCount+len(page.events)
 		}
+		history.events = append(history.events, events...)
 	}
 	history.height = height
 	return history, nil
@@ -228,7 +240,7 @@ func appendEvents(events []Event, ledger label.LedgerID, archivedEvents []api.Ar
 		if err != nil {
 			return nil, fmt.Errorf("event of ledger %d at height %d: %w", ledger, archived.Height, err)
 		}
-		events = append(events, Event{Ledger: ledger, Height: archived.Height, Time: archived.Time, Details: details})
+		events = append(events, Event{Ledger: ledger, Height: archived.Height, Time: archived.Time, Details: details, isForeign: archived.IsForeign})
 	}
 	return events, nil
 }
