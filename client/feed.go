@@ -91,7 +91,7 @@ func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set,
 		skippedCount += offset
 	}
 	isFull := func(page *FeedPage) bool {
-		return !position.isRotationDue() && (page.HasMore || len(page.Events)-skippedCount > limit)
+		return !position.isRotationDue() && (page.HasMore || page.countOwnEvents()-skippedCount > limit)
 	}
 	return c.advanceFeed(owner, ledgers, position, limit, func(page *FeedPage) error { return c.readChangedFeeds(ctx, owner, ledgers, page, isFull) })
 }
@@ -113,7 +113,7 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 		}
 	}
 	page.sortByPriority(position)
-	page.selectEvents(position.Offsets, limit, offsets)
+	page.selectEvents(position, limit, offsets)
 	fatalKinds := []error{errCursorAhead}
 	if len(page.Events) == 0 && !page.HasMore { // The claim of pruning may be a lie, so the other ledgers' events come first.
 		fatalKinds = append(fatalKinds, ErrPruned)
@@ -146,24 +146,34 @@ func (p *FeedPage) sortByPriority(position *FeedPosition) {
 	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Ledger-first, b.Ledger-first) }) // Lower IDs wrap around.
 }
 
-// selectEvents keeps the first limit events after skippedCounts of each ledger. It
+func (p *FeedPage) countOwnEvents() (count int) {
+	for index := range p.Events {
+		if !p.Events[index].isForeign {
+			count++
+		}
+	}
+	return count
+}
+
+// selectEvents keeps the owner's first limit events after position. It
 // moves Next and nextOffsets back to the first event that a ledger has beyond them.
-func (p *FeedPage) selectEvents(skippedCounts map[label.LedgerID]int, limit int, nextOffsets map[label.LedgerID]int) {
+func (p *FeedPage) selectEvents(position *FeedPosition, limit int, nextOffsets map[label.LedgerID]int) {
 	type blockID struct {
 		ledger label.LedgerID
 		height uint64
 	}
-	selected, ledgerCounts, blockCounts := p.Events[:0], map[label.LedgerID]int{}, map[blockID]int{}
+	selected, blockCounts := p.Events[:0], map[blockID]int{}
 	for _, event := range p.Events {
 		block := blockID{event.Ledger, event.Height}
 		switch {
-		case ledgerCounts[event.Ledger] < skippedCounts[event.Ledger]:
+		case event.isForeign:
+		// An offset must not reach into later blocks, because replicas of an earlier release omit a block's last events.
+		case event.Height == position.Heights[event.Ledger]+1 && blockCounts[block] < position.Offsets[event.Ledger]:
 		case len(selected) < limit:
 			selected = append(selected, event)
 		case event.Height <= p.Next[event.Ledger]:
 			p.Next[event.Ledger], nextOffsets[event.Ledger], p.HasMore = event.Height-1, blockCounts[block], true
 		}
-		ledgerCounts[event.Ledger]++
 		blockCounts[block]++
 	}
 	p.Events = selected

@@ -6,7 +6,7 @@
 
 **Cause.** A source verifies only the signatures for its own inputs, but the feed counted all inputs.
 
-**Fix.** A feed counts only the inputs of that source.
+**Fix.** A feed counts only the inputs of that source. The client omits the other rejections, [so that cursors stay valid](new-feed-cursor-across-releases.md).
 
 **Tests.** `TestFeedIgnoresInputsWhoseSignatureAnotherSourceChecks`.
 

@@ -70,7 +70,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 		}
 		filter.selectRequests(s.config.Keyring.Network(), block.requests)
 		eventCount := len(result.Events)
-		if err := appendMatchingEvents(&block.events.Certified.Header, filter.selectEvents(block.events.List), filter.matches, result); err != nil {
+		if err := filter.appendEvents(block.events, result); err != nil {
 			return err
 		}
 		// Only blocks with events count, because the false positives of the index differ between replicas.
@@ -122,26 +122,47 @@ type ownerFilter struct {
 	// inputs holds the owner's inputs of each request in the block, because the
 	// events of a source do not name owners.
 	inputs map[receipt.OrderID][]receipt.ID
+	// namesOwner also holds the requests that have the owner's inputs only at other sources.
+	namesOwner map[receipt.OrderID]bool
 }
 
 func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byte) {
-	f.inputs = map[receipt.OrderID][]receipt.ID{}
+	f.inputs, f.namesOwner = map[receipt.OrderID][]receipt.ID{}, map[receipt.OrderID]bool{}
 	var request message.Request
 	for _, encoded := range requests {
 		if !bytes.Contains(encoded, f.owner[:]) {
 			continue
 		}
 		var ids []receipt.ID
+		namesOwner := false
 		for input := range archive.IterateInputs(&request, encoded) {
+			namesOwner = namesOwner || input.Owner == f.owner
 			// This ledger has verified only the signatures for its own inputs.
 			if input.Owner == f.owner && (request.Kind == message.RequestRedeem || input.Source == f.ledger) {
 				ids = append(ids, input.ID)
 			}
 		}
+		if !namesOwner {
+			continue
+		}
+		id := request.ComputeID(network)
+		f.namesOwner[id] = true
 		if ids != nil {
-			f.inputs[request.ComputeID(network)] = ids
+			f.inputs[id] = ids
 		}
 	}
+}
+
+// appendEvents adds the owner's events of a block to result. A cursor can hold an index into
+// them, so those that an earlier release lists must keep their indexes, and others must follow them.
+func (f *ownerFilter) appendEvents(events *blockdata.Events, result *api.EventsResult) error {
+	firstIndex := len(result.Events)
+	err := appendMatchingEvents(&events.Certified.Header, f.selectEvents(events.List), f.matches, result)
+	for index := firstIndex; index < len(result.Events); index++ {
+		event := &result.Events[index]
+		event.IsForeign = event.Event[0] == byte(message.EventRejected) && f.inputs[receipt.OrderID(event.Event[1:])] == nil
+	}
+	return err
 }
 
 // selectEvents returns the events that may match, without decoding them: those
@@ -149,16 +170,19 @@ func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byt
 func (f *ownerFilter) selectEvents(events [][]byte) (selected [][]byte) {
 	const idEnd = 1 + len(receipt.OrderID{})
 	prefix := f.owner[:len(message.SettledInput{}.OwnerPrefix)]
+	var refusals [][]byte
 	for _, encoded := range events {
 		switch {
 		case len(encoded) == 0 || encoded[0] == byte(message.EventDisputed):
 		case encoded[0] == byte(message.EventDisputeNotice):
 			selected = f.appendDispute(selected, encoded)
-		case bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.inputs[receipt.OrderID(encoded[1:])] != nil):
-			selected = append(selected, maybeConvertRefusal(selected, encoded))
+		case encoded[0] == byte(message.EventRefused) && f.inputs[receipt.OrderID(encoded[1:])] != nil:
+			refusals = append(refusals, maybeConvertRefusal(selected, encoded))
+		case bytes.Contains(encoded, prefix) || (len(encoded) >= idEnd && f.namesOwner[receipt.OrderID(encoded[1:])]):
+			selected = append(selected, encoded)
 		}
 	}
-	return selected
+	return append(selected, refusals...)
 }
 
 // maybeConvertRefusal returns an EventRefused as the EventRejected that a source omits if it is also
@@ -200,7 +224,7 @@ func (f *ownerFilter) matches(part *message.Event) bool {
 		if part.Reason > f.lastReason {
 			part.Reason = part.Reason.MapToVersion1()
 		}
-		return f.inputs[part.ID] != nil
+		return f.namesOwner[part.ID]
 	default:
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return view.State.Owner == f.owner }) ||
 			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return bytes.HasPrefix(f.owner[:], input.OwnerPrefix[:]) })
