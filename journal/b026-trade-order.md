@@ -8,8 +8,20 @@ by its ID raced.
 **Fix.** The sales of a receipt are ordered as an Euler trail. Only each seller's last sale is held back, so trades of several receipts can
 still agree. Before linking, the outputs of stored requests are computed, which joins the two names.
 
-**Cost and limits.** The search across several receipts is greedy, so a shuffled file of baskets can be rejected although an order exists.
-One more lookup per trade whose outputs are named.
+That greedy pass rejected shuffled files of baskets that have an order. A backtracking search now orders the connected trades that it leaves.
+It branches only over trades that compete for a holder, and drops a choice that makes a seller unreachable.
+
+**Cost and limits.** One more lookup per trade whose outputs are named. The search can take exponential time, so it has a limit of about a second per file.
+Past it, the file is rejected before any trade starts. Random files with four owners were rejected this often:
+
+| Receipts | Trades | Greedy pass, of 10 | With the search, of 5 |
+|---|---|---|---|
+| 3 | 10 | 3 | 0 |
+| 5 | 30 | 10 | 0 |
+| 20 | 50 | 9 | 1 |
+| 20 | 100 | 10 | 5 |
+| 200 | 400 | 10 | 3 |
 
 **Tests.** `TestShuffledChainRunsEachSaleAfterItsPurchase`, `TestImpossibleSaleDoesNotDisplaceRepurchase`,
-`TestContradictoryBasketsAreRejected`, `TestWithLedger/two_names_of_one_receipt`.
+`TestContradictoryBasketsAreRejected`, `TestWithLedger/two_names_of_one_receipt`, `TestShuffledBasketsAreOrdered`, `TestSearchKeepsOutputsAndFileOrder`.
+`TestManyShuffledBasketsOfFewReceiptsAreOrdered` is expected to fail.

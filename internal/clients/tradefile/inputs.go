@@ -29,6 +29,9 @@ type input struct {
 	previous *input
 }
 
+// isImplicit reports whether only the file order says when use runs.
+func (use *input) isImplicit() bool { return use.seller == 0 && use.producer == nil }
+
 // chainKey identifies a receipt by its ID, or by the trade that creates it.
 type chainKey struct {
 	id          receipt.ID

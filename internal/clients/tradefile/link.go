@@ -16,8 +16,8 @@ type chain struct {
 	// uses are in file order.
 	uses []*input
 	// holder owns the receipt after last. It is zero unless all uses state their sellers.
-	holder ownerIndex
-	last   *Trade
+	holder, firstHolder ownerIndex
+	last                *Trade
 	// maxLine is the highest line of the trades so far. maxImplicitLine counts only those
 	// that state neither a seller nor a producer, and so rely on file order.
 	maxLine, maxImplicitLine int
@@ -76,10 +76,11 @@ func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, err
 
 func newLinker(chains map[chainKey]*chain) *linker {
 	l := &linker{isLinked: map[*Trade]bool{}, relaxations: map[*Trade]relaxation{}, waiting: map[condition][]*Trade{}, hasCompleteTrails: true}
+	isPlanned := map[*chain]bool{}
 	for _, current := range chains {
-		if current.uses != nil { // A chain can have two keys.
+		if len(current.uses) > 1 && !isPlanned[current] { // A chain can have two keys.
 			l.hasCompleteTrails = current.planSales() && l.hasCompleteTrails
-			current.uses = nil
+			isPlanned[current] = true
 		}
 	}
 	return l
@@ -98,6 +99,11 @@ func (l *linker) linkAll(trades []*Trade) error {
 			if err != nil {
 				return err
 			}
+		}
+	}
+	if len(l.isLinked) < len(trades) && l.hasCompleteTrails {
+		if err := l.relinkGroups(trades); err != nil {
+			return err
 		}
 	}
 	index := slices.IndexFunc(trades, func(trade *Trade) bool { return !l.isLinked[trade] })
@@ -157,6 +163,10 @@ func (l *linker) maybeLinkTrade(trade *Trade) error {
 			return nil
 		}
 	}
+	return l.linkTrade(trade)
+}
+
+func (l *linker) linkTrade(trade *Trade) error {
 	l.isLinked[trade] = true
 	for _, use := range trade.inputs {
 		err := use.chain.appendTrade(trade, use)
@@ -171,7 +181,7 @@ func (l *linker) maybeLinkTrade(trade *Trade) error {
 
 func (c *chain) appendTrade(trade *Trade, use input) error {
 	laterLine := c.maxImplicitLine
-	if use.seller == 0 && use.producer == nil {
+	if use.isImplicit() {
 		laterLine, c.maxImplicitLine = c.maxLine, trade.Line
 	}
 	if laterLine > trade.Line {

@@ -9,10 +9,11 @@ import (
 // use is possible. Only each seller's last sale must wait, for its other sales: any order that keeps this rule
 // completes the trail, which leaves the trades of several receipts free to agree.
 func (c *chain) planSales() (isComplete bool) {
-	if len(c.uses) == 1 || slices.ContainsFunc(c.uses, func(use *input) bool { return use.seller == 0 }) {
+	if slices.ContainsFunc(c.uses, func(use *input) bool { return use.seller == 0 }) {
 		return true
 	}
 	c.holder = c.findFirstHolder()
+	c.firstHolder = c.holder
 	trail := c.findTrail()
 	for _, use := range c.uses {
 		use.predecessors = trail[len(trail)-1:] // This remains only for the uses outside trail.

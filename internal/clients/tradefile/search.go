@@ -1,0 +1,183 @@
+package tradefile
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// maxSearchSteps bounds the search of one file to about a second. Its time can be exponential in the number of trades.
+const maxSearchSteps = 5_000_000
+
+// orderSearch orders by backtracking the trades that the greedy linker could not.
+type orderSearch struct {
+	order    []*Trade
+	isLinked map[*Trade]bool
+	// stateHash identifies the set of trades in order, which determines all holders.
+	stateHash    uint64
+	failedStates map[uint64]bool
+	// blockedTarget stays the target until it is linked, so that backtracking skips the choices that do not affect it.
+	blockedTarget *Trade
+	stepCount     int
+}
+
+// relinkGroups replaces the links of each group of connected trades that has an unlinked one, until it finds no order for one.
+func (l *linker) relinkGroups(trades []*Trade) error {
+	s := orderSearch{}
+	consumers := map[*Trade][]*Trade{}
+	for _, trade := range trades {
+		for _, use := range trade.inputs {
+			if use.producer != nil {
+				consumers[use.producer] = append(consumers[use.producer], trade)
+			}
+		}
+	}
+	for _, trade := range trades {
+		if l.isLinked[trade] {
+			continue
+		}
+		s = orderSearch{isLinked: map[*Trade]bool{}, failedStates: map[uint64]bool{}, stepCount: s.stepCount}
+		if !s.completeOrder(unlinkGroup(trade, consumers)) {
+			return nil
+		}
+		for _, ordered := range s.order {
+			if err := l.linkTrade(ordered); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlinkGroup removes the links of the trades that receipts and outputs connect to start, and returns those trades.
+func unlinkGroup(start *Trade, consumers map[*Trade][]*Trade) (group []*Trade) {
+	isAdded, isReset := map[*Trade]bool{nil: true}, map[*chain]bool{}
+	addTrade := func(trade *Trade) {
+		if !isAdded[trade] {
+			group, isAdded[trade] = append(group, trade), true
+			trade.Dependents, trade.DependencyCount = nil, 0
+		}
+	}
+	addTrade(start)
+	for index := 0; index < len(group); index++ {
+		for _, consumer := range consumers[group[index]] {
+			addTrade(consumer)
+		}
+		for _, use := range group[index].inputs {
+			addTrade(use.producer)
+			if c := use.chain; !isReset[c] {
+				*c, isReset[c] = chain{uses: c.uses, holder: c.firstHolder}, true
+				for _, other := range c.uses {
+					addTrade(other.trade)
+				}
+			}
+		}
+	}
+	return group
+}
+
+// completeOrder appends all unlinked trades of group to s.order, or changes nothing and returns false.
+func (s *orderSearch) completeOrder(group []*Trade) bool {
+	for len(group) > 0 && s.isLinked[group[0]] {
+		group, s.stepCount = group[1:], s.stepCount+1
+	}
+	if len(group) == 0 {
+		return true
+	}
+	if s.failedStates[s.stateHash] {
+		return false
+	}
+	if s.isLinked[s.blockedTarget] {
+		s.blockedTarget = nil
+	}
+	target := cmp.Or(s.blockedTarget, group[0])
+	for _, trade := range s.listCandidates(target) {
+		if s.stepCount > maxSearchSteps {
+			break
+		}
+		s.order = append(s.order, trade)
+		s.setLinked(trade, true)
+		if !slices.ContainsFunc(trade.inputs, s.hasUnreachableSale) && s.completeOrder(group) {
+			return true
+		}
+		s.order = s.order[:len(s.order)-1]
+		s.setLinked(trade, false)
+	}
+	s.failedStates[s.stateHash], s.blockedTarget = true, cmp.Or(s.blockedTarget, target)
+	return false
+}
+
+func (s *orderSearch) setLinked(trade *Trade, isLinked bool) {
+	s.isLinked[trade] = isLinked
+	s.stateHash ^= rand.NewPCG(uint64(trade.Line), 1).Uint64()
+	for _, use := range trade.inputs {
+		switch {
+		case use.chain.holder == 0:
+		case isLinked:
+			use.chain.holder = use.buyer
+		default:
+			use.chain.holder = use.seller
+		}
+	}
+}
+
+func (s *orderSearch) listUnlinkedUses(c *chain) []*input {
+	s.stepCount += len(c.uses)
+	return slices.DeleteFunc(slices.Clone(c.uses), func(use *input) bool { return s.isLinked[use.trade] })
+}
+
+// hasUnreachableSale reports whether the receipt of use can no longer reach one of its remaining sellers.
+func (s *orderSearch) hasUnreachableSale(use input) bool {
+	if use.chain.holder == 0 {
+		return false
+	}
+	sales := groupBySeller(s.listUnlinkedUses(use.chain))
+	for queue := []ownerIndex{use.chain.holder}; len(queue) > 0; queue = queue[1:] {
+		for _, sale := range sales[queue[0]] {
+			queue = append(queue, sale.buyer)
+		}
+		delete(sales, queue[0])
+	}
+	return len(sales) > 0
+}
+
+// listCandidates returns the trades that can run now and that target waits for or competes with, directly or not.
+// All others commute with them, so if an order exists, one starts with a candidate.
+func (s *orderSearch) listCandidates(target *Trade) (candidates []*Trade) {
+	isVisited := map[*Trade]bool{}
+	for queue := []*Trade{target}; len(queue) > 0 && s.stepCount <= maxSearchSteps; queue = queue[1:] {
+		if trade := queue[0]; !isVisited[trade] {
+			related, canRun := s.listRelatedTrades(trade)
+			queue, isVisited[trade] = append(queue, related...), true
+			if canRun && len(candidates) == 0 && trade != target {
+				return s.listCandidates(trade) // Its candidates are a subset.
+			}
+			if canRun {
+				candidates = append(candidates, trade)
+			}
+		}
+	}
+	return candidates
+}
+
+// listRelatedTrades returns the competitors of a trade that can run. For any other, it returns trades of which one must precede it.
+func (s *orderSearch) listRelatedTrades(trade *Trade) (related []*Trade, canRun bool) {
+	for _, use := range trade.inputs {
+		if use.producer != nil && !s.isLinked[use.producer] {
+			return []*Trade{use.producer}, false
+		}
+		firstIndex, holder := len(related), use.chain.holder
+		for _, other := range s.listUnlinkedUses(use.chain) {
+			if other.trade.Line < trade.Line && (use.isImplicit() || other.isImplicit()) {
+				return []*Trade{other.trade}, false
+			}
+			if holder != 0 && other.seller == holder {
+				related = append(related, other.trade)
+			}
+		}
+		if holder != 0 && holder != use.seller {
+			return related[firstIndex:], false
+		}
+	}
+	return related, true
+}
