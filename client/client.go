@@ -181,19 +181,28 @@ func (c *Client) acquireSlot() error {
 	return nil
 }
 
+type reservedSlotKey struct{}
+
+// withReservedSlot exempts the reads and queries of a context from MaxInFlight. Calls that hold all the slots may wait for them.
+func withReservedSlot(parent context.Context) context.Context {
+	return context.WithValue(parent, reservedSlotKey{}, true)
+}
+
 // beginCall admits a read or query of ledger, which must end with session.endCall. Those of one ledger
 // get no more slots than remain free, so that a ledger that does not answer cannot take them all.
-func (c *Client) beginCall(ledger label.LedgerID) (*session, error) {
+func (c *Client) beginCall(ctx context.Context, ledger label.LedgerID) (*session, error) {
 	if err := c.checkLedger(ledger); err != nil {
 		return nil, err
 	}
-	err := c.acquireSlot()
-	if err != nil {
+	isReserved := ctx.Value(reservedSlotKey{}) != nil && c.ctx.Err() == nil
+	if isReserved {
+		c.inFlight.Add(1)
+	} else if err := c.acquireSlot(); err != nil {
 		return nil, err
 	}
 	s := c.getSession(ledger)
 	openCount := s.callCount.Add(1) - 1
-	if openCount > c.maxInFlight-c.inFlight.Load() {
+	if !isReserved && openCount > c.maxInFlight-c.inFlight.Load() {
 		s.callCount.Add(-1)
 		c.inFlight.Add(-1)
 		return nil, fmt.Errorf("%w: %d reads and queries wait for ledger %d, and MaxInFlight is %d", ErrOverloaded, openCount, ledger, c.maxInFlight)

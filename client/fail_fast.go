@@ -41,18 +41,24 @@ func WithFailFast(parent context.Context) (ctx context.Context, listSkipped func
 	return context.WithValue(parent, failFastKey{}, skipped), skipped.listLedgers
 }
 
+// getSkippedLedgers returns nil unless ctx is under WithFailFast.
+func getSkippedLedgers(ctx context.Context) *skippedLedgers {
+	skipped, _ := ctx.Value(failFastKey{}).(*skippedLedgers)
+	return skipped
+}
+
 // isSkipped reports whether a read under WithFailFast has found ledger down.
 func isSkipped(ctx context.Context, ledger label.LedgerID) bool {
-	skipped, isFailFast := ctx.Value(failFastKey{}).(*skippedLedgers)
-	return isFailFast && skipped.listLedgers().Contains(ledger)
+	skipped := getSkippedLedgers(ctx)
+	return skipped != nil && skipped.listLedgers().Contains(ledger)
 }
 
 // newLedgerContext returns the context of one call to ledger. Under WithFailFast it ends if ledger is down.
 func (c *Client) newLedgerContext(ctx context.Context, ledger label.LedgerID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	skipped, isFailFast := ctx.Value(failFastKey{}).(*skippedLedgers)
+	skipped := getSkippedLedgers(ctx)
 	switch {
-	case !isFailFast || c.checkLedger(ledger) != nil:
+	case skipped == nil || c.checkLedger(ledger) != nil:
 	case skipped.listLedgers().Contains(ledger):
 		cancel()
 	default:

@@ -55,6 +55,8 @@ type fakeScript struct {
 	query func(replica proof.ReplicaID, query *api.Query) []byte
 	// getChannels answers a channels query. Nil stands for a release without it.
 	getChannels func(replica proof.ReplicaID) api.ChannelsResult
+	// queryIssuer answers the queries about a sale, or rejects them as unknown for nil. Without it, all states are registered.
+	queryIssuer func(replica proof.ReplicaID, query *api.Query) []byte
 	// isReady answers a status query. Nil means that all replicas are ready.
 	isReady func(replica proof.ReplicaID) bool
 	// manifest is the file with which the replicas answer a keys query.
@@ -187,6 +189,16 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 			continue
 		case query.Kind == api.QueryChannels:
 			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(s.getChannels(replica))})
+			continue
+		case s.queryIssuer == nil && query.Kind == api.QueryRegistrations:
+			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: slices.Repeat([]byte{1}, len(query.Body)/len(receipt.Digest{}))})
+			continue
+		case s.queryIssuer != nil && slices.Contains([]string{api.QueryRegistrations, api.QueryRegistration, api.QuerySettlement}, query.Kind):
+			if body := s.queryIssuer(replica, query); body != nil {
+				response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: body})
+			} else {
+				addError(response, query.Tag, api.ErrorCode_INVALID)
+			}
 			continue
 		case s.query == nil || query.Kind == api.QueryCancel:
 			continue

@@ -20,7 +20,7 @@ const inlineStorageBytes = 328
 // the request, which has left the CPU's cache when the outcome arrives.
 type operation struct {
 	tracking.Operation
-	isOrder, isConfirmedMode, isSearchUnverified bool
+	isOrder, isSale, isConfirmedMode, isSearchUnverified bool
 
 	reference string
 	permit    tracking.Permit
@@ -47,7 +47,7 @@ func newWatchOperation(ctx context.Context, id receipt.OrderID, done func(Outcom
 func newOperation(ctx context.Context, request *Request, done func(Outcome, error)) *operation {
 	op := newWatchOperation(ctx, request.ID, done)
 	op.isOrder, op.reference = request.Kind == message.RequestOrder, request.GetReference()
-	op.isConfirmedMode = request.Order.Header.Mode == receipt.ModeConfirmed
+	op.isSale, op.isConfirmedMode = hasSeveralOwners(&request.Order), request.Order.Header.Mode == receipt.ModeConfirmed
 	op.PriorDeciderHeight, op.PriorSourceHeight = request.priorDeciderHeight, request.priorSourceHeight
 	op.expectedOutputs, op.isSearchUnverified = op.storage[:0], request.IsSearchUnverified
 	if op.isOrder && request.InputStates != nil {

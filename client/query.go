@@ -169,7 +169,7 @@ func (c *Client) startQuery(ctx context.Context, replica proof.ReplicaID, kind s
 			ErrInvalidRequest, size, replica, message.MaxPayloadSize, proof.ReplicaCount))
 		return
 	}
-	s, err := c.beginCall(replica.Ledger)
+	s, err := c.beginCall(ctx, replica.Ledger)
 	if err != nil {
 		done(nil, err)
 		return

@@ -156,7 +156,7 @@ func (c *Client) ReadAsync(ctx context.Context, ledger label.LedgerID, id receip
 }
 
 func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCall) {
-	s, err := c.beginCall(ledger)
+	s, err := c.beginCall(call.ctx, ledger)
 	if err != nil {
 		call.runCallback(nil, err)
 		return

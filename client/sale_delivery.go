@@ -9,14 +9,17 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // A retirement of the destination undoes a sale that no other ledger knows. So the client reports
-// Saved only once the sale's issuers have committed the destination's messages up to the settling block.
+// Saved only once the sale's issuers say that they have the settlement. The channel positions, whose
+// polls all sales share, only tell when to ask them.
 
 const (
 	// The interval between two queries to one replica grows with the number of polled ledgers, and with the age of their newest sale.
@@ -26,24 +29,55 @@ const (
 	checksPerChannelPoll                           = 4
 )
 
-// listSaleLedgers returns the issuers and sources of a settlement, or none if all its inputs and outputs have one owner.
-func listSaleLedgers(event *message.Event) (issuers, sources label.Set) {
-	if event.Kind != message.EventSettled || len(event.Receipts) == 0 {
-		return issuers, sources
+// hasSeveralOwners reports whether the inputs and outputs of order have more than one owner.
+func hasSeveralOwners(order *receipt.Order) bool {
+	for index := range order.Items {
+		item := &order.Items[index]
+		if len(item.Inputs) == 0 {
+			return false // No ledger accepts the order.
+		}
+		owner := order.Items[0].Inputs[0].Owner
+		if item.Type != receipt.Split && item.Owner != owner ||
+			slices.ContainsFunc(item.Inputs, func(input receipt.Input) bool { return input.Owner != owner }) ||
+			slices.ContainsFunc(item.Outputs, func(output receipt.Output) bool { return output.Owner != owner }) {
+			return true
+		}
 	}
-	owner, isSale := &event.Receipts[0].State.Owner, false
+	return false
+}
+
+func listIssuers(views []message.ReceiptView) (issuers label.Set) {
+	for index := range views {
+		issuers = issuers.Union(views[index].State.Backing.Issuers())
+	}
+	return issuers
+}
+
+// saleRoute describes where the inputs of a sale came from.
+type saleRoute struct {
+	sources label.Set
+	// earlierLedgers passed an unconfirmed input to its source, and are not its issuers. Only they may have some of its statements.
+	earlierLedgers       label.Set
+	hasUnconfirmedOutput bool
+}
+
+func newSaleRoute(event *message.Event) (route saleRoute) {
 	for index := range event.Inputs {
-		isSale = isSale || event.Inputs[index].OwnerPrefix != [12]byte(owner[:])
-		sources.Add(event.Inputs[index].Source)
+		route.sources.Add(event.Inputs[index].Source)
 	}
 	for index := range event.Receipts {
-		state := &event.Receipts[index].State
-		isSale, issuers = isSale || state.Owner != *owner, issuers.Union(state.Backing.Issuers())
+		output := &event.Receipts[index]
+		if output.Confirmed {
+			continue
+		}
+		route.hasUnconfirmedOutput = true
+		for _, entry := range output.Label.Entries {
+			if entry.Ledger != output.State.Controller || route.sources.Contains(entry.Ledger) {
+				route.earlierLedgers = route.earlierLedgers.Union(entry.From.Subtract(output.State.Backing.Issuers()))
+			}
+		}
 	}
-	if !isSale {
-		return label.Set{}, label.Set{}
-	}
-	return issuers, sources
+	return route
 }
 
 // channelReport is one replica's latest answer to api.QueryChannels.
@@ -65,68 +99,93 @@ func getPeerValue(values []uint64, peer label.LedgerID) uint64 {
 	return 0
 }
 
-// hasHonestMatch reports whether isMatch accepts the indexes of f+1 replicas.
-func hasHonestMatch(isMatch func(replicaIndex int) bool) bool {
-	matchCount := 0
-	for index := range proof.ReplicaCount {
+// selectReplicas returns the replicas whose indexes isMatch accepts.
+func selectReplicas(isMatch func(replicaIndex uint8) bool) (selected tracking.ReplicaSet) {
+	for index := range uint8(proof.ReplicaCount) {
 		if isMatch(index) {
-			matchCount++
+			selected.Add(index)
 		}
 	}
-	return matchCount > proof.MaxFaultyReplicas
+	return selected
 }
 
 // undeliveredSale is a certified sale that result.awaitedIssuers may lack.
 type undeliveredSale struct {
 	result    outcomeResult
 	startedAt time.Duration
-	// sentCounts holds each destination replica's first answer that covers the settling block, if hasSentCounts.
-	sentCounts    [proof.ReplicaCount][]uint64
-	hasSentCounts [proof.ReplicaCount]bool
-	// acceptsSources means that result.awaitedSources can replace the issuers.
+	// sentCounts holds the first answer that covers the settling block, of each destination replica in reporting.
+	sentCounts [proof.ReplicaCount][]uint64
+	reporting  tracking.ReplicaSet
+	// acceptsSources means that the sources can replace the issuers.
 	acceptsSources bool
+
+	// The checks that have been started run until cancelChecks is called.
+	checkedIssuers    label.Set
+	isCheckingSources bool
+	checkContext      context.Context
+	cancelChecks      context.CancelFunc
+	// informedIssuers is the result of the checks, and the only field that they write.
+	informedIssuers label.Set
+	informedMutex   sync.Mutex
 }
 
-// removeInformedIssuers removes the issuers that no longer need a wait from s.result.awaitedIssuers.
-func (s *undeliveredSale) removeInformedIssuers(reports *channelReports) {
+func (s *undeliveredSale) getInformedIssuers() label.Set {
+	s.informedMutex.Lock()
+	defer s.informedMutex.Unlock()
+	return s.informedIssuers
+}
+
+// startChecks asks each issuer that probably has the sale by now, and the sources if the issuers are late.
+func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLedgers label.Set) {
 	result, header := &s.result, &s.result.outcome.certified.Header
-	destination := &reports[header.Ledger]
-	for index := range destination {
-		if report := &destination[index].result; !s.hasSentCounts[index] && report.Height >= header.Height {
-			s.sentCounts[index], s.hasSentCounts[index] = report.SentCounts, true
+	destination, route := &reports[header.Ledger], &s.result.route
+	for index := range uint8(proof.ReplicaCount) {
+		if report := &destination[index].result; !s.reporting.Contains(index) && report.Height >= header.Height {
+			s.sentCounts[index] = report.SentCounts
+			s.reporting.Add(index)
+		}
+	}
+	lacksPositions := selectReplicas(func(index uint8) bool { return destination[index].rejectedAt > s.startedAt }).HasHonestReplica()
+	for issuer := range result.awaitedIssuers.Subtract(s.checkedIssuers).All() {
+		if isDelivered := s.isDelivered(reports, issuer); (isDelivered || lacksPositions) && c.checkLedger(issuer) == nil {
+			s.checkedIssuers.Add(issuer)
+			check := newIssuerCheck(c.getSession(issuer), result, isDelivered)
+			go s.runCheck(label.NewSet(issuer), check.waitForSettlement)
 		}
 	}
 	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
-	s.acceptsSources = !result.operation.isConfirmedMode && !result.awaitedSources.Contains(header.Ledger) &&
-		hasHonestMatch(func(index int) bool { return s.hasSentCounts[index] && !destination[index].result.RequireConfirmed })
-	isEarlierRelease := hasHonestMatch(func(index int) bool { return destination[index].rejectedAt > s.startedAt })
-	if isEarlierRelease || s.acceptsSources && s.selectUninformed(reports, result.awaitedSources).IsEmpty() {
-		result.awaitedIssuers = label.Set{}
+	s.acceptsSources = route.hasUnconfirmedOutput && route.earlierLedgers.IsEmpty() && !result.operation.isConfirmedMode && !route.sources.Contains(header.Ledger) &&
+		(lacksPositions || (s.reporting & selectReplicas(func(index uint8) bool { return !destination[index].result.RequireConfirmed })).HasHonestReplica())
+	if s.acceptsSources && !s.isCheckingSources && (result.awaitedIssuers.Intersects(downLedgers) || time.Since(clockOrigin)-s.startedAt > maxHoldDuration) {
+		s.isCheckingSources = true
+		inputs := result.outcome.Event().Inputs
+		go s.runCheck(result.awaitedIssuers, func(ctx context.Context) bool { return c.waitForSources(ctx, header.Ledger, inputs) })
 	}
-	result.awaitedIssuers = s.selectUninformed(reports, result.awaitedIssuers)
 }
 
-// selectUninformed returns those of receivers that may lack the destination's messages up to the settling block.
-func (s *undeliveredSale) selectUninformed(reports *channelReports, receivers label.Set) (uninformed label.Set) {
-	header := &s.result.outcome.certified.Header
-	for receiver := range receivers.All() {
-		isDelivered := func(senderIndex int) bool {
-			return getPeerValue(reports[header.Ledger][senderIndex].result.AcknowledgedHeights, receiver) >= header.Height ||
-				s.hasSentCounts[senderIndex] && hasHonestMatch(func(index int) bool {
-					return getPeerValue(reports[receiver][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], receiver)
-				})
-		}
-		if !hasHonestMatch(isDelivered) {
-			uninformed.Add(receiver)
-		}
+func (s *undeliveredSale) runCheck(issuers label.Set, waitForSuccess func(context.Context) bool) {
+	if waitForSuccess(s.checkContext) {
+		s.informedMutex.Lock()
+		defer s.informedMutex.Unlock()
+		s.informedIssuers = s.informedIssuers.Union(issuers)
 	}
-	return uninformed
+}
+
+// isDelivered reports whether the channel positions show that issuer has the destination's messages up to the settling block.
+func (s *undeliveredSale) isDelivered(reports *channelReports, issuer label.LedgerID) bool {
+	header := &s.result.outcome.certified.Header
+	return selectReplicas(func(senderIndex uint8) bool {
+		return getPeerValue(reports[header.Ledger][senderIndex].result.AcknowledgedHeights, issuer) >= header.Height ||
+			s.reporting.Contains(senderIndex) && selectReplicas(func(index uint8) bool {
+				return getPeerValue(reports[issuer][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], issuer)
+			}).HasHonestReplica()
+	}).HasHonestReplica()
 }
 
 func (s *undeliveredSale) listPolledLedgers() label.Set {
 	polled := s.result.awaitedIssuers.Union(label.NewSet(s.result.outcome.certified.Header.Ledger))
 	if s.acceptsSources {
-		return polled.Union(s.result.awaitedSources)
+		return polled.Union(s.result.route.sources)
 	}
 	return polled
 }
@@ -134,32 +193,29 @@ func (s *undeliveredSale) listPolledLedgers() label.Set {
 // shouldFailFast reports whether a call under WithFailFast waits for one of downLedgers, which no other ledger can replace.
 func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 	result := &s.result
-	if downLedgers.IsEmpty() || result.operation.Context.Value(failFastKey{}) == nil || time.Since(clockOrigin)-s.startedAt < failFastDelay {
+	if downLedgers.IsEmpty() || getSkippedLedgers(result.operation.Context) == nil || time.Since(clockOrigin)-s.startedAt < failFastDelay {
 		return false
 	}
-	answerCount := 0
-	for _, hasAnswered := range s.hasSentCounts {
-		if hasAnswered {
-			answerCount++
-		}
-	}
-	if answerCount < proof.QuorumSize { // Only a quorum's answers decide acceptsSources.
+	if s.reporting.Len() < proof.QuorumSize && s.checkedIssuers.IsEmpty() { // The destination's answers have not decided acceptsSources.
 		return downLedgers.Contains(result.outcome.certified.Header.Ledger)
 	}
-	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || result.awaitedSources.Intersects(downLedgers))
+	if result.route.earlierLedgers.Intersects(downLedgers) && time.Since(clockOrigin)-s.startedAt > maxHoldDuration {
+		return true
+	}
+	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || result.route.sources.Intersects(downLedgers))
 }
 
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
 func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downLedgers label.Set) bool {
-	s.removeInformedIssuers(reports)
 	result, destination := &s.result, s.result.outcome.certified.Header.Ledger
-	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
+	result.awaitedIssuers = result.awaitedIssuers.Subtract(s.getInformedIssuers()).Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
 	if result.awaitedIssuers.IsEmpty() {
 		for index := range result.outcome.Receipts {
 			c.faults.addTaint(&result.outcome.Receipts[index])
 		}
 		return true
 	}
+	s.startChecks(c, reports, downLedgers)
 	result.err = c.checkNotRetired(label.NewSet(destination))
 	if c.ctx.Err() != nil {
 		result.err = ErrClosed
@@ -185,7 +241,7 @@ type saleQueue struct {
 
 // finishAfterDelivery completes the call of result once its issuers have the sale. The call counts toward MaxInFlight until then.
 func (c *Client) finishAfterDelivery(result *outcomeResult) {
-	if result.awaitedIssuers.IsEmpty() {
+	if !result.operation.isSale || result.awaitedIssuers.IsEmpty() {
 		result.operation.done(result.outcome, nil)
 		return
 	}
@@ -193,7 +249,9 @@ func (c *Client) finishAfterDelivery(result *outcomeResult) {
 	queue := &c.sales
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.added = append(queue.added, &undeliveredSale{result: *result, startedAt: time.Since(clockOrigin)})
+	sale := &undeliveredSale{result: *result, startedAt: time.Since(clockOrigin)}
+	sale.checkContext, sale.cancelChecks = context.WithCancel(context.Background())
+	queue.added = append(queue.added, sale)
 	if queue.reports == nil {
 		queue.reports, queue.responses = new(channelReports), make(chan queryResponse, label.MaxLedgers*proof.ReplicaCount)
 	}
@@ -224,6 +282,7 @@ func (c *Client) monitorSales() {
 		sales = slices.DeleteFunc(sales, func(sale *undeliveredSale) bool {
 			result := &sale.result
 			if sale.maybeEndWait(c, queue.reports, downLedgers) {
+				sale.cancelChecks()
 				c.inFlight.Add(-1)
 				result.operation.done(result.outcome, result.err)
 				return true

@@ -34,12 +34,6 @@ func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
 		"only the source has it": {func(_ proof.ReplicaID, result *api.ChannelsResult) {
 			result.AcknowledgedHeights = []uint64{thirdLedger: height}
 		}, Pending},
-		"only the source has it, from a fast destination": {func(replica proof.ReplicaID, result *api.ChannelsResult) {
-			result.RequireConfirmed, result.SentCounts = false, []uint64{sourceLedger: sentCount, thirdLedger: sentCount}
-			if replica.Ledger == thirdLedger {
-				result.AppliedCounts[destinationLedger] = sentCount
-			}
-		}, Saved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

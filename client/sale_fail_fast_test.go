@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestFailFastEndsTheWaitOfASaleOnlyIfItNeedsAnIssuerThatIsDown(t *testing.T) {
@@ -35,12 +36,14 @@ func TestFailFastEndsTheWaitOfASaleOnlyIfItNeedsAnIssuerThatIsDown(t *testing.T)
 				if issuer.seemsDown() {
 					downSince.CompareAndSwap(nil, new(time.Now()))
 				}
-				result := api.ChannelsResult{Height: height, SentCounts: []uint64{1, 0, 1}, RequireConfirmed: expected == Pending}
-				// The source acknowledges only after the client could have given up on the issuer.
+				return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 0, 1}, RequireConfirmed: expected == Pending}
+			}
+			script.read = func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+				// The source has the settlement only after the client could have given up on the issuer.
 				if since := downSince.Load(); since != nil && time.Since(*since) > 2*failFastDelay {
-					result.AcknowledgedHeights = []uint64{thirdLedger: height}
+					return newMovedView(id)
 				}
-				return result
+				return &message.ReceiptView{State: receipt.State{ID: id}}
 			}
 			network.setScript(script)
 			ctx, _ := WithFailFast(newContext(t, hangTimeout))

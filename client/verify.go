@@ -25,9 +25,9 @@ type outcomeResult struct {
 	err     error
 	// operation is set once the result completes it.
 	operation *operation
-	// awaitedIssuers must have the settlement before the caller gets Saved. For a fast
-	// order at a fast destination, awaitedSources suffice unless they include the destination.
-	awaitedIssuers, awaitedSources label.Set
+	// awaitedIssuers must have the settlement of a sale before the caller gets Saved.
+	awaitedIssuers label.Set
+	route          saleRoute
 }
 
 func (r *outcomeResult) finishCall(c *Client) {
@@ -104,7 +104,7 @@ func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []outcomeResu
 		result := &v.results[index]
 		result.outcome, result.err = v.verifyEvent(response, leaves[index])
 		if result.outcome.Status == Saved {
-			result.awaitedIssuers, result.awaitedSources = listSaleLedgers(&v.event)
+			result.awaitedIssuers, result.route = listIssuers(v.event.Receipts), newSaleRoute(&v.event)
 			result.awaitedIssuers.Remove(result.outcome.certified.Header.Ledger)
 		}
 	}

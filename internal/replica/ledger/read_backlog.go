@@ -84,6 +84,15 @@ func (l *Ledger) FindParkedStep(key StepKey) (ParkedStep, bool) {
 	return l.describeParkedStep(value), true
 }
 
+// ID returns the ID of this ledger.
+func (l *Ledger) ID() label.LedgerID { return l.id }
+
+// HasParkedStep reports whether a step of kind whose first transit digest is transit is parked.
+func (l *Ledger) HasParkedStep(kind message.Kind, transit *receipt.Digest) bool {
+	key := makeStepKey(kind, transit)
+	return hasKey(l.parkedSteps, key[:])
+}
+
 // ScanParkedSteps visits the parked steps that are in memory, in the manner of ScanReceipts.
 func (l *Ledger) ScanParkedSteps(cursor uint64, visit func(ParkedStep) bool) (next uint64, done bool) {
 	return l.parkedSteps.Scan(cursor, func(_, value []byte) bool { return visit(l.describeParkedStep(value)) })

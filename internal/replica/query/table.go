@@ -57,6 +57,8 @@ var definitions = map[string]definition{
 	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
 	api.QueryChannels:         {roleAny, costState, (*Service).handleChannels},
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
+	api.QueryRegistrations:    {roleAny, costState, (*Service).handleRegistrations},
+	api.QuerySettlement:       {roleAny, costState | costArchive, decodeJSON((*Service).handleSettlement)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},

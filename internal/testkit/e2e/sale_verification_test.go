@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// waitForSettlementResult waits until isExpected accepts the second round of api.QuerySettlement at ledger 0.
+func (o owner) waitForSettlementResult(id receipt.OrderID, isExpected func(api.SettlementResult) bool) {
+	o.t.Helper()
+	query := api.SettlementQuery{OrderID: id}
+	waitUntil(o.t, func() error {
+		body, err := json.Marshal(query)
+		requireNoError(o.t, err)
+		answer, err := o.sdk.QueryMatching(newContext(o.t), 0, api.QuerySettlement, body)
+		requireNoError(o.t, err)
+		var result api.SettlementResult
+		requireNoError(o.t, json.Unmarshal(answer, &result))
+		if query.Transits == nil || !isExpected(result) {
+			query.Transits = result.Transits
+			return fmt.Errorf("unexpected result %+v", result)
+		}
+		return nil
+	})
+}
+
+func TestSaleStaysSavedAfterItsOutputsAreSpent(t *testing.T) {
+	t.Parallel()
+	user, _ := startDevnet(t, "--ledgers", "3")
+	seller := user.newOwner()
+	buyer := seller
+	buyer.signer = client.NewSigner(identity.GenerateKey())
+	for _, test := range []struct {
+		sources    []label.LedgerID
+		buildOrder func([]receipt.State, label.LedgerID, receipt.PublicKey, client.Options) (*client.Request, error)
+	}{
+		{[]label.LedgerID{0}, seller.sdk.BuildTransfer},
+		{[]label.LedgerID{1}, seller.sdk.BuildTransfer},
+		{[]label.LedgerID{2}, seller.sdk.BuildTransfer},
+		{[]label.LedgerID{2, 0, 0}, seller.sdk.BuildTransfer},
+		{[]label.LedgerID{0, 1, 2}, seller.sdk.BuildMerge},
+	} {
+		var inputs []receipt.State
+		for _, source := range test.sources {
+			inputs = append(inputs, seller.transferReceipt(seller.issueReceipt(0), source).State)
+		}
+		sale, err := test.buildOrder(inputs, 1, buyer.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
+		requireNoError(t, err)
+		sale.Sign(seller.signer)
+		for _, output := range seller.requireSaved(sale).Receipts {
+			buyer.transferReceipt(output.State, 0)
+		}
+		outcome, err := buyer.sdk.GetOutcome(newContext(t), sale.ID)
+		requireNoError(t, err)
+		requireDeepEqual(t, fmt.Sprint("status of the sale from ", test.sources), outcome.Status, client.Saved)
+	}
+}
+
+func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
+	t.Parallel()
+	operators := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 2, Policies: proof.DefaultPolicies()})
+	requireNoError(t, err)
+	stopDevnetAfterTest(operators, devnet.LoopbackHost)
+	seller := operators.newOwner()
+	input := seller.issueReceipt(0)
+	endFault, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
+	requireNoError(t, err)
+	order, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, input.Owner, client.Options{Lifetime: 8 * time.Second})
+	requireNoError(t, err)
+	order.Sign(seller.signer)
+	seller.sdk.SubmitAsync(t.Context(), order, func(client.Outcome, error) {})
+	seller.waitForSettlementResult(order.ID, func(result api.SettlementResult) bool { return result.IsOpen && !result.IsReturned })
+	time.Sleep(time.Until(order.ID.Deadline().Time()))
+	requireNoError(t, endFault())
+	seller.waitForStatus(0, input.ID, message.StatusActive)
+	seller.waitForSettlementResult(order.ID, func(result api.SettlementResult) bool { return result.IsReturned && !result.IsOpen })
+}
