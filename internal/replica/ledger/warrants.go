@@ -50,9 +50,11 @@ type warrantHashes struct {
 }
 
 func hashWarrantNumber(number string) warrantHashes {
-	hashes := warrantHashes{raw: message.HashWarrantNumber(number), normalized: message.HashWarrantNumber(message.NormalizeWarrantNumber(number))}
-	for _, spelling := range identifier.ListHomoglyphSpellings(message.ComputeWarrantSkeleton(number)) {
-		hashes.homoglyphs = append(hashes.homoglyphs, message.HashWarrantNumber(spelling))
+	normalized := message.NormalizeWarrantNumber(number)
+	spellings := identifier.ListHomoglyphSpellings(identifier.ComputeSkeleton(normalized))
+	hashes := warrantHashes{message.HashWarrantNumber(number), message.HashWarrantNumber(normalized), make([]receipt.Digest, len(spellings))}
+	for index, spelling := range spellings {
+		hashes.homoglyphs[index] = message.HashWarrantNumber(spelling)
 	}
 	return hashes
 }
