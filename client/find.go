@@ -64,6 +64,9 @@ func isLater(view, other *message.ReceiptView) bool {
 // needs its issuer's confirmation. Without that, FindReceipts waits for that ledger.
 func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
 	results, answered, err := c.searchLedgers(ctx, ids)
+	if err == nil {
+		err = c.checkCreations(ctx, results)
+	}
 	if err != nil {
 		return nil, err
 	}
