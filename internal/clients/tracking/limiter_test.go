@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -128,11 +127,8 @@ func TestRetriedBacklogDrainsAfterOutage(t *testing.T) {
 	checkDrainAfterOutage(t, 700*time.Millisecond, 15*time.Second)
 }
 
-// The window needs two evaluation periods to accept a latency that shedding does not reduce.
 func TestLongLatencyDoesNotProlongTheDrain(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected shedding for at most 13s", func(t *testing.T) {
-		checkDrainAfterOutage(t, 700*time.Millisecond, 13*time.Second)
-	})
+	checkDrainAfterOutage(t, 700*time.Millisecond, 13*time.Second)
 }
 
 func checkDrainAfterOutage(t *testing.T, latency, maxDrainDuration time.Duration) {

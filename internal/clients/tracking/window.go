@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -72,6 +73,8 @@ type window struct {
 	baseLatency time.Duration
 	// latencyFloor limits the yield, in seconds. A window that permits less than the latency without a queue leaves capacity unused.
 	latencyFloor float64
+	// minMeanLatency is the lowest recent mean latency, in seconds.
+	minMeanLatency float64
 	// peakThroughput carries a client that sheds little through a short drop of its throughput.
 	peakThroughput float64
 	evaluation     evaluation
@@ -167,12 +170,16 @@ func (w *window) evaluateShedding(now, latency time.Duration) {
 	}
 	isIneffective := elapsed < 2*evaluationPeriod && current.timelyCount < minTimelyFraction*current.outcomeCount
 	if isIneffective && current.followsIneffective {
-		w.latencyFloor = min(floorFactor*current.getMeanLatency(), (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
+		w.latencyFloor = w.computeFloor(current.getMeanLatency())
 		if current.minLatency.Seconds() > ineffectiveFactor*target {
 			w.baseLatency = current.minLatency
 		}
 	}
 	*current = evaluation{start: now, minLatency: latency, followsIneffective: isIneffective}
+}
+
+func (w *window) computeFloor(meanLatency float64) float64 {
+	return min(floorFactor*meanLatency, (w.limits.minBaseLatency + w.limits.maxQueueDelay).Seconds())
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -194,6 +201,10 @@ func (w *window) endPeriod(now time.Duration) {
 	w.peakThroughput = max(peakDecay*w.peakThroughput, history.outcomeCount/history.duration)
 	meanLatency := history.getMeanLatency()
 	w.latencyFloor *= floorDecay
+	w.minMeanLatency = min(cmp.Or(w.minMeanLatency/floorDecay, meanLatency), meanLatency)
+	if history.shedCount < 1 { // The floor is then known when shedding starts, and not two evaluation periods later.
+		w.latencyFloor = w.computeFloor(w.minMeanLatency)
+	}
 	threshold, _ := w.getLatencyLimits()
 	if meanLatency > threshold {
 		w.baseLatency = convertSeconds(baseLatencyDecay * w.baseLatency.Seconds())
