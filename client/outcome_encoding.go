@@ -12,12 +12,20 @@ import (
 // EncodeOutcome returns a compact form of a Saved or Refused outcome, with its certificate, for the caller's own storage.
 func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
 	const certificateBytes = 512
-	encoded := append(make([]byte, 0, certificateBytes+len(outcome.event)+len(outcome.path)), byte(outcome.Status), byte(outcome.Reason))
 	if !outcome.IsRecorded() {
-		return encoded
+		return appendStatus(nil, outcome.Status, outcome.Reason)
 	}
-	eventProof := outcome.Proof()
-	return eventProof.AppendTo(codec.AppendBytes(encoded, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
+	buffer, eventProof := make([]byte, 0, certificateBytes+len(outcome.event)+len(outcome.path)), outcome.Proof()
+	return eventProof.AppendTo(appendOutcomeHeader(buffer, outcome.Status, outcome.Reason, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
+}
+
+func appendStatus(buffer []byte, status Status, reason message.Reason) []byte {
+	return append(buffer, byte(status), byte(reason))
+}
+
+// appendOutcomeHeader appends what precedes the event proof of a recorded outcome.
+func appendOutcomeHeader(buffer []byte, status Status, reason message.Reason, epochChain []byte) []byte {
+	return codec.AppendBytes(appendStatus(buffer, status, reason), epochChain)
 }
 
 // ParseTrustedOutcome decodes what EncodeOutcome returned for request. It does not verify the

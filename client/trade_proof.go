@@ -63,9 +63,9 @@ func (r *Request) checkSignersComplete() error {
 // ExportTradeProof is EncodeTradeProof for a caller that has only the order ID. Unless SaveTradeProof has
 // kept the proof, it reads the order, its signatures and its input states from the archives of the order's sources.
 func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]byte, error) {
-	_, saved := c.findSavedTradeProof(id)
+	saved := c.findSavedTradeProof(id)
 	if saved != nil {
-		return saved, nil
+		return saved.encoded, nil
 	}
 	outcome, err := c.GetOutcome(ctx, id)
 	if err != nil {
@@ -197,16 +197,15 @@ func IsTradeProof(encoded []byte) bool {
 // VerifyTradeProof checks a file from EncodeTradeProof against manifest, which the
 // caller trusts. It needs no connection.
 func VerifyTradeProof(manifest *proof.Manifest, encoded []byte) (ProvenTrade, error) {
-	trade, err := verifyTradeProofFile(manifest, encoded)
+	trade, err := new(tradeProofFile).decodeAndVerify(manifest, encoded)
 	if err != nil {
 		return ProvenTrade{}, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
 	return trade, nil
 }
 
-func verifyTradeProofFile(manifest *proof.Manifest, encoded []byte) (ProvenTrade, error) {
-	var file tradeProofFile
-	err := decodeFile(encoded, &file)
+func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []byte) (ProvenTrade, error) {
+	err := decodeFile(encoded, file)
 	if err != nil {
 		return ProvenTrade{}, err
 	}

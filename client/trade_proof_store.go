@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -22,13 +21,13 @@ func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *
 	if c.profile.Directory == "" {
 		return "", fmt.Errorf("%w: Config.ProfileDirectory is empty; store the result of EncodeTradeProof instead", ErrInvalidRequest)
 	}
-	path, encoded := c.findSavedTradeProof(outcome.OrderID)
-	switch {
-	case encoded != nil:
-		return path, nil
-	case request != nil:
+	if saved := c.findSavedTradeProof(outcome.OrderID); saved != nil {
+		return saved.path, nil
+	}
+	var encoded []byte
+	if request != nil {
 		encoded, err = c.EncodeTradeProof(request, outcome)
-	default:
+	} else {
 		encoded, err = c.fetchTradeProof(ctx, outcome)
 	}
 	if err != nil {
@@ -41,18 +40,23 @@ func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *
 // FindEncodedOutcome returns the outcome, as EncodeOutcome would, in the proof that SaveTradeProof
 // has written for order id, or nil. It sends nothing.
 func (c *Client) FindEncodedOutcome(id receipt.OrderID) []byte {
-	var file proofFile
-	_, encoded := c.findSavedTradeProof(id)
-	if encoded == nil || decodeFile(encoded, &file) != nil {
+	saved := c.findSavedTradeProof(id)
+	if saved == nil {
 		return nil
 	}
-	return append(codec.AppendBytes([]byte{byte(Saved), byte(message.ReasonNone)}, file.EpochChain), file.EventProof...)
+	return append(appendOutcomeHeader(nil, Saved, message.ReasonNone, saved.file.EpochChain), saved.file.EventProof...)
 }
 
-// findSavedTradeProof returns a nil proof unless the profile has a valid one of order id.
-func (c *Client) findSavedTradeProof(id receipt.OrderID) (path string, encoded []byte) {
+type savedTradeProof struct {
+	path    string
+	encoded []byte
+	file    tradeProofFile
+}
+
+// findSavedTradeProof returns nil unless the profile has a valid proof of order id.
+func (c *Client) findSavedTradeProof(id receipt.OrderID) *savedTradeProof {
 	if c.profile.Directory == "" {
-		return "", nil
+		return nil
 	}
 	for destination := range label.NewRangeSet(c.keyring.LedgerCount()).All() {
 		path := c.profile.TradeProofPath(destination, id)
@@ -60,10 +64,11 @@ func (c *Client) findSavedTradeProof(id receipt.OrderID) (path string, encoded [
 		if err != nil {
 			continue
 		}
-		trade, err := VerifyTradeProof(c.Manifest(), encoded)
+		saved := &savedTradeProof{path: path, encoded: encoded}
+		trade, err := saved.file.decodeAndVerify(c.Manifest(), encoded)
 		if err == nil && trade.Request.ID == id {
-			return path, encoded
+			return saved
 		}
 	}
-	return "", nil
+	return nil
 }
