@@ -57,6 +57,11 @@ func (c *Client) adoptRetirements(retirements [][]byte) {
 func (c *Client) finishAfterRetirementCheck(result *outcomeResult) {
 	destination := result.outcome.certified.Header.Ledger
 	_ = c.waitForReport(result.operation.Context, destination) // The answers to its queries carry the retirements.
+	// The first ledger to answer may be retired too.
+	select {
+	case <-c.faults.initialized:
+	case <-result.operation.Context.Done():
+	}
 	c.inFlight.Add(-1)
 	if err := c.checkNotRetired(label.NewSet(destination)); err != nil {
 		result.operation.done(Outcome{OrderID: result.outcome.OrderID, Reference: result.outcome.Reference}, err)

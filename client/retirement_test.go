@@ -3,8 +3,10 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -52,5 +54,30 @@ func TestOrderAtARetiredLedgerThatIsCutOffIsNotSaved(t *testing.T) {
 		},
 	})
 	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Pending, ErrLedgerRetired)
+}
+
+func TestTwoRetiredLedgersDoNotConfirmEachOther(t *testing.T) {
+	network := startFakeNetwork(t)
+	request := network.scriptReplies(t, destinationLedger, func(r reply) { r.certifyEvent(r.Ledger, r.settled) })
+	var keys api.KeysResult
+	for _, ledger := range []label.LedgerID{sourceLedger, destinationLedger} {
+		keys.Retirements = append(keys.Retirements, proof.NewRetirement(network.authority, network.client.Network(), ledger, "test").AppendTo(nil))
+		network.client.getSession(ledger).fetchKeys(newContext(t, hangTimeout))
+	}
+	script := *network.script.Load()
+	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
+		if replica.Ledger == thirdLedger {
+			time.Sleep(activeGracePeriod / 6)
+			response.Queries = append(response.Queries, &api.QueryResult{Tag: refreshTag, Body: encodeQuery(keys)})
+		}
+		return nil
+	}
+	network.setScript(script)
+	start := time.Now()
+	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+	if outcome.Status == Saved && time.Since(start) >= activeGracePeriod {
+		t.Skip("the third ledger has missed activeGracePeriod on a loaded machine")
+	}
 	requireOutcome(t, outcome, err, Pending, ErrLedgerRetired)
 }

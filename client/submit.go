@@ -78,6 +78,9 @@ func (c *Client) addTrackersIfReady(op *operation, sources label.Set, decider la
 }
 
 func (c *Client) addTrackers(op *operation, sources label.Set, decider label.LedgerID) {
+	if op.isOrder && !c.ignoresRetirements {
+		c.startFaultMonitor() // finishAfterRetirementCheck waits for it.
+	}
 	ledgers := sources.Subtract(c.keyring.RetiredLedgers())
 	ledgers.Add(decider)
 	for ledger := range ledgers.All() {

@@ -41,7 +41,7 @@ func (r *outcomeResult) finishCall(c *Client) {
 	switch {
 	case r.err != nil || !r.operation.isOrder || r.outcome.Status != Saved || c.ignoresRetirements:
 		r.operation.done(r.outcome, r.err)
-	case c.hasRecentReport(r.outcome.certified.Header.Ledger):
+	case c.faults.isInitialized() && c.hasRecentReport(r.outcome.certified.Header.Ledger):
 		c.finishAfterDelivery(r)
 	default:
 		c.inFlight.Add(1)
