@@ -38,12 +38,8 @@ func pollUntil(ctx context.Context, isDone func(elapsed time.Duration) bool) boo
 	return true
 }
 
-// runLimitedCheck runs check, which sends queries for one sale, with at most maxConcurrentSelections others of the ledger s.
-func (s *session) runLimitedCheck(ctx context.Context, check func(context.Context) bool) bool {
-	if s.saleCheckSlots.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer s.saleCheckSlots.Release(1)
+// runCheck runs check, which sends the queries of one sale, unless the ledger s is down.
+func (s *session) runCheck(ctx context.Context, check func(context.Context) bool) bool {
 	ctx, cancel := context.WithTimeout(withReservedSlot(ctx), pageTimeout)
 	defer cancel()
 	ctx, _ = WithFailFast(ctx)
@@ -80,12 +76,32 @@ func (k *issuerCheck) waitForSettlement(ctx context.Context) bool {
 	return pollUntil(ctx, func(elapsed time.Duration) bool {
 		var err error
 		k.outputs, err = k.removeRegistered(k.outputs)
-		needsSearch := errors.Is(err, ErrInvalidRequest) || elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
-		return len(k.outputs) == 0 || needsSearch && k.runLimitedCheck(ctx, k.hasSettlement)
+		if len(k.outputs) == 0 || errors.Is(err, ErrInvalidRequest) && (k.acceptsPositions() || k.runCheck(ctx, k.hasRegisteredOutputs)) {
+			return true
+		}
+		needsSearch := elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
+		if !needsSearch || k.saleSearchSlots.Acquire(ctx, 1) != nil {
+			return false
+		}
+		defer k.saleSearchSlots.Release(1)
+		return k.runCheck(ctx, k.hasSettlement)
 	})
 }
 
-// hasSettlement covers outputs that are spent or parked, and issuers of an earlier release.
+// acceptsPositions reports whether the destination's channel positions suffice if the issuer can have no record of the sale.
+func (k *issuerCheck) acceptsPositions() bool {
+	return k.isDelivered && k.route.earlierLedgers.IsEmpty()
+}
+
+// hasRegisteredOutputs replaces removeRegistered at an issuer of an earlier release.
+func (k *issuerCheck) hasRegisteredOutputs(ctx context.Context) bool {
+	for len(k.outputs) > 0 && k.client.isRegistered(ctx, k.outputs[0], label.NewSet(k.ledger)) {
+		k.outputs = k.outputs[1:]
+	}
+	return len(k.outputs) == 0
+}
+
+// hasSettlement covers outputs that are spent or parked.
 func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 	result, err := k.querySettlement(ctx)
 	lacksOutput := slices.ContainsFunc(k.outputs, func(output *receipt.State) bool { return !slices.Contains(result.OutputIDs, output.ID) })
@@ -96,7 +112,7 @@ func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 		// Once no ledger withholds a statement, only an input that is a forgery or a second copy keeps the Settle parked.
 		return !lacksOutput && k.route.hasUnconfirmedOutput && k.hasEarlierStatements(ctx)
 	case errors.Is(err, ErrInvalidRequest) || result.IsPruned && lacksOutput:
-		if k.isDelivered && k.route.earlierLedgers.IsEmpty() {
+		if k.acceptsPositions() {
 			return true
 		}
 		k.outputs = slices.DeleteFunc(k.outputs, func(output *receipt.State) bool { return k.hasRegisteredDescendant(ctx, output) })
@@ -202,7 +218,7 @@ func (c *Client) waitForSources(ctx context.Context, destination label.LedgerID,
 	}
 	for source, inputs := range bySource {
 		hasTombstones := func(ctx context.Context) bool { return c.hasTombstones(ctx, destination, inputs) }
-		if c.checkLedger(source) != nil || !pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runLimitedCheck(ctx, hasTombstones) }) {
+		if c.checkLedger(source) != nil || !pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runCheck(ctx, hasTombstones) }) {
 			return false
 		}
 	}

@@ -48,7 +48,7 @@ type session struct {
 	readinessCheck      singleflight.Group
 	hasCheckedReadiness atomic.Bool
 	feedSlots           *semaphore.Weighted
-	saleCheckSlots      *semaphore.Weighted
+	saleSearchSlots     *semaphore.Weighted
 	registrations       registrationQueue
 	pendingReads        pendingReads
 
@@ -78,7 +78,7 @@ type session struct {
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
-		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), saleCheckSlots: semaphore.NewWeighted(maxConcurrentSelections), createdAt: time.Since(clockOrigin),
+		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), saleSearchSlots: semaphore.NewWeighted(maxConcurrentSelections), createdAt: time.Since(clockOrigin),
 	}
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
