@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -107,16 +108,34 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := startFakeNetwork(t)
-			request, timeout := scenario.scriptSale(t, network), hangTimeout
+			timeout := hangTimeout
 			if scenario.expected == Pending {
 				timeout = maxHoldDuration + 500*time.Millisecond
 			}
-			network.client.maxInFlight = 1 // The sale has the only slot.
-			outcome, err := network.client.Submit(newContext(t, timeout), request)
-			if outcome.Status != scenario.expected || err != nil && !errors.Is(err, ErrUnavailable) {
-				t.Fatalf("status is %v with error %v, expected %v", outcome.Status, err, scenario.expected)
-			}
+			scenario.requireStatus(t, timeout)
 		})
+	}
+}
+
+func TestReturnedSaleIsNeverSaved(t *testing.T) {
+	for name, scenario := range map[string]saleScenario{
+		"old issuer":            {isIssuerOld: true},
+		"pruned":                {settlement: api.SettlementResult{IsPruned: true}},
+		"settled at the source": {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
+		})
+	}
+}
+
+func (s *saleScenario) requireStatus(t *testing.T, timeout time.Duration) {
+	network := startFakeNetwork(t)
+	request := s.scriptSale(t, network)
+	network.client.maxInFlight = 1 // The sale has the only slot.
+	outcome, err := network.client.Submit(newContext(t, timeout), request)
+	if outcome.Status != s.expected || err != nil && !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("status is %v with error %v, expected %v", outcome.Status, err, s.expected)
 	}
 }

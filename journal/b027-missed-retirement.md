@@ -15,4 +15,13 @@ A sale of another issuer's metal is `PENDING` even then (B84).
 
 **Tests.** `TestLedgerLearnsOfARetirementThatItMissed`, `TestRetirementIsKeptInTheProfile`, `TestOrderAtARetiredLedgerThatIsCutOffIsNotSaved`. `TestRetiredLedgerThatStaysCutOffSavesNoOrder` is expected to fail.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+## Two retired ledgers
+
+A [review](review-of-impossibility-arguments.md) suspected that two retired ledgers that are cut off together answer for each other. They did: a client that used only those two never asked a third.
+It now connects to all ledgers at its first order, and polls them every 2 s. That order's `SAVED` waits for all, but for at most 300 ms after two have answered, as a first read does.
+Test: `TestTwoRetiredLedgersDoNotConfirmEachOther`.
+
+## Orders that keep the owner
+
+The review is right that an order of another issuer's metal could be `PENDING` when no other ledger answers. That was not built. The client cannot tell it from an outage of that issuer in a network
+of two ledgers, and the manual promises that orders within a ledger then keep settling, above all `split --by-issuer`. The void order moves no metal to another owner, and its outputs have `taint_unverified`.

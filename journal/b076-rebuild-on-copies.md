@@ -11,3 +11,8 @@
 **Cost:** None.
 
 **Test:** `TestAdoptionOfRebuiltCopyNeedsOnlyCommittedHeight`.
+
+## An intact replica that is one block behind
+
+In about 180 rebuilds, `adopt` twice refused a directory that ended one block too early. In step 1, which makes the script exit with 2, the killed replica had reported a height that its log did not have yet.
+In step 3, one directory ended below the height that `rebuild` had printed. The ledger became ready without its adoption. Both refusals are safe.

@@ -12,12 +12,17 @@ ledger that is cut off can no longer get such a sale reported either. A `fast` o
 **Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll, also at a fast destination. With 4 ledgers at 200/s on an overloaded machine, p99 was 480 to 720 ms, against 480 to 590 ms before (4 runs each). The peak was not timed.
 While an issuer is down, a sale of its metal inside a ledger settles, but is `PENDING`.
 
-**No fix is possible** for the rest. A client of an earlier release cannot be changed, and a destination of one has no query for its channels. An unconfirmed input that has passed through
-the retired ledger can depend on statements that only that ledger had; waiting for them is `require_confirmed`, which the destination's operator has turned off. Reads and feeds show a
-sale before it is `SAVED`, because they show the destination's state.
+**Second fix.** A [review](review-of-impossibility-arguments.md) found three ways around that wait: a destination of an earlier release, which has no query for its channels; one
+old replica and one liar, which look the same; and an unconfirmed input whose earlier statements only another ledger had. The client now asks the issuer's registry for the outputs
+(`client/sale_verification.go`, and [B98](b098-dishonest-destination.md)). At an issuer of an earlier release, it follows a spent output to a registered descendant.
+With the issuer paused, a sale inside a ledger of `9fe2ba7` was `SAVED` before. It is now `PENDING` until the issuer resumes, also on `b3ceb6e`.
+
+While an issuer is down, a `fast` resale of an unconfirmed receipt that came from a third ledger settles, but is `PENDING`. Against an earlier release, the client polls once per output,
+which took four to five times its CPU time.
+
+**No fix is possible** for a client of an earlier release. Reads and feeds show a sale before it is `SAVED`, because they show the destination's state.
+A label does not show whether one of a receipt's several issuers has also passed it on, so the sources' records still suffice then.
 
 **Open.** An issuer that prunes a sale's record loses the preimage. The metal then stays stranded until its holder's proof is given, which works in any later run. Keeping preimages in the registry was not attempted.
 
-**Tests.** `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client. `TestRetirementReturnsAPrunedSaleWithoutAClaim` is expected to fail.
-
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+**Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client. `TestRetirementReturnsAPrunedSaleWithoutAClaim` is expected to fail.

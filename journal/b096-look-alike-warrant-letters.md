@@ -8,7 +8,7 @@ change with the Unicode version, and the skeletons of UTS #39 would also equate 
 
 Earlier numbers exist only as hashes, so the ledger looks up the Cyrillic and Greek spellings of each new number: all if there are at most
 27, otherwise one per script. An earlier number that mixes scripts among more letters, or has a rare look-alike, is still recognized only
-in its own letters. Closing that needs another migration from the archive. Cost: up to 27 hashes and lookups per issued warrant; not
-measured.
+in its own letters. Closing that needs another migration from the archive. Cost: up to 27 hashes and lookups per issued warrant
+([measured later](new-slow-look-alike-spellings.md)).
 
 Tests: the ledger script `warrant_homoglyphs`, and `TestUpgradedLedgerIssuesNoOtherSpellingOfAWarrant`.

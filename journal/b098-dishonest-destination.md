@@ -14,7 +14,7 @@ would drop it from the graph. Only `removed` lacks X. An issuer could repair tha
 ## Settled and returned
 
 A dishonest destination can sign anything, so it can always show the buyer a `Settled` event and send the source a `Return`. The source gets the same messages as after an
-honest refusal. If it does not restore the input, an honest refusal loses the receipt. Agreement among the sources would not help: the liar returns all inputs and still shows the buyer `SAVED`.
+honest refusal. If it does not restore the input, an honest refusal loses the receipt. Agreement among the sources would not help: the liar returns all inputs and still certifies a settlement.
 
 To refute either argument, name a message that an honest party gets in only one of the runs.
 
@@ -28,4 +28,19 @@ To refute either argument, name a message that an honest party gets in only one 
 
 **Tests.** Ledger scripts `lies_under_require_confirmed` and `issuer_with_false_return`.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+## The buyer's `SAVED`
+
+A [review](review-of-impossibility-arguments.md) named such a message: the issuer's answer to the buyer. The client had believed the destination's channel positions. It had also
+taken the seller from the destination's event, so a liar could present a sale as an order of one owner, which waits for nobody.
+
+**Fix.** The signed order decides whether it is a sale. Two replicas of each issuer must have its outputs registered. For spent outputs, the new query `issuer-settlement` finds the order's transit
+digests in the archive, and shows that they were consumed without a `Return`. It changes no execution rule.
+
+**Cost.** One round trip per sale, and 32 bytes per output to each of three replicas, in shared queries. With 4 ledgers at 1,000 transfers/s on a busy machine, p99 was 270 ms against 279 ms,
+and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output costs two rounds of archive searches, at most 8 at once per issuer.
+
+**Open.** An issuer that has pruned the order, or runs an earlier release, cannot tell a spent output from a returned one. Rejecting both would leave honest sales `PENDING` for good, so the destination's positions
+count there. A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
+
+**Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleStaysSavedAfterItsOutputsAreSpent`, `TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes`.
+`TestReturnedSaleIsNeverSaved` is expected to fail.

@@ -17,8 +17,7 @@ caused more expiries: in one profile, a third of the replicas' CPU time went to 
 
 Each is one run, on a machine with a load average of 45 to 70. A stall longer than the lifetime still expires what was admitted.
 
-On an idle machine, the script exceeds its default limit of 45 s, and so does its control: the issuances of its set-up take 17 to 37 s instead of 6 to 8. That was so before this
-fix, and is not profiled. With `TIME_LIMIT=100` it exits with 0. The load then took 34 s, as with `9fe2ba7`, and had 25,000 expired attempts instead of 71,000; the control's took 16 s.
+The script later exceeded its limit in its set-up, because [issuance had become slow](new-slow-look-alike-spellings.md).
 
 **Cost.** A client with short lifetimes starts with 256 unfinished orders per ledger, and is shed for about a second until it has measured more.
 

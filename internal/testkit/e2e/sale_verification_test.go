@@ -64,7 +64,7 @@ func TestSaleStaysSavedAfterItsOutputsAreSpent(t *testing.T) {
 		}
 		outcome, err := buyer.sdk.GetOutcome(newContext(t), sale.ID)
 		requireNoError(t, err)
-		requireDeepEqual(t, fmt.Sprint("status of the sale from ", test.sources), outcome.Status, client.Saved)
+		requireDeepEqual(t, fmt.Sprintf("status of the sale from %d", test.sources), outcome.Status, client.Saved)
 	}
 }
 
