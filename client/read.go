@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -22,6 +23,13 @@ const (
 	// orderedReadTimeout is how long a read that was submitted as a request waits
 	// before it starts over.
 	orderedReadTimeout = 3 * time.Second
+	// Each ordered read that fails doubles both timeouts of its entries, up to maxReadBackoffCount times.
+	maxReadBackoffCount = 2
+	// unansweredReadTimeout applies while a quorum has a batch and no answer has arrived. The answers
+	// may be on a slow link, where those to a repeat would only wait behind them.
+	unansweredReadTimeout = 10 * time.Second
+	// After an answer, a batch waits for the next until answerSpreadFactor times that latency.
+	answerSpreadFactor = 3
 	// One mismatch is usually a race with a commit. After maxMismatches, all four
 	// replicas are asked.
 	maxMismatches = 2
@@ -71,11 +79,12 @@ func (call *readCall) runCallback(views []message.ReceiptView, err error) {
 
 // readEntry is one receipt ID of a readCall.
 type readEntry struct {
-	call       *readCall // nil once the entry is resolved
-	index      int
-	id         receipt.ID
-	startedAt  time.Duration
-	roundCount int // of the rounds that ended without a quorum
+	call         *readCall // nil once the entry is resolved
+	index        int
+	id           receipt.ID
+	startedAt    time.Duration // 0 until it is sent
+	roundCount   int32         // of the rounds that ended without a quorum
+	backoffCount uint8
 }
 
 func (e readEntry) isResolved() bool { return e.call == nil || e.call.remainingCount == 0 }
@@ -108,10 +117,11 @@ type readBatch struct {
 	lastError  error
 	sentAt     time.Duration
 	needsSpare bool
-}
-
-func (b *readBatch) hasCanceledEntry() bool {
-	return slices.ContainsFunc(b.entries, func(entry readEntry) bool { return !entry.isResolved() && entry.call.ctx.Err() != nil })
+	// lastLatency is that of the latest answer.
+	lastLatency time.Duration
+	// inFlightCount is that of the session's read window just after the batch was sent.
+	inFlightCount int
+	backoffCount  uint8 // the highest of the entries
 }
 
 // Read returns what ledger holds for each of ids, in order. Each view is
@@ -168,7 +178,7 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	s.lock()
 	defer s.unlock()
 	for index, id := range ids {
-		s.queuedReads = append(s.queuedReads, readEntry{call: call, index: index, id: id, startedAt: s.now})
+		s.queuedReads = append(s.queuedReads, readEntry{call: call, index: index, id: id})
 	}
 	if len(ids) >= bulkReadCount {
 		s.scheduleFlush(0)
@@ -176,29 +186,85 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	s.scheduleFlush(s.machine.Pacer.GetLinger())
 }
 
+// sendQueuedReads sends as many entries as fit in the read window.
 func (s *session) sendQueuedReads() {
 	queued := s.queuedReads
-	s.queuedReads = make([]readEntry, 0, min(len(queued)*5/4, message.MaxReceiptIDs))
+	if freeCount := s.readWindow.GetFreeCount(); len(queued) > freeCount {
+		queued, s.queuedReads = queued[:freeCount], queued[freeCount:]
+		s.scheduleTick()
+	} else {
+		s.queuedReads = make([]readEntry, 0, min(len(queued)*5/4, message.MaxReceiptIDs))
+	}
 	// If the replicas disagree, the batch becomes one Read request in a block, so it must stay
 	// within MaxReceiptIDs.
 	for entries := range slices.Chunk(queued, message.MaxReceiptIDs) {
 		ids := make([]byte, 0, len(entries)*len(receipt.ID{}))
+		s.readWindow.InFlightCount += len(entries)
+		batch := &readBatch{entries: entries, sentAt: s.now, inFlightCount: s.readWindow.InFlightCount}
 		for index := range entries {
-			ids = append(ids, entries[index].id[:]...)
+			entry := &entries[index]
+			ids, entry.startedAt = append(ids, entry.id[:]...), cmp.Or(entry.startedAt, s.now)
+			batch.needsSpare = batch.needsSpare || entry.roundCount >= maxMismatches
+			batch.backoffCount = max(batch.backoffCount, entry.backoffCount)
 		}
-		batch := &readBatch{request: &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}, entries: entries, sentAt: s.now}
-		batch.needsSpare = slices.ContainsFunc(entries, func(entry readEntry) bool { return entry.roundCount >= maxMismatches })
+		batch.request = &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}
 		s.readBatches[batch.request.Tag] = batch
 		s.scheduleTick()
 		s.advanceReadBatch(batch)
 	}
 }
 
+// releaseReadWindow frees the capacity of entryCount entries for the queued ones.
+func (s *session) releaseReadWindow(entryCount int) {
+	s.readWindow.InFlightCount -= entryCount
+	if len(s.queuedReads) > 0 {
+		s.scheduleFlush(s.machine.Pacer.GetLinger())
+	}
+}
+
+// failCanceledReads ends the calls of entries whose contexts have ended, or all after a fatal error.
+// It reports whether all entries are resolved.
+func (s *session) failCanceledReads(entries []readEntry, lastError error) (isComplete bool) {
+	isComplete = true
+	for _, entry := range entries {
+		switch {
+		case entry.isResolved():
+		case s.fatalError != nil:
+			s.failRead(entry.call, s.fatalError)
+		case entry.call.ctx.Err() != nil:
+			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(lastError)))
+		default:
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+// pruneQueuedReads ends the calls that cannot succeed while their entries wait for the read window.
+func (s *session) pruneQueuedReads() {
+	s.failCanceledReads(s.queuedReads, nil)
+	s.queuedReads = slices.DeleteFunc(s.queuedReads, readEntry.isResolved)
+}
+
+func (s *session) getReadBatchTimeout(batch *readBatch) time.Duration {
+	timeout := s.machine.Pacer.GetQuorumReadTimeout()
+	switch {
+	case (batch.answered | batch.sent&^batch.failed).Len() < proof.QuorumSize:
+		return timeout
+	case batch.answered == 0:
+		return unansweredReadTimeout
+	}
+	return min(max(timeout<<batch.backoffCount, answerSpreadFactor*batch.lastLatency), unansweredReadTimeout)
+}
+
 func (s *session) advanceReadBatch(batch *readBatch) {
 	age, responded := s.now-batch.sentAt, batch.answered|batch.failed
 	isLate, hasQuorum := age > s.machine.Pacer.GetSpareReadDelay(), batch.answered.Len() >= proof.QuorumSize
-	if s.fatalError != nil || age > s.machine.Pacer.GetQuorumReadTimeout() || hasQuorum && batch.sent&^responded == 0 ||
-		isLate && (responded == tracking.AllReplicas || hasQuorum || batch.hasCanceledEntry()) {
+	if age > unansweredReadTimeout {
+		s.readWindow.AddSample(batch.inFlightCount, age, s.machine.Pacer.GetRoundTrip())
+	}
+	if s.fatalError != nil || age > s.getReadBatchTimeout(batch) || hasQuorum && batch.sent&^responded == 0 ||
+		isLate && (responded == tracking.AllReplicas || hasQuorum || s.failCanceledReads(batch.entries, batch.lastError)) {
 		s.endReadBatch(batch)
 		return
 	}
@@ -219,11 +285,12 @@ func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte
 		return
 	}
 	if len(views) == len(batch.entries) {
-		batch.answers[replica.id.Index] = views
+		batch.answers[replica.id.Index], batch.lastLatency = views, s.now-batch.sentAt
 		// The last answer of the quorum could be a liar's, who would inflate the estimate.
 		batch.answered.Add(replica.id.Index)
 		if batch.answered.Len() == proof.QuorumSize-proof.MaxFaultyReplicas {
 			s.machine.Pacer.AddReadSample(batch.sentAt, s.now)
+			s.readWindow.AddSample(batch.inFlightCount, batch.lastLatency, s.machine.Pacer.GetRoundTrip())
 		}
 	} else {
 		batch.failed.Add(replica.id.Index)
@@ -320,16 +387,13 @@ func (s *session) failRead(call *readCall, err error) {
 // endReadBatch fails or retries the unresolved entries of batch.
 func (s *session) endReadBatch(batch *readBatch) {
 	delete(s.readBatches, batch.request.Tag)
+	s.failCanceledReads(batch.entries, batch.lastError)
 	var overdue []readEntry
 	for _, entry := range batch.entries {
 		switch {
 		case entry.isResolved():
-		case s.fatalError != nil:
-			s.failRead(entry.call, s.fatalError)
 		case batch.invalid.HasHonestReplica():
 			s.failRead(entry.call, batch.lastError)
-		case entry.call.ctx.Err() != nil:
-			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(batch.lastError)))
 		case s.now-entry.startedAt > s.machine.Pacer.GetQuorumReadTimeout() && batch.answered != 0:
 			overdue = append(overdue, entry)
 		default:
@@ -338,15 +402,16 @@ func (s *session) endReadBatch(batch *readBatch) {
 			s.scheduleFlush(s.machine.Pacer.GetLinger())
 		}
 	}
+	s.releaseReadWindow(len(batch.entries) - len(overdue))
 	if len(overdue) > 0 {
-		go s.readThroughConsensus(overdue)
+		go s.readThroughConsensus(overdue, orderedReadTimeout<<batch.backoffCount)
 	}
 }
 
 // readThroughConsensus resolves entries by a certified event, which needs no
 // agreement between the replicas' answers, or returns them to the queue.
-func (s *session) readThroughConsensus(entries []readEntry) {
-	ids, deadline := make([]receipt.ID, len(entries)), time.Now().Add(orderedReadTimeout)
+func (s *session) readThroughConsensus(entries []readEntry, timeout time.Duration) {
+	ids, deadline := make([]receipt.ID, len(entries)), time.Now().Add(timeout)
 	for index, entry := range entries {
 		ids[index] = entry.id
 		if callDeadline, found := entry.call.ctx.Deadline(); found && callDeadline.Before(deadline) {
@@ -358,6 +423,7 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 	outcome, _ := s.client.Submit(ctx, s.client.newReadRequest(s.ledger, ids)) // An error leaves no receipts.
 	s.lock()
 	defer s.unlock()
+	s.releaseReadWindow(len(entries))
 	for index, entry := range entries {
 		switch {
 		case entry.isResolved():
@@ -367,7 +433,7 @@ func (s *session) readThroughConsensus(entries []readEntry) {
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, outcome.Cause))
 		default:
-			entry.startedAt = s.now
+			entry.startedAt, entry.backoffCount = 0, min(entry.backoffCount+1, maxReadBackoffCount)
 			s.queuedReads = append(s.queuedReads, entry)
 			s.scheduleFlush(s.machine.Pacer.GetLinger())
 		}

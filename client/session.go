@@ -60,6 +60,7 @@ type session struct {
 	machine     *tracking.Machine
 	readBatches map[uint64]*readBatch
 	queuedReads []readEntry
+	readWindow  tracking.ReadWindow
 	queries     map[uint64]*queryCall
 
 	fatalError   error // fails every call
@@ -205,6 +206,7 @@ func (s *session) handleTick() {
 		s.scannedAt = s.now
 		s.machine.Scan()
 	}
+	s.pruneQueuedReads()
 	for _, batch := range s.readBatches {
 		s.advanceReadBatch(batch)
 	}
@@ -213,7 +215,7 @@ func (s *session) handleTick() {
 	}
 	s.maybeRefresh()
 	s.tickScheduled = false
-	if s.machine.Len()+len(s.readBatches)+len(s.queries) > 0 {
+	if s.machine.Len()+len(s.readBatches)+len(s.queuedReads)+len(s.queries) > 0 {
 		s.scheduleTick()
 	}
 }

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func newReceiptIDs(count int) []receipt.ID {
+	ids := make([]receipt.ID, count)
+	for index := range ids {
+		ids[index] = receipt.ID{byte(index), byte(index >> 8), 1}
+	}
+	return ids
+}
+
+// A full batch takes 2 s, which is twice the timeout of a quorum read without a latency sample.
+func TestReadOverSlowLinkIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	const delayPerView = 2 * time.Millisecond
+	network, ids := startFakeNetwork(t), newReceiptIDs(2*message.MaxReceiptIDs)
+	var requestedCounts [proof.ReplicaCount]atomic.Int64
+	network.connectToLedgers(t)
+	network.setScript(fakeScript{
+		read: func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			return network.newView(id, 0, sourceLedger)
+		},
+		exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, _ *api.ResponseBatch) error {
+			for _, read := range batch.Reads {
+				idCount := len(read.ReceiptIds) / len(receipt.ID{})
+				requestedCounts[replica.Index].Add(int64(idCount))
+				time.Sleep(time.Duration(idCount) * delayPerView)
+			}
+			return nil
+		},
+	})
+	_, err := network.client.ReadClaims(newContext(t, hangTimeout), sourceLedger, ids...)
+	requireNoError(t, err)
+	for index := range requestedCounts {
+		if count := requestedCounts[index].Load(); count > int64(len(ids)) {
+			t.Errorf("replica %d was asked for %d views, expected at most %d", index, count, len(ids))
+		}
+	}
+}
+
+func TestReadBehindFullWindowEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	network, ids := startFakeNetwork(t), newReceiptIDs(2*message.MaxReceiptIDs)
+	var requestedCount atomic.Int64
+	network.connectToLedgers(t)
+	network.setScript(fakeScript{exchange: func(_ proof.ReplicaID, batch *api.RequestBatch, _ *api.ResponseBatch) error {
+		for _, read := range batch.Reads {
+			requestedCount.Add(int64(len(read.ReceiptIds) / len(receipt.ID{})))
+		}
+		return nil
+	}})
+	network.client.startRead(sourceLedger, ids, &readCall{ctx: t.Context(), done: func([]message.ReceiptView, error) {}})
+	if _, err := network.client.ReadClaims(newContext(t, pendingTimeout), sourceLedger, receipt.ID{1}); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("error is %v, expected %v", err, ErrUnavailable)
+	}
+	if count := requestedCount.Load(); count > proof.ReplicaCount*message.MaxReceiptIDs {
+		t.Fatalf("the silent replicas were asked for %d views, expected at most %d each", count, message.MaxReceiptIDs)
+	}
+}
