@@ -21,12 +21,32 @@ settled (`isSettledAtSource`). A seal under rules version 2 keeps nothing, so th
 
 **Tests.** `TestRetirementKeepsASaleThatItsSourceHasPruned`, and the three tests after it for an open, a refused and an earlier sealed order.
 
+## The input came from an order inside the source
+
+**Found** in tests while fixing the above.
+
+**Cause.** Such an order goes only to the issuer. If that is down, no remaining ledger gets the owner's signature that links the sale's input to the registry.
+
+**Fix.** Keeping the sale `PENDING` would make a `fast` order wait for its issuer. So the source keeps the `Export` of each local order until its issuers confirm it, and sends those that a
+`fast` order depends on to the destination first (`unconfirmed_ancestors.go`). Any release archives and ignores them. The command relays the whole chain in one round.
+
+**Cost.** One more record per local order of foreign metal. The destination sees those orders. Past 1 MiB or 4,096 of them, the order is refused with `issuer_unresponsive` until the issuer confirms.
+
+**Tests.** `TestRetirementKeepsAFastSaleAfterAnOrderInsideItsSource`, `TestDestinationGetsEachStepOfAnEarlierOrderOnce`, `TestFastOrderNeedsItsIssuerAfterTooManyLocalOrders`.
+
+## The destination has passed the receipt on, and pruned
+
+**Cause.** It stopped pinning the source's `Export` once the unconfirmed receipt had left.
+
+**Fix.** The pin lasts until the issuers confirm or are retired. **Cost.** A forgery that has passed through keeps the archive at the limit of its pins, as one that stays always did.
+
+**Tests.** `TestRetirementKeepsAFastSaleThatItsDestinationHasPassedOnAndPruned`, `TestSealEndsTheWaitsForTheRetiredIssuer`.
+
 ## Open
 
-Both cases were found while fixing the above, in tests only. No fix was attempted.
+Pins end at twice the retention size plus 4 GiB, and the copy of a local order has none if the order that carried it was refused. The ledger's state cannot replace the archive here:
+without the source's certificate, a destination could present a signed order that the source had rejected. A fix must keep single proofs when their blocks are pruned. It was not attempted.
+`TestRetirementKeepsAFastSaleThatIsPrunedDespiteItsPin` is expected to fail.
 
-An order inside the source keeps its outputs confirmed, and goes only to the issuer. If that is down, no remaining ledger gets the owner's signature that links the sale's input to the registry.
-A fix must either keep such a sale `PENDING` while its issuer is down, or copy those orders to another ledger. `TestRetirementKeepsAFastSaleAfterAnOrderInsideItsSource` is expected to fail.
-
-A destination stops pinning the source's `Export` once the unconfirmed receipt has left it. A fix must keep the pin until the issuer confirms.
-`TestRetirementKeepsAFastSaleThatItsDestinationHasPassedOnAndPruned` is expected to fail.
+If source and destination are both destroyed while the issuer is down, the remaining ledgers are identical whether the sale happened or not. `SAVED` would have to wait for a third ledger. That is either the issuer,
+which a `fast` order must not wait for, or a ledger outside the label, which no order may depend on. Only the holder's proof can keep such a sale. `TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers` is expected to fail.

@@ -237,7 +237,7 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 		rows = append(rows, []string{address.String(), manifest.DescribeLedger(held.Issuer), held.Kind, strconv.Itoa(held.ReceiptCount), quantity})
 	}
 	if !report.Pruned.IsEmpty() {
-		env.printProgress("Warning: the archives of %s are pruned. Their older stranded receipts need the holders' proofs as --claim.",
+		env.printProgress("Warning: the archives of %s are pruned. Their stranded receipts from before rules version 3 need the holders' proofs as --claim.",
 			display.DescribeLedgers(manifest, report.Pruned))
 	}
 	if report.UnreclaimedCount > 0 {

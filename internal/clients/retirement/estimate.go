@@ -30,7 +30,7 @@ func (p *planner) applyParkedStatements(ctx context.Context) error {
 	for ledger := range p.remaining.All() {
 		scan := p.scans[ledger]
 		for _, found := range scan.statements {
-			if found.Kind == message.KindReturn && p.retired.Contains(found.Author) && found.origin.record.SendTime != receipt.Never && !scan.arrivedAfterSeal(found) {
+			if found.Kind == message.KindReturn && p.retired.Contains(found.Author) && found.isFromChannel() && !scan.arrivedAfterSeal(found) {
 				hasArrived[arrival{ledger, found.OrderID, reclaim.FormReturned}] = true
 			}
 		}

@@ -73,11 +73,12 @@ func (p *planner) completeSettles() (settles []*statement) {
 	stateWitnesses := p.collectStateWitnesses()
 	for _, found := range p.known {
 		order := undecided[found.OrderID]
-		if !found.Kind.IsStatement() || order == nil {
+		// An open order may get its transit digests only from a relay of this plan.
+		if !found.Kind.IsStatement() || order == nil && (!found.isOpen || !p.retired.Contains(found.Order.Header.Destination)) {
 			continue
 		}
 		key, settle := settlement{found.OrderID, found.Order.Header.Destination}, buildSettle(found, p.states)
-		if p.hasProvenOutput(settle) || p.isSettledAtSource(found.OrderID, order) {
+		if order != nil && (p.hasProvenOutput(settle) || p.isSettledAtSource(found.OrderID, order)) {
 			witnesses[key] = []witness{{isInferred: true}}
 		} else if settle != nil {
 			witnesses[key] = append(witnesses[key], settle.selectOutputWitnesses(stateWitnesses)...)

@@ -6,13 +6,11 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
-	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// This file finds the preimages that an issuer has pruned: in claims, in the sources' sealed exports and in other archives.
+// This file finds the preimages that an issuer has pruned and does not keep in its state: in claims, in the sources' sealed exports and in other archives.
 
 func (s *archiveScan) isPruned() bool { return s.heights.After > 0 }
 
@@ -111,7 +109,7 @@ func (s *archiveScan) listSuppliedCandidates() (candidates []candidate) {
 		if export.Order == nil || export.Order.Summary.ComputeID(s.Keyring.Network()) != export.OrderID || !s.retired.Contains(export.Order.Summary.Header.Destination) {
 			continue
 		}
-		source := &statement{Statement: &transition.Statement{Message: message.Message{OrderID: export.OrderID}}, summary: &export.Order.Summary}
+		source := newSummarySource(export.OrderID, &export.Order.Summary)
 		for _, input := range export.Inputs {
 			if input.State.Backing.Contains(s.ledger) {
 				candidates = s.appendInputCandidates(candidates, source, &input.State, input.State.Digest(), input.Position)

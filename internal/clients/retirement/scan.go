@@ -111,7 +111,7 @@ func (s *archiveScan) scanPages(ctx context.Context, pruned label.Set) error {
 	}
 	s.firstTime = reader.time
 	s.captureCheckpoint(reader)
-	return nil
+	return s.fetchRegistrations(ctx)
 }
 
 // detectConcurrentRelay sets s.isOutdated if a relay of another run, possibly an interrupted one, was committed

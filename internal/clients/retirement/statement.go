@@ -38,7 +38,9 @@ type statement struct {
 	requestHeight uint64
 	// isHypothetical means that the statement stands for a SuppliedOrder, and is no evidence.
 	isHypothetical bool
-	summary        *receipt.OrderSummary
+	// isFromRegistration means that an issuer has the statement in its state.
+	isFromRegistration bool
+	summary            *receipt.OrderSummary
 }
 
 // buildStatement returns author's statement of kind about states, which are inputs of order.
@@ -48,6 +50,11 @@ func buildStatement(kind message.Kind, author label.LedgerID, orderID receipt.Or
 	built := &transition.Statement{Author: author, Message: message.Message{Kind: kind, OrderID: orderID, Order: order, States: states, Signatures: signatures}}
 	built.ComputeSteps()
 	return &statement{Statement: built}
+}
+
+// newSummarySource returns the source of a candidate whose order has unknown items.
+func newSummarySource(orderID receipt.OrderID, summary *receipt.OrderSummary) *statement {
+	return &statement{Statement: &transition.Statement{Message: message.Message{OrderID: orderID}}, summary: summary}
 }
 
 func selectStatesAt(controller label.LedgerID, states []receipt.State) []receipt.State {

@@ -34,7 +34,7 @@ type undecidedOrder struct {
 	hasReturn, hasSettle bool
 	// hasRestore means that a source has received a Return.
 	hasRestore bool
-	// exporters holds the sources whose Export an issuer has archived. Channels are FIFO, so it would also have their Restore.
+	// exporters holds the sources whose Export an issuer has archived or registered. Channels are FIFO, so it would also have their Restore.
 	exporters label.Set
 }
 
@@ -62,7 +62,7 @@ func (p *planner) collectUndecidedOrders() map[receipt.OrderID]*undecidedOrder {
 		if order := orders[found.OrderID]; order != nil {
 			order.hasReturn, order.hasSettle = order.hasReturn || found.Kind == message.KindReturn, order.hasSettle || found.isSettlement()
 			order.hasRestore = order.hasRestore || found.Kind == message.KindRestore
-			if found.Kind == message.KindExport && found.isFromChannel() {
+			if found.Kind == message.KindExport && (found.isFromChannel() || found.isFromRegistration) {
 				order.exporters.Add(found.Author)
 			}
 			for index := range found.Order.Items {

@@ -94,12 +94,33 @@ func GetShare(state *receipt.State, issuer label.LedgerID) uint64 {
 func EncodePreimages(preimages []*Preimage) []byte {
 	buffer := codec.AppendCount(nil, len(preimages))
 	for _, preimage := range preimages {
-		buffer = preimage.State.AppendTo(append(buffer, byte(preimage.Form)))
-		if preimage.Form != FormState {
-			buffer = appendPosition(preimage.Order.AppendTo(buffer), preimage.Position)
-		}
+		buffer = preimage.AppendTo(buffer)
 	}
 	return buffer
+}
+
+// AppendTo appends the encoding of p.
+func (p *Preimage) AppendTo(buffer []byte) []byte {
+	buffer = p.State.AppendTo(append(buffer, byte(p.Form)))
+	if p.Form != FormState {
+		buffer = appendPosition(p.Order.AppendTo(buffer), p.Position)
+	}
+	return buffer
+}
+
+func (p *Preimage) decode(reader *codec.Reader) {
+	p.Form = Form(reader.ReadBounded("form", uint64(FormReturned)))
+	reader.Advance(p.State.DecodeAt(reader.Position()))
+	if p.Form != FormState {
+		p.Order = new(receipt.OrderSummary)
+		reader.Advance(p.Order.DecodeAt(reader.Position()))
+		p.Position = readPosition(reader)
+	}
+}
+
+// ParsePreimage decodes a result of Preimage.AppendTo.
+func ParsePreimage(encoded []byte) (Preimage, error) {
+	return codec.ParseWith(encoded, (*Preimage).decode)
 }
 
 func appendPosition(buffer []byte, position receipt.Position) []byte {
@@ -115,14 +136,7 @@ func ParsePreimages(payload []byte) ([]Preimage, error) {
 	reader := codec.NewReader(payload)
 	preimages := make([]Preimage, reader.ReadCount("preimage", MaxPreimages))
 	for index := range preimages {
-		preimage := &preimages[index]
-		preimage.Form = Form(reader.ReadBounded("form", uint64(FormReturned)))
-		reader.Advance(preimage.State.DecodeAt(reader.Position()))
-		if preimage.Form != FormState {
-			preimage.Order = new(receipt.OrderSummary)
-			reader.Advance(preimage.Order.DecodeAt(reader.Position()))
-			preimage.Position = readPosition(&reader)
-		}
+		preimages[index].decode(&reader)
 	}
 	return preimages, reader.Finish()
 }

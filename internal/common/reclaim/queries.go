@@ -25,6 +25,8 @@ const (
 	QueryDigests = "retirement/digests"
 	// QueryExports takes an ExportsQuery and returns a page of encoded SealedExports, sorted by order ID. The last page is empty.
 	QueryExports = "retirement/exports"
+	// QueryRegistrations takes a RegistrationsQuery and returns a page of Registrations, sorted by digest. The last page is empty.
+	QueryRegistrations = "retirement/registrations"
 	// QueryProof takes a ProofQuery and returns a Proof.
 	QueryProof = "retirement/proof"
 	// QueryFirstHeight has no body, and returns the height from which the replica has all blocks.
@@ -44,7 +46,7 @@ type Progress struct {
 	Clocks map[label.LedgerID]receipt.Timestamp `json:"clocks"`
 	// HasParkedExport means that an Export to a retired ledger waits for a statement that may be in transit.
 	HasParkedExport bool `json:"has_parked_export"`
-	// KeepsExports means that the ledger's rules keep a SealedExport at a seal.
+	// KeepsExports means that the ledger's rules keep a SealedExport at a seal, and Registrations.
 	KeepsExports bool `json:"keeps_exports,omitzero"`
 	// EarlierSeals holds the ledgers that it sealed before its rules kept SealedExports.
 	EarlierSeals label.Set `json:"earlier_seals,omitzero"`

@@ -18,7 +18,7 @@ type pinChange struct {
 // OldestNeededHeight returns a lower bound on the heights of the blocks that the
 // archive must keep, or math.MaxUint64. They are the blocks of open orders, and
 // those that prove a received statement: an invalid one, or the one that
-// produced an unconfirmed receipt.
+// produced an unconfirmed receipt, also if that has left.
 func (l *Ledger) OldestNeededHeight() uint64 {
 	oldest := uint64(math.MaxUint64)
 	l.archivePins.Scan(0, func(key, _ []byte) bool {

@@ -134,3 +134,57 @@ func TestParkedChainAppliesInBoundedBlocks(t *testing.T) {
 		t.Errorf("%d steps are parked, expected none and a registered last output", count)
 	}
 }
+
+// submitLargeSplits submits a split of each of states to destination.
+func (n *network) submitLargeSplits(destination label.LedgerID, states []receipt.State) {
+	for index := range states {
+		_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs))
+		n.requireNoError(n.submitRequest(states[index].Controller, request, true))
+	}
+}
+
+func TestPendingOrdersSettleInBoundedBlocks(t *testing.T) {
+	const issuer, source, destination, orderCount = 0, 1, 2, 120
+	n := newBudgetedNetwork(t, 3)
+	n.settleOrder(destination, n.issueStates(issuer, 1)) // An issuer sends ConfirmExports only to a ledger that has announced its rules.
+	states := n.settleOrder(source, n.issueStates(issuer, orderCount))
+	counts := n.countEvents()
+	n.submitLargeSplits(destination, states)
+	n.blocked[route{issuer, destination}] = true
+	n.deliverMessages()
+	n.advanceTime(0, label.Set{}, n.deliverMessages)
+	clear(n.blocked)
+	n.deliverMessages()
+	n.advanceTime(0, label.Set{}, n.deliverMessages)
+	if counts[message.EventSettled] != orderCount {
+		t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
+	}
+}
+
+func TestRestoresAreSentInBoundedBlocks(t *testing.T) {
+	const issuerCount, source, destination, orderCount = 8, 8, 9, 40
+	n := newBudgetedNetwork(t, destination+1)
+	var states []receipt.State
+	for range orderCount {
+		var parts []receipt.State
+		for issuer := range label.NewRangeSet(issuerCount).All() {
+			parts = append(parts, n.issueStates(issuer, 1)...)
+		}
+		states = append(states, n.settleOrder(source, parts, receipt.NewMerge(parts, parts[0].Owner))...)
+	}
+	counts := n.countEvents()
+	n.submitLargeSplits(destination, states)
+	for _, delayed := range []route{{source, destination}, {destination, source}, {}} {
+		n.blocked = map[route]bool{delayed: true}
+		n.deliverMessages()
+		n.advanceTime(61*time.Second, label.Set{}, n.deliverMessages)
+	}
+	if counts[message.EventRestored] != orderCount || counts[message.EventDisputed] > 0 {
+		t.Errorf("event counts are %v, expected %d restorations and no dispute", counts, orderCount)
+	}
+	for _, state := range states {
+		if view := n.nodes[source].ReadReceipt(state.ID); !view.Confirmed || !n.nodes[0].IsRegistered(view.State.Digest()) {
+			t.Fatalf("an input is %+v, expected it to be confirmed and registered", view)
+		}
+	}
+}

@@ -17,6 +17,7 @@ func (m *preparedMessage) isAwaitedBy(holder *record) bool {
 // handleConfirm applies a Confirm to its receipt. If it overtook the Return or
 // Export that it refers to, it is kept for that message.
 func (l *Ledger) handleConfirm(confirm *preparedMessage) {
+	l.confirmAncestors(confirm)
 	holder := &l.record
 	isForRecord := l.findRecord(confirm.ReceiptID, holder, func(candidate *record) bool {
 		return confirm.isAwaitedBy(candidate) || candidate.isOutgoingUnder(&confirm.OrderID) && confirm.Transit == computeReturnedDigest(candidate)

@@ -45,3 +45,6 @@ func (l *Ledger) CountHeldExports() int { return l.heldExports.Len() }
 
 // ExhaustBudget simulates the work that the last timers of a committed or reverted block leave counted.
 func (l *Ledger) ExhaustBudget() { l.chargeWork(maxPhaseWorkBytes) }
+
+// CountAwaitedConfirms returns the number of ancestors and pins of exported receipts.
+func (l *Ledger) CountAwaitedConfirms() int { return l.ancestors.Len() + l.exportedPins.Len() }

@@ -38,18 +38,35 @@ func (l *Ledger) returnHeldExport(held heldReturn) {
 		l.deferStatement(held.source, timerHeldReturn, held.encode())
 		return
 	}
+	key := makeHeldExportKey(&held.orderID, held.source)
+	if value, found := l.unsentReturns.Get(key[:]); found { // After retryHeldReturns, another timer may have sent some.
+		held.receivers = decodeHeldReturn(value).receivers
+	}
 	if held.receivers.IsEmpty() || held.receivers.Contains(held.source) || held.receivers.Intersects(l.knownLedgers) {
 		held.receivers = l.sendHeldReturns(&held)
 	}
 	switch {
 	case held.receivers.Intersects(l.knownLedgers):
+		l.unsentReturns.Put(key[:], held.encode())
 		l.deferStatement(held.source, timerHeldReturn, held.encode())
 	case held.receivers.IsEmpty() || held.retryCount == maxReturnRetries || l.faulty.Contains(held.source):
-		l.heldExports.Delete(makeHeldExportKey(&held.orderID, held.source)[:])
+		l.heldExports.Delete(key[:])
+		l.unsentReturns.Delete(key[:])
 	default:
 		due := l.block.Time.Add(deadlineResolution << held.retryCount)
 		held.retryCount++
+		l.unsentReturns.Put(key[:], held.encode())
 		l.deadlines.addTimer(due, timerHeldReturn, held.encode())
+	}
+}
+
+// retryHeldReturns queues the Returns that wait for the admitted issuers, so that no Sealed overtakes them.
+func (l *Ledger) retryHeldReturns(admitted label.Set) {
+	for _, key := range selectKeys(l.unsentReturns, func(value []byte) bool { return decodeHeldReturn(value).receivers.Intersects(admitted) }) {
+		if value, found := l.unsentReturns.Get(key); found {
+			held := decodeHeldReturn(value)
+			l.deferStatement(held.source, timerHeldReturn, held.encode())
+		}
 	}
 }
 

@@ -10,6 +10,8 @@ const (
 	receiptMemoryBytes = 320
 	// registryMemoryBytes estimates the memory per registered digest, with its index.
 	registryMemoryBytes = 64
+	// preimageMemoryBytes estimates the memory per kept preimage, with its index.
+	preimageMemoryBytes = 160
 	// memoryReserveDivisor gives the part of the memory that is reserved for the orders in progress.
 	memoryReserveDivisor = 8
 	// receiptSampleCount estimates an issuer's fraction of the receipts within about 3 percentage points.
@@ -73,7 +75,7 @@ func (l *Ledger) sampleReceiptBytes(sampleOffset uint64) (issuerBytes [label.Max
 // ListLimitedIssuers returns the other ledgers whose receipts take more than stays free, apart from a reserve for the
 // orders in progress. It returns all ledgers, this one included, once the receipts and the registry reach that reserve.
 func (l *Ledger) ListLimitedIssuers(memoryBytes int64, sampleOffset uint64) (limited label.Set) {
-	limitBytes := memoryBytes - memoryBytes/memoryReserveDivisor - int64(l.registry.Len())*registryMemoryBytes
+	limitBytes := memoryBytes - memoryBytes/memoryReserveDivisor - int64(l.registry.Len())*registryMemoryBytes - int64(l.preimages.Len())*preimageMemoryBytes
 	if !l.mayExceedMemory(limitBytes / 2) {
 		return limited
 	}

@@ -94,6 +94,7 @@ type Ledger struct {
 	pending         pendingOrder
 	exportedDigests []consumedDigest
 	outputPreparer  outputPreparer
+	preimageEncoder preimageEncoder
 	received        preparedMessage
 	order           message.Request
 }
@@ -169,7 +170,7 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 				if summary.kind.IsStatement() {
 					l.recordInvalidStatement(batch.Sender, len(batch.Encoded[index]))
 				}
-			case summary.needsDecoding():
+			case summary.needsDecoding() || summary.isForIssuer && l.rulesVersion >= rulesVersion3: // A summary has no preimages.
 				l.handleMessage(l.reloadMessage(batch, index), batch.SenderHeight)
 			default:
 				l.handleSummary(batch, index)

@@ -67,6 +67,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 		fault, _ := l.FindFault(accused)
 		l.forwardFault(&fault, l.knownLedgers.Subtract(previousLedgers))
 	}
+	l.retryHeldReturns(l.knownLedgers.Subtract(previousLedgers))
 	l.sendSealed(l.retired, l.knownLedgers.Subtract(previousLedgers))
 }
 

@@ -70,8 +70,15 @@ func (l *Ledger) loadParkedStep(key StepKey) bool {
 	return found
 }
 
+// flagHasPreimages shares the byte of isAwaited in a parked step.
+const flagHasPreimages = 2
+
 func (s *registryStep) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, byte(s.kind), byte(s.author), byte(s.holder)), s.isAwaited)
+	if len(s.preimages) > 0 {
+		buffer[len(buffer)-1] |= flagHasPreimages
+		buffer = codec.AppendBytes(buffer, s.preimages)
+	}
 	buffer = appendTime(appendTime(append(buffer, s.orderID[:]...), s.receivedAt), s.sentAt)
 	buffer = codec.AppendCount(binary.AppendUvarint(buffer, s.height), len(s.consumed))
 	for index := range s.consumed {
@@ -92,7 +99,11 @@ func (s *registryStep) appendTo(buffer []byte) []byte {
 func (s *registryStep) decode(value []byte) {
 	reader := codec.NewReader(value)
 	s.kind, s.author, s.holder = message.Kind(reader.ReadUint8()), label.LedgerID(reader.ReadUint8()), label.LedgerID(reader.ReadUint8())
-	s.isAwaited = reader.ReadBool()
+	flags := reader.ReadUint8()
+	s.isAwaited, s.preimages = flags&^flagHasPreimages != 0, s.preimages[:0]
+	if flags&flagHasPreimages != 0 {
+		s.preimages = append(s.preimages, reader.ReadBytes()...)
+	}
 	reader.ReadInto(s.orderID[:])
 	s.receivedAt, s.sentAt, s.height = readTime(&reader), readTime(&reader), reader.ReadUvarint()
 	s.consumed, s.produced, s.receiptIDs = s.consumed[:0], s.produced[:0], s.receiptIDs[:0]

@@ -75,6 +75,9 @@ func (l *Ledger) maybeConfirmPendingOrder(orderID *receipt.OrderID, group inputG
 	if pending.labelLedgers.Intersects(l.faulty.Union(l.disputed)) {
 		return false // checkExport may now have another result.
 	}
+	if l.isOverBudget() {
+		return false // As a waiting order, it can be deferred.
+	}
 	waiting := waitingOrder{sources: label.NewSet(group.source), firstHeight: pending.firstHeight, confirmedBy: confirmedBy}
 	isSettled, _ := l.maybeSettleOrder(orderID, pending.decodePlan(), &waiting)
 	if isSettled {

@@ -55,7 +55,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"pending_order_ignores_count", "prepared_settle_lies", different, "pending_record.go", "slices.Contains(p.plan.groups, group)", "!slices.Equal(p.plan.groups, nil)"},
 		{"early_confirm_ignores_count", "prepared_settle_lies", different, "export_confirmation.go", "+1:], g.inputCount)", "+1:], 0)"},
 		{"any_ledger_applies_prepared_settle", "prepared_settle_lies", different, "prepared_settle.go", " || label.LedgerID(value[0]) != author", ""},
-		{"relayed_settle_applies_twice", "prepared_settle_lies", different, "prepared_settle.go", "isUnconsumed = l.registry", "_ = l.registry"},
+		{"relayed_settle_applies_twice", "prepared_settle_lies", different, "prepared_settle.go", "isUnconsumed = l.unregister", "_ = l.unregister"},
 		{"expansion_confirms_nothing", "prepared_settle_fast_destination", different, "prepared_settle.go", "Kind: message.KindConfirm,", "Kind: message.KindTick,"},
 		{"pending_order_ignores_faults", "prepared_settle_lies", different, "pending_order.go", "l.faulty.Union(l.disputed)", "l.disputed"},
 		{"pending_order_expires_late", "prepared_settle", different, "pending_order.go", " || l.isNearDeadline(&orderID)", ""},

@@ -89,11 +89,14 @@ func (l *Ledger) applyPreparedSettle(author label.LedgerID, orderID *receipt.Ord
 		// The outputs of a split are adjacent.
 		if value[expandedFlagOffset] != 0 && transit != *output.getTransit() {
 			transit = *output.getTransit()
-			isUnconsumed = l.registry.Delete(transit[:])
+			isUnconsumed = l.unregisterDigest(transit[:])
 			l.deleteRelayedStep(makeStepKey(message.KindSettle, &transit))
 		}
 		if isUnconsumed {
+			l.preimages.Delete(output.getTransit()[:])
 			l.registerDigest(output.getDigest())
+		} else {
+			l.maybeDeletePreimage(output.getDigest())
 		}
 	}
 	l.preparedSettles.Delete(orderID[:])
@@ -121,7 +124,10 @@ func (l *Ledger) expandPreparedSettle(orderID *receipt.OrderID) {
 // discardPreparedSettle is expandPreparedSettle if no SettleNotice can follow: after a Settle
 // or Return on the destination's channel, or after a retirement.
 func (l *Ledger) discardPreparedSettle(orderID *receipt.OrderID) {
-	if hasKey(l.preparedSettles, orderID[:]) {
+	if value, found := l.preparedSettles.Get(orderID[:]); found {
+		for output := range preparedOutputs(value[preparedPrefixSize:]).iterateOutputs {
+			l.maybeDeletePreimage(output.getDigest())
+		}
 		l.expandPreparedSettle(orderID)
 		l.preparedSettles.Delete(orderID[:])
 	}

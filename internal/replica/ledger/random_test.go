@@ -27,6 +27,8 @@ const scheduleStepCount = 250
 // schedule runs random orders, lies, relays, deliveries and delays.
 type schedule struct {
 	*network
+	firstRulesVersion uint8
+
 	random *rand.Rand
 	liars  []label.LedgerID
 	orders []*scriptOrder
@@ -88,7 +90,7 @@ func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
 
 // newScheduleWithPolicy gives require_confirmed to one in confirmedPeriod ledgers.
 func newScheduleWithPolicy(t *testing.T, seed uint64, rulesVersion uint8, confirmedPeriod int) *schedule {
-	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}}
+	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}, firstRulesVersion: rulesVersion}
 	policies := make([]proof.Policies, 4+s.random.IntN(2))
 	for index := range policies {
 		policies[index] = proof.Policies{ManualEndorsement: s.drawOneIn(4), RequireConfirmed: s.drawOneIn(confirmedPeriod)}
@@ -327,6 +329,12 @@ func (s *schedule) checkConservation() {
 		}
 		if height := issuer.OldestNeededHeight(); height != math.MaxUint64 {
 			s.t.Errorf("ledger %d still needs the block at height %d", id, height)
+		}
+		if count := issuer.CountAwaitedConfirms(); count > 0 {
+			s.t.Errorf("ledger %d has records that await a Confirm: %d", id, count)
+		}
+		if s.firstRulesVersion >= 3 {
+			s.checkPreimages(label.LedgerID(id))
 		}
 		expected := ledger.RecordCounts{Receipts: counts.Receipts, Tombstones: counts.Tombstones, RegisteredDigests: digestCounts[id]}
 		if counts != expected || issuer.NextTimer() != receipt.Never {

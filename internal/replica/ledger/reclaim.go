@@ -42,7 +42,7 @@ func (l *Ledger) handleReclaim(id receipt.OrderID, preimages []preparedPreimage)
 			continue
 		}
 		l.discardPreparedSettle(&preimage.orderID)
-		l.registry.Delete(preimage.digest[:])
+		l.unregisterDigest(preimage.digest[:])
 		l.registry.Put(new(preimage.replacement.Digest())[:], nil)
 		created.setState(&preimage.replacement)
 		l.storeRecord(&created)

@@ -19,6 +19,8 @@ type registryStep struct {
 	orderID        receipt.OrderID
 	consumed       []consumedDigest
 	produced       []receipt.Digest
+	// preimages is empty, or has a length-prefixed record of that table for each of produced.
+	preimages []byte
 	// receiptIDs are the IDs under which the holder gets a Confirm or Dispute.
 	receiptIDs []receipt.ID
 	// isAwaited means that the destination waits for the Confirm.
@@ -110,10 +112,12 @@ func (l *Ledger) registerStatement(statement *preparedMessage) {
 	}
 	isPrepared := l.maybePrepareStatement(statement)
 	if isPrepared {
+		l.storePreparedPreimages(statement)
 		return
 	}
+	l.preimageEncoder.beginStatement()
 	for index := range statement.Steps {
-		if l.selectStep(statement, &statement.Steps[index]) {
+		if l.selectStepWithPreimages(statement, &statement.Steps[index]) {
 			l.registerStep()
 		}
 	}
@@ -143,8 +147,9 @@ func (l *Ledger) handleRelay(id receipt.OrderID, request *requestBody) {
 		default:
 			l.expandPreparedSettle(&statement.OrderID)
 		}
+		l.preimageEncoder.beginStatement()
 		for index := range statement.Steps {
-			if l.selectStep(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
+			if l.selectStepWithPreimages(statement, &statement.Steps[index]) && l.applyStep(&l.step) == nil {
 				l.recordRelayedStep(l.step.makeKey(), statement.Author)
 				l.retryReadySteps()
 			}
@@ -186,7 +191,7 @@ func (l *Ledger) hashOwnOutputs(s *settlement) {
 func (l *Ledger) registerOwnSettlement(s *settlement) {
 	for index := range s.transits {
 		if transit := &s.transits[index]; transit.issuers.Contains(l.id) {
-			l.registry.Delete(transit.digest[:])
+			l.unregisterDigest(transit.digest[:])
 		}
 	}
 	l.registerDigests(s.ownDigests)
@@ -201,6 +206,7 @@ func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
 		return missing
 	}
 	l.registerDigests(step.produced)
+	l.storeStepPreimages(step)
 	if step.kind == message.KindExport {
 		l.secondSpends.recordExport(&step.consumed[0].state, l.registry.Len())
 	}
@@ -223,6 +229,7 @@ func (l *Ledger) consumeDigests(consumed []consumedDigest) (missing *consumedDig
 		if !wasRegistered {
 			return &consumed[0] // the others were found above
 		}
+		l.preimages.Delete(consumed[index].digest[:])
 	}
 	return nil
 }
@@ -246,6 +253,14 @@ func (l *Ledger) registerDigests(digests []receipt.Digest) {
 func (l *Ledger) registerDigest(digest *receipt.Digest) {
 	l.registry.Put(digest[:], nil)
 	l.readySteps = l.stepWaiters.takeValues(l.readySteps, *digest)
+}
+
+func (l *Ledger) unregisterDigest(digest []byte) (wasRegistered bool) {
+	wasRegistered = l.registry.Delete(digest)
+	if wasRegistered {
+		l.preimages.Delete(digest)
+	}
+	return wasRegistered
 }
 
 func (l *Ledger) notifyHolder(step *registryStep, kind message.Kind, transit receipt.Digest, urgent bool) {

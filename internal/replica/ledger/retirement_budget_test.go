@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -100,5 +101,30 @@ func TestOwnSealFollowsDeferredReturns(t *testing.T) {
 			t.Errorf("seals are %v, expected the ledger's own to be present: %t", seals, expected)
 		}
 		c.advanceTime(0, label.Set{}, func() {})
+	}
+}
+
+func TestSealedFollowsAReturnToAnAdmittedIssuer(t *testing.T) {
+	n := newNetwork(t, make([]proof.Policies, 3), label.Set{}, 0)
+	n.archives = map[label.LedgerID][]archivedBlock{}
+	manifest := newManifest(make([]proof.Policies, 4))
+	n.addLedger(manifest, true, 0)
+	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerC, 1)[0]}
+	updateManifest := func(id label.LedgerID) {
+		_, err := c.SubmitRequest(t.Context(), id, message.RequestUpdateManifest, manifest.Encode())
+		c.requireNoError(err)
+	}
+	updateManifest(ledgerF)
+	c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	c.transferReceipt(&c.ofAlice, ledgerB, bob)
+	c.advanceTime(10*time.Second, label.Set{}, c.deliverMessages)
+	updateManifest(ledgerB)
+	c.submitRetirementOfF(ledgerB)
+	if count := c.countMessagesBeforeSealed(route{ledgerB, ledgerC}, message.KindReturn); count != 1 {
+		t.Errorf("%d Returns precede Sealed, expected 1", count)
+	}
+	c.advanceTime(time.Minute, label.Set{}, c.deliverMessages)
+	if parkedCount, heldCount := c.nodes[ledgerC].CountRecords().ParkedSteps, c.nodes[ledgerB].CountHeldExports(); parkedCount+heldCount > 0 {
+		t.Errorf("%d steps are parked and %d Exports are held, expected none", parkedCount, heldCount)
 	}
 }

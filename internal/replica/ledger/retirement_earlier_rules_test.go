@@ -59,12 +59,16 @@ func (n networkWithoutF) scanReceipts(id label.LedgerID) [][]byte {
 
 func (n networkWithoutF) Now() receipt.Timestamp { return n.now }
 
+func newCaseOnRulesVersion2(t *testing.T, id label.LedgerID) *retirementCase {
+	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
+	n.archives, n.nodes[id].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
+	return &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0], ofBob: n.issueStates(ledgerB, 1)[0]}
+}
+
 // newExportOnRulesVersion2 returns a case in which issuer A has one settled export to F and one open one.
 // If isPruned, its archive starts at the open export's order, which it has pinned.
 func newExportOnRulesVersion2(t *testing.T, isPruned bool) *retirementCase {
-	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
-	n.archives, n.nodes[ledgerA].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
-	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0], ofBob: n.issueStates(ledgerB, 1)[0]}
+	c := newCaseOnRulesVersion2(t, ledgerA)
 	c.transferReceipt(&c.ofBob, ledgerA, bob)
 	c.transferReceipt(&c.ofBob, ledgerF, bob)
 	c.blockRoutesFromF(ledgerA)

@@ -8,7 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -126,9 +125,7 @@ func TestRetirementKeepsAResaleAfterARefusalThatItsSourceHasPruned(t *testing.T)
 }
 
 func TestRetirementHoldsAnOrderThatAPrunedSourceSealedUnderEarlierRules(t *testing.T) {
-	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
-	n.archives, n.nodes[ledgerC].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
-	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0]}
+	c := newCaseOnRulesVersion2(t, ledgerC)
 	c.transferReceipt(&c.ofAlice, ledgerC, alice)
 	c.blockRoutesFromF(ledgerA, ledgerC)
 	c.transferReceipt(&c.ofAlice, ledgerF, bob)

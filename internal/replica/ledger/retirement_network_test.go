@@ -89,6 +89,10 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, k
 	switch kind {
 	case reclaim.QueryExports:
 		return answerQuery(body, func(query reclaim.ExportsQuery) [][]byte { return a.nodes[id].ListSealedExports(query, 1) })
+	case reclaim.QueryRegistrations:
+		return answerQuery(body, func(query reclaim.RegistrationsQuery) []reclaim.Registration {
+			return a.nodes[id].ListRegistrations(query, 1)
+		})
 	case auditquery.QuerySettlements:
 		return answerQuery(body, func(orderIDs []receipt.OrderID) []uint64 { return a.findSettlementHeights(id, orderIDs) })
 	case reclaim.QueryProgress:

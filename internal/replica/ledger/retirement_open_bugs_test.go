@@ -3,15 +3,17 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 )
 
-func TestRetirementReturnsAPrunedSaleWithoutAClaim(t *testing.T) {
+func TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim(t *testing.T) {
 	knownbug.ExpectFailure(t, "0 live receipts hold 0 of issuer 0", func(t *testing.T) {
-		c := newRetirementCase(t)
+		c := newCaseOnRulesVersion2(t, ledgerA)
 		c.transferReceipt(&c.ofAlice, ledgerF, bob)
+		c.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
 		c.pruneArchives(ledgerA)
 		_, err := c.retireLedgers(label.NewSet(ledgerF))
 		c.requireNoError(err)
@@ -19,34 +21,27 @@ func TestRetirementReturnsAPrunedSaleWithoutAClaim(t *testing.T) {
 	})
 }
 
-func TestRetirementKeepsAFastSaleAfterAnOrderInsideItsSource(t *testing.T) {
+func TestRetirementKeepsAFastSaleThatIsPrunedDespiteItsPin(t *testing.T) {
 	knownbug.ExpectFailure(t, "confirmed false", func(t *testing.T) {
-		c := newRetirementCase(t)
-		c.transferReceipt(&c.ofAlice, ledgerF, alice)
-		c.blockRoutesFromF(ledgerA)
-		c.transferReceipt(&c.ofAlice, ledgerF, alice)
-		if !c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).Confirmed {
-			t.Fatal("the input of the sale is unconfirmed")
-		}
-		c.transferReceipt(&c.ofAlice, ledgerC, bob)
+		c := newSaleFromF(t)
+		c.pruneArchives(ledgerC)
 		_, err := c.retireLedgers(label.NewSet(ledgerF))
 		c.requireNoError(err)
+		c.deliverMessages()
 		c.requireReceiptAtC()
 	})
 }
 
-func TestRetirementKeepsAFastSaleThatItsDestinationHasPassedOnAndPruned(t *testing.T) {
-	knownbug.ExpectFailure(t, "has reclaimed 1 receipts", func(t *testing.T) {
-		c := newSaleFromF(t)
-		c.transferReceipt(&c.ofAlice, ledgerB, bob)
-		if height := c.nodes[ledgerC].OldestNeededHeight(); height > c.nodes[ledgerC].height {
-			c.pruneArchives(ledgerC)
-		}
-		report, err := c.retireLedgers(label.NewSet(ledgerF))
+func TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers(t *testing.T) {
+	knownbug.ExpectFailure(t, "the metal of issuer 0 has owner 01", func(t *testing.T) {
+		c := newRetirementCase(t)
+		c.transferReceipt(&c.ofAlice, ledgerF, alice)
+		c.blockRoutesFromF(ledgerA)
+		c.blocked[route{ledgerC, ledgerA}] = true
+		c.transferReceipt(&c.ofAlice, ledgerC, bob)
+		_, err := c.retireLedgers(label.NewSet(ledgerF, ledgerC))
 		c.requireNoError(err)
-		if report.ReclaimedCount > 0 {
-			t.Errorf("the run has reclaimed %d receipts, expected none", report.ReclaimedCount)
-		}
+		c.requireOwner(ledgerA, bob)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 func (c *retirementCase) pruneArchives(ledgers ...label.LedgerID) {
@@ -40,17 +39,15 @@ func TestRetirementReturnsOutgoingReceiptsThatEveryArchiveHasPruned(t *testing.T
 }
 
 func TestRetirementReturnsAPrunedReceiptThatEarlierRulesExported(t *testing.T) {
-	n := newNetwork(t, make([]proof.Policies, 4), label.Set{}, 0)
-	n.archives, n.nodes[ledgerA].rulesVersion = map[label.LedgerID][]archivedBlock{}, 2
-	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0]}
+	c := newCaseOnRulesVersion2(t, ledgerA)
 	c.pruneArchives(ledgerA)
 	c.blockRoutesFromF(ledgerA)
 	c.transferReceipt(&c.ofAlice, ledgerF, bob)
-	exportHeight := n.nodes[ledgerA].height
-	n.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
+	exportHeight := c.nodes[ledgerA].height
+	c.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
 	c.retireF()
 	c.requireOwner(ledgerA, alice)
-	if height := n.nodes[ledgerA].OldestNeededHeight(); height > exportHeight {
+	if height := c.nodes[ledgerA].OldestNeededHeight(); height > exportHeight {
 		t.Errorf("oldest needed height is %d, expected at most %d", height, exportHeight)
 	}
 }
@@ -82,8 +79,8 @@ func TestRetirementCompletesASwapThatAnIssuerHasPruned(t *testing.T) {
 	t.Run("with a claim in the second run", func(t *testing.T) {
 		c, swap := newSwapKnownToIssuerA(t)
 		report, err := c.retireLedgers(label.NewSet(ledgerF))
-		if err != nil || report.ReclaimedCount > 0 || len(report.HeldOrders) != 1 {
-			t.Fatalf("report is %+v and error is %v, expected only one held order", report, err)
+		if err != nil || report.ReclaimedCount != 1 || len(report.HeldOrders) != 1 {
+			t.Fatalf("report is %+v and error is %v, expected issuer A's output and one held order", report, err)
 		}
 		c.retireF(swap)
 		c.requireOwner(ledgerB, alice)

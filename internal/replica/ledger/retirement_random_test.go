@@ -22,13 +22,7 @@ import (
 func TestRetirementInRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScheduleWithPolicy(t, seed, ledger.LatestRulesVersion, []int{1, 5}[seed%2])
-			for step := range scheduleStepCount {
-				s.runStep()
-				if step > scheduleStepCount/2 && s.drawOneIn(30) {
-					s.blocked[route{0, s.drawLedger()}] = true
-				}
-			}
+			s := runScheduleWithCuts(t, seed)
 			recorded, trades := s.drawSettlementRecords()
 			s.retireWithInterruptions(label.NewSet(append(s.liars, 0)...), trades)
 			s.deliverMessages()
@@ -40,6 +34,35 @@ func TestRetirementInRandomSchedules(t *testing.T) {
 			if len(s.liars) == 0 {
 				s.checkSettlementsHold(recorded)
 			}
+		})
+	}
+}
+
+func runScheduleWithCuts(t *testing.T, seed uint64) *schedule {
+	s := newScheduleWithPolicy(t, seed, ledger.LatestRulesVersion, []int{1, 5}[seed%2])
+	for step := range scheduleStepCount {
+		s.runStep()
+		if step > scheduleStepCount/2 && s.drawOneIn(30) {
+			s.blocked[route{0, s.drawLedger()}] = true
+		}
+	}
+	return s
+}
+
+// Without archives and claims, the issuers' states alone must return all metal.
+func TestRetirementAfterPruningInRandomSchedules(t *testing.T) {
+	for seed := range *scheduleCount / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := runScheduleWithCuts(t, seed)
+			c := &retirementCase{authorityNetwork: s.newAuthority()}
+			c.undecided = retirement.UndecidedReturn
+			c.pruneArchives(label.NewRangeSet(len(s.nodes)).Members()...)
+			_, err := retirement.EstimateReclaims(t.Context(), c.newConfig(nil), 0)
+			s.requireNoError(err)
+			_, err = c.retireLedgers(label.NewSet(append(s.liars, 0)...))
+			s.requireNoError(err)
+			s.advanceTime(20*time.Minute, label.Set{}, s.deliverMessages)
+			s.requireNoError(soundness.CheckMetalIsLive(s.honest))
 		})
 	}
 }
@@ -128,7 +151,7 @@ func TestPlantedRetirementBugs(t *testing.T) {
 		{"removed_has_only_retired", "TestRetirementLabel", "reclaim.go", "l.knownLedgers.Subtract(label.NewSet(l.id))", "l.retired"},
 		{"decision_waits_for_clock", random, "decision_pruning.go", " && !l.retired.Contains(source)", ""},
 		{"holder_need_not_seal", "TestRetirementWaits", common + "preimage.go", "seals[producer].Contains(holder)", "!seals[producer].IsEmpty()"},
-		{"digest_stays_registered", random, "reclaim.go", "l.registry.Delete(preimage.digest[:])", ""},
+		{"digest_stays_registered", random, "reclaim.go", "l.unregisterDigest(preimage.digest[:])", ""},
 		{"own_exports_are_missed", random, command + "reader.go", "a.awaitInputs(&record)", ""},
 		{"concurrent_relay", "TestRetirementRescans", command + "scan.go", "return record.IsAuthorized", "return false"},
 		{"old_settle_is_missed", "TestRetirementCompletes", command + "scan.go", "max(s.droppedHeight, highestHeight, found.requestHeight)", "min(0, highestHeight)"},

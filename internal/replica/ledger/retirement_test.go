@@ -346,7 +346,7 @@ func TestRetirementSplitsAMergedReceipt(t *testing.T) {
 }
 
 func TestRetirementTakesPrunedStateFromAProvenTrade(t *testing.T) {
-	c := newRetirementCase(t)
+	c := newCaseOnRulesVersion2(t, ledgerA)
 	trade := c.transferReceipt(&c.ofAlice, ledgerF, bob)
 	c.prunedHeights = map[label.LedgerID]uint64{ledgerA: c.nodes[ledgerA].height}
 	report, err := c.retireLedgers(label.NewSet(ledgerF))

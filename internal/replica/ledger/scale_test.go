@@ -211,6 +211,9 @@ func TestArchiveKeepsTheExportOfAnUnconfirmedReceipt(t *testing.T) {
 	n.requireNoError(n.submitRequest(2, request, true))
 	expectNeeded(true)
 	n.deliverMessages()
+	expectNeeded(true)
+	clear(n.blocked)
+	n.deliverMessages()
 	expectNeeded(false)
 }
 

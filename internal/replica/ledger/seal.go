@@ -127,6 +127,7 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 	for _, key := range selectKeys(l.relayedStepAuthors, namesRetired) {
 		l.relayedStepAuthors.Delete(key)
 	}
+	l.removeRetiredIssuer(retired)
 	l.queueUnconfirmedOrders(0)
 	l.sendSealed(label.NewSet(retired), l.knownLedgers)
 }

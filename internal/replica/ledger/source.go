@@ -41,7 +41,11 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 		return
 	}
 	awaitedIssuers := l.collectAwaitedIssuers(order, l.export.records)
-	if cause := l.checkAwaitedIssuers(awaitedIssuers); cause.reason != message.ReasonNone {
+	cause := l.checkAwaitedIssuers(awaitedIssuers)
+	if cause.reason == message.ReasonNone {
+		cause = l.sendAncestors(&order.Header, l.export.records)
+	}
+	if cause.reason != message.ReasonNone {
 		l.rejectOrder(orderID, order, cause)
 		return
 	}
@@ -62,6 +66,7 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	l.export.encodedOrder = export.Order.AppendWithStates(l.export.encodedOrder[:0], states)
 	l.sendStatement(destination, export, l.export.encodedOrder, true)
 	export.Labels = nil
+	l.maybeKeepLocalExport(export, issuers)
 	if issuers.Contains(l.id) {
 		l.registerOwnExport(export, prepared)
 		issuers.Remove(l.id)
@@ -88,6 +93,7 @@ func (l *Ledger) selectSignatures(signatures []message.OwnerSignature, states []
 
 // recordExport opens and decides the order of inputs.
 func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
+	l.keepInputPins(inputs)
 	l.openExport(orderID, destination, items, inputs)
 	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
@@ -101,7 +107,7 @@ func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.Ledger
 // registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
 func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedRequest) {
 	header, state := &export.Order.Header, &export.States[0]
-	if export.Order.IsSingleTransfer() {
+	if export.Order.IsSingleTransfer() && (l.rulesVersion < rulesVersion3 || header.Destination == l.id) {
 		steps := []transition.Step{{Item: &export.Order.Items[0], States: export.States, Produced: request.firstStepDigests[1:]}}
 		l.registerSingleTransfer(l.id, request.ID, &messageSummary{
 			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
@@ -239,8 +245,16 @@ func (l *Ledger) handleSettle(destination label.LedgerID, orderID receipt.OrderI
 	l.closeExport(orderID, export)
 }
 
-// handleReturn makes the order's OUTGOING inputs ACTIVE again, as new states.
 func (l *Ledger) handleReturn(returned *preparedMessage) {
+	if l.isOverBudget() && returned.Author != l.id && l.findOpenExport(&returned.OrderID, returned.Author) != nil {
+		l.deferReturn(returned)
+	} else {
+		l.restoreInputs(returned, l.block.Height)
+	}
+}
+
+// restoreInputs makes the order's OUTGOING inputs ACTIVE again, as new states.
+func (l *Ledger) restoreInputs(returned *preparedMessage, receivedHeight uint64) {
 	export := l.findOpenExport(&returned.OrderID, returned.Author)
 	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
 	if len(export.getInputs()) != len(returned.Steps)*openInputSize || !returned.Order.IsComplete() {
@@ -263,12 +277,13 @@ func (l *Ledger) handleReturn(returned *preparedMessage) {
 		input.setState(new(receipt.RestoreState(&input.state, input.transit)))
 		input.label.AddEdge(returned.Author, l.id)
 		input.setPendingIssuers(input.state.Backing.Issuers().Subtract(input.outgoing.returnConfirmedBy))
+		l.maybeKeepRefusal(input, returned.OrderID, returned.States[index].Origin)
 	}
 	if len(l.export.records) < len(returned.Steps) {
 		l.indexStatement(returned) // It can be evidence.
 	}
 	if len(l.export.records) > 0 {
-		l.activateRecords(l.export.records, l.block.Height, &message.Event{
+		l.activateRecords(l.export.records, receivedHeight, &message.Event{
 			Kind: message.EventRestored, ID: returned.OrderID, Reason: returned.Reason, Ledger: returned.Author,
 		})
 	}

@@ -34,8 +34,7 @@ func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, 
 	}
 }
 
-// sendPartsToIssuers is sendToIssuers for a basket. selector may have the hashes of its items.
-func (l *Ledger) sendPartsToIssuers(statement message.Message, selector receipt.ItemSelector, issuers label.Set, urgent bool) {
+func groupStatesByItem(statement *message.Message) [][]receipt.State {
 	items := statement.Order.Items
 	itemStates := make([][]receipt.State, len(items))
 	states := statement.States
@@ -48,9 +47,15 @@ func (l *Ledger) sendPartsToIssuers(statement message.Message, selector receipt.
 		}
 		itemStates[index], states = states[:count], states[count:]
 	}
+	return itemStates
+}
+
+// sendPartsToIssuers is sendToIssuers for a basket. selector may have the hashes of its items.
+func (l *Ledger) sendPartsToIssuers(statement message.Message, selector receipt.ItemSelector, issuers label.Set, urgent bool) {
+	itemStates := groupStatesByItem(&statement)
 	selector.Order = &statement.Order.Order
 	part := message.Message{Kind: statement.Kind, Signatures: statement.Signatures, Reason: statement.Reason}
-	indexes := make([]int, 0, len(items))
+	indexes := make([]int, 0, len(itemStates))
 	part.States = make([]receipt.State, 0, len(statement.States))
 	for issuer := range issuers.All() {
 		indexes, part.States = indexes[:0], part.States[:0]

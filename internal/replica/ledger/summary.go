@@ -51,7 +51,7 @@ func (l *Ledger) indexTransfer(orderID *receipt.OrderID, receiptID *receipt.ID) 
 }
 
 // registerSingleTransfer is registerStatement for the valid Export or Settle of a
-// single transfer of this issuer's backing, which replaces digests[0] by digests[1].
+// single transfer of this issuer's backing, which replaces digests[0] by digests[1]. It keeps no preimage.
 func (l *Ledger) registerSingleTransfer(author label.LedgerID, orderID receipt.OrderID, summary *messageSummary, digests *[2]receipt.Digest, outputs preparedOutputs) {
 	if consumesTransit(summary.kind) {
 		l.discardPreparedSettle(&orderID)
@@ -62,6 +62,7 @@ func (l *Ledger) registerSingleTransfer(author label.LedgerID, orderID receipt.O
 	consumed := &step.consumed[0]
 	consumed.digest, consumed.state.ID, consumed.state.Version, consumed.source = digests[0], summary.receiptID, summary.version, summary.source
 	step.produced, step.receiptIDs = append(step.produced[:0], digests[1]), append(step.receiptIDs[:0], summary.receiptID)
+	step.preimages = step.preimages[:0]
 	l.setStepContext(summary.mode, summary.hasSeveralIssuers)
 	isPrepared := l.maybePrepareSettle(step, step.consumed, outputs)
 	if !isPrepared {

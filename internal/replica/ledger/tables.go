@@ -68,7 +68,8 @@ type tables struct {
 
 	orderDecisions decisionStore // by order ID at its destination
 	waitingOrders  *table.Table  // order ID -> waitingOrder
-	heldExports    *table.Table  // order ID, source -> source height, encoded Export
+	heldExports    *table.Table  // order ID, source -> source height, encoded Export; see also deferReturn
+	unsentReturns  *table.Table  // key in heldExports -> heldReturn
 	earlyConfirms  *table.Table  // earlyConfirmKey -> the ledgers that confirmed it
 	blockedOrders  multimap      // open order ID -> waiting orders that need one of its receipt IDs
 
@@ -77,6 +78,7 @@ type tables struct {
 	preparedSettles *table.Table // order ID at an issuer -> see preparedPrefixSize
 
 	registry           *table.Table // unconsumed digest; the digest itself commits to its holder
+	preimages          *table.Table // such a digest, or a prepared one -> see preimagePrefixSize
 	totals             *table.Table // hash of a kind -> IssuerTotal
 	parkedSteps        *table.Table // StepKey -> registryStep
 	stepWaiters        multimap     // missing digest -> keys of the parked steps
@@ -96,6 +98,9 @@ type tables struct {
 	sealSenders *table.Table // ledger -> the ledgers that have sent Sealed for it
 
 	sealedExports *table.Table // order ID -> reclaim.SealedExport
+
+	ancestors    *table.Table // origin -> ancestor
+	exportedPins *table.Table // start of a transit digest -> its pending issuers, a pinned height
 
 	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
 
@@ -125,10 +130,12 @@ func declareTables(config *Config, store *table.Store) tables {
 		orderDecisions: declareDecisionStore(store, "order_decisions", decisionBytes, decisionBytes),
 		waitingOrders:  store.NewBlobTable("waiting_orders", orderIDSize).SpillAbove(decisionBytes),
 		heldExports:    store.NewBlobTable("held_exports", orderIDSize+1).SpillAbove(parkedBytes),
+		unsentReturns:  store.NewBlobTable("unsent_returns", orderIDSize+1).SpillAbove(parkedBytes),
 		earlyConfirms:  store.NewBlobTable("early_confirms", timeSize+digestSize).SpillAbove(parkedBytes),
 		blockedOrders:  declareMultimap(store, "blocked_orders", orderIDSize, parkedBytes),
 
 		registry:       store.NewTable("registry", digestSize, 0),
+		preimages:      store.NewBlobTable("preimages", digestSize).SpillAbove(decisionBytes),
 		warrants:       declareWarrantTables(store, hotBytes),
 		totals:         store.NewBlobTable("totals", digestSize),
 		parkedSteps:    store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
@@ -144,6 +151,9 @@ func declareTables(config *Config, store *table.Store) tables {
 		sealSenders:        store.NewBlobTable("seal_senders", 1),
 		sealedExports:      store.NewBlobTable("sealed_exports", orderIDSize),
 		relayedStepAuthors: store.NewTable("relayed_step_authors", len(StepKey{}), 1).SpillAbove(parkedBytes),
+
+		ancestors:    store.NewBlobTable("ancestors", originSize).SpillAbove(parkedBytes),
+		exportedPins: store.NewBlobTable("exported_pins", originSize).SpillAbove(parkedBytes),
 
 		archivePins: store.NewTable("archive_pins", 8, 8),
 

@@ -41,6 +41,7 @@ const (
 	timerHeldReturn                         // heldReturn
 	timerReadyStep                          // StepKey
 	timerDeferredStatement                  // author, then the kind and argument of another timer
+	timerDeferredReturn                     // key in heldExports
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -90,6 +91,9 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.returnHeldExport(decodeHeldReturn(argument))
 	case timerDeferredStatement:
 		l.handleDeferredStatement(argument, due)
+	case timerDeferredReturn:
+		l.chargeWork(timerWorkBytes)
+		l.handleDeferredReturn(argument)
 	case timerReadyStep:
 		l.readySteps = append(l.readySteps, argument...)
 		l.retryReadySteps()

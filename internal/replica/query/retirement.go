@@ -24,6 +24,10 @@ func (s *Service) handleSealedExports(_ request, parameters reclaim.ExportsQuery
 	return newJSONResponse(s.config.Ledger.ListSealedExports(parameters, auditquery.PageBytes)), nil
 }
 
+func (s *Service) handleStrandedRegistrations(_ request, parameters reclaim.RegistrationsQuery) (response, error) {
+	return newJSONResponse(s.config.Ledger.ListRegistrations(parameters, auditquery.PageBytes)), nil
+}
+
 func (s *Service) handleFirstHeight(request) (response, error) {
 	height, _ := s.config.Store.FirstHeight()
 	if s.isCopyingHistory() {

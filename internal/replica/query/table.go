@@ -90,9 +90,12 @@ var definitions = map[string]definition{
 	reclaim.QueryProgress:    {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
 	reclaim.QueryDigests:     {roleOperator, costState | costScan, decodeJSON((*Service).handleDigests)},
 	reclaim.QueryExports:     {roleOperator, costState | costScan, decodeJSON((*Service).handleSealedExports)},
-	reclaim.QueryRecords:     {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
-	reclaim.QueryStates:      {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
-	reclaim.QueryProof:       {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},
+
+	reclaim.QueryRegistrations: {roleOperator, costState | costScan, decodeJSON((*Service).handleStrandedRegistrations)},
+
+	reclaim.QueryRecords: {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
+	reclaim.QueryStates:  {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
+	reclaim.QueryProof:   {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},
 }
 
 // getMaxBodyBytes bounds the time in which the event loop decodes a query of kind.

@@ -13,7 +13,9 @@ func TestRequestsPastTheBlockBudgetNeedNoRetry(t *testing.T) {
 	const orderCount, maxDelay = 60, 800 * time.Millisecond
 	runScenario(t, DefaultOptions(1), func(s scenario) {
 		var calls []*Call
-		for _, state := range s.Issue(issuer, orderCount) {
+		states := s.Issue(issuer, orderCount)
+		s.RunFor(2 * time.Second) // Soon after a small request, a block takes only two splits.
+		for _, state := range states {
 			calls = append(calls, s.submitMilligramSplit(state, issuer, receipt.MaxOutputs-1))
 		}
 		delay := s.measure(func() {

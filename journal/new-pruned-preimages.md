@@ -1,0 +1,17 @@
+# A retirement lost the receipts whose records their issuer had pruned
+
+**Found by** a review of the documented limits, and twice by a tester on real replicas. In one case the seal released the source's last record of a settled order. In the
+other, a refused `transfer` had given the receipt a state that no file of its holder showed. The command exited with 0, and `reconcile` was short.
+
+**Cause.** A registry held only digests. Their preimages were only in archives and in the holders' files.
+
+**Fix.** Under rules version 3 an issuer keeps the preimage of each digest that another ledger holds or has produced (`registry_preimages.go`). For an undecided order it also keeps
+the `Export`, so a settlement that only the source has seen can still be relayed. The command lists these records at each issuer that has pruned. Pins would not do: they end at a size limit, and one resting receipt would stop all pruning.
+
+**Cost.** About 160 bytes of memory and snapshot per receipt at another ledger, and about 550 per open order. Past 512 MiB they move to disk. A parked step is up to four times larger. An issuer decodes each
+transfer's statement during execution. With the other new records, `BenchmarkWorkload/standard` rose from 12.3 to 17.9 µs of execution per transfer (two runs each, on a loaded machine). The peak was not timed.
+
+**Open.** A digest that was registered before rules version 3 has no record until its receipt moves. If every archive has pruned it, it still needs the holder's proof. Copying those preimages from the archive at the upgrade was not built.
+`TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim` is expected to fail.
+
+**Tests.** `TestRetirementReturnsAPrunedSaleWithoutAClaim`, `TestRetirementCompletesARefusalThatEveryArchiveHasPruned`, `TestIssuerListsEachPreimageOfManyPages`. Each honest random schedule ends by comparing the records with the live receipts.
