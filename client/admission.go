@@ -33,6 +33,13 @@ func (r *Request) getLimiterRoute() (route tracking.Route, isOrder bool) {
 		issuer = r.InputStates[0].Backing[0].Issuer
 	}
 	route.Ledgers = [...]label.LedgerID{source, r.Order.Header.Destination, issuer}
+	var issuers label.Set
+	for index := range r.InputStates {
+		issuers = issuers.Union(r.InputStates[index].Backing.Issuers())
+	}
+	if sources, _ := r.getRoute(); sources.Len() > 1 || issuers.Len() > 1 {
+		route.SetGroup(sources.Union(issuers))
+	}
 	route.IsLarge = r.Order.InputCount() > largeOrderInputCount
 	route.Lifetime = time.Until(r.Order.Header.Deadline.Time())
 	return route, true

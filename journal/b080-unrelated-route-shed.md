@@ -11,3 +11,8 @@ took over 0.36 s, the waiting ones again counted as a queue. A window now leaves
 **Cost.** Six more counters per order. If an overloaded source or destination makes orders expire, those expiries shed per issuer. Its saved orders still count for all routes.
 
 **Tests.** `TestExpiriesShedOnlyOrdersOfTheirIssuer`, `TestOrdersThatWaitForAnIssuerAreNoQueueAtOtherLedgers`.
+
+## Baskets
+
+A later tester got 600 healthy orders shed behind baskets whose second input's issuer was down, because a route named only the first input. An order with several sources or issuers now uses one of 251 further
+windows in place of the issuer's, by a hash of those ledgers. Two sets can share one. Test: `TestExpiringBasketsDoNotShedOrdersOfTheirFirstInput`.

@@ -11,6 +11,8 @@ import (
 type Route struct {
 	// Ledgers are the source, the destination and the issuer.
 	Ledgers [roleCount]label.LedgerID
+	// group is not 0 if the order has several sources or issuers. It then replaces the issuer.
+	group uint8
 	// IsLarge orders wait in queues of their own at the source.
 	IsLarge bool
 	// Lifetime is the time left until the order's deadline, or 0 if that is unknown.
@@ -20,7 +22,26 @@ type Route struct {
 const (
 	issuerRole = 2
 	roleCount  = 3
+	// groupCount is a prime that leaves few sets of ledgers in one group.
+	groupCount = 251
 )
+
+// SetGroup takes the sources and issuers of an order that has several of either. Any of them can be down,
+// so its wait must not count as a queue at the first issuer.
+func (r *Route) SetGroup(ledgers label.Set) {
+	hash := 0
+	for ledger := range ledgers.All() {
+		hash = (41*hash + int(ledger) + 1) % groupCount
+	}
+	r.group = uint8(hash + 1)
+}
+
+func (r *Route) getWindowIndex(role int) int {
+	if role == issuerRole && r.group != 0 {
+		return label.MaxLedgers + int(r.group) - 1
+	}
+	return int(r.Ledgers[role])
+}
 
 // Limiter sheds a client's new orders before they are sent, so that the unfinished ones do
 // not queue for longer than a given delay. It relies only on the client's own measurements,
@@ -29,8 +50,8 @@ const (
 type Limiter struct {
 	mutex  sync.Mutex
 	limits delayLimits
-	// small and large are by ledger and role.
-	small, large [label.MaxLedgers]*[roleCount]window
+	// small and large are by Route.getWindowIndex and role.
+	small, large [label.MaxLedgers + groupCount]*[roleCount]window
 }
 
 // NewLimiter returns a Limiter that tolerates maxQueueDelay beyond the latency without load.
@@ -58,11 +79,12 @@ func (l *Limiter) getWindows(route Route) (windows [roleCount]*window) {
 	if route.IsLarge {
 		byLedger, minSize = &l.large, minLargeWindowSize
 	}
-	for role, ledger := range route.Ledgers {
-		if byLedger[ledger] == nil {
-			byLedger[ledger] = new([roleCount]window)
+	for role := range roleCount {
+		index := route.getWindowIndex(role)
+		if byLedger[index] == nil {
+			byLedger[index] = new([roleCount]window)
 		}
-		windows[role] = &byLedger[ledger][role]
+		windows[role] = &byLedger[index][role]
 		windows[role].limits, windows[role].minSize = &l.limits, minSize
 	}
 	return windows

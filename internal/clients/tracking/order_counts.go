@@ -44,12 +44,12 @@ func (w *window) adjustCounts(route *Route, windows *[roleCount]*window, admitte
 		if peer == w {
 			continue
 		}
-		ledger := int(route.Ledgers[role])
-		if missingCount := ledger + 1 - len(w.byPeer[role]); missingCount > 0 {
+		index := route.getWindowIndex(role)
+		if missingCount := index + 1 - len(w.byPeer[role]); missingCount > 0 {
 			w.byPeer[role] = append(w.byPeer[role], make([]peerCounts, missingCount)...)
 		}
-		w.byPeer[role][ledger].peer = peer
-		w.byPeer[role][ledger].adjustCount(admittedAt, difference)
+		w.byPeer[role][index].peer = peer
+		w.byPeer[role][index].adjustCount(admittedAt, difference)
 	}
 }
 

@@ -59,7 +59,7 @@ type window struct {
 	limits  *delayLimits
 	minSize int
 	orderCounts
-	// byPeer is by role and ledger.
+	// byPeer is by role and Route.getWindowIndex.
 	byPeer [roleCount][]peerCounts
 	// progressAt is the time of the last outcome other than an expiry, or of an order that found the window empty.
 	progressAt time.Duration
