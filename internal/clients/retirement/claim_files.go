@@ -143,16 +143,43 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 		for _, path := range unapplied.Names {
 			isUnapplied[path] = true
 		}
-		return errors.Join(runErr, c.deleteCopies(func(path, copyPath string) bool { return isUnapplied[path] && path != copyPath }))
+		err := c.deferLedgers(c.listClaimLedgers(isUnapplied))
+		if err == nil {
+			err = c.deleteCopies(func(path, copyPath string) bool { return isUnapplied[path] && path != copyPath })
+		}
+		return errors.Join(runErr, err)
 	}
 	if runErr != nil {
 		return runErr
 	}
-	err := c.deleteCopies(func(string, string) bool { return true })
+	// A ledger is deferred before its claims are deleted, so that an interruption leaves one or the other.
+	err := c.deferLedgers(report.AwaitingClaims)
+	if err == nil {
+		err = c.deleteCopies(func(string, string) bool { return true })
+	}
 	if !report.AwaitingClaims.Contains(c.Ledger) {
 		err = errors.Join(err, durable.CreateDirectory(c.getLedgerDirectory(c.Ledger)))
 	}
-	for ledger := range report.AwaitingClaims.All() {
+	return err
+}
+
+// listClaimLedgers returns the ledgers that have certified the claims with the selected names.
+func (c *ClaimFiles) listClaimLedgers(isSelected map[string]bool) (ledgers label.Set) {
+	for _, trade := range c.Config.ProvenTrades {
+		if isSelected[trade.Name] {
+			ledgers.Add(trade.Request.Order.Header.Destination)
+		}
+	}
+	for _, held := range c.Config.HeldStates {
+		if isSelected[held.Name] {
+			ledgers.Add(held.State.Controller)
+		}
+	}
+	return ledgers
+}
+
+func (c *ClaimFiles) deferLedgers(ledgers label.Set) (err error) {
+	for ledger := range ledgers.All() {
 		err = errors.Join(err, os.RemoveAll(c.getLedgerDirectory(ledger)))
 	}
 	return err

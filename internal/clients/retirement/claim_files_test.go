@@ -53,7 +53,7 @@ func TestRunForAnotherLedgerHasTheClaimsOrDefers(t *testing.T) {
 	}{
 		"after a failure":          {err: client.ErrUnavailable, expectedClaimCount: 1},
 		"in another profile":       {err: client.ErrUnavailable, usesOtherProfile: true, expectedDeferred: label.NewSet(claimLedger)},
-		"after an unapplied claim": {err: &UnappliedClaimsError{Names: []string{claimPath}}},
+		"after an unapplied claim": {err: &UnappliedClaimsError{Names: []string{claimPath}}, expectedDeferred: label.NewSet(claimLedger)},
 		"after a complete run":     {},
 		"while orders are held":    {report: Report{AwaitingClaims: label.NewSet(claimLedger)}, expectedDeferred: label.NewSet(claimLedger)},
 	} {

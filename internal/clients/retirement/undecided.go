@@ -128,6 +128,7 @@ func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) 
 // decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
 func (p *planner) decideUndecidedOrders() {
 	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims = map[*reclaim.Preimage]bool{}, nil, label.Set{}
+	heldIDs, returnedPreimages := map[receipt.ID]bool{}, map[*reclaim.Preimage]bool{}
 	for orderID, order := range p.collectUndecidedOrders() {
 		destination := order.preimages[0].Order.Header.Destination
 		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
@@ -139,12 +140,32 @@ func (p *planner) decideUndecidedOrders() {
 			order.inputCount == 0 && !p.selectUnexplainedSources(orderID, order).IsEmpty())
 		if p.Undecided == UndecidedReturn || p.Undecided == UndecidedAuto && !mayBeSettled {
 			p.report.ReturnedOrders = append(p.report.ReturnedOrders, orderID)
+			for _, preimage := range order.preimages {
+				returnedPreimages[preimage] = true
+			}
 			continue
 		}
 		p.report.HeldOrders = append(p.report.HeldOrders, orderID)
 		p.report.AwaitingClaims.Add(destination)
 		for _, preimage := range order.preimages {
 			p.heldPreimages[preimage] = true
+		}
+		for _, item := range order.items {
+			for _, input := range item.Inputs {
+				heldIDs[input.ID] = true
+			}
+		}
+	}
+	p.holdEarlierDigests(heldIDs, returnedPreimages)
+}
+
+// holdEarlierDigests holds the inputs whose Export an issuer lacks, since a claim applies only as a whole. The inputs of a returned sale stay returned.
+func (p *planner) holdEarlierDigests(heldIDs map[receipt.ID]bool, returnedPreimages map[*reclaim.Preimage]bool) {
+	for issuer := range p.remaining.All() {
+		for _, preimage := range p.scans[issuer].registry {
+			if heldIDs[preimage.State.ID] && !returnedPreimages[preimage] {
+				p.heldPreimages[preimage] = true
+			}
 		}
 	}
 }
