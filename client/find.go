@@ -98,8 +98,17 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 	if err != nil {
 		return nil, answered, err
 	}
-	results = make([]Receipt, len(ids))
-	group, groupContext := errgroup.WithContext(ctx)
+	results, err = c.selectVerifiedRecords(ctx, ids, records, answered)
+	if err != nil {
+		return nil, answered, err
+	}
+	return results, answered, c.addReclaims(ctx, results, answered)
+}
+
+// selectVerifiedRecords calls selectVerifiedRecord for each of ids and its list of records.
+func (c *Client) selectVerifiedRecords(ctx context.Context, ids []receipt.ID, records [][]Receipt, answered label.Set) ([]Receipt, error) {
+	results := make([]Receipt, len(ids))
+	group, groupContext := errgroup.WithContext(withSearchSequence(ctx))
 	group.SetLimit(maxConcurrentSelections)
 	for index, id := range ids {
 		group.Go(func() (err error) {
@@ -108,9 +117,9 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results [
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, answered, err
+		return nil, err
 	}
-	return results, answered, c.addReclaims(ctx, results, answered)
+	return results, nil
 }
 
 // selectVerifiedRecord repeats the search while the selected record conflicts with an
@@ -129,6 +138,9 @@ func (c *Client) selectVerifiedRecord(ctx context.Context, id receipt.ID, record
 			if export == nil {
 				selected.Unavailable = c.keyring.RemainingLedgers().Subtract(answered.Union(label.NewSet(selected.Ledger)))
 				return selected, nil
+			}
+			if ctx.Err() != nil && errorCount == 0 {
+				return Receipt{}, fmt.Errorf("%w: the record of receipt %v at ledger %d was not verified in time: %w", ErrUnavailable, id, selected.Ledger, ctx.Err())
 			}
 			conflict := newExportConflict(&selected, export, answered)
 			if conflict == previous && conflict.hasDestinationAnswered {

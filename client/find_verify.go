@@ -16,6 +16,9 @@ import (
 // Any dishonest ledger can plant a record under a real ID. The functions of this file
 // compare the record that a search has selected with those of the other ledgers.
 
+// maxRegistryQueries bounds the concurrent calls of isRegistered per issuer.
+const maxRegistryQueries = 256
+
 // isOpenExport reports whether record names a destination that has no later one among records.
 func isOpenExport(record *Receipt, records []Receipt) bool {
 	return (record.Status == message.StatusOutgoing || record.Status == message.StatusMoved) &&
@@ -62,6 +65,9 @@ func (c *Client) findConflictingExport(ctx context.Context, selected *Receipt, r
 // its issuers has registered its state. If none can tell, a later version suffices,
 // because a receipt must stay readable while its issuer or its destination is down.
 func (c *Client) mayDescendFromExport(ctx context.Context, selected, export *Receipt, answered label.Set) bool {
+	if isActive(*selected) && isFirstIssuerTombstone(export, &selected.State) && c.isRegistered(ctx, &selected.State, label.NewSet(export.Ledger)) {
+		return true
+	}
 	if !selected.Status.IsLive() || !c.mayHaveEqualBacking(ctx, export, &selected.State) {
 		return false
 	}
@@ -69,6 +75,12 @@ func (c *Client) mayDescendFromExport(ctx context.Context, selected, export *Rec
 		return !answered.Contains(export.MovedTo) && selected.State.Version > export.State.Version
 	}
 	return c.isRegistered(ctx, &selected.State, answered)
+}
+
+// isFirstIssuerTombstone reports whether export is the only record of its ID at the first issuer of state. If that
+// ledger is honest, it registers no forged ID. If not, its archive proves no more than its registry.
+func isFirstIssuerTombstone(export *Receipt, state *receipt.State) bool {
+	return export.Status == message.StatusMoved && export.Slot == receipt.NoSlot && len(state.Backing) > 0 && state.Backing[0].Issuer == export.Ledger
 }
 
 // mayHaveEqualBacking compares the kind and backing of export, unless it is pruned,
@@ -91,9 +103,11 @@ func (c *Client) mayHaveEqualBacking(ctx context.Context, export *Receipt, state
 // matchesFirstState reports whether the ledger of tombstone has one record of its ID, and first held it with
 // the kind and backing of state. Unlike GetLastState, it reads one block however long the history is.
 func (c *Client) matchesFirstState(ctx context.Context, tombstone *Receipt, state *receipt.State) bool {
-	if tombstone.Slot != receipt.NoSlot {
+	slots := &c.getSession(tombstone.Ledger).archiveSlots
+	if tombstone.Slot != receipt.NoSlot || slots.acquireSlot(ctx) != nil {
 		return false
 	}
+	defer slots.releaseSlot()
 	query := api.HistoryQuery{ReceiptIDs: []receipt.ID{state.ID}, FirstOnly: true}
 	events, _, _ := c.readFirstPage(ctx, tombstone.Ledger, query) // After an error, the caller reads the whole history.
 	return slices.ContainsFunc(events, func(event Event) bool {
@@ -105,10 +119,17 @@ func (c *Client) matchesFirstState(ctx context.Context, tombstone *Receipt, stat
 
 // isRegistered reports whether state is in the registry of one of its issuers among answered.
 func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answered label.Set) bool {
-	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	digest := state.Digest()
 	responses := callLedgers(state.Backing.Issuers().Intersect(answered), func(issuer label.LedgerID) ([]byte, error) {
+		slots := &c.getSession(issuer).registrySlots
+		if err := slots.acquireSlot(ctx); err != nil {
+			return nil, err
+		}
+		defer slots.releaseSlot()
+		ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
+		defer cancel()
 		return c.QueryMatching(ctx, issuer, api.QueryRegistration, digest[:])
 	})
 	for range cap(responses) {

@@ -78,14 +78,7 @@ func (l *Locator) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Rece
 	if records == nil || lacksActiveRecord(records) {
 		return l.client.LocateReceipts(ctx, ids...)
 	}
-	for index, id := range ids {
-		selected, err := l.client.selectVerifiedRecord(ctx, id, records[index], answered)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, selected)
-	}
-	return found, nil
+	return l.client.selectVerifiedRecords(ctx, ids, records, answered)
 }
 
 // readRemembered returns nil unless every one of ids is still ACTIVE in its remembered state.

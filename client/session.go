@@ -51,6 +51,8 @@ type session struct {
 	saleSearchSlots     *semaphore.Weighted
 	registrations       registrationQueue
 	pendingReads        pendingReads
+	// These bound the queries by which searches verify their records.
+	archiveSlots, registrySlots searchSemaphore
 
 	mutex     sync.Mutex
 	now       time.Duration  // when the lock was taken
@@ -81,6 +83,7 @@ func newSession(client *Client, ledger label.LedgerID) *session {
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), saleSearchSlots: semaphore.NewWeighted(maxConcurrentSelections), createdAt: time.Since(clockOrigin),
 	}
+	s.archiveSlots.freeCount, s.registrySlots.freeCount = maxConcurrentSelections, maxRegistryQueries
 	for index := range s.streams {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
 	}

@@ -1,0 +1,10 @@
+# A file of baskets did not settle while a former controller was down
+
+- **Found by** an independent test of trade files during outages.
+- **Symptom.** 40,000 receipts had gone from A through B to C, and B was down. Each send of a file of 400 baskets saved 8. The others failed with
+  "no issuer confirms", which was false.
+- **Cause.** The search checked each receipt with one query of A's archive. All trades shared that rate, so all timed out with a part done.
+- **Fix.** If A is the issuer, its registry suffices. Otherwise the archive and registry queries of the oldest search go first, so that finished work
+  becomes settled trades. A search that runs out of time says so.
+- **Result.** The file settles in 4 s. If A is not the issuer, it needs three sends, or one with a longer `timeout` or with `from_ledger`.
+- **Tests.** `TestIssuersOwnExportNeedsNoArchiveQuery`, `TestConcurrentBasketSearchesFinishInTurn`, `TestSearchSemaphoreServesOldestUncanceledSearch`.
