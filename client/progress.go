@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -80,31 +81,44 @@ func (c *progressConn) Close() error {
 
 // newPageContext returns a context that ends after a pageTimeout in which ledger sent too little.
 func (c *Client) newPageContext(ctx context.Context, ledger label.LedgerID) (context.Context, context.CancelFunc) {
+	return c.newProgressContext(ctx, ledger, pageTimeout, tracking.ReplicaSet.HasHonestReplica)
+}
+
+// NewReplicaContext returns a context for a QueryReplica whose answer may be large for the link. It ends after an
+// idleTimeout in which replica sent too little. A lying replica can extend it, so the caller must also ask others.
+func (c *Client) NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc) {
+	return c.newProgressContext(ctx, replica.Ledger, idleTimeout, func(sending tracking.ReplicaSet) bool { return sending.Contains(replica.Index) })
+}
+
+// newProgressContext passes the replicas that sent minPageProgressBytes in each interval to hasProgress, and ends once that returns false.
+func (c *Client) newProgressContext(ctx context.Context, ledger label.LedgerID, interval time.Duration,
+	hasProgress func(sending tracking.ReplicaSet) bool,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, maxPageDuration)
 	if c.checkLedger(ledger) != nil {
 		return ctx, cancel // The call reports that error.
 	}
 	var previousBytes [proof.ReplicaCount]uint64
-	countSendingReplicas := func() (count int) {
+	listSendingReplicas := func() (sending tracking.ReplicaSet) {
 		for index, replica := range c.getSession(ledger).streams {
 			receivedBytes := replica.receivedBytes.Load()
 			if receivedBytes-previousBytes[index] >= minPageProgressBytes {
-				count++
+				sending.Add(replica.id.Index)
 			}
 			previousBytes[index] = receivedBytes
 		}
-		return count
+		return sending
 	}
-	countSendingReplicas()
+	listSendingReplicas()
 	go func() {
 		defer cancel()
 		for {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(pageTimeout):
+			case <-time.After(interval):
 			}
-			if countSendingReplicas() <= proof.MaxFaultyReplicas {
+			if !hasProgress(listSendingReplicas()) {
 				return
 			}
 		}

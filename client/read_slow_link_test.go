@@ -49,6 +49,22 @@ func TestReadOverSlowLinkIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestReplicaContextEndsOnlyIfItsReplicaIsIdle(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 2 * time.Second
+	network, sender := startFakeNetwork(t), proof.ReplicaID{Ledger: sourceLedger}
+	network.connectToLedgers(t)
+	network.setScript(fakeScript{query: func(proof.ReplicaID, *api.Query) []byte { return make([]byte, minPageProgressBytes) }})
+	sending, cancelSending := network.client.NewReplicaContext(newContext(t, hangTimeout), sender, idleTimeout)
+	defer cancelSending()
+	idle, cancelIdle := network.client.NewReplicaContext(t.Context(), proof.ReplicaID{Ledger: sourceLedger, Index: 1}, 2*idleTimeout)
+	defer cancelIdle()
+	for ; idle.Err() == nil; time.Sleep(idleTimeout / 50) {
+		_, err := network.client.QueryReplica(sending, sender, "test", nil)
+		requireNoError(t, err)
+	}
+}
+
 func TestReadBehindFullWindowEndsWithItsContext(t *testing.T) {
 	t.Parallel()
 	network, ids := startFakeNetwork(t), newReceiptIDs(2*message.MaxReceiptIDs)

@@ -115,11 +115,16 @@ func compareViews(first, second [][]byte) (common [][]byte, differing []receipt.
 }
 
 // queryTwoReplicas returns the answers of two replicas that agree on isLastRange.
-// After each failure or disagreement it asks another replica.
+// After each failure or disagreement it asks another replica, and also if the second answer takes much longer than the first.
 func (s *exposureSource) queryTwoReplicas(ctx context.Context, controller label.LedgerID, minHeight uint64, rangeIndex uint32) (first, second rangeAnswer, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	spare, answers := &s.spareReplicas[controller], make(chan rangeAnswer, proof.ReplicaCount)
 	spareIndex, queriedCount := uint8(spare.Load()), uint8(0)
 	queryNextReplica := func() {
+		if queriedCount == proof.ReplicaCount {
+			return
+		}
 		queriedCount++
 		replica := proof.ReplicaID{Ledger: controller, Index: (spareIndex + proof.ReplicaCount - queriedCount) % proof.ReplicaCount}
 		go func() {
@@ -133,16 +138,25 @@ func (s *exposureSource) queryTwoReplicas(ctx context.Context, controller label.
 	queryNextReplica()
 	queryNextReplica()
 	byLastRange := map[bool]rangeAnswer{}
-	for range proof.ReplicaCount {
-		answer := <-answers
+	var overdue <-chan time.Time
+	for startedAt, answerCount := time.Now(), 0; answerCount < proof.ReplicaCount; {
+		var answer rangeAnswer
+		select {
+		case <-overdue:
+			queryNextReplica()
+			continue
+		case answer = <-answers:
+			answerCount++
+		}
 		if answer.err != nil {
 			err = answer.err
 		} else if other, isFound := byLastRange[answer.isLastRange]; isFound {
 			return other, answer, nil
 		} else {
 			byLastRange[answer.isLastRange] = answer
+			overdue = time.Tick(max(queryTimeout, time.Since(startedAt)))
 		}
-		if (answer.err != nil || len(byLastRange) > 1) && queriedCount < proof.ReplicaCount {
+		if answer.err != nil || len(byLastRange) > 1 {
 			queryNextReplica()
 		}
 	}
@@ -150,7 +164,7 @@ func (s *exposureSource) queryTwoReplicas(ctx context.Context, controller label.
 }
 
 func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID, minHeight uint64, rangeIndex uint32) (answer rangeAnswer) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := s.NewReplicaContext(ctx, replica, queryTimeout)
 	defer cancel()
 	scan := auditquery.ReceiptScan{Cursor: uint64(rangeIndex) * auditquery.ScanRangeSize, Ledger: &s.ledger}
 	if s.scansAllReceipts {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
@@ -66,6 +67,11 @@ func (f *fakeLedgers) QueryReplica(_ context.Context, replica proof.ReplicaID, _
 		f.editPage(replica, &page)
 	}
 	return page.Encode(), err
+}
+
+// NewReplicaContext treats every replica as one that keeps sending.
+func (*fakeLedgers) NewReplicaContext(ctx context.Context, _ proof.ReplicaID, _ time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
 }
 
 func (f *fakeLedgers) QueryMatching(_ context.Context, ledger label.LedgerID, _ string, _ []byte) ([]byte, error) {

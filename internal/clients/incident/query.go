@@ -33,6 +33,7 @@ type ledgerClient interface {
 	GetFeedEnd(ctx context.Context, ledgers label.Set) (client.FeedCursor, error)
 	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
 	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
+	NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc)
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 }
 
@@ -52,8 +53,6 @@ func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	for ; ; time.Sleep(overloadDelay) {
 		if answer, err := c.QueryReplica(ctx, replica, kind, body); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
 			return answer, err
@@ -62,6 +61,8 @@ func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, 
 }
 
 func queryJSON[T any](ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (result T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err == nil {
 		err = boundedjson.Unmarshal(answer, &result)
@@ -89,6 +90,13 @@ func queryMatchingJSON[T any](ctx context.Context, c ledgerClient, ledger label.
 
 // QueryPage returns one replica's answer to a query of package auditfeed.
 func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return fetchPage(ctx, c, replica, kind, parameters)
+}
+
+// fetchPage is QueryPage without a timeout of its own.
+func fetchPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err != nil {
 		return auditquery.Page{}, err
@@ -98,7 +106,7 @@ func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kin
 
 // queryReceipts returns a page of scan that makes progress, and has at most one receipt per table slot.
 func queryReceipts(ctx context.Context, c ledgerClient, replica proof.ReplicaID, scan auditquery.ReceiptScan) (auditquery.Page, error) {
-	page, err := QueryPage(ctx, c, replica, auditquery.QueryReceipts, scan)
+	page, err := fetchPage(ctx, c, replica, auditquery.QueryReceipts, scan)
 	if minCursor := scan.Cursor + uint64(max(len(page.Items), 1)); err == nil && !page.IsLast && page.Cursor < minCursor {
 		err = fmt.Errorf("replica %s: cursor is %d, expected at least %d", replica, page.Cursor, minCursor)
 	}

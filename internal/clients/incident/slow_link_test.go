@@ -1,0 +1,45 @@
+package incident
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// slowLedgers sends each page of a replica in the time that transferTimes has for it.
+type slowLedgers struct {
+	fakeLedgers
+	transferTimes [proof.ReplicaCount]time.Duration
+}
+
+func (s *slowLedgers) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+	if !timing.Sleep(ctx, s.transferTimes[replica.Index]) {
+		return nil, ctx.Err()
+	}
+	return s.fakeLedgers.QueryReplica(ctx, replica, kind, body)
+}
+
+func TestScanWaitsForSlowLinkButNotForOneSlowReplica(t *testing.T) {
+	const slow = 3 * queryTimeout
+	for name, transferTimes := range map[string][proof.ReplicaCount]time.Duration{
+		"slow link":        {slow, slow, slow, slow},
+		"one slow replica": {3: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ledgers := &slowLedgers{transferTimes: transferTimes}
+				ledgers.records[issuerLedger] = []message.ReceiptView{newView(1, issuerLedger, message.StatusActive)}
+				source, startedAt, viewCount := &exposureSource{ledgerClient: ledgers}, time.Now(), 0
+				_, err := source.ScanRange(t.Context(), issuerLedger, 1, 0, func(*message.ReceiptView) { viewCount++ })
+				if duration := time.Since(startedAt); err != nil || viewCount != 1 || duration > slow {
+					t.Fatalf("the scan found %d views in %v with error %v, expected 1 within %v", viewCount, duration, err, slow)
+				}
+			})
+		})
+	}
+}
