@@ -20,10 +20,11 @@ func newReceiptIDs(count int) []receipt.ID {
 	return ids
 }
 
-// A full batch takes 2 s, which is twice the timeout of a quorum read without a latency sample.
+// delayPerView makes a full batch take 2 s, twice the timeout of a quorum read without a latency sample.
+const delayPerView = 2 * time.Millisecond
+
 func TestReadOverSlowLinkIsNotRepeated(t *testing.T) {
 	t.Parallel()
-	const delayPerView = 2 * time.Millisecond
 	network, ids := startFakeNetwork(t), newReceiptIDs(2*message.MaxReceiptIDs)
 	var requestedCounts [proof.ReplicaCount]atomic.Int64
 	network.connectToLedgers(t)
@@ -47,6 +48,30 @@ func TestReadOverSlowLinkIsNotRepeated(t *testing.T) {
 			t.Errorf("replica %d was asked for %d views, expected at most %d", index, count, len(ids))
 		}
 	}
+}
+
+func TestFastLiarDoesNotStallReadOverSlowLink(t *testing.T) {
+	t.Parallel()
+	network, ids := startFakeNetwork(t), newReceiptIDs(2*message.MaxReceiptIDs)
+	network.connectToLedgers(t)
+	certifyReads := network.newReadCertifier(0)
+	network.setScript(fakeScript{
+		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			if replica.Index == 1 {
+				return network.newView(id, 1, sourceLedger)
+			}
+			return network.newView(id, 0, sourceLedger)
+		},
+		exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
+			if replica.Index == 1 {
+				return nil
+			}
+			time.Sleep(time.Duration(batch.SizeVT()/len(receipt.ID{})) * delayPerView)
+			return certifyReads(replica, batch, response)
+		},
+	})
+	_, err := network.client.ReadClaims(newContext(t, hangTimeout), sourceLedger, ids...)
+	requireNoError(t, err)
 }
 
 func TestReplicaContextEndsOnlyIfItsReplicaIsIdle(t *testing.T) {
