@@ -6,5 +6,5 @@
 - **Cause.** The search checked each receipt with one query of A's archive. All trades shared that rate, so all timed out with a part done.
 - **Fix.** If A is the issuer, its registry suffices. Otherwise the archive and registry queries of the oldest search go first, so that finished work
   becomes settled trades. A search that runs out of time says so.
-- **Result.** The file settles in 4 s. If A is not the issuer, it needs three sends, or one with a longer `timeout` or with `from_ledger`.
+- **Result.** The file settles in 4 to 11 s. If A is not the issuer, each send with the default `timeout` saves about 200 baskets.
 - **Tests.** `TestIssuersOwnExportNeedsNoArchiveQuery`, `TestConcurrentBasketSearchesFinishInTurn`, `TestSearchSemaphoreServesOldestUncanceledSearch`.
