@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -138,7 +137,9 @@ func (n *fakeNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, ki
 	case time.Now().Before(n.unreachableUntil[ledger]):
 		return nil, client.ErrUnavailable
 	case kind == auditquery.QueryDecisions:
-		return (&proof.Relay{Statements: archive.FindDecisions(decodeParameters[proof.Subject](body), math.MaxInt)}).AppendTo(nil), nil
+		subject := decodeParameters[proof.Subject](body)
+		heights, _ := archive.FindHeights(subject.IndexKey())
+		return (&proof.Relay{Statements: archive.FindDecisions(subject, heights)}).AppendTo(nil), nil
 	case kind == auditquery.QueryMovePage && n.unlisted.Contains(ledger):
 		return new(challenge.MovePage).AppendTo(nil), nil
 	case kind == auditquery.QueryMovePage:

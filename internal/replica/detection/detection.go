@@ -173,8 +173,8 @@ func (d *Detector) FaultyLedgers() label.Set { return d.faulty }
 func (d *Detector) CheckReady() error { return d.gossip.CheckReady(d.loop.Reading()) }
 
 // FindDecisions is resolver.Archive.FindDecisions. It is safe on any thread.
-func (d *Detector) FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof {
-	return d.archive.FindDecisions(subject, maxBlocks)
+func (d *Detector) FindDecisions(subject proof.Subject, heights []uint64) []proof.StatementProof {
+	return d.archive.FindDecisions(subject, heights)
 }
 
 // FindMoves is resolver.Archive.FindMoves. It is safe on any thread.

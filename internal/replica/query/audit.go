@@ -2,7 +2,6 @@ package query
 
 import (
 	"encoding/json"
-	"math"
 	"math/big"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -39,8 +38,8 @@ func (s *Service) handleDecisions(q request, subject proof.Subject) (response, e
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		q.meter.needsOlderBlocks = true
-		_, err := q.meter.FindHeights(subject.IndexKey()) // FindDecisions ignores this error.
-		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, math.MaxInt)}
+		heights, err := q.meter.FindHeights(subject.IndexKey())
+		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, heights)}
 		if len(relay.Statements) == 0 && err != nil {
 			return nil, classifyArchiveError(err)
 		}

@@ -20,7 +20,7 @@ import (
 // emptyEvidence finds no statement.
 type emptyEvidence struct{ Evidence }
 
-func (emptyEvidence) FindDecisions(proof.Subject, int) []proof.StatementProof { return nil }
+func (emptyEvidence) FindDecisions(proof.Subject, []uint64) []proof.StatementProof { return nil }
 
 func (emptyEvidence) FindMoves(challenge.MoveScan) (page challenge.MovePage, err error) {
 	return page, nil

@@ -46,7 +46,7 @@ type Channels interface {
 // Evidence finds other ledgers' statements. Its Find methods are safe on any thread.
 type Evidence interface {
 	FaultyLedgers() label.Set
-	FindDecisions(subject proof.Subject, maxBlocks int) []proof.StatementProof
+	FindDecisions(subject proof.Subject, heights []uint64) []proof.StatementProof
 	FindMoves(scan challenge.MoveScan) (challenge.MovePage, error)
 	FindAnswer(gap challenge.Gap) []byte
 }

@@ -36,8 +36,8 @@ func isForeignClass(class challenge.ConflictClass) bool {
 }
 
 // selectDecisions returns the two smallest different decisions of each class that isSelected accepts,
-// from the latest blockLimit blocks that concern subject. If any evidence fits in a request, theirs does.
-func (a Archive) selectDecisions(subject proof.Subject, blockLimit int, isSelected func(challenge.ConflictClass) bool) []decisionSource {
+// from the blocks at heights. If any evidence fits in a request, theirs does.
+func (a Archive) selectDecisions(subject proof.Subject, heights []uint64, isSelected func(challenge.ConflictClass) bool) []decisionSource {
 	substring := subject.Receipt[:]
 	if subject.IsOrder() {
 		// An order ID starts with the deadline, which a statement's order header also has.
@@ -45,7 +45,7 @@ func (a Archive) selectDecisions(subject proof.Subject, blockLimit int, isSelect
 	}
 	var classes [][]decisionSource
 	classIndexes := map[challenge.ConflictClass]int{}
-	for archived, statement := range a.newSearch(substring).scanStatements(a.listLatestHeights(subject.IndexKey(), blockLimit)...) {
+	for archived, statement := range a.newSearch(substring).scanStatements(heights...) {
 		decision, found := challenge.ExtractDecision(statement, subject)
 		if !found {
 			continue
@@ -83,11 +83,11 @@ func proveDecisions(sources []decisionSource) (statements []proof.StatementProof
 	return statements
 }
 
-// FindDecisions returns statements that decide subject in the latest blockLimit blocks that concern it.
+// FindDecisions returns statements that decide subject in the blocks at heights, which it reorders.
 // No other statement displaces an order's outcomes, or an issuer's Exports of its own metal.
-func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.StatementProof {
+func (a Archive) FindDecisions(subject proof.Subject, heights []uint64) []proof.StatementProof {
 	var foreignCounts [label.MaxLedgers]int
-	return proveDecisions(a.selectDecisions(subject, blockLimit, func(class challenge.ConflictClass) bool {
+	return proveDecisions(a.selectDecisions(subject, sortLatestFirst(heights), func(class challenge.ConflictClass) bool {
 		if !isForeignClass(class) {
 			return true
 		}
@@ -97,7 +97,8 @@ func (a Archive) FindDecisions(subject proof.Subject, blockLimit int) []proof.St
 }
 
 func (a Archive) findClassDecisions(class challenge.ConflictClass, blockLimit int) []proof.StatementProof {
-	return proveDecisions(a.selectDecisions(class.Subject, blockLimit, func(other challenge.ConflictClass) bool { return other == class }))
+	heights := a.listLatestHeights(class.Subject.IndexKey(), blockLimit)
+	return proveDecisions(a.selectDecisions(class.Subject, heights, func(other challenge.ConflictClass) bool { return other == class }))
 }
 
 // findStepClass returns the class of a parked step's statement. Only that statement has the variant of an Export.

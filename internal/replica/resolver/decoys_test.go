@@ -75,7 +75,8 @@ func TestDecisionsIncludeTheExportOfTheAuthorsOwnMetal(t *testing.T) {
 	network, state := newTestNetwork(t), prooftest.NewState(liar, 1)
 	decoys, expected := prooftest.NewDecoyExports(state, issuer, issuer, 2*decoyCount), prooftest.NewTransfer(state, issuer).Export
 	network.sendBatch(slices.Insert(decoys, decoyCount, expected)...)
-	decisions := network.replicas[issuer].archive.FindDecisions(proof.Subject{Receipt: state.ID}, 1)
+	issuerArchive, subject := network.replicas[issuer].archive, proof.Subject{Receipt: state.ID}
+	decisions := issuerArchive.FindDecisions(subject, issuerArchive.listLatestHeights(subject.IndexKey(), 1))
 	if !slices.ContainsFunc(decisions, func(decision proof.StatementProof) bool { return bytes.Equal(decision.Message, expected) }) {
 		t.Errorf("the %d decisions lack the real Export", len(decisions))
 	}

@@ -16,11 +16,11 @@ func (s *Store) SetPruneLimit(height uint64, time int64) {
 	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, true
 }
 
-// SetCompactionPaused keeps all blocks whole while isPaused. It is concurrent.
+// SetCompactionPaused keeps all blocks whole while isPaused. Compaction resumes at the next SetPruneLimit. It is concurrent.
 func (s *Store) SetCompactionPaused(isPaused bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isCompactionPaused, s.mayHaveTask = isPaused, s.mayHaveTask || !isPaused
+	s.isCompactionPaused = isPaused
 }
 
 // SetLeasedHeight protects height and all higher ones for a peer that fetches a
