@@ -7,3 +7,4 @@
   The other blob records of the ledger hold one message or request (at most 7 MiB), one order's inputs (bounded by `labels_too_large`), or a capped list.
 - **Cost.** None for valid orders.
 - **Tests.** `TestPartialExportsOfAnOversizedOrderApply`.
+  Seeds draw it as `partial_exports`, with up to four items. That passes the new limit; 205 items made the seeds need 12 GB.

@@ -11,3 +11,4 @@ statement's record gives way to later ones and pins no block.
 **Not fixed.** An oversized invalid statement itself still gives only an alarm or a dispute (B93).
 
 **Tests.** `TestOversizedEvidenceSuppressesNoAccusation`, `TestLargeInvalidStatementHidesNoLaterOne`, `TestDecoysHideNoEvidence`, `TestDoubleExportBecomesEvidence`.
+Seeds draw it as `oversized_statement`.

@@ -11,3 +11,4 @@ each party of different ones. A statement that still fails is logged and counted
 **Cost.** One more query per replica and author in that case. Replicas of 9fe2ba7 do not answer it.
 
 **Tests.** `TestDoubleExportBecomesEvidence`, `TestArrivalUnderUnknownKeysCausesNoChallenge`.
+Seeds draw a lie after a key change. They cannot withhold that change, because the simulator runs no real auditor.

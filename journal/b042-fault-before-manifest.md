@@ -10,3 +10,4 @@ new manifest. Two ledgers repeat their faults once both have these rules, which 
 **Not changed.** A `Sealed` message is still verified only once. `ledger retire` submits the retirement to every ledger itself.
 
 **Tests.** `TestFaultThatNeedsALaterManifestIsKept`, `TestForwardedAccusationIsVerifiedAgainWithANewManifest`, `TestFaultThatRulesVersion2DroppedIsForwardedAfterTheUpgrade`.
+Dishonest seeds draw it as `fault_before_manifest`.

@@ -41,6 +41,8 @@ type LieContext struct {
 	State   receipt.State
 	// BuildOrder returns a new order of state, which has its owner's valid signature if isAuthorized.
 	BuildOrder func(destination label.LedgerID, state receipt.State, isAuthorized bool) Order
+	// SignItems returns a new confirmed-mode order of items, with the signatures of the owners of states.
+	SignItems func(destination label.LedgerID, states []receipt.State, items ...receipt.Item) Order
 	// Owner owns invented states.
 	Owner receipt.PublicKey
 
@@ -108,7 +110,7 @@ var (
 var Catalog = []LieKind{
 	DoubleSpend, Fork, Theft, SpendAndKeep, SettleAndReturn, InventedState, InventedCopy, VersionGap, Collusion,
 	FalseConfirm, FalseDispute, UnauthorizedNotice, WithheldStatements, EditedLabel, Disclosure, ParkedStepFlood,
-	UnknownIssuers, CompleteLabel, UnrelatedConfirms, DecoyExports, EarlyArrival, ConfirmedVariant,
+	UnknownIssuers, CompleteLabel, UnrelatedConfirms, DecoyExports, EarlyArrival, ConfirmedVariant, PartialExports, OversizedStatement,
 }
 
 // chooseValue returns a random one of candidates, or fixed without c.Random.

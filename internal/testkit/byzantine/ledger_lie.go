@@ -2,7 +2,9 @@ package byzantine
 
 import (
 	"bytes"
+	"compress/flate"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -25,6 +27,8 @@ type Lie struct {
 	Disclose bool
 	// Flood exports Flood.Count invented receipts.
 	Flood Flood
+	// Next is not part of the request. The caller submits it once this lie is committed.
+	Next *Lie
 }
 
 // Forgery is an encoded message.Message and its receivers.
@@ -66,6 +70,7 @@ func (l *Lie) BuildRequest(liar label.LedgerID) (message.Request, error) {
 	for _, forgery := range l.Messages {
 		encoded = codec.AppendBytes(forgery.To.AppendTo(encoded), forgery.Encoded)
 	}
+	encoded = compressLie(encoded)
 	if limit := (message.MaxReceiptIDs - 1) * len(lieMarker); len(encoded) > limit {
 		return message.Request{}, fmt.Errorf("lie has %d bytes, limit is %d", len(encoded), limit)
 	}
@@ -78,6 +83,15 @@ func (l *Lie) BuildRequest(liar label.LedgerID) (message.Request, error) {
 	return request, nil
 }
 
+// compressLie lets a small request carry a message of several MiB.
+func compressLie(encoded []byte) []byte {
+	var compressed bytes.Buffer
+	writer, _ := flate.NewWriter(&compressed, flate.DefaultCompression) // The level is valid, and a Buffer cannot fail.
+	_, _ = writer.Write(encoded)
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
 func extractLie(request *message.Request) (lie Lie, found bool) {
 	if request.Kind != message.RequestRead || request.ReceiptIDs[0] != lieMarker {
 		return lie, false
@@ -86,7 +100,11 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 	for _, id := range request.ReceiptIDs[1:] {
 		encoded.Write(id[:])
 	}
-	reader := codec.NewReader(encoded.Bytes())
+	decompressed, err := io.ReadAll(flate.NewReader(&encoded))
+	if err != nil {
+		return lie, false
+	}
+	reader := codec.NewReader(decompressed)
 	reader.Advance(lie.ForkVictims.DecodeAt(reader.Position()))
 	lie.Disclose = reader.ReadBool()
 	lie.Flood = Flood{label.LedgerID(reader.ReadUint8()), label.LedgerID(reader.ReadUint8()), uint32(reader.ReadUvarint())}
@@ -94,7 +112,7 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 		lie.Policy = new(Policy)
 		lie.Policy.decode(&reader)
 	}
-	lie.Messages = make([]Forgery, reader.ReadCount("forgery", encoded.Len()))
+	lie.Messages = make([]Forgery, reader.ReadCount("forgery", len(decompressed)))
 	for index := range lie.Messages {
 		reader.Advance(lie.Messages[index].To.DecodeAt(reader.Position()))
 		lie.Messages[index].Encoded = reader.ReadBytes()

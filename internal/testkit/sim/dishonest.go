@@ -42,6 +42,8 @@ type dishonestNetwork struct {
 	provedFaulty label.Set
 	// recordedEventCounts is, per ledger, how many events the checker has seen.
 	recordedEventCounts map[label.LedgerID]int
+	// isAuthorityKeyFixed is set if the run submits requests that the first key of the authority signs.
+	isAuthorityKeyFixed bool
 }
 
 func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork {

@@ -21,10 +21,19 @@ func (d *dishonestNetwork) drawMember(ledgers label.Set) label.LedgerID {
 	return drawElement(d.Random, ledgers.Members()...)
 }
 
-// submitRandomLie lies about one of the latest suitable orders, if there is one.
+// submitRandomLie draws from the catalog, and from the scripts that also need an operator or the authority.
 func (d *dishonestNetwork) submitRandomLie() {
-	kind := drawElement(d.Random, byzantine.Catalog...)
 	liar, victim := d.drawMember(d.Dishonest), d.drawMember(d.honest)
+	scripts := []func(liar, victim label.LedgerID){d.lieAfterKeyChange, d.declareBeforeManifest}
+	if index := d.Random.IntN(len(scripts) + len(byzantine.Catalog)); index < len(scripts) {
+		scripts[index](liar, victim)
+	} else {
+		d.submitLieOfKind(byzantine.Catalog[index-len(scripts)], liar, victim)
+	}
+}
+
+// submitLieOfKind lies about one of the latest suitable orders, if there is one.
+func (d *dishonestNetwork) submitLieOfKind(kind byzantine.LieKind, liar, victim label.LedgerID) {
 	var earlier *knownOrder
 	for _, order := range d.orders {
 		if order.hasRole(liar, kind.Role) && (earlier == nil || d.drawOneIn(2)) {
@@ -39,7 +48,7 @@ func (d *dishonestNetwork) submitRandomLie() {
 	parameters := &byzantine.LieContext{
 		Liar: liar, Colluder: d.Dishonest.Members()[d.Dishonest.Len()-1] - liar, Victim: victim,
 		Earlier: earlier.convertForLie(), State: earlier.states[0], BuildOrder: d.drawForgedOrder, Owner: Owner(0),
-		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random,
+		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random, SignItems: d.signForgedItems,
 	}
 	if kind.Role == byzantine.DestinationRole {
 		parameters.State = d.computeOutput(earlier)
@@ -55,12 +64,22 @@ func (d *dishonestNetwork) drawForgedOrder(destination label.LedgerID, state rec
 	return order.convertForLie()
 }
 
+func (d *dishonestNetwork) signForgedItems(destination label.LedgerID, states []receipt.State, items ...receipt.Item) byzantine.Order {
+	order := d.createOrder(destination, states, items...)
+	order.request.Order.Header.Mode = receipt.ModeConfirmed
+	return d.signOrder(order).convertForLie()
+}
+
 func (d *dishonestNetwork) submitLie(liar label.LedgerID, lie byzantine.Lie) *Call {
 	request, err := lie.BuildRequest(liar)
 	if err != nil {
 		d.Failf("build a lie: %v", err)
 	}
-	return d.Client.Submit(request, nil)
+	call := d.Client.Submit(request, nil)
+	if lie.Next != nil {
+		call.OnDone = func() { d.submitLie(liar, *lie.Next) }
+	}
+	return call
 }
 
 func (d *dishonestNetwork) computeOutput(order *knownOrder) receipt.State {

@@ -113,7 +113,7 @@ func (o *channelObserver) reportEvidence(evidence *proof.Evidence) {
 	case evidence == nil:
 	case d.honest.Contains(evidence.Accused()):
 		d.Failf("%s evidence against honest ledger %d verifies", evidence.Kind, evidence.Accused())
-	case o.isAuditor && !d.provedFaulty.Contains(evidence.Accused()):
+	case o.isAuditor && !d.provedFaulty.Contains(evidence.Accused()) && proof.CheckAccusationLimits(evidence) == nil:
 		d.provedFaulty.Add(evidence.Accused())
 		d.Coverage["auditor."+evidence.Kind.String()]++
 		d.submitEvidence(d.drawMember(d.honest), evidence.AppendTo(nil))

@@ -40,6 +40,15 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: "overdue challenges of honest ledgers",
 			Old: "statement.OrderID == g.FirstOrder", New: "false",
 		},
+		{
+			Name: "prepared_settle_overflows", File: "../../replica/ledger/prepared_settle.go", ExpectedOutput: "record is too large",
+			Old: "value[expandedFlagOffset] != 0 || len(value)+len(outputs) > l.getMaxPreparedSettleSize()",
+			New: `len(value)+len(outputs) > l.getMaxPreparedSettleSize() { panic("record is too large") } else if value[expandedFlagOffset] != 0`,
+		},
+		{
+			Name: "early_fault_is_dropped", File: "../../replica/ledger/faults.go", ExpectedOutput: "faulty, expected",
+			Old: "forwarded.FaultKind == message.RequestDeclareFaulty || ",
+		},
 		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && other.Version == state.Version", ExpectedOutput: framed},
 		{Name: "evidence_from_one_export", File: evidenceFile, Old: "first.OrderID == second.OrderID", New: "false", ExpectedOutput: framed},
 		{Name: "evidence_from_two_orders", File: evidenceFile, Old: "first.OrderID != second.OrderID", New: "false", ExpectedOutput: framed},

@@ -38,6 +38,7 @@ func RunRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, err err
 	options.Trace, options.Storage.RetentionBytes = trace, 0
 	d, targets := startDishonestRun(options, label.NewSet(retired))
 	defer d.Close()
+	d.isAuthorityKeyFixed = true
 	d.RunFor(d.DrawDuration(faultPhase/2, faultPhase))
 	if d.drawOneIn(2) {
 		receiver := d.drawMember(d.honest)

@@ -26,6 +26,7 @@ const fullCoverageSeedCount = 5000
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(4 << 30) // Seeds with an oversized statement would otherwise reach 8 GB.
 	os.Exit(m.Run())
 }
 
