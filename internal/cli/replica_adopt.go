@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +31,7 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 	flags.Uint64Var(&options.MinHeight, "height", 0, "the ledger's last height before it stopped, from its logs or monitoring; never take it from the copy")
 	skippedLedgers := flags.UintSlice("skip-ledger", nil, "number of a retired or unreachable ledger not to wait for; may be repeated")
 	skippedReplica := flags.Uint8("skip-replica", 0, "index of a peer not to wait for, because its key is lost")
+	allowsEmptyArchive := flags.Bool("without-archive", false, "accept an empty archive_directory; history that no peer has is lost")
 	command.RunE = func(*cobra.Command, []string) error {
 		if !flags.Changed("height") {
 			return newUsageError("--height is required: the ledger's last height before it stopped")
@@ -48,6 +51,9 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 		config, err := server.LoadConfig(*configPath)
 		if err != nil {
 			return err
+		}
+		if config.ArchiveDirectory != "" && !*allowsEmptyArchive {
+			options.MinHistoryBytes = cmp.Or(int64(config.RetentionSize)/2, math.MaxInt64)
 		}
 		result, err := server.AdoptDataDirectory(config, options)
 		if err != nil {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,22 @@ func TestAdoptionWaitsForALostReplicaUnlessItIsSkipped(t *testing.T) {
 		s.moveReceipt(state, destination)
 		s.expectSaved(s.RotateKeys(lost))
 		lost.Start()
+	})
+}
+
+func TestAdoptionRefusesACopyWithoutItsArchive(t *testing.T) {
+	runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
+		nodes, options := s.Replicas(source), rebuild.AdoptionOptions{MinHistoryBytes: 1 << 30}
+		s.issueReceipt(source)
+		s.compactHistory(source)
+		ApplyToNodes(nodes, moveVolumes)
+		s.adoptAndStart(nodes, options)
+		s.AwaitReplicas()
+		nodes[0].Kill()
+		s.removeFiles(nodes[:1], ".archive")
+		_, err := rebuild.AdoptDisk(nodes[0].describeDisk(), "", options)
+		s.expect(err != nil && strings.Contains(err.Error(), "archive_directory"), "error is %v, expected one about archive_directory", err)
+		nodes[0].Start()
 	})
 }
 
