@@ -16,13 +16,13 @@ var (
 		malformed := make([]byte, message.MaxPayloadSize+1)
 		malformed[0] = byte(message.KindExport)
 		provable := chooseValue(c, DoubleSpend, DoubleSpend, Theft, Fork).Build(c)
-		return Lie{Messages: []Forgery{{To: c.State.Backing.Issuers().Union(label.NewSet(c.Victim)), Encoded: malformed}}, Next: &provable}
+		return Lie{Messages: []Forgery{{To: label.NewSet(c.State.Backing[0].Issuer, c.Victim), Encoded: malformed}}, Next: &provable}
 	}}
 )
 
 // forgePartialExports splits a real receipt, and then sends its issuer one valid Export for each item of an order with too many outputs.
 func (c *LieContext) forgePartialExports() Lie {
-	itemCount, issuers := chooseValue(c, 2, 2, 3, 4), c.State.Backing.Issuers()
+	itemCount, receivers := chooseValue(c, 2, 2, 3, 4), label.NewSet(c.State.Backing[0].Issuer)
 	if c.State.Backing[0].Quantity <= uint64(itemCount*receipt.MaxOutputs) {
 		return Lie{}
 	}
@@ -40,10 +40,10 @@ func (c *LieContext) forgePartialExports() Lie {
 	var next *Lie
 	for index := range slices.Backward(items) {
 		export := message.Message{Kind: message.KindExport, Order: selector.SelectItems([]int{index}), States: states[index:][:1], Signatures: oversized.Signatures}
-		next = &Lie{Messages: []Forgery{{To: issuers, Encoded: export.AppendTo(nil)}}, Next: next}
+		next = &Lie{Messages: []Forgery{{To: receivers, Encoded: export.AppendTo(nil)}}, Next: next}
 	}
 	return Lie{Next: next, Messages: []Forgery{
-		ForgeStatement(message.KindExport, split.Request, split.Inputs, issuers), ForgeStatement(message.KindSettle, split.Request, split.Inputs, issuers),
+		ForgeStatement(message.KindExport, split.Request, split.Inputs, receivers), ForgeStatement(message.KindSettle, split.Request, split.Inputs, receivers),
 	}}
 }
 
