@@ -6,3 +6,5 @@
 - **Fix.** Rules version 3 waits only in the week after an upgrade straight from `b3ceb6e`. In that week a forger cannot be told from a ledger that is not yet upgraded.
 - **Cost.** A ledger that still runs `b3ceb6e` afterwards, or beside ledgers that came from `9fe2ba7`, can take the exports of a forgery and the real receipt for evidence.
 - **Tests.** Ledger scripts `unannounced_forger` and `unannounced_forger_after_upgrade`.
+- **Left.** `TestLedgerOfFirstReleaseGetsNoEvidenceAgainstAnHonestOne` and `TestForgeryBlocksNoReceiptInTheWeekAfterAnUpgrade` are expected to fail. While an honest ledger runs `b3ceb6e`, a fix of one is the
+  other bug: the forger exports its variant at the real receipt's next version, so the real one must either stay away or be exported at that version too. Accepting it and refusing that export would freeze it.

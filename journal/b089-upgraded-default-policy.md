@@ -12,4 +12,13 @@
   `--require-confirmed=false`, so no rule can change one and keep the other. A lying first leader, or one whose directory was created again, can also skip the upgrade. `status` and an alert warn of both.
 - **Tests.** `TestUpgradeRequiresConfirmationUnlessTheOperatorChoseOtherwise`, `TestLedgerOfFirstReleaseWithoutBlocksIsUpgraded`, `TestEmptyDirectoryOfFirstReleaseIsRemembered`.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+## The remaining case
+
+`TestFirstReleaseDefaultIsUpgradedAfterAFirstBlockOfVersion2` is expected to fail. Both kinds of ledger were created with the released binaries and compared. Their manifests,
+configurations and client certificates differ only in keys, IDs, ports and times. One trace exists: the first log segment keeps format version 1 until it is compacted.
+
+- **Using that trace** was not built. It is not replicated state, and a ledger loses it with its first few MiB of blocks or a replaced disk. If followers believe the leader, one
+  lying replica changes a policy. If they demand their own copy, they can reject every upgrade block.
+- **Changing both kinds,** as a [review](review-of-impossibility-arguments.md) proposed, overrides `--require-confirmed=false`, which an operator had to give explicitly to `9fe2ba7`. An upgrade must keep that.
+
+Once the segment is gone, the two ledgers have the same inputs and need different results.

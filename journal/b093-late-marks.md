@@ -13,6 +13,7 @@
 **Test.** `TestEvidenceOfSavedExportsFitsInARequest`.
 
 **Left.** An invalid statement over 3.5 MiB, or a `Settle` and a `Return` of an order with several large sources, is still no evidence. No issuer confirms a second copy from them.
+A larger request limit would help, but earlier releases reject such requests. `TestOversizedInvalidStatementGetsItsAuthorAccused` is expected to fail.
 
 ## What no rule can speed up
 
@@ -21,11 +22,15 @@
 - **A fork without overlapping headers.** An honest ledger that is idle towards a peer for 512 blocks sends it no links. A liar that does so to two peers, at disjoint heights, gives them headers
   that one honest chain could have. Keeping compacted links would therefore not stop a liar. A double spend in such a fork is still evidence.
 
-To refute either, name a message that differs between the two runs.
+A [review](review-of-impossibility-arguments.md) named a message that differs for the fork: the answer to a challenge for the links between two headers. It was not built. An honest ledger that has
+pruned those headers has no answer, and existing headers have no accumulator. So the challenge needs the excuse of [B90](b090-challenge-excuses.md), or an exemption for earlier rules, and a liar can claim either.
+`TestForkAtDisjointHeightsIsFound` is expected to fail.
 
-## Not attempted
+## Floods
 
-A liar's flood of suspects delays its own mark by about a second each, and a lagging feed slows all investigations. Faster searches have overloaded honest replicas before (challenges.md).
-`TestDecoyConflictsDelayNoMark` is expected to fail.
+**Fixed: another ledger's flood.** A feed carries no proofs, so one dishonest ledger could invent 65,536 conflicts of another. Each delayed that one's mark by a second, and its real conflict was then dropped.
+Conflicts are now queued by the two feeds that report them, and those of the least investigated feeds go first. An ordinary suspect follows each one. **Test:** `TestLyingFeedDelaysNoOtherLiarsMark`.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+**Left.** A liar's own decoys reach honest feeds: two variants of one ID and version look like a conflict. `TestDecoyConflictsDelayNoMark` is expected to fail. A variant in each observation would not end that,
+since a second export of an earlier version is an ordinary suspect, as each repeated `Export` is. Any feed can also fill that queue. Faster searches have overloaded honest replicas before (challenges.md).
+The scan of live receipts has no queue, and still finds copies that rest.

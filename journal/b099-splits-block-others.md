@@ -7,6 +7,7 @@
 - **Cost.** A quarter less room for small receipts.
 - **Test.** `TestMilligramSplitsLeaveRoomForOtherReceipts`.
 - **Left.** The owner can still keep others from adding receipts under 1 kg. Keys are free and anonymous, so its splits look like those of many owners.
+  `TestMilligramSplitsLeaveRoomForOtherSmallReceipts` is expected to fail.
 
 ## A ledger that was not yet faulty filled other ledgers' disks
 

@@ -13,4 +13,4 @@ the larger of two groups, those that have sent a ClientHello and those that have
 right, but every honest connection is silent for a moment, so a pool full of stalled handshakes would evict each at once.
 
 A flood from very many addresses, or a fast one from a client's own address, can still close that client's handshakes. Established
-connections and the descriptors for files are not affected.
+connections and the descriptors for files are not affected. Nothing identifies a client before its handshake ends; `TestFloodClosesNoHonestHandshake` is expected to fail.
