@@ -21,6 +21,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -58,6 +59,8 @@ type auditor struct {
 	locations  *locationTable
 	alarms     *alarmSet
 	moveBytes  sharedMoveBytes
+	// readCertified is submitRead, except in tests.
+	readCertified func(context.Context, label.LedgerID, ...receipt.ID) (proof.EventProof, error)
 	// scanBudgetMutex serializes the delays of the scanners.
 	scanBudgetMutex sync.Mutex
 	// reportedEvictionCount is the value of evictedCount.
@@ -119,6 +122,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 			Name: "backfill_blocks", Help: "Blocks from before the start of the auditor that it has not checked yet.",
 		}),
 	}
+	a.readCertified = a.submitRead
 	for author := range a.suspects {
 		a.conflicts[author] = newConflictQueue()
 		a.suspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)

@@ -87,6 +87,12 @@ func (c *gapCheck) reportContradictions(ctx context.Context, gaps []challenge.Pr
 		if witness != nil && !informed.Contains(witness.Certified.Header.Ledger) {
 			var isSaved bool
 			isSaved, err = c.submitContradiction(ctx, &gap, witness)
+			if !isSaved && err == nil {
+				// Only a read shows a confirmation that followed the settlement, or is certified with keys that have changed since.
+				if read, _ := c.readWitness(ctx, witness.Certified.Header.Ledger, &gap); read != nil {
+					isSaved, err = c.submitContradiction(ctx, &gap, read)
+				}
+			}
 			if isSaved {
 				informed.Add(witness.Certified.Header.Ledger)
 			}
@@ -103,11 +109,6 @@ func (c *gapCheck) submitContradiction(ctx context.Context, gap *challenge.Prove
 	logger := c.logger.With("exporter", gap.Exporter, "receipt", c.id, "second_version", gap.SecondVersion, "witness_ledger", holder)
 	c.maybeAlarmSecondCopy(logger)
 	contradiction := challenge.Contradiction{Receipt: c.id, Export: gap.Statements[1], Witness: *witness}
-	if _, err := contradiction.Check(); err != nil {
-		// A fast destination settles before the issuer confirms, so only a read shows the confirmation.
-		read, _ := c.readWitness(ctx, holder, gap)
-		contradiction.Witness = *cmp.Or(read, witness)
-	}
 	payload := contradiction.AppendTo(nil)
 	if _, err := contradiction.Check(); err != nil || len(payload) > message.MaxPayloadSize {
 		return false, nil

@@ -2,12 +2,17 @@ package auditor
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -30,6 +35,70 @@ func TestNoAnswerKeepsAContradictionFromTheHolder(t *testing.T) {
 			n.auditor.investigateMoves(t.Context(), issuedState.ID)
 			if n.contradicting != label.NewSet(bystander) {
 				t.Errorf("the contradiction reached ledgers %v, expected %d", n.contradicting, bystander)
+			}
+		})
+	}
+}
+
+// epochChecker rejects a witness of epoch 0, as a ledger does after a key change.
+type epochChecker struct{ *fakeNetwork }
+
+func (n epochChecker) Submit(ctx context.Context, request *client.Request) (client.Outcome, error) {
+	contradiction, err := codec.Parse[challenge.Contradiction](request.Payload)
+	if err == nil && contradiction.Witness.Certified.Header.Epoch == 0 {
+		return client.Outcome{Status: client.Refused, Reason: message.ReasonNotConfirmed}, nil
+	}
+	return n.fakeNetwork.Submit(ctx, request)
+}
+
+// serveReads makes every certified read return the confirmed states of records, by ID or slot key.
+func (n *fakeNetwork) serveReads(records map[receipt.ID]receipt.State) {
+	n.auditor.readCertified = func(_ context.Context, ledger label.LedgerID, keys ...receipt.ID) (proof.EventProof, error) {
+		event := message.Event{Kind: message.EventReadResult}
+		for _, key := range keys {
+			view := message.ReceiptView{State: receipt.State{ID: key}}
+			if state, found := records[key]; found {
+				view = message.ReceiptView{Status: message.StatusActive, State: state, Confirmed: true}
+			}
+			event.Receipts = append(event.Receipts, view)
+		}
+		return *n.chains[ledger].EmitEvent(&event), nil
+	}
+}
+
+func TestHolderOfAnActiveFirstCopyGetsAContradiction(t *testing.T) {
+	addDecoy := func(n *fakeNetwork, held receipt.State, version uint64, issuer label.LedgerID) receipt.State {
+		decoy := held
+		decoy.Version, decoy.Controller, decoy.Backing = version, bystander, receipt.Backing{{Issuer: issuer, Quantity: 1}}
+		decoy = n.moveReceipt(decoy, firstBuyer)
+		n.serveReads(map[receipt.ID]receipt.State{held.ID: decoy, held.ID.ComputeSlotKey(receipt.GetIssuerSlot(exporter)): held})
+		return decoy
+	}
+	for name, hideCopy := range map[string]func(*testing.T, *fakeNetwork, receipt.State){
+		"key_change": func(t *testing.T, n *fakeNetwork, held receipt.State) {
+			change := n.chains[firstBuyer].ChangeKeys()
+			if err := errors.Join(n.ledgerKeyring.AddEpochChange(change), n.auditorKeyring.AddEpochChange(change)); err != nil {
+				t.Fatal(err)
+			}
+			n.auditor.archives = epochChecker{n}
+			n.serveReads(map[receipt.ID]receipt.State{held.ID: held})
+			n.moveReceipt(newVersion(held.Version), secondBuyer)
+		},
+		"decoy_of_higher_version": func(_ *testing.T, n *fakeNetwork, held receipt.State) {
+			addDecoy(n, held, 100, exporter)
+			n.moveReceipt(newVersion(5), secondBuyer)
+		},
+		"exported_decoy_of_same_version": func(_ *testing.T, n *fakeNetwork, held receipt.State) {
+			n.moveReceipt(addDecoy(n, held, 0, bystander), bystander)
+			n.events[bystander] = nil
+			n.moveReceipt(newVersion(5), secondBuyer)
+		},
+	} {
+		runWithFakeNetwork(t, name, func(t *testing.T, n *fakeNetwork) {
+			hideCopy(t, n, n.moveReceipt(issuedState, firstBuyer))
+			n.auditor.investigateMoves(t.Context(), issuedState.ID)
+			if n.contradicting != label.NewSet(firstBuyer) {
+				t.Errorf("the contradiction reached ledgers %v, expected %d", n.contradicting, firstBuyer)
 			}
 		})
 	}

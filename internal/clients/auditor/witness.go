@@ -22,13 +22,22 @@ type ledgerHistory struct {
 	// createdHeights has the blocks that made a version ACTIVE, and consumedHeights those that split or merged it.
 	createdHeights, consumedHeights map[uint64]uint64
 	destinations                    map[uint64]label.LedgerID
-	isPruned                        bool
-	err                             error
+	// hasSeveralAssets means that the maps may also describe a forgery under the ID. firstState is the first one created.
+	hasSeveralAssets bool
+	firstState       *receipt.State
+	isPruned         bool
+	err              error
 }
 
 func (h *ledgerHistory) addEvent(height uint64, event *message.Event, gap *challenge.Gap) {
 	if view := gap.FindView(event); view != nil {
 		h.createdHeights[view.State.Version] = height
+	}
+	for _, view := range event.Receipts {
+		if view.State.ID == gap.Receipt && view.Status.IsLive() {
+			h.firstState = cmp.Or(h.firstState, &view.State)
+			h.hasSeveralAssets = h.hasSeveralAssets || !view.State.HasSameAsset(h.firstState)
+		}
 	}
 	if version, found := gap.FindConsumedVersion(event); found {
 		h.consumedHeights[version] = height
@@ -78,7 +87,7 @@ func (c *gapCheck) readHistory(ctx context.Context, ledger label.LedgerID, gap *
 func (c *gapCheck) findWitness(ctx context.Context, gap *challenge.ProvenGap) (witness *proof.EventProof, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*investigationTimeout)
 	defer cancel()
-	holder := gap.Exporter
+	holder, readLedgers := gap.Exporter, label.Set{}
 	destination, isIssuer := gap.InspectFirstExport()
 	for version := gap.FirstVersion; isIssuer; version++ {
 		sent, received := c.loadHistory(ctx, holder, &gap.Gap), c.loadHistory(ctx, destination, &gap.Gap)
@@ -101,6 +110,12 @@ func (c *gapCheck) findWitness(ctx context.Context, gap *challenge.ProvenGap) (w
 		destination, isExported = held.destinations[version+1]
 		if !isExported {
 			return c.readWitness(ctx, holder, gap)
+		}
+		if held.hasSeveralAssets && !readLedgers.Contains(holder) {
+			readLedgers.Add(holder)
+			if read, err := c.readWitness(ctx, holder, gap); err == nil {
+				return read, nil
+			}
 		}
 	}
 	return witness, err
@@ -129,17 +144,23 @@ func (c *gapCheck) queryWitness(ctx context.Context, ledger label.LedgerID, heig
 
 // readWitness makes ledger certify that it holds the receipt after the second export of gap.
 func (c *gapCheck) readWitness(ctx context.Context, ledger label.LedgerID, gap *challenge.ProvenGap) (*proof.EventProof, error) {
-	read := message.Request{
-		Kind: message.RequestRead, Ledger: ledger, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)),
-		ReceiptIDs: []receipt.ID{gap.Receipt, gap.ComputeNonce()},
+	ctx, cancel := context.WithTimeout(ctx, 2*investigationTimeout)
+	defer cancel()
+	witness, err := c.readCertified(ctx, ledger, gap.ListReadKeys()...)
+	if err == nil {
+		err = gap.VerifyWitness(c.archives.Keyring(), &witness)
 	}
-	outcome, err := c.archives.Submit(ctx, client.NewRequest(c.archives.Keyring().Network(), read))
-	if err != nil || outcome.Status != client.Saved {
-		return nil, cmp.Or(err, fmt.Errorf("the read at ledger %d is %v", ledger, outcome.Status))
-	}
-	witness := outcome.Proof()
-	if err := gap.VerifyWitness(c.archives.Keyring(), &witness); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return &witness, nil
+}
+
+func (a *auditor) submitRead(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) (proof.EventProof, error) {
+	read := message.Request{Kind: message.RequestRead, Ledger: ledger, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)), ReceiptIDs: ids}
+	outcome, err := a.archives.Submit(ctx, client.NewRequest(a.archives.Keyring().Network(), read))
+	if err != nil || outcome.Status != client.Saved {
+		return proof.EventProof{}, cmp.Or(err, fmt.Errorf("the read at ledger %d is %v", ledger, outcome.Status))
+	}
+	return outcome.Proof(), nil
 }

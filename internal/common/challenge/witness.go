@@ -52,14 +52,20 @@ func (g *Gap) findConsumedInput(event *message.Event) *message.SettledInput {
 }
 
 func (g *Gap) hasSecondVersion(event *message.Event) bool {
-	view := g.FindView(event)
-	return view != nil && view.State.Version == g.SecondVersion
+	return g.hasVersion(event, func(version uint64) bool { return version == g.SecondVersion })
+}
+
+// hasVersion checks every view, because a read of several slots can also return forgeries under the ID.
+func (g *Gap) hasVersion(event *message.Event, matches func(version uint64) bool) bool {
+	return slices.ContainsFunc(event.Receipts, func(view message.ReceiptView) bool {
+		return view.State.ID == g.Receipt && g.isActiveWithBacking(view) && matches(view.State.Version)
+	})
 }
 
 // isHeldAfterExport reports whether event is a read after secondExport that has a lower version.
 func (g *Gap) isHeldAfterExport(event *message.Event, secondExport *proof.StatementProof) bool {
-	view, nonce := g.FindView(event), computeNonce(secondExport)
-	return event.Kind == message.EventReadResult && view != nil && view.State.Version < g.SecondVersion &&
+	nonce := computeNonce(secondExport)
+	return event.Kind == message.EventReadResult && g.hasVersion(event, func(version uint64) bool { return version < g.SecondVersion }) &&
 		slices.ContainsFunc(event.Receipts, func(other message.ReceiptView) bool { return other.State.ID == nonce })
 }
 
@@ -72,6 +78,17 @@ func (g *Gap) IsContradictedBy(event *message.Event) bool {
 // ComputeNonce returns an ID that nobody knew before the second export was certified. A read that includes it is later.
 func (g *ProvenGap) ComputeNonce() receipt.ID { return computeNonce(&g.Statements[1]) }
 
+// ListReadKeys returns the IDs of a read that is a witness if its ledger holds the first copy, in either slot that it can have.
+func (g *ProvenGap) ListReadKeys() []receipt.ID {
+	issuerSlot := receipt.GetIssuerSlot(FindState(g.parseFirstExport(), g.Receipt).Backing.Issuers().First())
+	return []receipt.ID{g.Receipt, g.ComputeNonce(), g.Receipt.ComputeSlotKey(receipt.PrimarySlot), g.Receipt.ComputeSlotKey(issuerSlot)}
+}
+
+func (g *ProvenGap) parseFirstExport() *transition.Statement {
+	first, _ := transition.ParseStatement(g.Statements[0].Network(), g.Exporter, g.Statements[0].Message) // FindGaps has parsed it.
+	return first
+}
+
 func computeNonce(secondExport *proof.StatementProof) receipt.ID {
 	hash := sha256.Sum256(secondExport.Certified.AppendTo([]byte("tessera/witness\x00")))
 	return receipt.ID(hash[:])
@@ -80,8 +97,7 @@ func computeNonce(secondExport *proof.StatementProof) receipt.ID {
 // InspectFirstExport returns the destination of the first export, and whether the exporter is an issuer
 // of the receipt. Only then does a witness count: other issuers confirm no second copy.
 func (g *ProvenGap) InspectFirstExport() (destination label.LedgerID, isIssuer bool) {
-	// FindGaps has parsed the same message.
-	first, _ := transition.ParseStatement(g.Statements[0].Network(), g.Exporter, g.Statements[0].Message)
+	first := g.parseFirstExport()
 	return first.Order.Header.Destination, FindState(first, g.Receipt).Backing.Contains(g.Exporter)
 }
 
