@@ -3,7 +3,6 @@ package listing
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,9 +20,11 @@ const (
 	concurrentRangeCount = 3
 	// maxRangeCount ends the scan of a dishonest ledger that reports no last range.
 	maxRangeCount = 1 << 15
-	// readChunkSize receipts are read at a time, within readTimeout.
-	readChunkSize = 1 << 15
-	readTimeout   = 10 * time.Second
+	// One chunk of receipts is read at a time, within readTimeout. Its size grows by readChunkGrowth while that leaves half of the timeout.
+	minReadChunkSize = 1 << 10
+	maxReadChunkSize = 1 << 15
+	readChunkGrowth  = 4
+	readTimeout      = 10 * time.Second
 )
 
 // entry is one selected receipt version at its controller.
@@ -118,7 +119,9 @@ func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page 
 
 // readVersions visits the view that ledger now has of the ID and variant of each of versions.
 func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID, versions []heldRecord, visit func(HeldVersion, *message.ReceiptView)) error {
-	for chunk := range slices.Chunk(versions, readChunkSize) {
+	for chunkSize := minReadChunkSize; len(versions) > 0; {
+		chunk, startedAt := versions[:min(chunkSize, len(versions))], time.Now()
+		versions = versions[len(chunk):]
 		ids := make([]receipt.ID, len(chunk))
 		for index := range chunk {
 			ids[index] = chunk[index].ID
@@ -131,6 +134,9 @@ func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID
 		cancel()
 		if err != nil {
 			return err
+		}
+		if time.Since(startedAt)*readChunkGrowth < readTimeout/2 {
+			chunkSize = min(chunkSize*readChunkGrowth, maxReadChunkSize)
 		}
 		for index := range views {
 			visit(chunk[index].HeldVersion, &views[index])
