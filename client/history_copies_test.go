@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -48,5 +50,20 @@ func TestHistoryThroughARetiredLedgerFollowsOneCopy(t *testing.T) {
 		if !slices.Equal(heights, test.expectedHeights) {
 			t.Errorf("history of %v at ledger %d has the heights %v, expected %v", test.id, test.ledger, heights, test.expectedHeights)
 		}
+	}
+}
+
+func TestGetHistoryOmitsTheOtherCopyFromARetiredLedger(t *testing.T) {
+	network, id := startFakeNetwork(t), receipt.ID{1}
+	network.client.adoptRetirements([][]byte{proof.NewRetirement(network.authority, network.client.Network(), destinationLedger, "test").AppendTo(nil)})
+	input := message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: id}, Source: destinationLedger, OutputCount: 1}
+	arrival := (&message.Event{Kind: message.EventSettled, Inputs: []message.SettledInput{input}, Receipts: []message.ReceiptView{*network.newView(id, 1, sourceLedger)}}).AppendTo(nil)
+	events := encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: arrival}, {Height: 2, Event: arrival}}})
+	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte {
+		return map[string][]byte{api.QueryHeight: encodeQuery(2), api.QueryHistory: events, api.QueryRetiredSteps: []byte("null")}[query.Kind]
+	}})
+	history, err := network.client.GetHistory(newContext(t, hangTimeout), sourceLedger, id)
+	if err != nil || len(history.Events) != 1 {
+		t.Errorf("event count is %d with error %v, expected the arrival of one copy", len(history.Events), err)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A pruned settlement is found in the destination's records. A receipt is void only if its issuer has not registered it.
 
-**Tests.** `TestReconcileFindsAPrunedSettlement`, `TestRegisteredReceiptIsNotVoid`. They call new functions, and were not seen failing; the bug's scripts no longer show it.
+**Tests.** `TestReconcileFindsAPrunedSettlement`, `TestRegisteredReceiptIsNotVoid`. Each fails with its part of the fix removed, and the bug's scripts no longer show it.
 
 **Cost.** One query per suspected void copy.

@@ -10,4 +10,4 @@
 
 The first version of this fix dropped all but one issuer's reclaim of a merged receipt; `TestRetirement` showed that, and they now share a segment.
 
-**Test.** `TestHistoryThroughARetiredLedgerFollowsOneCopy`. It calls a new function; the tester's script failed before the fix and passes with it.
+**Test.** `TestHistoryThroughARetiredLedgerFollowsOneCopy`, `TestGetHistoryOmitsTheOtherCopyFromARetiredLedger`. They fail without the filter and without its call. The tester's script failed before the fix and passes with it.
