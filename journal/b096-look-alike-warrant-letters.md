@@ -12,3 +12,4 @@ in its own letters. Closing that needs another migration from the archive. Cost:
 ([measured later](new-slow-look-alike-spellings.md)).
 
 Tests: the ledger script `warrant_homoglyphs`, and `TestUpgradedLedgerIssuesNoOtherSpellingOfAWarrant`.
+`TestEarlierWarrantInMixedScriptsIsNotIssuedAgain` is expected to fail.

@@ -8,6 +8,7 @@ No state changes. The cost is one number per disputed exporter in a cursor. Test
 
 **A dispute begins and ends between two reads (unchanged).** Alerts describe the receipts that the owner holds when it reads. A late alert would call receipts
 disputed after the answer has cleared them, among them some that arrived after it, and no event ends a dispute.
+Test: `TestDisputeThatEndsBetweenTwoReadsIsAlerted`, expected to fail.
 
 **An issuer's dispute from before rules version 2 (open).** Its event names no owner, so the index of owners lacks it. Two designs were rejected without being built.
 Finding it in the feed query needs all receipts that the owner held at that height, and so the whole earlier feed for each page. Finding it in the holdings needs a scan of

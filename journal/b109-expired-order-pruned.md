@@ -14,4 +14,4 @@ It is also the answer past the size limit of those runs, and for two hours after
 
 **Cost:** Disk space of up to the retention size or 16 MiB. The index takes about a tenth of the space of its blocks.
 
-**Tests:** `TestExpiryIsProvenByAShortArchive`, `TestIndexProvesAbsenceFromPrunedBlocks`.
+**Tests:** `TestExpiryIsProvenByAShortArchive`, `TestIndexProvesAbsenceFromPrunedBlocks`. `TestExpiryIsProvenAfterReplacedDisks` is expected to fail.

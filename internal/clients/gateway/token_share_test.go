@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+)
+
+func TestOneTokenLeavesReadSlotsForOthers(t *testing.T) {
+	knownbug.ExpectFailure(t, "concurrent requests", func(t *testing.T) {
+		sdk, profile := newProfileWithoutReplicas(t)
+		g := newGateway(t.Context(), sdk, profile, "token")
+		g.readSlots = make(chan struct{}, 8)
+		limitedToken, err := g.limitedTokens.CreateToken(LimitedToken{Name: "desk", TokenLimits: TokenLimits{IsReadOnly: true}})
+		requireNoError(t, err)
+		sendRead := func(token string, handle handler) error {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/network", nil)
+			request.Header.Set("Authorization", "Bearer "+token)
+			_, err := g.handleCall(map[string]endpoint{http.MethodGet: {handle: handle}}, &observedResponse{ResponseWriter: httptest.NewRecorder()}, request)
+			return err
+		}
+		// Each read holds its slot while it sends the next. Once one is refused, the other token reads.
+		var holdSlot handler
+		holdSlot = func(*http.Request) (any, error) {
+			if sendRead(limitedToken, holdSlot) != nil {
+				requireNoError(t, sendRead("token", func(*http.Request) (any, error) { return "", nil }))
+			}
+			return "", nil
+		}
+		requireNoError(t, sendRead(limitedToken, holdSlot))
+	})
+}
