@@ -80,11 +80,13 @@ func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Recei
 	return results, err
 }
 
-// LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger.
+// LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger. A slot key selects its record, even a forgery.
 func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]Receipt, error) {
 	views, err := c.readRecords(ctx, ledger, ids...)
 	for index := 0; err == nil && index < len(views); index++ {
-		err = c.maybeReplaceForgery(ctx, ledger, &views[index])
+		if !ids[index].IsSlotKey() {
+			err = c.maybeReplaceForgery(ctx, ledger, &views[index])
+		}
 	}
 	found := make([]Receipt, len(views))
 	for index, view := range views {

@@ -53,8 +53,16 @@ type History struct {
 
 // GetHistory returns the history of id. It starts at ledger, which FindReceipts
 // gives, and asks only the ledgers that the events name as sources, or as the
-// destination of an export whose result is not yet among them.
+// destination of an export whose result is not yet among them. id may be a slot key at ledger.
 func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id receipt.ID) (history History, err error) {
+	recordKey := id
+	if id.IsSlotKey() {
+		views, err := c.readRecords(ctx, ledger, id)
+		if err != nil {
+			return History{}, err
+		}
+		id = views[0].State.ID
+	}
 	type ledgerReceipt struct {
 		ledger label.LedgerID
 		id     receipt.ID
@@ -119,7 +127,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		}
 		retiredSteps.collectSteps(ctx, addToFrontier)
 	}
-	history.Events, err = c.removeForgedEvents(ctx, ledger, id, sortCausally(history.Events))
+	history.Events, err = c.removeForgedEvents(ctx, ledger, recordKey, sortCausally(history.Events))
 	if !history.Retired.IsEmpty() {
 		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
 	}

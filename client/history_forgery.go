@@ -18,19 +18,19 @@ type lineage struct {
 	assets   map[receipt.ID][]*receipt.State
 }
 
-// removeForgedEvents removes the events of forgeries under id or an ancestor's ID. events are in causal order.
-func (c *Client) removeForgedEvents(ctx context.Context, ledger label.LedgerID, id receipt.ID, events []Event) ([]Event, error) {
+// removeForgedEvents removes the events of forgeries under the ID of the record key at ledger, or of an ancestor. events are in causal order.
+func (c *Client) removeForgedEvents(ctx context.Context, ledger label.LedgerID, key receipt.ID, events []Event) ([]Event, error) {
 	l := lineage{produced: map[listing.HeldVersion][]*receipt.State{}, assets: map[receipt.ID][]*receipt.State{}}
 	if !l.indexStates(events) {
 		return events, nil
 	}
-	state, err := c.getLatestState(ctx, ledger, id)
+	state, err := c.getLatestState(ctx, ledger, key)
 	if errors.Is(err, ErrNotFound) {
 		return events, nil
 	} else if err != nil {
 		return nil, err
 	}
-	l.assets[id] = []*receipt.State{&state}
+	l.assets[state.ID] = []*receipt.State{&state}
 	for _, event := range slices.Backward(events) {
 		if slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool { return view.State.Version == 0 && l.hasState(&view.State) }) {
 			for _, input := range listing.AppendConsumedVersions(nil, event.Ledger, &event.Details) {

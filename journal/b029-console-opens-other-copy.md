@@ -6,7 +6,8 @@ the ID, and a search prefers the real copy. For an issuer's double spend, the se
 A row's link now names its controller. The page follows that copy through its exports, uses it for the history and the proof, and says if a
 search finds another. If no copy is known to be real, it gives a verdict and lists them all. Cost: two reads per refresh instead of one.
 
-The API returns one record per ID and ledger, so a forgery at the ledger of the real receipt cannot be opened. The page then warns that the
-row had a problem which this record lacks.
+A read by ID and ledger prefers the real record too, so a forgery at the real receipt's ledger could not be opened. Such records now have a
+`slot_key`, which the link carries, and which a read, a history and a proof accept in place of the ID. If the forgery has since moved on to the real
+receipt's ledger, the page warns that the row had a problem which this record lacks.
 
-Test: `webtest/copies.test.js`, against two ledgers that really lie.
+Test: `webtest/copies.test.js`, against two ledgers that really lie, and `TestForgeryUnderRealID`.

@@ -4,6 +4,7 @@ package display
 
 import (
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -43,6 +44,8 @@ type Receipt struct {
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 	// OwnerAddress is Owner in the form that people read.
 	OwnerAddress *string `json:"owner_address"`
+	// SlotKey is the result of listing.ComputeSlotKey.
+	SlotKey receipt.ID `json:"slot_key,omitzero"`
 }
 
 // Label is the JSON form of a label.
@@ -69,7 +72,7 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 	state := &view.State
 	result := Receipt{
 		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: receipt.Backing{},
-		Status: view.Status.String(), Confirmed: view.Confirmed, OpenOrder: view.OrderID,
+		Status: view.Status.String(), Confirmed: view.Confirmed, OpenOrder: view.OrderID, SlotKey: listing.ComputeSlotKey(view),
 		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
 		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy), TaintUnverified: view.IsTaintUnverified,
 	}

@@ -638,6 +638,7 @@ components:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}
+        slot_key: {$ref: "#/components/schemas/SlotKey"}
         warrant: {$ref: "#/components/schemas/Warrant"}
     ProvenReceipt:
       type: object
@@ -912,6 +913,10 @@ components:
         owner: {$ref: "#/components/schemas/PublicKey"}
         owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
+        slot_key: {$ref: "#/components/schemas/SlotKey"}
+    SlotKey:
+      type: string
+      description: Present if a forgery shares the ID at this ledger. With the parameter `ledger`, it selects this record in place of the ID.
     ExposurePage:
       type: object
       required: [ledger, totals_by_kind, totals_by_owner, receipts, failures, next_cursor]

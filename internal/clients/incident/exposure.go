@@ -54,6 +54,7 @@ type ExposedReceipt struct {
 	OwnerAddress receipt.Address   `json:"owner_address"`
 	Controller   label.LedgerID    `json:"controller"`
 	Status       string            `json:"status"`
+	SlotKey      receipt.ID        `json:"slot_key,omitzero"`
 }
 
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -46,7 +47,7 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 	state := &view.State
 	return &ExposedReceipt{
 		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, state.Owner.Address(),
-		controller, view.Status.String(),
+		controller, view.Status.String(), listing.ComputeSlotKey(view),
 	}, true
 }
 

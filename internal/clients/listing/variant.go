@@ -43,3 +43,11 @@ func selectVariant(ctx context.Context, source ClaimReader, ledger label.LedgerI
 	}
 	return err
 }
+
+// ComputeSlotKey returns what selects view at its ledger in place of the ID, or zero if that ID has only one record there.
+func ComputeSlotKey(view *message.ReceiptView) receipt.ID {
+	if view.Slot == receipt.NoSlot {
+		return receipt.ID{}
+	}
+	return view.ComputeKey()
+}

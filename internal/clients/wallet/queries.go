@@ -35,7 +35,7 @@ func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText strin
 	if err != nil {
 		return client.History{}, client.Receipt{}, err
 	}
-	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].State.ID)
+	history, err := w.Client.GetHistory(ctx, found[0].Ledger, found[0].ComputeKey())
 	if w.allowedSigners != nil {
 		for index := range history.Events {
 			history.Events[index].Details.ID = receipt.OrderID{}
@@ -66,7 +66,7 @@ func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText stri
 	if err != nil {
 		return nil, err
 	}
-	return w.Client.ExportProof(ctx, found[0].Ledger, found[0].State.ID)
+	return w.Client.ExportProof(ctx, found[0].Ledger, found[0].ComputeKey())
 }
 
 // ParseScope resolves whose receipts to list or follow, with the signer if the

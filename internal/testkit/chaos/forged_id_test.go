@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -65,6 +67,7 @@ func (s *forgeryScript) passLiveForgeries() {
 	state := s.issueReceipt(honestIssuer)
 	forgeries := []receipt.State{s.plantForgery(state.ID, 0, firstBuyer)}
 	state = s.transferAndCheck(state, firstBuyer)
+	s.expectRecordBySlotKey(forgeries[0])
 	forgeries = append(forgeries, s.plantForgery(state.ID, 1000, honestIssuer))
 	for _, destination := range []label.LedgerID{secondBuyer, firstBuyer, honestIssuer} {
 		state = s.transferAndCheck(state, destination)
@@ -166,5 +169,28 @@ func (s *forgeryScript) expectHoldings(states ...receipt.State) {
 		if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) }) {
 			s.t.Fatalf("the %d holdings lack %+v", len(views), state)
 		}
+	}
+}
+
+// expectRecordBySlotKey opens the holding of state as the console does, although its ledger has another record of that ID.
+func (s *forgeryScript) expectRecordBySlotKey(state receipt.State) {
+	views, _, err := s.Client.ListHoldings(s.ctx, client.Owner{PublicKey: s.Owner.PublicKey(), Signer: s.Owner}, label.NewSet(state.Controller))
+	expectNoError(s.t, err)
+	index := slices.IndexFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) })
+	w, ledger, key := &wallet.Wallet{Client: s.Client}, wallet.LedgerName(fmt.Sprint(state.Controller)), display.NewReceipt(views[index]).SlotKey.String()
+	found, err := w.FindReceipts(s.ctx, ledger, key)
+	expectNoError(s.t, err)
+	file, err := w.ExportProof(s.ctx, ledger, key)
+	expectNoError(s.t, err)
+	proven, err := client.VerifyProof(s.Client.Manifest(), file)
+	expectNoError(s.t, err)
+	history, _, err := w.GetHistory(s.ctx, ledger, key)
+	expectNoError(s.t, err)
+	returned := []message.ReceiptView{found[0].ReceiptView, proven.ReceiptView}
+	for _, event := range history.Events {
+		returned = append(returned, event.Details.Receipts...)
+	}
+	if len(returned) != 3 || slices.ContainsFunc(returned, func(view message.ReceiptView) bool { return !view.State.Equal(&state) }) {
+		s.t.Fatalf("the read, the proof and the history have %+v, expected %+v in each", returned, state)
 	}
 }

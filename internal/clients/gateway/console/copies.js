@@ -13,14 +13,17 @@ function fetchReceipt(id, ledger) {
   return fetchResource(["receipts", id], { ledger });
 }
 
-/** Follows the exports of the copy that was at ledger. @param {string} id @param {string} ledger @returns {Promise<Copy | undefined>} */
-async function followCopy(id, ledger) {
+/**
+ * Follows the exports of the copy that was at ledger.
+ * @param {string} id @param {string} ledger @param {string} [slotKey] @returns {Promise<Copy | undefined>}
+ */
+async function followCopy(id, ledger, slotKey) {
   const visited = new Set();
   for (let current = ledger; !visited.has(current);) {
     visited.add(current);
-    const receipt = await fetchReceipt(id, current).catch(ignoreErrorCode("ledger_retired"));
-    if (!receipt || receipt.status === "UNKNOWN") break;
-    if (receipt.status !== "MOVED") return { receipt, ledger: current };
+    const receipt = await fetchReceipt((current === ledger && slotKey) || id, current).catch(ignoreErrorCode("ledger_retired"));
+    if (!receipt || receipt.status === "UNKNOWN" || (slotKey && receipt.id !== id)) break;
+    if (receipt.status !== "MOVED") return { receipt, ledger: current, slotKey: receipt.slot_key };
     current = String(receipt.moved_to);
   }
   return undefined;
@@ -28,15 +31,16 @@ async function followCopy(id, ledger) {
 
 /** @param {Receipt} receipt @param {Receipt} other */
 function isSameRecord(receipt, other) {
-  return receipt.controller === other.controller && receipt.version === other.version && receipt.status === other.status;
+  const isSameSlot = receipt.controller === other.controller && receipt.slot_key === other.slot_key;
+  return isSameSlot && receipt.version === other.version && receipt.status === other.status;
 }
 
 /**
  * Returns the copy that was at ledger or, if ledger is empty or no such copy remains, the result of a search.
- * @param {string} id @param {string} ledger @returns {Promise<Copy>}
+ * @param {string} id @param {string} ledger @param {string} [slotKey] @returns {Promise<Copy>}
  */
-export async function findCopy(id, ledger) {
-  const before = ledger === "" ? undefined : await followCopy(id, ledger);
+export async function findCopy(id, ledger, slotKey) {
+  const before = ledger === "" ? undefined : await followCopy(id, ledger, slotKey);
   if (!before) return { receipt: await fetchReceipt(id, ""), ledger: "" };
   const found = await fetchReceipt(id, "")
     .catch(ignoreErrorCode("duplicate_receipt"))
@@ -47,7 +51,7 @@ export async function findCopy(id, ledger) {
   if (found === null) return before;
   if (found && isSameRecord(found, before.receipt)) return { receipt: found, ledger: "" };
   // A receipt that moves during the search is also seen in two states.
-  const after = (await followCopy(id, before.ledger)) ?? before;
+  const after = (await followCopy(id, before.ledger, before.slotKey)) ?? before;
   const isAtRest = isSameRecord(before.receipt, after.receipt) && after.receipt.status !== "OUTGOING";
   return { ...after, hasOtherCopy: !found || isAtRest };
 }

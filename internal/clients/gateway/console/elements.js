@@ -67,8 +67,9 @@ export function createIdLink(page, id) {
 
 /**
  * Links to the copy of a receipt that a row shows, which need not be the one that a search for its ID finds.
- * @param {{id: string, controller: number | null}} receipt @param {boolean} isSuspect whether the row is tainted or disputed
+ * @param {{id: string, controller: number | null, slot_key?: string}} receipt @param {boolean} isSuspect whether the row is tainted or disputed
  */
-export function createCopyLink({ id, controller }, isSuspect) {
-  return createIdLink(controller === null ? "receipt" : `receipt/${controller}${isSuspect ? "-suspect" : ""}`, id);
+export function createCopyLink({ id, controller, slot_key: slotKey = "" }, isSuspect) {
+  const scope = [controller, isSuspect ? "suspect" : "", slotKey].join("-").replace(/-+$/, "");
+  return createIdLink(controller === null ? "receipt" : `receipt/${scope}`, id);
 }

@@ -48,8 +48,8 @@ function createEventRow({ inputs = [], receipts = [], ...event }, id) {
   ];
 }
 
-/** @param {string} id @param {string} ledger @param {HistoryPage} firstPage @returns {Content[]} */
-function renderHistory(id, ledger, firstPage) {
+/** @param {string} id @param {string} key @param {string} ledger @param {HistoryPage} firstPage @returns {Content[]} */
+function renderHistory(id, key, ledger, firstPage) {
   const { pruned_ledgers: pruned, retired_ledgers: retired = [], retired_steps: retiredSteps = [], truncated } = firstPage;
   const failures = listFailures(firstPage);
   return [
@@ -62,17 +62,17 @@ function renderHistory(id, ledger, firstPage) {
       columns: ["Event", "Time (UTC)", "Ledger", "Details", "Owner", "Other receipts", "Order"],
       firstPage,
       emptyText: describeEmptyList(failures),
-      fetchPage: (cursor) => fetchHistory(id, ledger, cursor),
+      fetchPage: (cursor) => fetchHistory(key, ledger, cursor),
       createRows: (page) => page.events.map((event) => createEventRow(event, id)),
     }),
   ];
 }
 
-/** A long history loads after the rest of the page. @param {string} id @param {string} ledger @param {HistoryPage | Promise<HistoryPage>} firstPage */
-export function createHistorySection(id, ledger, firstPage = fetchHistory(id, ledger)) {
+/** A long history loads after the rest of the page. @param {Copy} copy @param {HistoryPage | Promise<HistoryPage>} firstPage */
+export function createHistorySection({ receipt: { id }, ledger, slotKey = id }, firstPage = fetchHistory(slotKey, ledger)) {
   const placeholder = createHint("Loading…");
   Promise.resolve(firstPage).then(
-    (page) => placeholder.replaceWith(...renderHistory(id, ledger, page)),
+    (page) => placeholder.replaceWith(...renderHistory(id, slotKey, ledger, page)),
     (error) => placeholder.replaceWith(createErrorNotice(error)),
   );
   return createSection("History", placeholder);

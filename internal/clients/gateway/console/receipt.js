@@ -34,7 +34,7 @@ function explainStatus({ status, retired_ledgers: retired = [] }) {
 }
 
 /** @param {Copy} copy @param {Receipt} state its last live state, if that is known */
-function createDetailsSection({ receipt, ledger }, state) {
+function createDetailsSection({ receipt, ledger, slotKey = receipt.id }, state) {
   /** @type {[string, Content][]} */
   const fields = [
     ["ID", createElement("code", {}, receipt.id)],
@@ -52,7 +52,7 @@ function createDetailsSection({ receipt, ledger }, state) {
   }
   if (receipt.moved_to !== undefined) fields.push(["Destination", formatLedger(receipt.moved_to)]);
   if (receipt.open_order_id) fields.push(["Open order", createIdLink("order", receipt.open_order_id)]);
-  const download = createDownloadButton("Download proof", ["receipts", receipt.id, "proof"], `${receipt.id}.proof.json`, { ledger });
+  const download = createDownloadButton("Download proof", ["receipts", slotKey, "proof"], `${receipt.id}.proof.json`, { ledger });
   return createSection("Receipt", createFieldList(fields), download);
 }
 
@@ -63,7 +63,7 @@ function createWarrantSection({ warrant }) {
 }
 
 /** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
-function renderSummary({ receipt, ledger, hasOtherCopy }, state) {
+function renderSummary({ receipt, ledger, slotKey, hasOtherCopy }, state) {
   const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
   const { status, unavailable_ledgers: unavailable } = receipt;
   return [
@@ -71,7 +71,9 @@ function renderSummary({ receipt, ledger, hasOtherCopy }, state) {
     status in STATUS_EXPLANATIONS ? createNotice(explainStatus(receipt), "") : "",
     hasOtherCopy
       ? createNotice(
-          `Another ledger has a conflicting copy. This is the one at ${formatLedger(Number(ledger))}.`,
+          slotKey
+            ? `${formatLedger(Number(ledger))} has several records with this ID. This is the one that you opened.`
+            : `Another ledger has a conflicting copy. This is the one at ${formatLedger(Number(ledger))}.`,
           "bad",
           "Search all ledgers for ",
           createIdLink("receipt", receipt.id),
@@ -85,7 +87,7 @@ function renderSummary({ receipt, ledger, hasOtherCopy }, state) {
 
 /** @param {Copy} copy @param {boolean} wasSuspect in the row that linked here @returns {Content[]} */
 function renderLiveReceipt(copy, wasSuspect) {
-  const { receipt, ledger } = copy;
+  const { receipt } = copy;
   const { verdict, labelSection, listSection } = createTrustElements(receipt);
   const columns = [labelSection, createElement("div", {}, createDetailsSection(copy, receipt), createWarrantSection(receipt), listSection)];
   return [
@@ -99,13 +101,13 @@ function renderLiveReceipt(copy, wasSuspect) {
       : "",
     verdict,
     createElement("div", { className: "columns" }, ...columns),
-    createHistorySection(receipt.id, ledger),
+    createHistorySection(copy),
   ];
 }
 
 /** @param {Copy} copy @param {HistoryPage} history @returns {Content[]} */
 function renderEndedReceipt(copy, history) {
-  const { receipt, ledger } = copy;
+  const { receipt } = copy;
   const { last_state: state = receipt, successors = [] } = history;
   const rows = successors.map((successor) => createReceiptRow(SUCCESSOR_COLUMNS, successor));
   return [
@@ -113,7 +115,7 @@ function renderEndedReceipt(copy, history) {
     rows.length > 0 ? createSection("Successors, as created", createTable(SUCCESSOR_COLUMNS, rows)) : "",
     createDetailsSection(copy, state),
     createWarrantSection(receipt),
-    createHistorySection(receipt.id, ledger, history),
+    createHistorySection(copy, history),
   ];
 }
 
@@ -126,13 +128,13 @@ function createUnknownNotice(id, retired = []) {
 
 /** @param {string} id @param {string} scope empty, or as createCopyLink writes it @returns {Promise<View>} */
 export async function loadReceipt(id, scope) {
-  const [ledger, flag] = scope.split("-");
-  const copy = await findCopy(id, ledger).catch(ignoreErrorCode("duplicate_receipt"));
+  const [ledger, flag, slotKey] = scope.split("-");
+  const copy = await findCopy(id, ledger, slotKey).catch(ignoreErrorCode("duplicate_receipt"));
   if (!copy) return loadCopies(id);
   const { receipt } = copy;
   if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers), createWarrantMatches(id)] };
   if (receipt.controller !== null) return { state: copy, render: () => renderLiveReceipt(copy, flag === "suspect") };
-  const history = await fetchHistory(id, copy.ledger);
+  const history = await fetchHistory(copy.slotKey ?? id, copy.ledger);
   const failures = listFailures(history);
   const isSnapshot = receipt.status !== "MOVED" && failures.length === 0;
   return { state: [copy, failures], isSnapshot, render: () => renderEndedReceipt(copy, history) };

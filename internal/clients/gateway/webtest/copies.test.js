@@ -85,3 +85,26 @@ test("an issuer's double spend has a verdict and lists both copies", async () =>
   await tab.getSection("History").locator("table").waitFor();
   assert.deepEqual(tab.errors, []);
 });
+
+// No scheduled lie puts a forgery beside the real receipt, so the answers are edited. TestForgeryUnderRealID covers the gateway's part.
+test("the row of a forgery opens its own record at the ledger of the real receipt", async () => {
+  const slotKey = "54736c6f740005000000000000000000";
+  let id = "";
+  await tab.page.route(/\/exposure\?/, async (route) => {
+    const json = await (await route.fetch()).json();
+    id = json.receipts[0].id;
+    json.receipts[0].slot_key = slotKey;
+    await route.fulfill({ json });
+  });
+  await tab.page.route(new RegExp(`/v1/receipts/${slotKey}`), async (route) => {
+    const response = await route.fetch({ url: route.request().url().replace(slotKey, id) });
+    await route.fulfill({ json: { ...(await response.json()), slot_key: slotKey, kind: "forged/A" } });
+  });
+  await tab.openPage(`exposure/${LEDGERS_BY_LIE.double_spend}`);
+  await Promise.all([tab.page.waitForRequest(new RegExp(`${slotKey}/history`)), tab.page.locator(`a[href*="${slotKey}"]`).click()]);
+  await tab.waitForText("of forged/A");
+  await tab.waitForText("has several records with this ID");
+  await Promise.all([tab.page.waitForRequest(new RegExp(`${slotKey}/proof`)), tab.downloadFile("Download proof")]);
+  await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.deepEqual(tab.errors, []);
+});

@@ -25,6 +25,7 @@ interface Receipt {
   unavailable_ledgers?: number[];
   moved_to?: number;
   open_order_id?: string;
+  slot_key?: string;
   warrant?: { number: string; attributes?: { name: string; value: string }[] };
 }
 
@@ -152,6 +153,8 @@ interface Copy {
   receipt: Receipt;
   /** Empty if a search of all ledgers finds this record. */
   ledger: string;
+  /** Selects this record at ledger, if that has several under its ID. */
+  slotKey?: string;
   hasOtherCopy?: boolean;
 }
 
