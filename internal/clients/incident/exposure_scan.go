@@ -189,8 +189,24 @@ func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID
 	return answer
 }
 
+// newMatchingContext returns a context that ends once too few replicas of controller keep sending for a QueryMatching.
+func (s *exposureSource) newMatchingContext(ctx context.Context, controller label.LedgerID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	var idleCount atomic.Int32
+	for index := range uint8(proof.ReplicaCount) {
+		replicaContext, cancelReplica := s.NewReplicaContext(ctx, proof.ReplicaID{Ledger: controller, Index: index}, queryTimeout)
+		context.AfterFunc(replicaContext, func() {
+			cancelReplica()
+			if idleCount.Add(1) >= proof.QuorumSize {
+				cancel()
+			}
+		})
+	}
+	return ctx, cancel
+}
+
 func (s *exposureSource) ReadEvents(ctx context.Context, controller label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := s.newMatchingContext(ctx, controller)
 	defer cancel()
 	body, _ := json.Marshal(auditquery.HeightRange{After: afterHeight, Through: maxHeight}) // A HeightRange always marshals.
 	for height := afterHeight; ctx.Err() == nil; time.Sleep(overloadDelay) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -54,5 +55,28 @@ func TestAuditorsPageArrivesOverSlowLink(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	})
+}
+
+func (s *slowLedgers) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error) {
+	if !timing.Sleep(ctx, s.transferTimes[0]) {
+		return nil, ctx.Err()
+	}
+	return s.fakeLedgers.QueryMatching(ctx, ledger, kind, body)
+}
+
+func (s *slowLedgers) NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.transferTimes[replica.Index]+idleTimeout)
+}
+
+func TestEventsAreAwaitedWhileTwoReplicasSend(t *testing.T) {
+	const slow = 3 * queryTimeout
+	synctest.Test(t, func(t *testing.T) {
+		for transferTimes, expectsError := range map[[proof.ReplicaCount]time.Duration]bool{{slow, slow}: false, {slow}: true} {
+			source := &exposureSource{ledgerClient: &slowLedgers{transferTimes: transferTimes}}
+			if _, err := source.ReadEvents(t.Context(), issuerLedger, 1, 2, func(uint64, *message.Event) {}); (err != nil) != expectsError {
+				t.Errorf("transfer times %v: error is %v, expected error=%t", transferTimes, err, expectsError)
+			}
+		}
 	})
 }
