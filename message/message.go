@@ -50,12 +50,16 @@ const (
 	// KindSealed follows the sender's last statement about a receipt that was on its way to or
 	// from a retired ledger: Accused (that ledger), Payload (an encoded proof.Retirement).
 	KindSealed
+	// KindStateQuery is empty. It asks a ledger for its next KindStateReport to the sender.
+	KindStateQuery
+	// KindStateReport goes to an issuer after an upgrade: Payload, the concatenated states of some live receipts with its backing.
+	KindStateReport
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
-	"Announcement", "ConfirmExport", "Sealed",
+	"Announcement", "ConfirmExport", "Sealed", "StateQuery", "StateReport",
 }
 
 // String returns the name of k, such as "Export".
@@ -132,6 +136,8 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
 	case KindSealed:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused)), m.Payload)
+	case KindStateReport:
+		buffer = codec.AppendBytes(buffer, m.Payload)
 	case KindProbe, KindProbeReply:
 		buffer = binary.AppendUvarint(buffer, m.Height)
 	case KindAnnouncement:
@@ -190,12 +196,14 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 		m.Payload = reader.ReadFixed(reader.ReadCount("payload byte", MaxPayloadSize))
 	case KindSealed:
 		m.Accused, m.Payload = label.LedgerID(reader.ReadUint8()), reader.ReadBytes()
+	case KindStateReport:
+		m.Payload = reader.ReadBytes()
 	case KindProbe, KindProbeReply:
 		m.Height = reader.ReadUvarint()
 	case KindAnnouncement:
 		m.RulesVersion = reader.ReadUint8()
 		m.Policy.decode(reader)
-	case KindSettle, KindRestore, KindTick:
+	case KindSettle, KindRestore, KindTick, KindStateQuery:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
 	}

@@ -270,6 +270,10 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleAnnouncement(received)
 	case message.KindSealed:
 		l.handleSealed(received)
+	case message.KindStateQuery:
+		l.handleStateQuery(received.Author)
+	case message.KindStateReport:
+		l.handleStateReport(received)
 	case message.KindFault:
 		l.handleFault(received)
 	default:

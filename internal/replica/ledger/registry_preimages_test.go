@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -82,4 +83,23 @@ func TestRetirementCompletesARefusalThatEveryArchiveHasPruned(t *testing.T) {
 	c.pruneArchives(ledgerA, ledgerB, ledgerC)
 	c.retireF()
 	c.requireReceiptAtC()
+}
+
+func TestIssuerLearnsEarlierPreimagesAfterAnUpgrade(t *testing.T) {
+	for _, upgradeOrder := range [][]label.LedgerID{{ledgerA, ledgerF}, {ledgerF, ledgerA}} {
+		c := newCaseOnRulesVersion2(t, ledgerA)
+		clear(c.honest) // The checker does not know the orders of signItems.
+		c.nodes[ledgerF].rulesVersion = 2
+		// The first range of slots has no receipt of A.
+		for _, state := range []receipt.State{c.ofBob, c.ofAlice, c.issueStates(ledgerA, 1)[0]} {
+			c.submitLargeSplits(ledgerF, []receipt.State{state})
+			c.deliverMessages()
+		}
+		for _, id := range upgradeOrder {
+			c.nodes[id].rulesVersion = ledger.LatestRulesVersion
+			c.executeBlock(id, nil, nil)
+			c.deliverMessages()
+		}
+		c.checkPreimages(ledgerA)
+	}
 }

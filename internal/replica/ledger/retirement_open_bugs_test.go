@@ -12,6 +12,7 @@ import (
 func TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim(t *testing.T) {
 	knownbug.ExpectFailure(t, "0 live receipts hold 0 of issuer 0", func(t *testing.T) {
 		c := newCaseOnRulesVersion2(t, ledgerA)
+		c.nodes[ledgerF].rulesVersion = 2
 		c.transferReceipt(&c.ofAlice, ledgerF, bob)
 		c.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
 		c.pruneArchives(ledgerA)

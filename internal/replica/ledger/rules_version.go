@@ -76,11 +76,15 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 		l.rulesVersion = version
 		l.settings.Put([]byte{settingRulesVersion}, []byte{version})
 		if l.block.Height > 1 {
-			if previousVersion < rulesVersion3 && version >= rulesVersion3 {
+			reachesVersion3 := previousVersion < rulesVersion3 && version >= rulesVersion3
+			if reachesVersion3 {
 				l.upgradeToVersion3(previousVersion)
 			}
 			l.sendAnnouncements(l.knownLedgers)
 			l.repeatFaults(l.knownLedgers)
+			if reachesVersion3 {
+				l.beginStateReports()
+			}
 		}
 	}
 }
