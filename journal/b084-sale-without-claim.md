@@ -23,6 +23,6 @@ which took four to five times its CPU time.
 **No fix is possible** for a client of an earlier release. Reads and feeds show a sale before it is `SAVED`, because they show the destination's state.
 A label does not show whether one of a receipt's several issuers has also passed it on, so the sources' records still suffice then.
 
-**Open.** An issuer that prunes a sale's record loses the preimage. The metal then stays stranded until its holder's proof is given, which works in any later run. Keeping preimages in the registry was not attempted.
+An issuer that pruned a sale's record also [lost its preimage](new-pruned-preimages.md).
 
-**Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client. `TestRetirementReturnsAPrunedSaleWithoutAClaim` is expected to fail.
+**Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleIsSavedOnlyOnceItsIssuerHasIt`, `TestSavedSaleSurvivesARetirementWithoutClaims`. They replace an expected failure that had no client.

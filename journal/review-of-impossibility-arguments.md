@@ -16,7 +16,7 @@ the Return; its retirement then gives the metal to the seller. Fix: the same pol
 
 **B10, `--force` (lost data).** Rules version 2 deletes the state at the seal, but the command decides when a source gets the seal (ledgers forward a retirement only to the retired ledger: detection/retirement.go).
 `--force` joins two things: skipping the drain (needed against the dishonest retired ledger) and skipping `checkExportsAreKept` (which concerns a remaining ledger).
-Fix: with `--force`, do not seal a rules-2 source whose open exports were not all copied; exit 1 with "upgrade or retire that ledger". P54 already needs every remaining ledger to cooperate. Cost: availability only.
+Fix: with `--force`, do not seal a rules-2 source whose open exports were not all copied; exit 1 with "upgrade or retire that ledger". P54 already needs every remaining ledger to cooperate. Cost: availability only. This is now [built](b010-seal-keeps-exports.md).
 
 **B93, fork without overlapping headers.** The runs are equal only while nobody asks. The message that differs is the answer to "link header h1 to header h2": an honest ledger has one, a forked one has none.
 Fix: a challenge for the links, with a dispute on no answer as for version gaps. For pruned ledgers put a Merkle accumulator of earlier headers in the header, and keep its nodes (consistency proofs, as in Certificate Transparency).
@@ -53,7 +53,6 @@ it before its first export. A liar can declare it, but buyers can then see that.
 ## Leads that nobody has run
 
 - `docs/consensus.md` bounds a censoring leader by 11 s. The allowance for a replica's own stall can add 1.9 s.
-- `maybeConfirmPendingOrder` ignores the block budget, and `Sealed` does not wait for a `Return` that is held for an issuer outside the manifest.
 - `handleContradiction` trusts the export time that the liar chooses. Replayed deliveries count against an honest sender's share of the disk reserve.
 - Two retired ledgers that are cut off together may satisfy a client's checks for each other. One old replica and one liar can skip the wait for issuers.
 - A history past 100,000 events drops the newest ones of a ledger, although the manual says the oldest.
