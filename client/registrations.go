@@ -13,8 +13,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// registrationLinger is how long a lookup waits for others to share its query.
-const registrationLinger = time.Millisecond
+const (
+	// registrationLinger is how long a lookup waits for others to share its query.
+	registrationLinger  = time.Millisecond
+	registrationTimeout = 1500 * time.Millisecond
+)
 
 type registrationLookup struct {
 	// states loses the registered ones before done gets the result.
@@ -86,13 +89,14 @@ func (s *session) sendRegistrationQueries() {
 	}
 }
 
-// queryRegistrations returns the replicas that have registered each of the concatenated digests, also with an error.
+// queryRegistrations returns the replicas that have registered each of the concatenated digests.
+// It fails only if fewer than f+1 replicas answer, so that one replica cannot cause an error.
 func (s *session) queryRegistrations(digests []byte) ([]tracking.ReplicaSet, error) {
-	ctx, cancel := context.WithTimeout(withReservedSlot(s.client.ctx), readinessTimeout)
+	ctx, cancel := context.WithTimeout(withReservedSlot(s.client.ctx), registrationTimeout)
 	defer cancel()
 	confirming := make([]tracking.ReplicaSet, len(digests)/len(receipt.Digest{}))
 	var answered tracking.ReplicaSet
-	return confirming, s.client.collectAnswers(ctx, s.ledger, api.QueryRegistrations, digests, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, flags []byte) error {
+	err := s.client.collectAnswers(ctx, s.ledger, api.QueryRegistrations, digests, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, flags []byte) error {
 		if len(flags) != len(confirming) {
 			return fmt.Errorf("answer has %d flags, expected %d", len(flags), len(confirming))
 		}
@@ -109,4 +113,8 @@ func (s *session) queryRegistrations(digests []byte) ([]tracking.ReplicaSet, err
 		}
 		return nil
 	})
+	if answered.HasHonestReplica() {
+		return confirming, nil
+	}
+	return confirming, err
 }

@@ -18,8 +18,8 @@ import (
 )
 
 // A retirement of the destination undoes a sale that no other ledger knows. So the client reports
-// Saved only once the sale's issuers say that they have the settlement. The channel positions, whose
-// polls all sales share, only tell when to ask them.
+// Saved only once the sale's issuers have the settlement. The channel positions, whose polls all sales
+// share, tell when to ask them, and replace the answer of a ledger that is down.
 
 const (
 	// The interval between two queries to one replica grows with the number of polled ledgers, and with the age of their newest sale.
@@ -121,18 +121,36 @@ type undeliveredSale struct {
 
 	// The checks that have been started run until cancelChecks is called.
 	checkedIssuers    label.Set
+	issuerChecks      []*issuerCheck
 	isCheckingSources bool
 	checkContext      context.Context
 	cancelChecks      context.CancelFunc
-	// informedIssuers is the result of the checks, and the only field that they write.
-	informedIssuers label.Set
-	informedMutex   sync.Mutex
+	// informedIssuers and informedSources are the results of the checks, and the only fields that they write.
+	informedIssuers, informedSources label.Set
+	informedMutex                    sync.Mutex
+	// awaitedSources may lack the sale.
+	awaitedSources label.Set
 }
 
-func (s *undeliveredSale) getInformedIssuers() label.Set {
+// removeInformedLedgers updates s.result.awaitedIssuers and s.awaitedSources.
+func (s *undeliveredSale) removeInformedLedgers(reports *channelReports, downLedgers label.Set) {
+	result := &s.result
 	s.informedMutex.Lock()
-	defer s.informedMutex.Unlock()
-	return s.informedIssuers
+	result.awaitedIssuers, s.awaitedSources = result.awaitedIssuers.Subtract(s.informedIssuers), result.route.sources.Subtract(s.informedSources)
+	s.informedMutex.Unlock()
+	for _, check := range s.issuerChecks {
+		if downLedgers.Contains(check.ledger) && check.acceptsPositions() {
+			result.awaitedIssuers.Remove(check.ledger)
+		}
+	}
+	for source := range s.awaitedSources.Intersect(downLedgers).All() {
+		if s.isDelivered(reports, source) {
+			s.awaitedSources.Remove(source)
+		}
+	}
+	if s.isCheckingSources && s.awaitedSources.IsEmpty() && !result.route.sources.IsEmpty() {
+		result.awaitedIssuers = label.Set{}
+	}
 }
 
 // startChecks asks each issuer that probably has the sale by now, and the sources if the issuers are late.
@@ -150,7 +168,8 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 		if isDelivered := s.isDelivered(reports, issuer); (isDelivered || lacksPositions) && c.checkLedger(issuer) == nil {
 			s.checkedIssuers.Add(issuer)
 			check := newIssuerCheck(c.getSession(issuer), result, isDelivered)
-			go s.runCheck(label.NewSet(issuer), check.waitForSettlement)
+			s.issuerChecks = append(s.issuerChecks, check)
+			go s.runCheck(&s.informedIssuers, issuer, check.waitForSettlement)
 		}
 	}
 	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
@@ -159,15 +178,18 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 	if s.acceptsSources && !s.isCheckingSources && (result.awaitedIssuers.Intersects(downLedgers) || time.Since(clockOrigin)-s.startedAt > maxHoldDuration) {
 		s.isCheckingSources = true
 		inputs := result.outcome.Event().Inputs
-		go s.runCheck(result.awaitedIssuers, func(ctx context.Context) bool { return c.waitForSources(ctx, header.Ledger, inputs) })
+		for source := range route.sources.All() {
+			go s.runCheck(&s.informedSources, source, func(ctx context.Context) bool { return c.waitForSource(ctx, source, header.Ledger, inputs) })
+		}
 	}
 }
 
-func (s *undeliveredSale) runCheck(issuers label.Set, waitForSuccess func(context.Context) bool) {
+// runCheck adds ledger to informed once waitForSuccess reports true.
+func (s *undeliveredSale) runCheck(informed *label.Set, ledger label.LedgerID, waitForSuccess func(context.Context) bool) {
 	if waitForSuccess(s.checkContext) {
 		s.informedMutex.Lock()
 		defer s.informedMutex.Unlock()
-		s.informedIssuers = s.informedIssuers.Union(issuers)
+		informed.Add(ledger)
 	}
 }
 
@@ -202,20 +224,21 @@ func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 	if result.route.earlierLedgers.Intersects(downLedgers) && time.Since(clockOrigin)-s.startedAt > maxHoldDuration {
 		return true
 	}
-	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || result.route.sources.Intersects(downLedgers))
+	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || s.awaitedSources.Intersects(downLedgers))
 }
 
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
 func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downLedgers label.Set) bool {
 	result, destination := &s.result, s.result.outcome.certified.Header.Ledger
-	result.awaitedIssuers = result.awaitedIssuers.Subtract(s.getInformedIssuers()).Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
+	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
+	s.startChecks(c, reports, downLedgers)
+	s.removeInformedLedgers(reports, downLedgers)
 	if result.awaitedIssuers.IsEmpty() {
 		for index := range result.outcome.Receipts {
 			c.faults.addTaint(&result.outcome.Receipts[index])
 		}
 		return true
 	}
-	s.startChecks(c, reports, downLedgers)
 	result.err = c.checkNotRetired(label.NewSet(destination))
 	if c.ctx.Err() != nil {
 		result.err = ErrClosed

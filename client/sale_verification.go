@@ -5,20 +5,19 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/clients/tracking"
-	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // The functions of this file ask a sale's issuers and sources themselves, because a dishonest destination
-// can report any channel position, and can have sent them a Return.
+// can report any channel position, and can have sent them a Return. If they cannot answer, the positions
+// suffice, so that an outage or pruning does not turn a Saved sale into a Pending one.
 
 const (
 	maxVerificationInterval = 2 * time.Second
@@ -46,7 +45,7 @@ func (s *session) runCheck(ctx context.Context, check func(context.Context) bool
 	return !s.seemsDown() && check(ctx)
 }
 
-// issuerCheck finds out whether one issuer has a sale.
+// issuerCheck finds out whether one issuer has a sale. It starts once the destination's channel positions cover the sale, or if it has none.
 type issuerCheck struct {
 	*session
 	orderID receipt.OrderID
@@ -55,8 +54,8 @@ type issuerCheck struct {
 	isDelivered bool
 	// outputs carry the issuer's backing, and have not been seen in its registry.
 	outputs []*receipt.State
-	// senderHeights has a height after the sale for some of route.earlierLedgers.
-	senderHeights map[label.LedgerID]uint64
+	// isDenied means that the issuer's last answer to api.QuerySettlement lacked the sale.
+	isDenied atomic.Bool
 }
 
 func newIssuerCheck(issuer *session, result *outcomeResult, isDelivered bool) *issuerCheck {
@@ -71,12 +70,12 @@ func newIssuerCheck(issuer *session, result *outcomeResult, isDelivered bool) *i
 	return check
 }
 
-// waitForSettlement reports false if ctx ends before the issuer has the settlement.
+// waitForSettlement reports false if ctx ends before the issuer has the settlement. An issuer of an earlier release rejects the queries.
 func (k *issuerCheck) waitForSettlement(ctx context.Context) bool {
 	return pollUntil(ctx, func(elapsed time.Duration) bool {
 		var err error
 		k.outputs, err = k.removeRegistered(k.outputs)
-		if len(k.outputs) == 0 || errors.Is(err, ErrInvalidRequest) && (k.acceptsPositions() || k.runCheck(ctx, k.hasRegisteredOutputs)) {
+		if len(k.outputs) == 0 || errors.Is(err, ErrInvalidRequest) || err != nil && k.acceptsPositions() {
 			return true
 		}
 		needsSearch := elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
@@ -88,37 +87,31 @@ func (k *issuerCheck) waitForSettlement(ctx context.Context) bool {
 	})
 }
 
-// acceptsPositions reports whether the destination's channel positions suffice if the issuer can have no record of the sale.
+// acceptsPositions reports whether the check succeeds if the issuer does not answer or has pruned the order.
 func (k *issuerCheck) acceptsPositions() bool {
-	return k.isDelivered && k.route.earlierLedgers.IsEmpty()
+	return !k.isDenied.Load() && !k.mayHaveLostStatements()
 }
 
-// hasRegisteredOutputs replaces removeRegistered at an issuer of an earlier release.
-func (k *issuerCheck) hasRegisteredOutputs(ctx context.Context) bool {
-	for len(k.outputs) > 0 && k.client.isRegistered(ctx, k.outputs[0], label.NewSet(k.ledger)) {
-		k.outputs = k.outputs[1:]
-	}
-	return len(k.outputs) == 0
+// mayHaveLostStatements reports whether a retirement can have voided the sale although the issuer has acknowledged its Settle.
+func (k *issuerCheck) mayHaveLostStatements() bool {
+	return k.route.earlierLedgers.Intersects(k.client.keyring.RetiredLedgers())
 }
 
 // hasSettlement covers outputs that are spent or parked.
 func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 	result, err := k.querySettlement(ctx)
 	lacksOutput := slices.ContainsFunc(k.outputs, func(output *receipt.State) bool { return !slices.Contains(result.OutputIDs, output.ID) })
-	switch {
-	case result.IsReturned || result.IsOpen:
-		return false
-	case result.IsParked:
-		// Once no ledger withholds a statement, only an input that is a forgery or a second copy keeps the Settle parked.
-		return !lacksOutput && k.route.hasUnconfirmedOutput && k.hasEarlierStatements(ctx)
-	case errors.Is(err, ErrInvalidRequest) || result.IsPruned && lacksOutput:
-		if k.acceptsPositions() {
-			return true
-		}
-		k.outputs = slices.DeleteFunc(k.outputs, func(output *receipt.State) bool { return k.hasRegisteredDescendant(ctx, output) })
-		return len(k.outputs) == 0
+	if err == nil {
+		k.isDenied.Store(result.IsReturned || result.IsOpen || lacksOutput && !result.IsPruned || result.IsParked && !k.acceptsParkedSettle())
 	}
-	return err == nil && !lacksOutput
+	return k.acceptsPositions() || err == nil && !lacksOutput && !k.isDenied.Load()
+}
+
+// acceptsParkedSettle reports false while the Settle may wait for a statement of route.earlierLedgers, which their
+// retirement would lose. After a proven fault the input can be a second copy, whose Settle stays parked.
+func (k *issuerCheck) acceptsParkedSettle() bool {
+	isTainted := k.route.earlierLedgers.Union(k.route.sources).Intersects(k.client.faults.getProvenFaults().Subtract(k.client.keyring.RetiredLedgers()))
+	return k.route.hasUnconfirmedOutput && (k.route.earlierLedgers.IsEmpty() || isTainted && !k.mayHaveLostStatements())
 }
 
 func (k *issuerCheck) querySettlement(ctx context.Context) (api.SettlementResult, error) {
@@ -132,97 +125,11 @@ func (k *issuerCheck) querySettlement(ctx context.Context) (api.SettlementResult
 	}
 }
 
-// hasEarlierStatements reports whether the issuer has acknowledged what route.earlierLedgers had sent before the sale.
-func (k *issuerCheck) hasEarlierStatements(ctx context.Context) bool {
-	if k.senderHeights == nil {
-		k.senderHeights = map[label.LedgerID]uint64{}
-	}
-	for sender := range k.route.earlierLedgers.Subtract(k.client.faults.getProvenFaults()).All() {
-		if k.senderHeights[sender] == 0 {
-			height, err := k.client.getHeight(ctx, sender)
-			if err != nil {
-				return false
-			}
-			k.senderHeights[sender] = height
-		}
-		if !k.hasAcknowledged(ctx, sender, k.senderHeights[sender]) {
-			return false
-		}
-	}
-	return true
-}
-
-func (k *issuerCheck) hasAcknowledged(ctx context.Context, sender label.LedgerID, height uint64) bool {
-	var answered, confirming tracking.ReplicaSet
-	_ = k.client.collectAnswers(ctx, sender, api.QueryChannels, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
-		var result api.ChannelsResult
-		answered.Add(replicaIndex)
-		if boundedjson.Unmarshal(answer, &result) == nil && getPeerValue(result.AcknowledgedHeights, k.ledger) >= height {
-			confirming.Add(replicaIndex)
-		}
-		if !confirming.HasHonestReplica() && answered.Len() < proof.QuorumSize {
-			return errTooFewAnswers
-		}
-		return nil
-	}) // The caller retries.
-	return confirming.HasHonestReplica()
-}
-
-// hasRegisteredDescendant reports whether the issuer has registered state or a later state of its metal, as the
-// controllers show it. It also reports true if the later states are pruned or were at a retired ledger.
-func (k *issuerCheck) hasRegisteredDescendant(ctx context.Context, state *receipt.State) bool {
-	c := k.client
-	found := Receipt{ReceiptView: message.ReceiptView{Status: message.StatusActive, State: *state}}
-	records, err := c.readAllSlots(ctx, state.Controller, state.ID)
-	for _, record := range records[0] {
-		if isLater(&record.ReceiptView, &found.ReceiptView) && record.mayHaveVariant(state) {
-			found, err = c.followReceipt(ctx, record, nil, c.keyring.RemainingLedgers())
-		}
-	}
-	switch {
-	case err != nil:
-		return false
-	case found.Status == message.StatusActive:
-		return c.isRegistered(ctx, &found.State, label.NewSet(k.ledger))
-	case found.Status == message.StatusRedeemed || c.keyring.RetiredLedgers().Contains(found.MovedTo):
-		return true
-	case found.Status != message.StatusConsumed:
-		return false
-	}
-	history, err := c.readHistory(ctx, found.MovedTo, []receipt.ID{state.ID})
-	for _, event := range history.events {
-		if output := k.findSuccessor(&event.Details, message.ReceiptVersion{ID: state.ID, Version: found.State.Version}); output != nil {
-			return k.hasRegisteredDescendant(ctx, output)
-		}
-	}
-	return err == nil && history.isPruned
-}
-
-// findSuccessor returns a state with the issuer's backing that event has produced from consumed, or nil.
-func (k *issuerCheck) findSuccessor(event *message.Event, consumed message.ReceiptVersion) *receipt.State {
-	for _, input := range event.Inputs {
-		for index := 0; input.ReceiptVersion == consumed && index < len(event.Receipts); index++ {
-			if output := &event.Receipts[index].State; index >= input.FirstOutput && index-input.FirstOutput < input.OutputCount && output.Backing.Contains(k.ledger) {
-				return output
-			}
-		}
-	}
-	return nil
-}
-
-// waitForSources reports false if ctx ends before each source has replaced its inputs by tombstones that name destination.
-func (c *Client) waitForSources(ctx context.Context, destination label.LedgerID, inputs []message.SettledInput) bool {
-	bySource := map[label.LedgerID][]message.SettledInput{}
-	for _, input := range inputs {
-		bySource[input.Source] = append(bySource[input.Source], input)
-	}
-	for source, inputs := range bySource {
-		hasTombstones := func(ctx context.Context) bool { return c.hasTombstones(ctx, destination, inputs) }
-		if c.checkLedger(source) != nil || !pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runCheck(ctx, hasTombstones) }) {
-			return false
-		}
-	}
-	return len(inputs) > 0
+// waitForSource reports false if ctx ends before source has replaced its inputs by tombstones that name destination.
+func (c *Client) waitForSource(ctx context.Context, source, destination label.LedgerID, inputs []message.SettledInput) bool {
+	inputs = slices.DeleteFunc(slices.Clone(inputs), func(input message.SettledInput) bool { return input.Source != source })
+	hasTombstones := func(ctx context.Context) bool { return c.hasTombstones(ctx, destination, inputs) }
+	return c.checkLedger(source) == nil && pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runCheck(ctx, hasTombstones) })
 }
 
 // hasTombstones takes the inputs of one source.
@@ -234,7 +141,8 @@ func (c *Client) hasTombstones(ctx context.Context, destination label.LedgerID, 
 	records, err := c.readAllSlots(ctx, inputs[0].Source, ids...)
 	for index := range records {
 		if !slices.ContainsFunc(records[index], func(record Receipt) bool {
-			return (record.Status == message.StatusMoved || record.Status == message.StatusConsumed) &&
+			// A receipt that moves back replaces its tombstone. A Return increments its version only once.
+			return record.State.Version > inputs[index].Version+1 || (record.Status == message.StatusMoved || record.Status == message.StatusConsumed) &&
 				record.MovedTo == destination && record.State.Version == inputs[index].Version
 		}) {
 			return false

@@ -2,12 +2,15 @@ package client
 
 import (
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -17,17 +20,24 @@ func newMovedView(id receipt.ID) *message.ReceiptView {
 	return &message.ReceiptView{Status: message.StatusMoved, MovedTo: destinationLedger, State: receipt.State{ID: id}}
 }
 
-// saleScenario is a sale of sourceLedger's metal from thirdLedger. The destination claims that all have acknowledged it.
+// saleScenario is a sale of sourceLedger's metal from thirdLedger. Unless isUnacknowledged, the destination claims that all have acknowledged it.
 type saleScenario struct {
-	oldDestinationCount uint8
-	isIssuerOld         bool
-	isRegistered        bool
-	settlement          api.SettlementResult
-	isFast              bool
-	hasTombstone        bool
-	hasEarlierLedger    bool
-	hidesSeller         bool
-	expected            Status
+	oldDestinationCount    uint8
+	isIssuerOld            bool
+	isRegistered           bool
+	settlement             api.SettlementResult
+	isFast                 bool
+	hasTombstone           bool
+	hasEarlierLedger       bool
+	hidesSeller            bool
+	isUnacknowledged       bool
+	isEarlierLedgerFaulty  bool
+	isEarlierLedgerRetired bool
+	// sourceVersion is the version of an active record of the input at the source, if positive.
+	sourceVersion uint64
+	// silentLedgers stop answering once the sale has settled.
+	silentLedgers []label.LedgerID
+	expected      Status
 }
 
 // answerIssuerQuery lets replica 0 lie in favor of the sale.
@@ -53,6 +63,9 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 			output.Label.AddEdge(destinationLedger, thirdLedger)
 		}
 		input := message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: output.State.ID}, Source: thirdLedger, OutputCount: 1}
+		if s.isEarlierLedgerFaulty || s.isEarlierLedgerRetired {
+			input.Source = destinationLedger // This makes thirdLedger the earlier ledger.
+		}
 		if s.hidesSeller {
 			input.OwnerPrefix = [12]byte(output.State.Owner[:])
 		}
@@ -61,10 +74,18 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 	})
 	script := *network.script.Load()
 	script.queryIssuer = s.answerIssuerQuery
+	var isSettled atomic.Bool
 	script.getChannels = func(proof.ReplicaID) api.ChannelsResult {
+		isSettled.Store(true)
+		if s.isUnacknowledged {
+			return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 1, 1}, RequireConfirmed: !s.isFast}
+		}
 		return api.ChannelsResult{Height: height, AcknowledgedHeights: []uint64{height, height, height}, RequireConfirmed: !s.isFast}
 	}
 	script.exchange = func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
+		if isSettled.Load() && slices.Contains(s.silentLedgers, replica.Ledger) {
+			<-t.Context().Done()
+		}
 		for _, query := range batch.Queries {
 			if query.Kind == api.QueryChannels && replica.Ledger == destinationLedger && replica.Index < s.oldDestinationCount {
 				addError(response, query.Tag, api.ErrorCode_INVALID)
@@ -77,7 +98,16 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 		if replica.Ledger == thirdLedger && s.hasTombstone {
 			return newMovedView(id)
 		}
+		if replica.Ledger == thirdLedger && s.sourceVersion > 0 {
+			return network.newView(id, s.sourceVersion, thirdLedger)
+		}
 		return &message.ReceiptView{State: receipt.State{ID: id}}
+	}
+	if s.isEarlierLedgerFaulty || s.isEarlierLedgerRetired {
+		network.client.faults.addProvenFault(thirdLedger)
+	}
+	if s.isEarlierLedgerRetired {
+		network.client.adoptRetirements([][]byte{proof.NewRetirement(network.authority, network.client.Network(), thirdLedger, "test").AppendTo(nil)})
 	}
 	network.setScript(script)
 	return request
@@ -98,7 +128,6 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 		"old destination":                     {oldDestinationCount: 4},
 		"one old replica and one liar":        {oldDestinationCount: 2},
 		"old destination, registered":         {oldDestinationCount: 4, isRegistered: true, expected: Saved},
-		"old network":                         {oldDestinationCount: 4, isIssuerOld: true},
 		"old network, registered":             {oldDestinationCount: 4, isIssuerOld: true, isRegistered: true, expected: Saved},
 		"old network, at the source":          {oldDestinationCount: 4, isIssuerOld: true, hasTombstone: true, expected: Saved},
 		"fast":                                {isFast: true},
@@ -106,19 +135,56 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 		"confirming, at the source":           {hasTombstone: true},
 		"fast, at the source, earlier ledger": {isFast: true, hasTombstone: true, hasEarlierLedger: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			timeout := hangTimeout
-			if scenario.expected == Pending {
-				timeout = maxHoldDuration + 500*time.Millisecond
-			}
-			scenario.requireStatus(t, timeout)
-		})
+		t.Run(name, scenario.runTest)
 	}
+}
+
+func TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer(t *testing.T) {
+	issuer, issuerAndSource := []label.LedgerID{sourceLedger}, []label.LedgerID{sourceLedger, thirdLedger}
+	for name, scenario := range map[string]saleScenario{
+		"issuer down":                     {silentLedgers: issuer, expected: Saved},
+		"issuer down, earlier ledger":     {silentLedgers: issuer, hasEarlierLedger: true, expected: Saved},
+		"issuer down, old destination":    {silentLedgers: issuer, oldDestinationCount: 4, expected: Saved},
+		"issuer down, unacknowledged":     {silentLedgers: issuer, isUnacknowledged: true},
+		"old network":                     {oldDestinationCount: 4, isIssuerOld: true, expected: Saved},
+		"pruned, earlier ledger":          {settlement: api.SettlementResult{IsPruned: true}, hasEarlierLedger: true, expected: Saved},
+		"fast, source down":               {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, expected: Saved},
+		"fast, both down, unacknowledged": {isFast: true, silentLedgers: issuerAndSource, isUnacknowledged: true},
+		"fast, moved back":                {isFast: true, isUnacknowledged: true, sourceVersion: 2, expected: Saved},
+		"fast, returned":                  {isFast: true, sourceVersion: 1},
+	} {
+		t.Run(name, scenario.runTest)
+	}
+}
+
+func TestRetirementOfAnEarlierLedgerDoesNotSaveAParkedSale(t *testing.T) {
+	parked := api.SettlementResult{OutputIDs: []receipt.ID{{1}}, IsParked: true}
+	for name, scenario := range map[string]saleScenario{
+		"parked":                 {isEarlierLedgerRetired: true, settlement: parked},
+		"pruned":                 {isEarlierLedgerRetired: true, settlement: api.SettlementResult{IsPruned: true}},
+		"issuer down":            {isEarlierLedgerRetired: true, silentLedgers: []label.LedgerID{sourceLedger}},
+		"registered":             {isEarlierLedgerRetired: true, isRegistered: true, expected: Saved},
+		"spent":                  {isEarlierLedgerRetired: true, settlement: api.SettlementResult{OutputIDs: parked.OutputIDs}, expected: Saved},
+		"faulty but not retired": {isEarlierLedgerFaulty: true, settlement: parked, expected: Saved},
+	} {
+		t.Run(name, scenario.runTest)
+	}
+}
+
+func TestSaleParkedBehindAnEarlierLedgerIsPendingWhileItsIssuerIsDown(t *testing.T) {
+	t.Parallel()
+	scenario := saleScenario{settlement: api.SettlementResult{IsParked: true}, hasEarlierLedger: true, silentLedgers: []label.LedgerID{sourceLedger}}
+	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
+}
+
+func TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt(t *testing.T) {
+	scenario := saleScenario{oldDestinationCount: 4, isIssuerOld: true}
+	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
 }
 
 func TestReturnedSaleIsNeverSaved(t *testing.T) {
 	for name, scenario := range map[string]saleScenario{
+		"issuer down":           {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
 		"old issuer":            {isIssuerOld: true},
 		"pruned":                {settlement: api.SettlementResult{IsPruned: true}},
 		"settled at the source": {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
@@ -128,6 +194,18 @@ func TestReturnedSaleIsNeverSaved(t *testing.T) {
 			knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
 		})
 	}
+}
+
+func (s *saleScenario) runTest(t *testing.T) {
+	t.Parallel()
+	timeout := hangTimeout
+	if s.expected == Pending {
+		timeout = maxHoldDuration + 500*time.Millisecond
+	}
+	if len(s.silentLedgers) > 0 {
+		timeout += maxReportAge
+	}
+	s.requireStatus(t, timeout)
 }
 
 func (s *saleScenario) requireStatus(t *testing.T, timeout time.Duration) {

@@ -40,7 +40,7 @@ digests in the archive, and shows that they were consumed without a `Return`. It
 and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output costs two rounds of archive searches, at most 8 at once per issuer.
 
 **Open.** An issuer that has pruned the order, or runs an earlier release, cannot tell a spent output from a returned one. Rejecting both would leave honest sales `PENDING` for good, so the destination's positions
-count there. A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
+count there, and [while the issuer is down](new-saved-sale-becomes-pending.md). A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
 
 **Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleStaysSavedAfterItsOutputsAreSpent`, `TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes`.
 `TestReturnedSaleIsNeverSaved` is expected to fail.
