@@ -19,11 +19,18 @@ func (d *Detector) HandleSnapshot() {
 	d.headExchange.Restart()
 }
 
+// partitionHeights separates the heights that the archive has from those that are pruned or not yet copied.
+func (d *Detector) partitionHeights(heights []uint64) (missing, archived []uint64) {
+	firstHeight, _ := d.config.Store.FirstHeight()
+	sorted := slices.Sorted(slices.Values(heights))
+	index, _ := slices.BinarySearch(sorted, firstHeight)
+	return sorted[:index], sorted[index:]
+}
+
 // maybeReadHeads passes gossip the deliveries of those unreadHeights that the history copy has reached.
 func (d *Detector) maybeReadHeads() {
 	heads := &d.archivedHeads
-	firstHeight, _ := d.config.Store.FirstHeight()
-	heights := slices.DeleteFunc(slices.Sorted(slices.Values(heads.unreadHeights)), func(height uint64) bool { return height < firstHeight })
+	_, heights := d.partitionHeights(heads.unreadHeights)
 	if heads.isReading || len(heights) == 0 {
 		return
 	}
