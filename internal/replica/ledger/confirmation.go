@@ -133,7 +133,7 @@ func (l *Ledger) handleDispute(dispute *preparedMessage) {
 	isFound := l.findRecord(dispute.ReceiptID, holder, dispute.isAwaitedBy) ||
 		l.rulesVersion >= rulesVersion3 && l.findRecord(dispute.ReceiptID, holder, mayBeSuccessor)
 	if !isFound || holder.isOutgoing {
-		l.recordMissedDispute(dispute.Author)
+		l.recordMissedDispute(dispute.Author, &dispute.Transit)
 	}
 	if !isFound || holder.label.DisputedBy.Contains(dispute.Author) {
 		return

@@ -70,6 +70,7 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 		if !input.isConfirmed() {
 			pinnedHeight = min(pinnedHeight, input.pinnedHeight)
 			l.unpinHeight(input.pinnedHeight)
+			l.keepUnconfirmedLabel(input)
 		}
 	}
 	value[0] = byte(destination)

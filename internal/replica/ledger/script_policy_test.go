@@ -16,8 +16,8 @@ var scriptsThatNeedFast = map[string][]string{
 		"backlog_restarts_silence_timeout", "backlogged_issuer", "backlogged_issuer_version0", "edited_label",
 		"fake_item_in_statement", "forged_id_upgrade", "id_squatting", "lies_under_require_confirmed", "moving_forgery",
 		"probe_before_dispute", "probe_version0", "taint", "theft",
-		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow",
-		"forgery_in_transit", "issuer_with_false_return", "uncontradicted_issuer",
+		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow", "false_dispute_blocks_no_split",
+		"forgery_in_transit", "missed_dispute_delays_no_real_receipt", "issuer_with_false_return", "uncontradicted_issuer",
 	},
 	"a receipt must be saved while its Confirm is delayed": {
 		"manual_endorsement", "silent_issuer_in_merge", "silent_source", "stalled_issuer", "unresponsive_issuer", "withheld_statement",

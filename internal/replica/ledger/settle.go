@@ -86,6 +86,7 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 
 // collectConfirmations sets the outputs' pending issuers, and the confirmations that waiting lacks.
 func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
+	awaitedBefore := waiting.missingIssuers
 	waiting.missingConfirmCount, waiting.missingIssuers = 0, label.Set{}
 	l.collectConfirmedGroups(s, waiting.confirmedBy)
 	soldIssuers := s.collectSoldIssuers()
@@ -111,13 +112,15 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 			waiting.addMissingIssuers(label.NewSet(l.id))
 			lastMissingIndex, lastMissingIssuer = index, l.id
 		}
-		switch slot := &s.inputSlots[index]; {
+		switch slot, disputing := &s.inputSlots[index], l.selectDisputingIssuers(s, index, pendingIssuers); {
 		case pendingIssuers.IsEmpty():
-		case s.hasSecondarySlot || isAwaited || l.hasMissedDispute(pendingIssuers, s.records[input.FirstOutput].label.DisputedBy) &&
-			// An owner must be able to separate other metal from that of an issuer that sends false disputes.
-			(input.Source != l.id || transit.changesOwner || !s.separatesIssuers(index)):
+		case s.hasSecondarySlot || isAwaited:
 			waiting.addMissingIssuers(pendingIssuers)
 			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
+		case !disputing.IsEmpty():
+			l.probeIssuers(&s.orderID, disputing.Subtract(awaitedBefore).Subtract(waiting.missingIssuers))
+			waiting.addMissingIssuers(disputing)
+			lastMissingIndex, lastMissingIssuer = index, disputing.First()
 		case slot.isSuccessor:
 			// The outcome of the open order also ends this wait, so an unresponsive issuer is no reason for refusal.
 			waiting.missingConfirmCount += uint32(pendingIssuers.Len())

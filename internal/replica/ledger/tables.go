@@ -44,7 +44,7 @@ const (
 	settingDeferredStatements
 	settingVersion3Times
 	settingContradicted
-	settingMissedDisputes
+	_ // No longer written.
 	settingEarlierSeals
 )
 
@@ -87,6 +87,9 @@ type tables struct {
 	relayedStepAuthors *table.Table // StepKey of a later one -> its author
 
 	warrants warrantTables
+
+	unconfirmedLabels *table.Table // transit digest of an input that was exported unconfirmed -> the ledgers of its label
+	missedDisputes    *table.Table // issuer -> missedDispute
 
 	faults            *table.Table // faulty ledger -> Fault
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
@@ -142,6 +145,9 @@ func declareTables(config *Config, store *table.Store) tables {
 		stepWaiters:    declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
 		pendingDigests: store.NewTable("pending_digests", digestSize, 0).SpillAbove(parkedBytes),
 		relayedSteps:   store.NewTable("relayed_steps", len(StepKey{}), 0).SpillAbove(parkedBytes),
+
+		unconfirmedLabels: store.NewBlobTable("unconfirmed_labels", digestSize).SpillAbove(parkedBytes),
+		missedDisputes:    store.NewBlobTable("missed_disputes", 1),
 
 		faults:            store.NewBlobTable("faults", 1),
 		forwardedFaults:   store.NewBlobTable("forwarded_faults", 2),

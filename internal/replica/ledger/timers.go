@@ -42,6 +42,7 @@ const (
 	timerReadyStep                          // StepKey
 	timerDeferredStatement                  // author, then the kind and argument of another timer
 	timerDeferredReturn                     // key in heldExports
+	timerUnconfirmedLabel                   // key in unconfirmedLabels
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -119,6 +120,8 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 		l.maybePruneDecisionGroup(&l.orderDecisions, kind, argument)
 	case timerOrderDecision:
 		l.maybePruneOrderDecision(argument)
+	case timerUnconfirmedLabel:
+		l.unconfirmedLabels.Delete(argument)
 	case timerEarlyConfirm:
 		l.earlyConfirms.Delete(argument)
 	}

@@ -30,12 +30,11 @@ func TestForgeryUnderRealID(t *testing.T) {
 	}
 	run("fast/live", (*forgeryScript).passLiveForgeries)
 	run("fast/tombstone", (*forgeryScript).passForgedTombstone)
-	run("fast/copy_of_redeemed", (*forgeryScript).copyRedeemedReceipt)
-	// This is last: once the issuer disputes its forgery, no unconfirmed copy of that issuer is saved for a while.
 	run("fast/names_real_issuer", func(s *forgeryScript) {
 		s.namedIssuer = honestIssuer
 		s.passForgedTombstone()
 	})
+	run("fast/copy_of_redeemed", (*forgeryScript).copyRedeemedReceipt)
 	for ledger := range label.LedgerID(minHonestLedgerCount) {
 		shared.runAsOperator(shared.Client.BuildSetPolicy(ledger, message.Policy{RequireConfirmed: true}, lieOptions))
 	}
