@@ -161,8 +161,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		d.observeArchivedDeliveries(deliveries)
 	}
 	d.gossip.RestoreChains()
-	firstHeight, _ := config.Store.FirstHeight() // The history copy may be incomplete.
-	d.archivedHeads.unreadHeights = slices.DeleteFunc(config.Channels.ListHeadBlocks(), func(height uint64) bool { return height >= firstHeight })
+	d.archivedHeads.unreadHeights, _ = d.partitionHeights(config.Channels.ListHeadBlocks()) // The history copy may be incomplete.
 	return d
 }
 
