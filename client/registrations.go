@@ -96,7 +96,7 @@ func (s *session) queryRegistrations(digests []byte) ([]tracking.ReplicaSet, err
 	defer cancel()
 	confirming := make([]tracking.ReplicaSet, len(digests)/len(receipt.Digest{}))
 	var answered tracking.ReplicaSet
-	err := s.client.collectAnswers(ctx, s.ledger, api.QueryRegistrations, digests, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, flags []byte) error {
+	err := s.client.collectAnswers(ctx, s.ledger, api.QueryRegistrations, digests, proof.MaxFaultyReplicas+1, nextReplicaDelay, func(replicaIndex uint8, flags []byte) error {
 		if len(flags) != len(confirming) {
 			return fmt.Errorf("answer has %d flags, expected %d", len(flags), len(confirming))
 		}

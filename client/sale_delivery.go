@@ -139,7 +139,7 @@ func (s *undeliveredSale) removeInformedLedgers(reports *channelReports, downLed
 	result.awaitedIssuers, s.awaitedSources = result.awaitedIssuers.Subtract(s.informedIssuers), result.route.sources.Subtract(s.informedSources)
 	s.informedMutex.Unlock()
 	for _, check := range s.issuerChecks {
-		if downLedgers.Contains(check.ledger) && check.acceptsPositions() {
+		if s.runsEarlierRelease(reports, check.ledger) || downLedgers.Contains(check.ledger) && check.acceptsPositions() {
 			result.awaitedIssuers.Remove(check.ledger)
 		}
 	}
@@ -163,7 +163,7 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 			s.reporting.Add(index)
 		}
 	}
-	lacksPositions := selectReplicas(func(index uint8) bool { return destination[index].rejectedAt > s.startedAt }).HasHonestReplica()
+	lacksPositions := s.runsEarlierRelease(reports, header.Ledger)
 	for issuer := range result.awaitedIssuers.Subtract(s.checkedIssuers).All() {
 		if isDelivered := s.isDelivered(reports, issuer); (isDelivered || lacksPositions) && c.checkLedger(issuer) == nil {
 			s.checkedIssuers.Add(issuer)
@@ -191,6 +191,11 @@ func (s *undeliveredSale) runCheck(informed *label.Set, ledger label.LedgerID, w
 		defer s.informedMutex.Unlock()
 		informed.Add(ledger)
 	}
+}
+
+// runsEarlierRelease reports whether f+1 replicas of ledger have rejected api.QueryChannels during this wait.
+func (s *undeliveredSale) runsEarlierRelease(reports *channelReports, ledger label.LedgerID) bool {
+	return selectReplicas(func(index uint8) bool { return reports[ledger][index].rejectedAt > s.startedAt }).HasHonestReplica()
 }
 
 // isDelivered reports whether the channel positions show that issuer has the destination's messages up to the settling block.

@@ -157,6 +157,45 @@ func TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer(t *testing.T) {
 	}
 }
 
+func TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	// The retirement excludes the fallback after registrationTimeout.
+	request := (&saleScenario{isRegistered: true, isEarlierLedgerRetired: true}).scriptSale(t, network)
+	script := *network.script.Load()
+	script.exchange = func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
+		const upgradedIndex, stoppedIndex = 0, 1
+		for _, query := range batch.Queries {
+			if replica.Ledger == sourceLedger && replica.Index != upgradedIndex && slices.Contains([]string{api.QueryChannels, api.QueryRegistrations, api.QuerySettlement}, query.Kind) {
+				query.Kind = api.QueryCancel
+				if replica.Index != stoppedIndex {
+					addError(response, query.Tag, api.ErrorCode_INVALID)
+				}
+			}
+		}
+		return nil
+	}
+	network.setScript(script)
+	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Saved, nil)
+}
+
+func TestRegistrationQueryDoesNotSuspectAHealthyReplica(t *testing.T) {
+	const suspectIndex = 2
+	issuer := startFakeNetwork(t).client.getSession(sourceLedger)
+	for range 20 {
+		issuer.suspectFirst(issuer.streams[suspectIndex:])
+		start := time.Now()
+		_, err := issuer.queryRegistrations(make([]byte, len(receipt.Digest{})))
+		issuer.lock()
+		suspect := issuer.machine.Suspect
+		issuer.unlock()
+		if time.Since(start) < nextReplicaDelay && (err != nil || suspect != suspectIndex) {
+			t.Fatalf("suspect is %d with error %v, expected %d", suspect, err, suspectIndex)
+		}
+	}
+}
+
 func TestRetirementOfAnEarlierLedgerDoesNotSaveAParkedSale(t *testing.T) {
 	parked := api.SettlementResult{OutputIDs: []receipt.ID{{1}}, IsParked: true}
 	for name, scenario := range map[string]saleScenario{

@@ -36,8 +36,8 @@ taken the seller from the destination's event, so a liar could present a sale as
 **Fix.** The signed order decides whether it is a sale. Two replicas of each issuer must have its outputs registered. For spent outputs, the new query `issuer-settlement` finds the order's transit
 digests in the archive, and shows that they were consumed without a `Return`. It changes no execution rule.
 
-**Cost.** One round trip per sale, and 32 bytes per output to each of three replicas, in shared queries. With 4 ledgers at 1,000 transfers/s on a busy machine, p99 was 270 ms against 279 ms,
-and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output costs two rounds of archive searches, at most 8 at once per issuer.
+**Cost.** One round trip per sale, and 32 bytes per output to each of two or three replicas, in shared queries. With 4 ledgers at 1,000 transfers/s on a busy machine, p99 was 270 ms against 279 ms,
+and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output costs two rounds of archive searches, at most 8 at once per issuer. The outcomes of 5,000 such sales took 21 s instead of 2.2 s (one pair of runs).
 
 **Open.** An issuer that has pruned the order, or runs an earlier release, cannot tell a spent output from a returned one. Rejecting both would leave honest sales `PENDING` for good, so the destination's positions
 count there, and [while the issuer is down](new-saved-sale-becomes-pending.md). A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.

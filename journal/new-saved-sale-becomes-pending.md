@@ -3,7 +3,7 @@
 **Found by** an independent test of the second fix of [B84](b084-sale-without-claim.md) and [B98](b098-dishonest-destination.md), before its release.
 
 **Symptom.** While an issuer was down, all past sales of its metal were `PENDING`, and their proofs could not be fetched. So was a `fast` sale whose receipt had moved back to its source.
-On ledgers of an earlier release, the outage of any later controller sufficed.
+On ledgers of an earlier release, the outage of any later controller sufficed. With one new, one stopped and two old replicas of an issuer, all its sales were `PENDING`.
 
 **Cause.** The client accepted only live answers of the issuers and sources, and no longer their acknowledgements at the destination.
 
@@ -17,5 +17,5 @@ The search for a registered descendant is removed, and with it the client's high
 - A sale at a destination of an earlier release is `SAVED` before its issuer has it, if that issuer is down or runs an earlier release too.
 - An issuer can acknowledge a `Settle`, park it because an earlier ledger of an unconfirmed input is down, and go down itself. The sale is `SAVED` while the issuer is down, and otherwise `PENDING` until the earlier ledger is back.
 
-**Tests.** `TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer`. Expected to fail, in the order of the gaps: `TestReturnedSaleIsNeverSaved`,
+**Tests.** `TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer`, `TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer`. Expected to fail, in the order of the gaps: `TestReturnedSaleIsNeverSaved`,
 `TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt`, `TestSaleParkedBehindAnEarlierLedgerIsPendingWhileItsIssuerIsDown`.

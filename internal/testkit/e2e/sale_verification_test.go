@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -87,4 +89,35 @@ func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
 	requireNoError(t, endFault())
 	seller.waitForStatus(0, input.ID, message.StatusActive)
 	seller.waitForSettlementResult(order.ID, func(result api.SettlementResult) bool { return result.IsReturned && !result.IsOpen })
+}
+
+func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
+	t.Parallel()
+	operators := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 3, Policies: proof.Policies{ManualEndorsement: true}})
+	requireNoError(t, err)
+	stopDevnetAfterTest(operators, devnet.LoopbackHost)
+	seller := operators.newOwner()
+	input := seller.transferReceipt(seller.transferReceipt(seller.issueReceipt(0), 1).State, 2).State
+	waitUntil(t, func() error {
+		if !seller.readReceipt(2, input.ID).Confirmed {
+			return fmt.Errorf("receipt %s is unconfirmed", input.ID)
+		}
+		return nil
+	})
+	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
+	requireNoError(t, err)
+	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, client.NewSigner(identity.GenerateKey()).PublicKey(), client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	sale.Sign(seller.signer)
+	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
+	seller.waitForStatus(2, input.ID, message.StatusMoved)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	outcome, _ := seller.openClient().GetOutcome(ctx, sale.ID) // An error leaves the status Pending.
+	knownbug.ExpectFailure(t, "status is PENDING", func(t *testing.T) {
+		if outcome.Status != client.Saved {
+			t.Errorf("status is %v, expected %v", outcome.Status, client.Saved)
+		}
+	})
 }
