@@ -7,6 +7,7 @@
 **Cause.** Only the order's transit digests were held. That issuer still had an earlier digest of the input.
 
 **Fix.** Every stranded digest with the ID of a held order's input is held too, unless it belongs to a sale that the run returns.
+A second independent test split the receipt first, which changes its ID. So if no issuer has an input's ID, all stranded digests of its owner are held.
 
 **Cost.** Those inputs wait for the claim, or for `--undecided return`.
 

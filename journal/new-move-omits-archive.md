@@ -11,3 +11,6 @@
 **Cost:** An archive that is really lost needs `--without-archive`. A partly copied one is not refused, since an earlier retention leaves the same files.
 
 **Test:** `TestAdoptionRefusesACopyWithoutItsArchive`.
+
+**A second independent test** got past that check in two ways: a copy that was started once had written a new archive file, and a volume at the default path was not checked.
+Without a retention size, `adopt` now refuses any archive that lacks its first blocks. `TestAdoptionRefusesAnArchiveThatHasOnlyNewFiles` shows the first case.

@@ -6,8 +6,8 @@
 
 **Cause.** The stopped run deleted its copy of the claim, but kept the record that ledger 1 awaits no more claims.
 
-**Fix.** The run first defers the ledger of each unapplied claim. A run that holds orders also defers their ledgers before it deletes any copy.
+**Fix.** The run first defers all retired ledgers. Deferring only the claim's ledger was not enough: a second independent test put the earlier trade at another one. A run that holds orders also defers their ledgers before it deletes any copy.
 
 **Cost.** That ledger's metal waits until the command is repeated for it.
 
-**Test.** `TestRunForAnotherLedgerHasTheClaimsOrDefers`, whose case `after an unapplied claim` had expected no deferral.
+**Test.** `TestUnappliedClaimDefersTheLedgersOfItsEarlierTrades`, and `TestRunForAnotherLedgerHasTheClaimsOrDefers`, whose case `after an unapplied claim` had expected no deferral.

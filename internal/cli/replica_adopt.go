@@ -31,7 +31,7 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 	flags.Uint64Var(&options.MinHeight, "height", 0, "the ledger's last height before it stopped, from its logs or monitoring; never take it from the copy")
 	skippedLedgers := flags.UintSlice("skip-ledger", nil, "number of a retired or unreachable ledger not to wait for; may be repeated")
 	skippedReplica := flags.Uint8("skip-replica", 0, "index of a peer not to wait for, because its key is lost")
-	allowsEmptyArchive := flags.Bool("without-archive", false, "accept an empty archive_directory; history that no peer has is lost")
+	allowsEmptyArchive := flags.Bool("without-archive", false, "accept an archive that lacks its first blocks; history that no peer has is lost")
 	command.RunE = func(*cobra.Command, []string) error {
 		if !flags.Changed("height") {
 			return newUsageError("--height is required: the ledger's last height before it stopped")
@@ -52,7 +52,8 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if config.ArchiveDirectory != "" && !*allowsEmptyArchive {
+		// Pruning can leave a small archive too, so with a retention size only a separate directory is suspect.
+	if (config.ArchiveDirectory != "" || config.RetentionSize == 0) && !*allowsEmptyArchive {
 			options.MinHistoryBytes = cmp.Or(int64(config.RetentionSize)/2, math.MaxInt64)
 		}
 		result, err := server.AdoptDataDirectory(config, options)

@@ -143,7 +143,8 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 		for _, path := range unapplied.Names {
 			isUnapplied[path] = true
 		}
-		err := c.deferLedgers(c.listClaimLedgers(isUnapplied))
+		// The trades that the claim lacks can be at any retired ledger.
+		err := c.deferLedgers(c.Config.Keyring.RetiredLedgers())
 		if err == nil {
 			err = c.deleteCopies(func(path, copyPath string) bool { return isUnapplied[path] && path != copyPath })
 		}
@@ -161,21 +162,6 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 		err = errors.Join(err, durable.CreateDirectory(c.getLedgerDirectory(c.Ledger)))
 	}
 	return err
-}
-
-// listClaimLedgers returns the ledgers that have certified the claims with the selected names.
-func (c *ClaimFiles) listClaimLedgers(isSelected map[string]bool) (ledgers label.Set) {
-	for _, trade := range c.Config.ProvenTrades {
-		if isSelected[trade.Name] {
-			ledgers.Add(trade.Request.Order.Header.Destination)
-		}
-	}
-	for _, held := range c.Config.HeldStates {
-		if isSelected[held.Name] {
-			ledgers.Add(held.State.Controller)
-		}
-	}
-	return ledgers
 }
 
 func (c *ClaimFiles) deferLedgers(ledgers label.Set) (err error) {

@@ -106,3 +106,15 @@ func TestInterruptedRunThatHoldsOrdersDefersItsLedger(t *testing.T) {
 		t.Errorf("the run for another ledger defers %v, expected ledger %d", deferred, claimLedger)
 	}
 }
+
+func TestUnappliedClaimDefersTheLedgersOfItsEarlierTrades(t *testing.T) {
+	directory := t.TempDir()
+	startRunAfterRetirement(t, otherLedger, &ClaimFiles{Directory: directory, Config: &Config{}, Ledger: otherLedger})
+	stopped := startRunAfterRetirement(t, otherLedger, &ClaimFiles{Directory: directory, Config: &Config{}, Ledger: claimLedger}, claimPath)
+	unapplied := &UnappliedClaimsError{Names: []string{claimPath}}
+	err := stopped.RecordResult(&Report{}, unapplied)
+	deferred := startRunAfterRetirement(t, otherLedger, &ClaimFiles{Directory: directory, Config: &Config{}}).Config.Deferred
+	if !errors.Is(err, unapplied) || deferred != label.NewSet(otherLedger) {
+		t.Errorf("error is %v, and the run for a third ledger defers %v, expected ledger %d", err, deferred, otherLedger)
+	}
+}

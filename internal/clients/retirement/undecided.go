@@ -1,6 +1,7 @@
 package retirement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
@@ -128,7 +129,7 @@ func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) 
 // decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
 func (p *planner) decideUndecidedOrders() {
 	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims = map[*reclaim.Preimage]bool{}, nil, label.Set{}
-	heldIDs, returnedPreimages := map[receipt.ID]bool{}, map[*reclaim.Preimage]bool{}
+	heldInputs, returnedPreimages := map[receipt.ID]receipt.PublicKey{}, map[*reclaim.Preimage]bool{}
 	for orderID, order := range p.collectUndecidedOrders() {
 		destination := order.preimages[0].Order.Header.Destination
 		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
@@ -152,20 +153,33 @@ func (p *planner) decideUndecidedOrders() {
 		}
 		for _, item := range order.items {
 			for _, input := range item.Inputs {
-				heldIDs[input.ID] = true
+				heldInputs[input.ID] = input.Owner
 			}
 		}
 	}
-	p.holdEarlierDigests(heldIDs, returnedPreimages)
+	p.holdEarlierDigests(heldInputs, returnedPreimages)
 }
 
-// holdEarlierDigests holds the inputs whose Export an issuer lacks, since a claim applies only as a whole. The inputs of a returned sale stay returned.
-func (p *planner) holdEarlierDigests(heldIDs map[receipt.ID]bool, returnedPreimages map[*reclaim.Preimage]bool) {
+// holdEarlierDigests holds the inputs whose Export an issuer lacks, since a claim applies only as a whole.
+// heldInputs has each one's owner. The inputs of a returned sale stay returned.
+func (p *planner) holdEarlierDigests(heldInputs map[receipt.ID]receipt.PublicKey, returnedPreimages map[*reclaim.Preimage]bool) {
+	var preimages []*reclaim.Preimage
 	for issuer := range p.remaining.All() {
-		for _, preimage := range p.scans[issuer].registry {
-			if heldIDs[preimage.State.ID] && !returnedPreimages[preimage] {
-				p.heldPreimages[preimage] = true
-			}
+		preimages = slices.AppendSeq(preimages, maps.Values(p.scans[issuer].registry))
+	}
+	// An ID that no issuer has can come from a split or merge of any receipt of its owner.
+	unknownInputs, parentOwners := maps.Clone(heldInputs), map[receipt.PublicKey]bool{}
+	for _, preimage := range preimages {
+		delete(unknownInputs, preimage.State.ID)
+	}
+	for _, owner := range unknownInputs {
+		parentOwners[owner] = true
+	}
+	for _, preimage := range preimages {
+		_, isInput := heldInputs[preimage.State.ID]
+		if (isInput || parentOwners[preimage.State.Owner]) && !returnedPreimages[preimage] && !p.heldPreimages[preimage] {
+			p.heldPreimages[preimage] = true
+			p.report.AwaitingClaims = p.report.AwaitingClaims.Union(label.NewSet(preimage.GetLedgers()).Intersect(p.retired))
 		}
 	}
 }

@@ -5,18 +5,26 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// A ledger on rules version 2 can save a swap while an issuer still has one input's state digest, or the transit digest of its arrival.
+// A ledger on rules version 2 can save a swap while an issuer still has an earlier digest of one input.
 func TestRetirementHoldsEveryInputOfAHeldOrder(t *testing.T) {
-	for name, isArrivalKnown := range map[string]bool{"state digest": true, "transit digest": false} {
+	for name, test := range map[string]struct{ isArrivalKnown, isSplit bool }{
+		"state digest": {isArrivalKnown: true}, "transit digest": {}, "parent's digest": {isArrivalKnown: true, isSplit: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newRetirementCase(t)
-			if !isArrivalKnown {
+			if !test.isArrivalKnown {
 				c.blockRoutesFromF(ledgerB)
 			}
 			c.transferReceipt(&c.ofBob, ledgerF, bob)
 			c.blockRoutesFromF(ledgerA, ledgerB)
+			if test.isSplit {
+				half := receipt.Output{Owner: bob, Backing: receipt.Backing{{Issuer: ledgerB, Quantity: c.ofBob.Backing[0].Quantity / 2}}}
+				_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofBob}, receipt.NewSplit(&c.ofBob, []receipt.Output{half, half}))
+				c.ofBob = outputs[1]
+			}
 			c.swapAtF()
 			first := c.newAuthority()
 			first.undecided = retirement.UndecidedHold

@@ -83,18 +83,27 @@ func TestRetirementCompletesASwapThatAnIssuerHasPruned(t *testing.T) {
 			t.Fatalf("report is %+v and error is %v, expected issuer A's output and one held order", report, err)
 		}
 		c.retireF(swap)
-		c.requireOwner(ledgerB, alice)
-	})
-	t.Run("from the other source's archive", func(t *testing.T) {
-		c := newRetirementCase(t)
-		c.transferReceipt(&c.ofAlice, ledgerB, alice)
-		c.blockRoutesFromF(ledgerB)
-		c.swapAtF()
-		c.pruneArchives(ledgerA)
-		c.retireF()
 		c.requireOwner(ledgerA, bob)
 		c.requireOwner(ledgerB, alice)
 	})
+	for _, rulesVersion := range []uint8{2, ledger.LatestRulesVersion} {
+		t.Run(fmt.Sprint("from the other source's archive under rules version ", rulesVersion), func(t *testing.T) {
+			c := newRetirementCase(t)
+			if rulesVersion == 2 {
+				c = newCaseOnRulesVersion2(t, ledgerA)
+				c.transferReceipt(&c.ofBob, ledgerB, bob)
+			}
+			c.transferReceipt(&c.ofAlice, ledgerB, alice)
+			c.blockRoutesFromF(ledgerB)
+			c.swapAtF()
+			c.pruneArchives(ledgerA)
+			c.blockRoutesFromF(ledgerA)
+			c.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
+			c.retireF()
+			c.requireOwner(ledgerA, bob)
+			c.requireOwner(ledgerB, alice)
+		})
+	}
 }
 
 func TestRetirementContinuesWhileALedgerPrunes(t *testing.T) {

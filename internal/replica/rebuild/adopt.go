@@ -17,7 +17,7 @@ type AdoptionOptions struct {
 	SkippedLedgers label.Set
 	// SkippedReplicas has the peer, if any, whose answer is not needed.
 	SkippedReplicas proof.SignerSet
-	// MinHistoryBytes is the size below which pruning does not explain that the first blocks and all archive files are missing.
+	// MinHistoryBytes is the size below which pruning does not explain that the first blocks are missing.
 	MinHistoryBytes int64
 }
 
@@ -37,7 +37,7 @@ func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption,
 		return Adoption{}, err
 	}
 	defer func() { err = errors.Join(err, opened.close()) }()
-	if firstHeight, _ := opened.store.FirstHeight(); firstHeight > 1 && opened.archivedHeight == 0 && opened.store.ArchiveBytes() < options.MinHistoryBytes {
+	if firstHeight, _ := opened.store.FirstHeight(); firstHeight > 1 && opened.store.ArchiveBytes() < options.MinHistoryBytes {
 		return Adoption{}, fmt.Errorf("%s: the blocks below height %d are missing; copy archive_directory too, or pass --without-archive", disk.Name, firstHeight)
 	}
 	state, mark, err := opened.planAdoption(max(options.MinHeight, opened.archivedHeight))

@@ -51,6 +51,26 @@ func TestAdoptionRefusesACopyWithoutItsArchive(t *testing.T) {
 	})
 }
 
+func TestAdoptionRefusesAnArchiveThatHasOnlyNewFiles(t *testing.T) {
+	runScenario(t, DefaultOptions(1).WithFrequentCompactions(), func(s scenario) {
+		nodes := s.Replicas(source)
+		s.issueReceipt(source)
+		s.compactHistory(source)
+		oldNames, _ := nodes[0].Disk.List()
+		s.issueReceipt(source)
+		s.compactHistory(source)
+		nodes[0].Kill()
+		for _, name := range oldNames {
+			if strings.HasSuffix(name, ".archive") {
+				s.removeFiles(nodes[:1], name)
+			}
+		}
+		_, err := rebuild.AdoptDisk(nodes[0].describeDisk(), "", rebuild.AdoptionOptions{MinHistoryBytes: 1 << 30})
+		s.expect(err != nil && strings.Contains(err.Error(), "archive_directory"), "error is %v, expected one about archive_directory", err)
+		nodes[0].Start()
+	})
+}
+
 func (s scenario) adoptAndStart(nodes []*Node, options rebuild.AdoptionOptions) {
 	for _, node := range nodes {
 		node.Kill()
