@@ -54,7 +54,7 @@ type issuerCheck struct {
 	isDelivered bool
 	// outputs carry the issuer's backing, and have not been seen in its registry.
 	outputs []*receipt.State
-	// isDenied means that the issuer's last answer to api.QuerySettlement lacked the sale.
+	// isDenied means that the issuer's last answer to api.QuerySettlement contradicted the sale.
 	isDenied atomic.Bool
 }
 
@@ -79,15 +79,20 @@ func (k *issuerCheck) waitForSettlement(ctx context.Context) bool {
 			return true
 		}
 		needsSearch := elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
-		if !needsSearch || k.saleSearchSlots.Acquire(ctx, 1) != nil {
+		if !needsSearch {
 			return false
+		}
+		slotContext, cancel := context.WithTimeout(ctx, registrationTimeout)
+		defer cancel()
+		if k.saleSearchSlots.Acquire(slotContext, 1) != nil {
+			return k.isDelivered && k.acceptsPositions()
 		}
 		defer k.saleSearchSlots.Release(1)
 		return k.runCheck(ctx, k.hasSettlement)
 	})
 }
 
-// acceptsPositions reports whether the check succeeds if the issuer does not answer or has pruned the order.
+// acceptsPositions reports whether the check succeeds if the issuer does not answer or has no record of the order.
 func (k *issuerCheck) acceptsPositions() bool {
 	return !k.isDenied.Load() && !k.mayHaveLostStatements()
 }
@@ -102,7 +107,9 @@ func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 	result, err := k.querySettlement(ctx)
 	lacksOutput := slices.ContainsFunc(k.outputs, func(output *receipt.State) bool { return !slices.Contains(result.OutputIDs, output.ID) })
 	if err == nil {
-		k.isDenied.Store(result.IsReturned || result.IsOpen || lacksOutput && !result.IsPruned || result.IsParked && !k.acceptsParkedSettle())
+		// An issuer that has acknowledged the sale must not keep it Pending by omitting the order.
+		isMissing := lacksOutput && !result.IsPruned && !k.isDelivered
+		k.isDenied.Store(result.IsReturned || result.IsOpen || isMissing || result.IsParked && !k.acceptsParkedSettle())
 	}
 	return k.acceptsPositions() || err == nil && !lacksOutput && !k.isDenied.Load()
 }

@@ -30,6 +30,7 @@ type saleScenario struct {
 	hasTombstone           bool
 	hasEarlierLedger       bool
 	hidesSeller            bool
+	isUnknown              bool
 	isUnacknowledged       bool
 	isEarlierLedgerFaulty  bool
 	isEarlierLedgerRetired bool
@@ -50,7 +51,11 @@ func (s *saleScenario) answerIssuerQuery(replica proof.ReplicaID, query *api.Que
 	case query.Kind == api.QueryRegistrations:
 		return codec.AppendBool(nil, s.isRegistered || isLiar)
 	}
-	return encodeQuery(s.settlement)
+	result := s.settlement
+	if !s.isUnknown && result.OutputIDs == nil && !result.IsPruned {
+		result.IsOpen = true
+	}
+	return encodeQuery(result)
 }
 
 func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
@@ -119,7 +124,8 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 		"registered":                          {isRegistered: true, expected: Saved},
 		"spent":                               {settlement: api.SettlementResult{OutputIDs: outputIDs}, expected: Saved},
 		"spent and pruned":                    {settlement: api.SettlementResult{IsPruned: true}, expected: Saved},
-		"unknown to the issuer":               {},
+		"unknown but acknowledged":            {isUnknown: true, expected: Saved},
+		"unknown, old destination":            {isUnknown: true, oldDestinationCount: 4},
 		"disguised as an order of one owner":  {hidesSeller: true},
 		"returned":                            {settlement: api.SettlementResult{OutputIDs: outputIDs, IsReturned: true}},
 		"undecided":                           {settlement: api.SettlementResult{OutputIDs: outputIDs, IsOpen: true}},
@@ -180,6 +186,15 @@ func TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer(t *testing.T) {
 	requireOutcome(t, outcome, err, Saved, nil)
 }
 
+func TestSpentSaleStaysSavedWhileAllSearchSlotsAreInUse(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	request := (&saleScenario{settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}}).scriptSale(t, network)
+	requireNoError(t, network.client.getSession(sourceLedger).saleSearchSlots.Acquire(t.Context(), maxConcurrentSelections))
+	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Saved, nil)
+}
+
 func TestRegistrationQueryDoesNotSuspectAHealthyReplica(t *testing.T) {
 	const suspectIndex = 2
 	issuer := startFakeNetwork(t).client.getSession(sourceLedger)
@@ -223,10 +238,11 @@ func TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt(t *testing.T) {
 
 func TestReturnedSaleIsNeverSaved(t *testing.T) {
 	for name, scenario := range map[string]saleScenario{
-		"issuer down":           {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
-		"old issuer":            {isIssuerOld: true},
-		"pruned":                {settlement: api.SettlementResult{IsPruned: true}},
-		"settled at the source": {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
+		"issuer down":            {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
+		"not sent to the issuer": {isUnknown: true},
+		"old issuer":             {isIssuerOld: true},
+		"pruned":                 {settlement: api.SettlementResult{IsPruned: true}},
+		"settled at the source":  {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
