@@ -28,9 +28,9 @@ settled (`isSettledAtSource`). A seal under rules version 2 keeps nothing, so th
 **Cause.** Such an order goes only to the issuer. If that is down, no remaining ledger gets the owner's signature that links the sale's input to the registry.
 
 **Fix.** Keeping the sale `PENDING` would make a `fast` order wait for its issuer. So the source keeps the `Export` of each local order until its issuers confirm it, and sends those that a
-`fast` order depends on to the destination first (`unconfirmed_ancestors.go`). Any release archives and ignores them. The command relays the whole chain in one round.
+`fast` order depends on to the destination first (`unconfirmed_ancestors.go`). It only archives them. The command relays the whole chain in one round.
 
-**Cost.** One more record per local order of foreign metal. The destination sees those orders. Past 1 MiB or 4,096 of them, the order is refused with `issuer_unresponsive` until the issuer confirms.
+**Cost.** One more record per local order of foreign metal. The destination sees those orders. Past 1 MiB or 4,096 of them, the order [needs the issuer](new-responsive-issuer-refused.md).
 
 **Tests.** `TestRetirementKeepsAFastSaleAfterAnOrderInsideItsSource`, `TestDestinationGetsEachStepOfAnEarlierOrderOnce`, `TestFastOrderNeedsItsIssuerAfterTooManyLocalOrders`.
 
@@ -42,9 +42,28 @@ settled (`isSettledAtSource`). A seal under rules version 2 keeps nothing, so th
 
 **Tests.** `TestRetirementKeepsAFastSaleThatItsDestinationHasPassedOnAndPruned`, `TestSealEndsTheWaitsForTheRetiredIssuer`.
 
+## The sale did not carry or pin every earlier order
+
+**Found by** a tester of the two fixes above, on real replicas. The last row was found in review.
+
+| Cause | Fix (`ancestor_copies.go`) |
+|---|---|
+| The copy omitted items that the destination had received as their issuer, in a block without a pin. | The copy is whole. A label marks it, so that the registry does not take it for a second spend. |
+| Any `Confirm` with the order's ID deleted the kept `Export`, also that of another source's input. | Only the `Confirm` of one of the source's own inputs does. |
+| A copy was sent once, but the order that carried it could be refused, or be confirmed by another issuer. | It is sent again, unless it is in the same block, or a settled order with the same issuers has carried it. |
+| A copy could arrive in an earlier block than its order, which pinned only its own. | The destination pins a copy until the source's next block arrives, and the orders in between take the pin over. |
+
+**Cost.** While the carrying order is open, or if the destination is on earlier rules, each block with such a sale repeats up to 1 MiB of copies for it.
+A source that stops after a copy keeps the destination's archive pinned, within the size limit, until it resumes or is retired.
+
+**Tests.** `TestFastSalePinsAllItsAncestors`, `TestFastSalePinsAnAncestorFromAnEarlierDelivery`, `TestIdleSourceReleasesThePinOfAnAncestor`.
+
 ## Open
 
-Pins end at twice the retention size plus 4 GiB, and the copy of a local order has none if the order that carried it was refused. The ledger's state cannot replace the archive here:
+A source keeps no `Export` of a local order from before rules version 3. A destination on earlier rules gets no copy of an item with its own backing, because it would dispute it.
+Released rules cannot change. Holding back such sales until the issuer answers was not attempted. `TestFastSaleCarriesALocalOrderOfEarlierRules` and `TestFastSalePinsAnAncestorAtAnIssuerOnEarlierRules` are expected to fail.
+
+Pins end at twice the retention size plus 4 GiB. The ledger's state cannot replace the archive here:
 without the source's certificate, a destination could present a signed order that the source had rejected. A fix must keep single proofs when their blocks are pruned. It was not attempted.
 `TestRetirementKeepsAFastSaleThatIsPrunedDespiteItsPin` is expected to fail.
 

@@ -15,7 +15,8 @@ type Kind uint8
 // The message kinds. The first four are statements.
 const (
 	// KindExport goes from a source to the destination and the issuers: Order,
-	// States, Signatures and, for the destination, one of Labels per state.
+	// States, Signatures and, for the destination, one of Labels per state. A label in
+	// another ledger's Export of a local order marks a copy that is only for the archive.
 	KindExport Kind = iota + 1
 	// KindSettle goes from the destination to the issuers: Order and the States of all its inputs.
 	KindSettle

@@ -40,6 +40,7 @@ func (l *Ledger) confirmRecord(holder *record, issuer label.LedgerID) {
 	if holder.isConfirmed() && !holder.isOutgoing {
 		l.unpinHeight(holder.pinnedHeight)
 	}
+	l.maybeReleaseRecordPin(holder)
 	l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
 }
 

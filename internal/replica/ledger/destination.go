@@ -12,7 +12,7 @@ import (
 // waitingOrder is an undecided order for which this destination holds an Export.
 type waitingOrder struct {
 	sources, exported label.Set
-	// firstHeight is the block that received the first Export. It is pinned until the decision.
+	// firstHeight is the block that received the first Export, or its ancestors. It is pinned until the decision.
 	firstHeight uint64
 	// The remaining fields are set once all sources have exported. The order
 	// is evaluated again when missingConfirmCount reaches 0.
@@ -76,8 +76,12 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		}
 		return
 	}
-	if !isWaiting {
-		waiting.sources, waiting.firstHeight = export.sources, l.block.Height
+	if firstHeight := l.getFirstCopyHeight(export.author); !isWaiting {
+		waiting.sources, waiting.firstHeight = export.sources, firstHeight
+	} else if firstHeight < waiting.firstHeight {
+		l.unpinHeight(waiting.firstHeight)
+		l.pinHeight(firstHeight)
+		waiting.firstHeight = firstHeight
 	}
 	reason := l.checkExport(export)
 	// A later request of the block may spend the output of a same-ledger order.

@@ -15,6 +15,7 @@ func (l *Ledger) activateRecords(records []record, receivedHeight uint64, event 
 		records[index].pinnedHeight = receivedHeight
 		if !records[index].isConfirmed() {
 			l.pinHeight(receivedHeight)
+			l.maybeReleaseRecordPin(&records[index])
 		}
 		dropped = append(dropped, l.maybeEndorseRecord(&records[index]))
 		l.appendView(&records[index])

@@ -158,6 +158,9 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 		if l.retired.Contains(batch.Sender) {
 			continue
 		}
+		if batch.SendTime > l.channelStates[batch.Sender].clock {
+			l.releaseCopyPin(batch.Sender)
+		}
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
 		l.maybeAddFaultyBytes(batch)
 		for index := range batch.Encoded {
@@ -242,7 +245,9 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		}
 	}
 	// The registry goes first, so that the other roles see this ledger's own confirmations.
-	if received.issuers.Contains(l.id) {
+	if l.isAncestorCopy(received) {
+		l.pinAncestorCopy(received.Author)
+	} else if received.issuers.Contains(l.id) {
 		l.registerStatement(received)
 	}
 	switch received.Kind {

@@ -40,13 +40,13 @@ func (l *Ledger) maybeAddPendingOrder(export *exportSummary, plan *settlementPla
 	if added.awaited.IsEmpty() || added.awaited.Intersects(l.block.Unresponsive) || l.hasEarlyConfirm(orderID, plan.transits) || l.mayConflict(plan.inputs) {
 		return false
 	}
-	added.receivedAt, added.firstHeight, added.labelLedgers, added.export = l.block.Time, l.block.Height, export.ledgers, export.encoded
+	added.receivedAt, added.firstHeight, added.labelLedgers, added.export = l.block.Time, l.getFirstCopyHeight(export.author), export.ledgers, export.encoded
 	l.valueBuffer = added.appendTo(l.valueBuffer[:0], plan)
 	if len(l.valueBuffer) > maxPendingOrderBytes || len(l.valueBuffer)*l.pendingOrders.Len() > maxPendingTableBytes {
 		return false
 	}
 	l.pendingOrders.Put(orderID[:], l.valueBuffer)
-	l.pinHeight(l.block.Height)
+	l.pinHeight(added.firstHeight)
 	l.schedulePendingSweep()
 	l.output.AddIndexKey(indexkey.ForOrder(*orderID))
 	for index := range plan.inputs {

@@ -49,6 +49,7 @@ type messageSummary struct {
 	kind                     message.Kind
 	isMalformed, hasOneState bool
 	hasSeveralIssuers        bool
+	hasCopyMark              bool
 	// The roles of this ledger that the message is for.
 	isForSource, isForDestination, isForIssuer bool
 	// isSingleTransfer marks an Export or Settle of one transfer, if its step and signature are valid.
@@ -169,7 +170,7 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	if m.Kind == message.KindConfirm {
 		arena.digests = append(arena.digests, m.Transit)
 	}
-	summary.isSingleTransfer = isTransfer
+	summary.isSingleTransfer, summary.hasCopyMark = isTransfer, m.hasCopyMark()
 	summary.outputStart = uint32(len(arena.outputs))
 	needsOutputs := summary.isForIssuer && canPrepareSettle(&m.Message, m.Author, p.id)
 	if isTransfer {

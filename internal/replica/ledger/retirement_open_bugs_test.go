@@ -33,6 +33,28 @@ func TestRetirementKeepsAFastSaleThatIsPrunedDespiteItsPin(t *testing.T) {
 	})
 }
 
+func TestFastSalePinsAnAncestorAtAnIssuerOnEarlierRules(t *testing.T) {
+	knownbug.ExpectFailure(t, "confirmed false", func(t *testing.T) {
+		c := newCaseOnRulesVersion2(t, ledgerC)
+		c.splitMergedReceiptAtF()
+		c.startNextPinBucket(ledgerC)
+		c.transferReceipt(&c.ofAlice, ledgerC, bob)
+		c.nodes[ledgerC].rulesVersion = ledger.LatestRulesVersion
+		c.requireSaleAfterPruning()
+	})
+}
+
+func TestFastSaleCarriesALocalOrderOfEarlierRules(t *testing.T) {
+	knownbug.ExpectFailure(t, "confirmed false", func(t *testing.T) {
+		c := newCaseOnRulesVersion2(t, ledgerF)
+		c.blockIssuerOfReceiptAtF()
+		c.splitAtF(2)
+		c.nodes[ledgerF].rulesVersion = ledger.LatestRulesVersion
+		c.transferReceipt(&c.ofAlice, ledgerC, bob)
+		c.requireSaleAfterPruning()
+	})
+}
+
 func TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers(t *testing.T) {
 	knownbug.ExpectFailure(t, "the metal of issuer 0 has owner 01", func(t *testing.T) {
 		c := newRetirementCase(t)

@@ -128,6 +128,8 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 		l.relayedStepAuthors.Delete(key)
 	}
 	l.removeRetiredIssuer(retired)
+	l.releaseCopyPin(retired)
+	l.releasePinsOfRetiredIssuers()
 	l.queueUnconfirmedOrders(0)
 	l.sendSealed(label.NewSet(retired), l.knownLedgers)
 }

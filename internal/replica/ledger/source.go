@@ -30,6 +30,7 @@ type exportBuffers struct {
 // handleOrder exports all of this source's inputs of an order, or none.
 func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	checkStoredValue("order", l.order.Parse(prepared.Encoded))
+	ownerKeyCount := len(l.ownerKeys)
 	l.ownerKeys = indexkey.AppendRequestOwnerKeys(l.ownerKeys, &l.order)
 	orderID, order := prepared.ID, &l.order.Order
 	if order.InputCount() > 1 {
@@ -43,7 +44,13 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	awaitedIssuers := l.collectAwaitedIssuers(order, l.export.records)
 	cause := l.checkAwaitedIssuers(awaitedIssuers)
 	if cause.reason == message.ReasonNone {
-		cause = l.sendAncestors(&order.Header, l.export.records)
+		laggingIssuers := l.sendAncestors(&orderID, &order.Header, l.export.records)
+		cause = l.checkAwaitedIssuers(laggingIssuers)
+		if cause.reason == message.ReasonNone && !laggingIssuers.IsEmpty() {
+			// The order stays undecided, and its client sends it again.
+			l.ownerKeys = l.ownerKeys[:ownerKeyCount]
+			return
+		}
 	}
 	if cause.reason != message.ReasonNone {
 		l.rejectOrder(orderID, order, cause)
@@ -66,7 +73,7 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	l.export.encodedOrder = export.Order.AppendWithStates(l.export.encodedOrder[:0], states)
 	l.sendStatement(destination, export, l.export.encodedOrder, true)
 	export.Labels = nil
-	l.maybeKeepLocalExport(export, issuers)
+	l.maybeKeepLocalExport(export, l.export.records, issuers)
 	if issuers.Contains(l.id) {
 		l.registerOwnExport(export, prepared)
 		issuers.Remove(l.id)
@@ -289,5 +296,6 @@ func (l *Ledger) restoreInputs(returned *preparedMessage, receivedHeight uint64)
 	}
 	restore := message.Message{Kind: message.KindRestore, Order: returned.Order, States: returned.States}
 	l.sendToIssuers(&restore, nil, returned.issuers, false)
+	l.countReturn(returned.Author)
 	l.closeExport(returned.OrderID, export)
 }

@@ -9,11 +9,7 @@ import (
 
 // An issuer lacks the preimages of the digests that it has registered before rulesVersion3. So once both have those
 // rules, each other ledger reports its states with that issuer's backing, one range of slots per StateQuery.
-const (
-	slotsPerStateReport = 1024
-	// settingReportedSlots holds each issuer's cursor. The holder keeps it, so that no issuer can cause a second scan.
-	settingReportedSlots byte = 128
-)
+const slotsPerStateReport = 1024
 
 // beginStateReports starts the reports in both directions. A ledger on earlier rules drops the messages, and starts them at its own upgrade.
 func (l *Ledger) beginStateReports() {

@@ -13,7 +13,7 @@ func (s *messageSummary) needsDecoding() bool {
 	case message.KindConfirm, message.KindConfirmExport, message.KindSettleNotice:
 		return false
 	default:
-		return !s.isSingleTransfer && (s.isForIssuer || !s.hasPlan)
+		return s.hasCopyMark || !s.isSingleTransfer && (s.isForIssuer || !s.hasPlan)
 	}
 }
 

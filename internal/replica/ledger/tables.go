@@ -46,6 +46,10 @@ const (
 	settingContradicted
 	_ // No longer written.
 	settingEarlierSeals
+	// settingReportedSlots holds each issuer's cursor of state reports. The holder keeps it, so that no issuer can cause a second scan.
+	settingReportedSlots
+	settingReturnCounts // see countReturn
+	settingCopyHeights  // see pinAncestorCopy
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

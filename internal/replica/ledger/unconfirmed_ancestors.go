@@ -25,8 +25,10 @@ const (
 // ancestor is what has produced the states with one origin: a local order, or a refusal.
 type ancestor struct {
 	pendingIssuers label.Set
-	// receivers have been sent export.
-	receivers label.Set
+	// copies has at most one element for each destination.
+	copies []ancestorCopy
+	// ownTransits holds the starts of this source's transit digests if the order has other sources too.
+	ownTransits []byte
 	// parents holds the concatenated origins of the ancestors that this one depends on.
 	parents []byte
 	// export is empty for a refusal.
@@ -37,16 +39,23 @@ type ancestor struct {
 func (l *Ledger) loadAncestor(origin receipt.Origin) (loaded ancestor) {
 	if value, found := l.ancestors.Get(origin[:]); found {
 		loaded.pendingIssuers, value = cutSet(value)
-		loaded.receivers, value = cutSet(value)
 		reader := codec.NewReader(value)
-		loaded.parents = reader.ReadBytes()
+		loaded.copies = make([]ancestorCopy, reader.ReadUvarint())
+		for index := range loaded.copies {
+			loaded.copies[index].decode(&reader)
+		}
+		loaded.ownTransits, loaded.parents = reader.ReadBytes(), reader.ReadBytes()
 		loaded.export = value[reader.Offset():]
 	}
 	return loaded
 }
 
 func (l *Ledger) putAncestor(origin receipt.Origin, stored *ancestor) {
-	value := codec.AppendBytes(stored.receivers.AppendTo(stored.pendingIssuers.AppendTo(l.valueBuffer[:0])), stored.parents)
+	value := codec.AppendCount(stored.pendingIssuers.AppendTo(l.valueBuffer[:0]), len(stored.copies))
+	for index := range stored.copies {
+		value = stored.copies[index].appendTo(value)
+	}
+	value = codec.AppendBytes(codec.AppendBytes(value, stored.ownTransits), stored.parents)
 	l.valueBuffer = append(value, stored.export...)
 	l.ancestors.Put(origin[:], l.valueBuffer)
 }
@@ -73,14 +82,19 @@ func (l *Ledger) maybeAppendParent(parents []byte, origin receipt.Origin) []byte
 	return parents
 }
 
-// maybeKeepLocalExport takes this ledger's Export, without labels.
-func (l *Ledger) maybeKeepLocalExport(export *message.Message, issuers label.Set) {
+// maybeKeepLocalExport takes this ledger's Export, without labels, and its inputs.
+func (l *Ledger) maybeKeepLocalExport(export *message.Message, inputs []record, issuers label.Set) {
 	kept := ancestor{pendingIssuers: l.selectConfirmingIssuers(issuers)}
 	if export.Order.Header.Destination != l.id || kept.pendingIssuers.IsEmpty() {
 		return
 	}
-	for index := range export.States {
-		kept.parents = l.maybeAppendParent(kept.parents, export.States[index].Origin)
+	hasOtherSources := len(inputs) < export.Order.InputCount()
+	for index := range inputs {
+		kept.parents = l.maybeAppendParent(kept.parents, inputs[index].state.Origin)
+		if hasOtherSources {
+			transit := receipt.TransitDigest(inputs[index].state.Digest(), export.OrderID, inputs[index].outgoing.position)
+			kept.ownTransits = append(kept.ownTransits, transit[:originSize]...)
+		}
 	}
 	l.encodeBuffer = export.AppendWithEncodedOrder(l.encodeBuffer[:0], l.export.encodedOrder)
 	kept.export = l.encodeBuffer
@@ -96,27 +110,23 @@ func (l *Ledger) maybeKeepRefusal(restored *record, orderID receipt.OrderID, exp
 	}
 }
 
-// sendAncestors precedes the Export of inputs. If there are too many, it refuses an order that would not await its issuers.
-func (l *Ledger) sendAncestors(header *receipt.OrderHeader, inputs []record) refusal {
+// sendAncestors precedes the Export of inputs. If there are too many for an order that would not await its issuers,
+// it returns the issuers that must first confirm some.
+func (l *Ledger) sendAncestors(orderID *receipt.OrderID, header *receipt.OrderHeader, inputs []record) (laggingIssuers label.Set) {
 	if l.ancestors.Len() == 0 || header.Mode != receipt.ModeFast || header.Destination == l.id {
-		return refusal{}
+		return label.Set{}
 	}
-	unsent, cause := l.listUnsentAncestors(header.Destination, inputs)
-	for _, origin := range unsent {
-		sent := l.loadAncestor(origin)
-		if len(sent.export) > 0 { // A spilled record may be unreadable, and the block then cannot commit.
-			l.sendAncestorExport(header.Destination, sent.export)
-			sent.receivers.Add(header.Destination)
-			l.putAncestor(origin, &sent)
-		}
+	unsent, laggingIssuers := l.listUnsentAncestors(header.Destination, inputs)
+	if len(unsent) > 0 {
+		l.sendAncestorCopies(unsent, orderID, header.Destination, inputs)
 	}
 	if l.needsConfirmation(header.Mode, l.id, header.Destination) {
-		return refusal{}
+		return label.Set{}
 	}
-	return cause
+	return laggingIssuers
 }
 
-func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record) (unsent []receipt.Origin, _ refusal) {
+func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record) (unsent []receipt.Origin, laggingIssuers label.Set) {
 	var issuers label.Set
 	var queue []byte
 	for index := range inputs {
@@ -128,35 +138,20 @@ func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record
 		origin := receipt.Origin(queue[offset:])
 		found := l.loadAncestor(origin)
 		l.chargeWork(originSize)
-		if isVisited[origin] || !found.pendingIssuers.Intersects(issuers) {
+		pendingIssuers := found.pendingIssuers.Intersect(issuers)
+		if isVisited[origin] || pendingIssuers.IsEmpty() {
 			continue
 		}
+		laggingIssuers = laggingIssuers.Union(pendingIssuers)
 		isVisited[origin], queue = true, append(queue, found.parents...)
-		if len(found.export) > 0 && !found.receivers.Contains(destination) {
+		if len(found.export) > 0 && !l.isCopyPinned(found.ensureCopy(destination), pendingIssuers) {
 			unsent, byteCount = append(unsent, origin), byteCount+len(found.export)
 		}
 		if byteCount > maxAncestorBytes || len(queue) > maxAncestorLookups*originSize {
-			return nil, refusal{message.ReasonIssuerUnresponsive, found.pendingIssuers.Intersect(issuers).First()}
+			return nil, laggingIssuers
 		}
 	}
-	return unsent, refusal{}
-}
-
-// sendAncestorExport omits the items that destination has received as their issuer. It would take a second copy for a second spend.
-func (l *Ledger) sendAncestorExport(destination label.LedgerID, encoded []byte) {
-	export := l.parseOwnMessage(l.id, encoded)
-	defer export.release()
-	part := message.Message{Kind: message.KindExport, Signatures: export.Signatures}
-	var indexes []int
-	for index, states := range groupStatesByItem(&export.Message) {
-		if len(states) > 0 && !collectIssuers(states).Contains(destination) {
-			indexes, part.States = append(indexes, index), append(part.States, states...)
-		}
-	}
-	if len(indexes) > 0 {
-		part.Order = (&receipt.ItemSelector{Order: &export.Order.Order}).SelectItems(indexes)
-		l.sendMessage(destination, &part, true)
-	}
+	return unsent, label.Set{}
 }
 
 // keepInputPins takes the inputs of an order that is being exported.
@@ -182,7 +177,11 @@ func (l *Ledger) keepInputPins(inputs []record) {
 
 // confirmAncestors applies a Confirm to both tables. The origin of a restored state is the start of its transit digest.
 func (l *Ledger) confirmAncestors(confirm *preparedMessage) {
-	l.removePendingIssuer(l.ancestors, new(confirm.OrderID.Origin())[:], confirm.Author)
+	origin := confirm.OrderID.Origin()
+	// The Confirm of another source's input does not show that the issuer has this ledger's Export.
+	if ownTransits := l.loadAncestor(origin).ownTransits; len(ownTransits) == 0 || bytes.Contains(ownTransits, confirm.Transit[:originSize]) {
+		l.removePendingIssuer(l.ancestors, origin[:], confirm.Author)
+	}
 	l.removePendingIssuer(l.ancestors, confirm.Transit[:originSize], confirm.Author)
 	l.removePendingIssuer(l.exportedPins, confirm.Transit[:originSize], confirm.Author)
 }

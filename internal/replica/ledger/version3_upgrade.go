@@ -16,6 +16,7 @@ func (l *Ledger) upgradeToVersion3(previousVersion uint8) {
 	}
 	if !l.retired.IsEmpty() {
 		l.settings.Put([]byte{settingEarlierSeals}, l.retired.AppendTo(nil))
+		l.releasePinsOfRetiredIssuers()
 	}
 	// Only an upgrade or a policy change informs all ledgers, this one included. So a ledger that was
 	// created with rulesVersion2, whose operator chose to omit RequireConfirmed, keeps its policy.
