@@ -24,4 +24,10 @@ The script later exceeded its limit in its set-up, because [issuance had become 
 **Repeated outages.** The same network got 2,000 transfers/s, and all replicas were killed three times, 30 s apart. Backlogs of 24,000, 22,000 and 42,000 orders drained
 within 5 s of the first outcomes in bulk, and none failed. The full-size runs were not repeated. Their busiest ledger was 66 to 90% busy, and at 90% a backlog takes nine times the outage to drain, which exceeds the 70 s between their cuts.
 
+**Power loss.** At commit `7e94a48`, a virtual machine with ten ledgers lost power four times at 15,000 transfers/s, with `buffered_io`. The replicas were ready within 3 s. No output of the
+1,193,101 recorded saved orders was missing or older, none was still `OUTGOING` after 35 s, and `reconcile` was exact. The client lost power too, so it left no backlog.
+
+**The script on a slower machine.** Its control took 57 s there, and 49 s with `9fe2ba7`, so neither meets the default limit. With the short lifetime, one run took about 70 s, and another had saved 149,000 of 200,000
+after 80 s; `9fe2ba7` had saved 144,000. The burst always drained when it was given the time, but the fix does not reliably shorten it there.
+
 **Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`.

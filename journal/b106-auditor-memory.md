@@ -24,3 +24,5 @@ From 30 million on it alternated between 4,455 and 5,939 MiB.
 | Ranges of audited heights, if it keeps claiming pruning | 1,024 per ledger |
 
 **Tests.** `TestFullAuditorStopsGrowing`, `TestConcurrentSearchesTakeBoundedMemory`, `TestRunningInvestigationsAreBoundedPerExporter`, `TestSkippedHeightsTakeBoundedMemory`.
+
+**At the peak.** At commit `7e94a48`, an auditor with `--max-receipts 500000` followed 40 ledgers at 30,000 transfers/s for 15 minutes. From the second minute on, its resident memory stayed between 375 and 430 MiB.

@@ -1,7 +1,7 @@
 # Review of the arguments that no fix is possible
 
-A reviewer who wrote none of them tried to refute each argument in this directory, by reading. None of the fixes below is built. The P numbers are the promises
-at release `9fe2ba7`. Where this file refutes an argument, that bug is open.
+A reviewer who wrote none of them tried to refute each argument in this directory, by reading. Each bug's own file says what became of the fix proposed here. The P numbers are the promises
+at release `9fe2ba7`.
 
 ## Refuted, worst first
 **B84, destination on an earlier release (lost data).** "It has no query for its channels" is true, but the client need not ask the destination. `api.QueryRegistration` is open to
@@ -50,10 +50,7 @@ it before its first export. A liar can declare it, but buyers can then see that.
 - **B85** (as narrowed; serving certified events is possible, as it says), **B92**, **B91**, **B49**, **B105** (released binary).
 - Not arguments of impossibility, only untried work: B97 kinds, B108 slow links, B84 "Open", B93 floods.
 
-## Leads that nobody has run
+## Leads
 
-- `docs/consensus.md` bounds a censoring leader by 11 s. The allowance for a replica's own stall can add 1.9 s.
-- `handleContradiction` trusts the export time that the liar chooses. Replayed deliveries count against an honest sender's share of the disk reserve.
-- Two retired ledgers that are cut off together may satisfy a client's checks for each other. One old replica and one liar can skip the wait for issuers.
-- A history past 100,000 events drops the newest ones of a ledger, although the manual says the oldest.
-- Replicas of mixed releases disagree on a feed's `rejected` events, which could shift a cursor.
+The review also listed ten suspected bugs. Nine were real, and have their own entries. The other was that a replica's own stall adds 1.9 s to the bound on
+censorship; `TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds` shows that it does not.
