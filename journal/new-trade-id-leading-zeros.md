@@ -9,10 +9,14 @@ A different operation there is a reused key: a second test showed that the `refe
 Storing one spelling instead would have missed the keys of earlier releases. A file with both spellings is rejected.
 
 That left two concurrent files, and a single request after a file. All paddings now share one lock in the store, and a key is bound only if
-none of them has changed since it was read. A single request checks them too. It skips the bindings of other single requests, which the store
-now marks, because no spreadsheet has touched either key.
+none of them has changed since it was read. A single request checks them too. It considers only the bindings of files, which the store
+now marks, because no spreadsheet has touched the keys of two single requests.
 
-**Cost.** Up to 38 more reads of the store for each new numeric key. Bindings of 9fe2ba7 have no mark, so they count as those of a file: a new
-single request under another padding of one is a retry or a reused key.
+The store first marked those of single requests instead. An independent upgrade test showed that the single request `007` of 9fe2ba7 then
+answered a new request `7` with `SAVED`, although nothing moved.
 
-**Tests.** `TestWithLedger/IDs_without_leading_zeros`, `TestWithLedger/padded_key_of_single_request`, `TestPaddingThatIsBoundDuringTheBuildIsReplayed`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.
+**Cost.** Up to 38 more reads of the store for each new numeric key. Bindings of 9fe2ba7 have no mark, and are the same bytes for a file and a single
+request. A new single request under another padding of one is therefore a new operation, as in that release
+(`TestSingleRequestReplaysOtherPaddingOfAnEarlierReleasesFile`, expected to fail). A new file still finds them.
+
+**Tests.** `TestKeyOfEarlierReleaseMatchesOtherPaddingsOnlyInFiles`, `TestWithLedger/IDs_without_leading_zeros`, `TestWithLedger/padded_key_of_single_request`, `TestPaddingThatIsBoundDuringTheBuildIsReplayed`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.

@@ -61,7 +61,7 @@ func readVersion1File(path string) (record orderstore.Record, err error) {
 	case file.FormatVersion != 1:
 		return record, fmt.Errorf("%s: format_version is %d, expected 1", path, file.FormatVersion)
 	}
-	record = orderstore.Record{Fingerprint: file.Fingerprint, IsKeyLiteral: true, Request: append(appendStates(nil, file.InputStates), file.Request...)}
+	record = orderstore.Record{Fingerprint: file.Fingerprint, Request: append(appendStates(nil, file.InputStates), file.Request...)}
 	// The file's creator may have failed before its own sync.
 	return record, durable.SyncDirectory(filepath.Dir(path))
 }

@@ -89,7 +89,7 @@ func (s *settler) bindKey(ctx context.Context, operation *keyedOperation) (*bind
 			return s.findConcurrentBinding(ctx, operation, err)
 		}
 		record := orderstore.Record{OrderID: signed.ID, Fingerprint: operation.fingerprint, Request: encodeStoredRequest(signed)}
-		record.IsKeyLiteral = len(paddings) > 0 && !operation.isFromFile
+		record.MatchesAllPaddings = len(paddings) > 0 && operation.isFromFile
 		records, err = s.store.BindKey(ctx, key, records, record, paddings...)
 	}
 	return nil, err
@@ -129,7 +129,7 @@ func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation,
 			paddings = append(paddings, orderstore.NewKeyState(otherKey, otherRecords))
 		}
 		if !operation.isFromFile {
-			otherRecords = slices.DeleteFunc(otherRecords, func(record orderstore.Record) bool { return record.IsKeyLiteral })
+			otherRecords = slices.DeleteFunc(otherRecords, func(record orderstore.Record) bool { return !record.MatchesAllPaddings })
 		}
 		bound, err = s.selectBinding(operation, otherKey, otherRecords, nil)
 		if bound != nil {

@@ -9,8 +9,10 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -140,4 +142,37 @@ func TestPaddingThatIsBoundDuringTheBuildIsReplayed(t *testing.T) {
 			t.Errorf("with isFromFile %v, isShared is %t, expected %t", isFromFile, isShared, expected)
 		}
 	}
+}
+
+// bindAfterEarlierRelease binds header after storing key 007 as 9fe2ba7 does for a file or a single request.
+func bindAfterEarlierRelease(t *testing.T, header string, isFromFile bool, fingerprint receipt.Digest) *binding {
+	s := newTestSettler(t)
+	request, err := newTestOperation(s, "007", "earlier", 1).build()
+	requireNoError(t, err)
+	_, err = s.store.BindKey(t.Context(), "007", nil, orderstore.Record{OrderID: request.ID, Fingerprint: receipt.Digest{1}, Request: encodeStoredRequest(request)})
+	requireNoError(t, err)
+	operation := newTestOperation(s, header, "later", 1)
+	operation.isFromFile, operation.fingerprint = isFromFile, fingerprint
+	bound, err := s.bindKey(t.Context(), operation)
+	requireNoError(t, err)
+	return bound
+}
+
+func TestKeyOfEarlierReleaseMatchesOtherPaddingsOnlyInFiles(t *testing.T) {
+	for _, fingerprint := range []receipt.Digest{{1}, {2}} {
+		if bindAfterEarlierRelease(t, "7", false, fingerprint).isReplayed {
+			t.Error("single request 7 replays key 007")
+		}
+	}
+	if !bindAfterEarlierRelease(t, "7", true, receipt.Digest{1}).isReplayed || !bindAfterEarlierRelease(t, "007", false, receipt.Digest{1}).isReplayed {
+		t.Error("trade 7 or single request 007 does not replay key 007")
+	}
+}
+
+func TestSingleRequestReplaysOtherPaddingOfAnEarlierReleasesFile(t *testing.T) {
+	knownbug.ExpectFailure(t, "signed again", func(t *testing.T) {
+		if !bindAfterEarlierRelease(t, "7", false, receipt.Digest{1}).isReplayed {
+			t.Fatal("trade 007 was signed again under key 7")
+		}
+	})
 }

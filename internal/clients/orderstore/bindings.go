@@ -108,11 +108,11 @@ func (d *database) readBindings(key []byte) (records []Record, _ error) {
 		if !record.Exists() {
 			return nil, fmt.Errorf("a key is bound to a request with deadline %v, which is missing", id.Deadline().Time())
 		}
-		literalFlag, err := readValue(d.db, encodeOrderKey(id, suffixLiteral))
+		paddingFlag, err := readValue(d.db, encodeOrderKey(id, suffixPadding))
 		if err != nil {
 			return nil, err
 		}
-		record.Fingerprint, record.IsKeyLiteral = receipt.Digest(binding[len(id):]), literalFlag != nil
+		record.Fingerprint, record.MatchesAllPaddings = receipt.Digest(binding[len(id):]), paddingFlag != nil
 		records = append(records, record)
 	}
 	return records, err

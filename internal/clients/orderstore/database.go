@@ -25,13 +25,13 @@ import (
 //	prefixKey, idempotency key            order ID and fingerprint of each binding
 //	prefixOrder, order ID, suffixRequest  request
 //	prefixOrder, order ID, suffixOutcome  outcome
-//	prefixOrder, order ID, suffixLiteral  one byte, if the record has IsKeyLiteral
+//	prefixOrder, order ID, suffixPadding  one byte, if the record has MatchesAllPaddings
 //	prefixCommitSummary                   commitSummary
 const (
 	prefixOrder, prefixKey       = 1, 2
 	prefixCommitSummary          = 3
 	suffixRequest, suffixOutcome = 'r', 's'
-	suffixLiteral                = 'l'
+	suffixPadding                = 'p'
 	bindingBytes                 = len(receipt.OrderID{}) + len(receipt.Digest{})
 	// maxLiteralKeyBytes of a key are stored as they are, so that consecutive trade numbers share blocks.
 	maxLiteralKeyBytes = 64
@@ -202,13 +202,13 @@ func (d *database) readOrder(id receipt.OrderID) (Record, error) {
 	return Record{OrderID: id, Request: request, Outcome: outcome}, err
 }
 
-// writeRecord atomically writes entries, and those of Request, Outcome and IsKeyLiteral that record has.
+// writeRecord atomically writes entries, and those of Request, Outcome and MatchesAllPaddings that record has.
 func (d *database) writeRecord(record *Record, entries ...entry) error {
 	if record.Request != nil {
 		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixRequest), record.Request})
 	}
-	if record.IsKeyLiteral {
-		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixLiteral), []byte{1}})
+	if record.MatchesAllPaddings {
+		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixPadding), []byte{1}})
 	}
 	if record.Outcome != nil {
 		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixOutcome), record.Outcome})

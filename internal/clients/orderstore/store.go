@@ -39,8 +39,8 @@ type Record struct {
 	OrderID receipt.OrderID
 	// Fingerprint identifies the operation that an idempotency key was first used for.
 	Fingerprint receipt.Digest
-	// IsKeyLiteral means that the key is a number whose leading zeros are known to be those that the client chose.
-	IsKeyLiteral bool
+	// MatchesAllPaddings means that the key is a number from a file, whose leading zeros a spreadsheet may have changed. Earlier releases never set it.
+	MatchesAllPaddings bool
 	// Request and Outcome are opaque. Outcome is nil until one is stored.
 	Request, Outcome []byte
 }
@@ -72,7 +72,7 @@ func (s *Store) FindByKey(ctx context.Context, key string) ([]Record, error) {
 	return s.executeCommand(ctx, &Command{Kind: commandFindByKey, Key: key})
 }
 
-// FindByOrder returns the record of id, without Fingerprint and IsKeyLiteral.
+// FindByOrder returns the record of id, without Fingerprint and MatchesAllPaddings.
 func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, error) {
 	records, err := s.executeCommand(ctx, &Command{Kind: commandFindByOrder, OrderID: id})
 	if err != nil {
