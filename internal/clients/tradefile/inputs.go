@@ -27,6 +27,8 @@ type input struct {
 	predecessors []*input
 	// previous precedes this use in the receipt's trail.
 	previous *input
+	// isOutsideTrail marks a sale that is impossible even if its receipt is considered alone.
+	isOutsideTrail bool
 }
 
 // isImplicit reports whether only the file order says when use runs.

@@ -46,9 +46,7 @@ const (
 type linker struct {
 	isLinked    map[*Trade]bool
 	relaxations map[*Trade]relaxation
-	// hasCompleteTrails reports that each sale is possible if its receipt is considered alone.
-	hasCompleteTrails bool
-	waiting           map[condition][]*Trade
+	waiting     map[condition][]*Trade
 	// fulfilled is a stack of the conditions that may have waiting trades.
 	fulfilled []condition
 }
@@ -75,11 +73,11 @@ func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, err
 }
 
 func newLinker(chains map[chainKey]*chain) *linker {
-	l := &linker{isLinked: map[*Trade]bool{}, relaxations: map[*Trade]relaxation{}, waiting: map[condition][]*Trade{}, hasCompleteTrails: true}
+	l := &linker{isLinked: map[*Trade]bool{}, relaxations: map[*Trade]relaxation{}, waiting: map[condition][]*Trade{}}
 	isPlanned := map[*chain]bool{}
 	for _, current := range chains {
 		if len(current.uses) > 1 && !isPlanned[current] { // A chain can have two keys.
-			l.hasCompleteTrails = current.planSales() && l.hasCompleteTrails
+			current.planSales()
 			isPlanned[current] = true
 		}
 	}
@@ -88,8 +86,10 @@ func newLinker(chains map[chainKey]*chain) *linker {
 
 func (l *linker) linkAll(trades []*Trade) error {
 	for pass := relaxNothing; pass <= relaxSellers; pass++ {
-		if pass == relaxSellers && l.hasCompleteTrails {
-			break
+		if pass == relaxSellers && len(l.isLinked) < len(trades) {
+			if err := l.relinkGroups(trades); err != nil {
+				return err
+			}
 		}
 		for _, trade := range trades {
 			if pass != relaxNothing && !l.isLinked[trade] {
@@ -101,16 +101,14 @@ func (l *linker) linkAll(trades []*Trade) error {
 			}
 		}
 	}
-	if len(l.isLinked) < len(trades) && l.hasCompleteTrails {
-		if err := l.relinkGroups(trades); err != nil {
-			return err
-		}
-	}
-	index := slices.IndexFunc(trades, func(trade *Trade) bool { return !l.isLinked[trade] })
-	if index >= 0 {
-		return fmt.Errorf("line %d: %w, or no order was found in which each seller holds its receipts; list the trades in their order", trades[index].Line, errCycle)
+	if index := slices.IndexFunc(trades, func(trade *Trade) bool { return !l.isLinked[trade] }); index >= 0 {
+		return newOrderError(trades[index])
 	}
 	return nil
+}
+
+func newOrderError(trade *Trade) error {
+	return fmt.Errorf("line %d: %w, or no order was found in which each seller holds its receipts; list the trades in their order", trade.Line, errCycle)
 }
 
 // findCondition returns the first unfulfilled condition of use, or else a fulfilled one.

@@ -21,7 +21,8 @@ type orderSearch struct {
 	stepCount     int
 }
 
-// relinkGroups replaces the links of each group of connected trades that has an unlinked one, until it finds no order for one.
+// relinkGroups replaces the links of each group of connected trades that has an unlinked one.
+// It leaves impossible trades to relaxSellers, and also the rest of their group if that has no order without them.
 func (l *linker) relinkGroups(trades []*Trade) error {
 	s := orderSearch{}
 	consumers := map[*Trade][]*Trade{}
@@ -32,30 +33,76 @@ func (l *linker) relinkGroups(trades []*Trade) error {
 			}
 		}
 	}
+	isVisited := map[*Trade]bool{}
 	for _, trade := range trades {
-		if l.isLinked[trade] {
+		if l.isLinked[trade] || isVisited[trade] {
 			continue
 		}
-		s = orderSearch{isLinked: map[*Trade]bool{}, failedStates: map[uint64]bool{}, stepCount: s.stepCount}
-		if !s.completeOrder(unlinkGroup(trade, consumers)) {
-			return nil
-		}
-		for _, ordered := range s.order {
-			if err := l.linkTrade(ordered); err != nil {
+		group, chains := listGroup(trade, consumers, isVisited)
+		s = orderSearch{isLinked: findImpossibleTrades(group, consumers), failedStates: map[uint64]bool{}, stepCount: s.stepCount}
+		hasImpossibleTrade := len(s.isLinked) > 0
+		needsSearch := slices.ContainsFunc(group, func(member *Trade) bool { return !l.isLinked[member] && !s.isLinked[member] })
+		if needsSearch && s.findOrder(group, chains) {
+			if err := l.replaceLinks(group, chains, s.order); err != nil {
 				return err
 			}
+		} else if !hasImpossibleTrade {
+			return newOrderError(trade)
 		}
 	}
 	return nil
 }
 
-// unlinkGroup removes the links of the trades that receipts and outputs connect to start, and returns those trades.
-func unlinkGroup(start *Trade, consumers map[*Trade][]*Trade) (group []*Trade) {
-	isAdded, isReset := map[*Trade]bool{nil: true}, map[*chain]bool{}
+// findImpossibleTrades returns the trades of group that are outside a trail, and those that need their outputs.
+func findImpossibleTrades(group []*Trade, consumers map[*Trade][]*Trade) map[*Trade]bool {
+	isImpossible := map[*Trade]bool{}
+	queue := slices.DeleteFunc(slices.Clone(group), func(trade *Trade) bool {
+		return !slices.ContainsFunc(trade.inputs, func(use input) bool { return use.isOutsideTrail })
+	})
+	for ; len(queue) > 0; queue = queue[1:] {
+		if trade := queue[0]; !isImpossible[trade] {
+			queue, isImpossible[trade] = append(queue, consumers[trade]...), true
+		}
+	}
+	return isImpossible
+}
+
+// replaceLinks unlinks group and its chains, and links order, which is a subset of group.
+func (l *linker) replaceLinks(group []*Trade, chains []*chain, order []*Trade) error {
+	for _, trade := range group {
+		trade.Dependents, trade.DependencyCount = nil, 0
+		delete(l.isLinked, trade)
+	}
+	for _, c := range chains {
+		*c = chain{uses: c.uses, holder: c.firstHolder}
+	}
+	for _, trade := range order {
+		if err := l.linkTrade(trade); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findOrder calls completeOrder from the first holders of chains, and then restores their holders.
+func (s *orderSearch) findOrder(group []*Trade, chains []*chain) bool {
+	holders := make([]ownerIndex, len(chains))
+	for index, c := range chains {
+		holders[index], c.holder = c.holder, c.firstHolder
+	}
+	isFound := s.completeOrder(group)
+	for index, c := range chains {
+		c.holder = holders[index]
+	}
+	return isFound
+}
+
+// listGroup returns the trades that receipts and outputs connect to start, and their chains. It adds the trades to isVisited.
+func listGroup(start *Trade, consumers map[*Trade][]*Trade, isVisited map[*Trade]bool) (group []*Trade, chains []*chain) {
+	isListed := map[*chain]bool{}
 	addTrade := func(trade *Trade) {
-		if !isAdded[trade] {
-			group, isAdded[trade] = append(group, trade), true
-			trade.Dependents, trade.DependencyCount = nil, 0
+		if trade != nil && !isVisited[trade] {
+			group, isVisited[trade] = append(group, trade), true
 		}
 	}
 	addTrade(start)
@@ -65,15 +112,15 @@ func unlinkGroup(start *Trade, consumers map[*Trade][]*Trade) (group []*Trade) {
 		}
 		for _, use := range group[index].inputs {
 			addTrade(use.producer)
-			if c := use.chain; !isReset[c] {
-				*c, isReset[c] = chain{uses: c.uses, holder: c.firstHolder}, true
+			if c := use.chain; !isListed[c] {
+				chains, isListed[c] = append(chains, c), true
 				for _, other := range c.uses {
 					addTrade(other.trade)
 				}
 			}
 		}
 	}
-	return group
+	return group, chains
 }
 
 // completeOrder appends all unlinked trades of group to s.order, or changes nothing and returns false.

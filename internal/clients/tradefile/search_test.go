@@ -32,7 +32,7 @@ func formatShuffledBaskets(seed uint64, receiptCount, tradeCount int) string {
 	return header + strings.Join(rows, "")
 }
 
-// requireValidOrder runs the trades of a result of formatShuffledBaskets by their dependencies.
+// requireValidOrder runs the trades of a result of formatShuffledBaskets by their dependencies. It does not check the trade "invalid".
 func requireValidOrder(t *testing.T, file string) {
 	trades, err := readTrades(file)
 	if err != nil {
@@ -44,6 +44,9 @@ func requireValidOrder(t *testing.T, file string) {
 		trade := ready[index]
 		ids, _ := trade.describeInputs()
 		for _, id := range ids {
+			if trade.ID == "invalid" {
+				break
+			}
 			if holder := max(holders[id], 'a'); holder != trade.ID[0] {
 				t.Fatalf("%s runs while %c holds %s in\n%s", trade.ID, holder, id, file)
 			}
@@ -83,4 +86,25 @@ func TestSearchKeepsOutputsAndFileOrder(t *testing.T) {
 
 func TestManyShuffledBasketsOfFewReceiptsAreOrdered(t *testing.T) {
 	knownbug.ExpectFailure(t, "no order was found", func(t *testing.T) { requireValidOrder(t, formatShuffledBaskets(0, 20, 100)) })
+}
+
+func TestImpossibleSaleDoesNotDisorderBaskets(t *testing.T) {
+	for name, rows := range map[string]string{
+		"unrelated receipt": fmt.Sprintf("ay,transfer,%v,a,y\ninvalid,transfer,%[1]v,a,x\n", receipt.ID{9}),
+		"shared receipt":    fmt.Sprintf("zy,transfer,%v,z,y\ninvalid,transfer,%[1]v,z,x\n", receipt.ID{1, 1}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(100) {
+				requireValidOrder(t, formatShuffledBaskets(seed, 3, 12)+rows)
+			}
+		})
+	}
+}
+
+func TestImpossibleSaleInsideATrailDoesNotDisorderBaskets(t *testing.T) {
+	knownbug.ExpectFailure(t, "runs while", func(t *testing.T) {
+		for seed := range uint64(100) {
+			requireValidOrder(t, formatShuffledBaskets(seed, 3, 12)+fmt.Sprintf("invalid,transfer,%v;%v,b,c\n", receipt.ID{1, 1}, receipt.ID{1, 2}))
+		}
+	})
 }

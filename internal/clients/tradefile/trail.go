@@ -5,27 +5,26 @@ import (
 	"slices"
 )
 
-// planSales sets the first holder and the predecessors of the uses, if all state their sellers. It reports whether every
-// use is possible. Only each seller's last sale must wait, for its other sales: any order that keeps this rule
+// planSales sets the first holder and the predecessors of the uses, if all state their sellers. It marks the
+// uses that are impossible. Only each seller's last sale must wait, for its other sales: any order that keeps this rule
 // completes the trail, which leaves the trades of several receipts free to agree.
-func (c *chain) planSales() (isComplete bool) {
+func (c *chain) planSales() {
 	if slices.ContainsFunc(c.uses, func(use *input) bool { return use.seller == 0 }) {
-		return true
+		return
 	}
 	c.holder = c.findFirstHolder()
 	c.firstHolder = c.holder
 	trail := c.findTrail()
 	for _, use := range c.uses {
-		use.predecessors = trail[len(trail)-1:] // This remains only for the uses outside trail.
+		use.predecessors, use.isOutsideTrail = trail[len(trail)-1:], true // This remains only for the uses outside trail.
 	}
 	var previous *input
 	for _, use := range trail {
-		use.predecessors, use.previous, previous = nil, previous, use
+		use.predecessors, use.isOutsideTrail, use.previous, previous = nil, false, previous, use
 	}
 	for _, sales := range groupBySeller(trail) {
 		sales[len(sales)-1].predecessors = sales[:len(sales)-1]
 	}
-	return len(trail) == len(c.uses)
 }
 
 func groupBySeller(uses []*input) map[ownerIndex][]*input {
