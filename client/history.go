@@ -104,6 +104,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 				return History{}, response.err
 			}
 			history.Events = appendUnseenEvents(history.Events, response.value.events, seenEvents)
+			history.IsTruncated = history.IsTruncated || response.value.isTruncated || len(history.Events) >= MaxHistoryEvents
 			if response.value.isPruned {
 				history.Pruned.Add(response.ledger)
 			}
@@ -111,7 +112,6 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 				readHeights[ledgerReceipt{response.ledger, id}] = response.value.height
 			}
 		}
-		history.IsTruncated = len(history.Events) >= MaxHistoryEvents
 		for _, event := range history.Events[firstIndex:] {
 			for _, input := range event.Details.Inputs {
 				if key := (ledgerReceipt{input.Source, input.ID}); input.SourceHeight > readHeights[key] && !history.IsTruncated {
@@ -184,9 +184,10 @@ func (c *Client) GetLastState(ctx context.Context, tombstone *Receipt) (receipt.
 
 // ledgerHistory holds the events of some receipts in one ledger's blocks up to height.
 type ledgerHistory struct {
-	events   []Event
-	height   uint64
-	isPruned bool
+	events      []Event
+	height      uint64
+	isPruned    bool
+	isTruncated bool
 }
 
 // readHistory returns the events of ids at one ledger, including all that it
@@ -201,6 +202,7 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 	if err != nil {
 		return ledgerHistory{}, err
 	}
+	seenEvents := map[string]bool{} // An event can concern several chunks.
 	for chunk := range slices.Chunk(ids, api.MaxHistoryReceipts) {
 		var events []Event
 		for lastHeight, readCount := uint64(0), 0; lastHeight < height && len(history.events) < MaxHistoryEvents; {
@@ -219,10 +221,12 @@ func (c *Client) readHistory(ctx context.Context, ledger label.LedgerID, ids []r
 			if err != nil {
 				return ledgerHistory{}, err
 			}
+			history.isTruncated = history.isTruncated || len(events) > MaxHistoryEvents
 			events = events[max(len(events)-MaxHistoryEvents, 0):]
 			lastHeight, readCount = page.lastHeight, readCount+len(page.events)
 		}
-		history.events = append(history.events, events...)
+		history.events = appendUnseenEvents(history.events, events, seenEvents)
+		history.isTruncated = history.isTruncated || len(history.events) >= MaxHistoryEvents
 	}
 	history.height = height
 	return history, nil

@@ -51,3 +51,32 @@ func TestTruncatedHistoryHasTheNewestEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestEventOfSeveralChunksCountsOnceTowardsTheHistoryLimit(t *testing.T) {
+	// Each chunk has the shared events, and then one of its own.
+	const chunkCount, sharedCount = 102, MaxHistoryEvents / 100
+	network, ids := startFakeNetwork(t), make([]receipt.ID, chunkCount*api.MaxHistoryReceipts)
+	for index := range ids {
+		ids[index] = receipt.ID{byte(index / api.MaxHistoryReceipts), byte(index)}
+	}
+	event := (&message.Event{Kind: message.EventSettled, Inputs: make([]message.SettledInput, 1)}).AppendTo(nil)
+	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte {
+		if query.Kind == api.QueryHeight {
+			return encodeQuery(sharedCount + chunkCount)
+		}
+		if query.Kind != api.QueryHistory {
+			return nil
+		}
+		var result api.EventsResult
+		for index := range uint64(sharedCount + 1) {
+			result.Events = append(result.Events, api.ArchivedEvent{Height: index + 1, Event: event})
+		}
+		result.Events[sharedCount].Height += uint64(decodeQuery[api.HistoryQuery](t, query).ReceiptIDs[0][0])
+		return encodeQuery(result)
+	}})
+	history, err := network.client.readHistory(newContext(t, 5*time.Minute), sourceLedger, ids)
+	requireNoError(t, err)
+	if count := len(sortCausally(history.events)); count != sharedCount+chunkCount {
+		t.Fatalf("distinct event count is %d, expected %d", count, sharedCount+chunkCount)
+	}
+}
