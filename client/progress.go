@@ -16,6 +16,8 @@ const (
 	// A page outlasts pageTimeout, up to maxPageDuration, while two replicas each send minPageProgressBytes in that time.
 	minPageProgressBytes = 32 << 10
 	maxPageDuration      = 10 * time.Minute
+	// minScanProgressBytes is below one full packet, because a scan shares the link among all ledgers.
+	minScanProgressBytes = 1 << 10
 )
 
 // uploadSample is the state of a socket's send queue.
@@ -81,17 +83,17 @@ func (c *progressConn) Close() error {
 
 // newPageContext returns a context that ends after a pageTimeout in which ledger sent too little.
 func (c *Client) newPageContext(ctx context.Context, ledger label.LedgerID) (context.Context, context.CancelFunc) {
-	return c.newProgressContext(ctx, ledger, pageTimeout, tracking.ReplicaSet.HasHonestReplica)
+	return c.newProgressContext(ctx, ledger, pageTimeout, minPageProgressBytes, tracking.ReplicaSet.HasHonestReplica)
 }
 
 // NewReplicaContext returns a context for a QueryReplica whose answer may be large for the link. It ends after an
 // idleTimeout in which replica sent too little. A lying replica can extend it, so the caller must also ask others.
 func (c *Client) NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc) {
-	return c.newProgressContext(ctx, replica.Ledger, idleTimeout, func(sending tracking.ReplicaSet) bool { return sending.Contains(replica.Index) })
+	return c.newProgressContext(ctx, replica.Ledger, idleTimeout, minScanProgressBytes, func(sending tracking.ReplicaSet) bool { return sending.Contains(replica.Index) })
 }
 
-// newProgressContext passes the replicas that sent minPageProgressBytes in each interval to hasProgress, and ends once that returns false.
-func (c *Client) newProgressContext(ctx context.Context, ledger label.LedgerID, interval time.Duration,
+// newProgressContext passes the replicas that sent minBytes in each interval to hasProgress, and ends once that returns false.
+func (c *Client) newProgressContext(ctx context.Context, ledger label.LedgerID, interval time.Duration, minBytes uint64,
 	hasProgress func(sending tracking.ReplicaSet) bool,
 ) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, maxPageDuration)
@@ -102,7 +104,7 @@ func (c *Client) newProgressContext(ctx context.Context, ledger label.LedgerID, 
 	listSendingReplicas := func() (sending tracking.ReplicaSet) {
 		for index, replica := range c.getSession(ledger).streams {
 			receivedBytes := replica.receivedBytes.Load()
-			if receivedBytes-previousBytes[index] >= minPageProgressBytes {
+			if receivedBytes-previousBytes[index] >= minBytes {
 				sending.Add(replica.id.Index)
 			}
 			previousBytes[index] = receivedBytes

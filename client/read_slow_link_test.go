@@ -79,7 +79,7 @@ func TestReplicaContextEndsOnlyIfItsReplicaIsIdle(t *testing.T) {
 	const idleTimeout = 2 * time.Second
 	network, sender := startFakeNetwork(t), proof.ReplicaID{Ledger: sourceLedger}
 	network.connectToLedgers(t)
-	network.setScript(fakeScript{query: func(proof.ReplicaID, *api.Query) []byte { return make([]byte, minPageProgressBytes) }})
+	network.setScript(fakeScript{query: func(proof.ReplicaID, *api.Query) []byte { return make([]byte, minPageProgressBytes/64) }})
 	sending, cancelSending := network.client.NewReplicaContext(newContext(t, hangTimeout), sender, idleTimeout)
 	defer cancelSending()
 	idle, cancelIdle := network.client.NewReplicaContext(t.Context(), proof.ReplicaID{Ledger: sourceLedger, Index: 1}, 2*idleTimeout)

@@ -6,6 +6,7 @@
 - **Fix.** A range waits as long as its replica keeps sending. A liar could do that without end, so the scan asks a further replica once the second
   answer takes twice as long as the first, and at least 5 s longer. A listing rereads changed receipts in chunks that start small
   and grow only on a fast link. A page of events waits while two replicas keep sending.
+  The first threshold for "sending", 32 KiB in 5 s, failed when five ledgers shared 400 kbit/s, as a second test found. It is now 1 KiB.
 - **Cost.** A dishonest ledger that keeps sending can hold a scan until the command's timeout.
 - **Open.** The auditor keeps its fixed timeouts, because it asks one replica at a time (`TestAuditorsPageArrivesOverSlowLink`, expected to fail).
 - **Tests.** `TestScanWaitsForSlowLinkButNotForOneSlowReplica`, `TestReplicaContextEndsOnlyIfItsReplicaIsIdle`,
