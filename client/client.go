@@ -87,6 +87,8 @@ type Client struct {
 	sales       saleQueue
 
 	ignoresRetirements bool
+	// A search waits for the constants of these names, except in tests whose result must not depend on the machine's load.
+	activeGracePeriod, recordGracePeriod time.Duration
 
 	profile       identity.Profile
 	handleWarning func(error)
@@ -124,6 +126,7 @@ func New(config Config) (*Client, error) {
 		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning, ignoresRetirements: config.IgnoreRetirements,
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		limiter: tracking.NewLimiter(cmp.Or(config.MaxQueueDelay, DefaultMaxQueueDelay)), faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
+		activeGracePeriod: activeGracePeriod, recordGracePeriod: recordGracePeriod,
 	}
 	c.feedWatcher = following.NewWatcher(ctx, activitySource{c})
 	subject, _ := identity.ParseCertificate(config.Certificate) // The replicas report an invalid certificate.

@@ -232,7 +232,7 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 		if awaited.IsSubsetOf(answered) && !lacksActiveRecord(records) {
 			gracePeriod = time.After(c.selectGracePeriod(answered))
 		} else if !slices.ContainsFunc(records, func(found []Receipt) bool { return found == nil }) {
-			gracePeriod = time.After(recordGracePeriod)
+			gracePeriod = time.After(c.recordGracePeriod)
 		}
 	}
 	if c.keyring.RemainingLedgers() != searched { // The replicas supplied a newer manifest or a retirement.
@@ -249,10 +249,10 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 func (c *Client) selectGracePeriod(answered label.Set) time.Duration {
 	for ledger := range c.keyring.RemainingLedgers().Subtract(answered).All() {
 		if !c.getSession(ledger).seemsDown() {
-			return recordGracePeriod
+			return c.recordGracePeriod
 		}
 	}
-	return activeGracePeriod
+	return c.activeGracePeriod
 }
 
 // selectCopy returns the real one of several ACTIVE views of one ID. A receipt

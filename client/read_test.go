@@ -80,6 +80,11 @@ func (n *fakeNetwork) newReadCertifier(version uint64) func(proof.ReplicaID, *ap
 	}
 }
 
+// extendGracePeriods makes a search wait for every ledger, however loaded the machine is.
+func (n *fakeNetwork) extendGracePeriods() {
+	n.client.activeGracePeriod, n.client.recordGracePeriod = hangTimeout, hangTimeout
+}
+
 func TestFindReceipts(t *testing.T) {
 	type record struct {
 		status    message.Status
@@ -123,6 +128,10 @@ func TestFindReceipts(t *testing.T) {
 			if errors.Is(test.err, ErrUnavailable) {
 				timeout = pendingTimeout
 			}
+			if !slices.Contains(test.records[:], nil) {
+				network.extendGracePeriods()
+			}
+			network.connectToLedgers(t)
 			found, err := network.client.LocateReceipts(newContext(t, timeout), receipt.ID{1})
 			if !errors.Is(err, test.err) || err == nil && (found[0].Ledger != test.expectedLedger || found[0].Status != test.expectedStatus) {
 				t.Fatalf("result is %+v with error %v, expected %v at ledger %d with error %v", found, err, test.expectedStatus, test.expectedLedger, test.err)
@@ -134,6 +143,7 @@ func TestFindReceipts(t *testing.T) {
 func TestInventedExportCannotLeadToInventedTombstone(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)
+	network.extendGracePeriods()
 	var hasAnswered [proof.ReplicaCount]atomic.Bool
 	network.setScript(fakeScript{read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
 		view := network.newView(id, 0, replica.Ledger)
