@@ -28,6 +28,6 @@ within 5 s of the first outcomes in bulk, and none failed. The full-size runs we
 1,193,101 recorded saved orders was missing or older, none was still `OUTGOING` after 35 s, and `reconcile` was exact. The client lost power too, so it left no backlog.
 
 **The script on a slower machine.** Its control took 57 s there, and 49 s with `9fe2ba7`, so neither meets the default limit. With the short lifetime, one run took about 70 s, and another had saved 149,000 of 200,000
-after 80 s; `9fe2ba7` had saved 144,000. The burst always drained when it was given the time, but the fix does not reliably shorten it there.
+after 80 s; `9fe2ba7` had saved 144,000. A third had not finished after 100 s. The fix does not reliably shorten the burst there.
 
 **Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`.

@@ -52,5 +52,5 @@ it before its first export. A liar can declare it, but buyers can then see that.
 
 ## Leads
 
-The review also listed ten suspected bugs. Nine were real, and have their own entries. The other was that a replica's own stall adds 1.9 s to the bound on
+The review also listed nine suspected bugs. Eight were real, and have their own entries. The other was that a replica's own stall adds 1.9 s to the bound on
 censorship; `TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds` shows that it does not.

@@ -53,7 +53,7 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 			return err
 		}
 		// Pruning can leave a small archive too, so with a retention size only a separate directory is suspect.
-	if (config.ArchiveDirectory != "" || config.RetentionSize == 0) && !*allowsEmptyArchive {
+		if (config.ArchiveDirectory != "" || config.RetentionSize == 0) && !*allowsEmptyArchive {
 			options.MinHistoryBytes = cmp.Or(int64(config.RetentionSize)/2, math.MaxInt64)
 		}
 		result, err := server.AdoptDataDirectory(config, options)
