@@ -7,7 +7,8 @@
   answer takes twice as long as the first, and at least 5 s longer. A listing rereads changed receipts in chunks that start small
   and grow only on a fast link. A page of events waits while two replicas keep sending.
   The first threshold for "sending", 32 KiB in 5 s, failed when five ledgers shared 400 kbit/s, as a second test found. It is now 1 KiB.
-- **Cost.** A dishonest ledger that keeps sending can hold a scan until the command's timeout.
+  With ten ledgers some connections still starved, so `reconcile` now reads at most three ranges at a time.
+- **Cost.** A dishonest ledger that keeps sending can hold a scan until the command's timeout. `reconcile` of many ledgers can take longer over a fast link.
 - **Open.** The auditor keeps its fixed timeouts, because it asks one replica at a time (`TestAuditorsPageArrivesOverSlowLink`, expected to fail).
-- **Tests.** `TestScanWaitsForSlowLinkButNotForOneSlowReplica`, `TestReplicaContextEndsOnlyIfItsReplicaIsIdle`,
+- **Tests.** `TestScansOfManyLedgersDoNotCongestTheLink`, `TestScanWaitsForSlowLinkButNotForOneSlowReplica`, `TestReplicaContextEndsOnlyIfItsReplicaIsIdle`,
   `TestManyVersionsAreReadOverSlowLink`, `TestEventsAreAwaitedWhileTwoReplicasSend`.

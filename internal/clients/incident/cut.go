@@ -74,13 +74,18 @@ func (l *ledgerCut) readStartHeight(ctx context.Context) (err error) {
 	return err
 }
 
-func (l *ledgerCut) scanTable(ctx context.Context) (err error) {
+// maxConcurrentRanges bounds the ranges in flight over all ledgers, because many connections starve each other on a slow link.
+const maxConcurrentRanges = 3
+
+func (l *ledgerCut) scanTable(ctx context.Context, rangeSlots chan struct{}) (err error) {
 	l.scanHeight, err = l.source.GetHeight(ctx, l.ledger)
 	for rangeIndex, isLastRange := uint32(0), false; err == nil && !isLastRange; rangeIndex++ {
 		if err := listing.CheckRangeIndex(l.ledger, rangeIndex); err != nil {
 			return err
 		}
+		rangeSlots <- struct{}{} // The holders end with ctx.
 		isLastRange, err = l.source.ScanRange(ctx, l.ledger, l.scanHeight, rangeIndex, l.addScannedView)
+		<-rangeSlots
 	}
 	return err
 }
@@ -182,7 +187,7 @@ type networkCut map[label.LedgerID]*ledgerCut
 
 // readNetworkCut reads ledgers at heights at which each receipt in motion is counted exactly once.
 func readNetworkCut(ctx context.Context, c ledgerClient, ledgers label.Set) (networkCut, error) {
-	cuts := networkCut{}
+	cuts, rangeSlots := networkCut{}, make(chan struct{}, maxConcurrentRanges)
 	for ledger := range ledgers.All() {
 		cuts[ledger] = newLedgerCut(c, ledger)
 	}
@@ -190,7 +195,7 @@ func readNetworkCut(ctx context.Context, c ledgerClient, ledgers label.Set) (net
 	// version that is created after a scanHeight, and each settlement that a scan or a read has seen.
 	for _, phase := range []func(*ledgerCut) error{
 		func(cut *ledgerCut) error { return cut.readStartHeight(ctx) },
-		func(cut *ledgerCut) error { return cut.scanTable(ctx) },
+		func(cut *ledgerCut) error { return cut.scanTable(ctx, rangeSlots) },
 		func(cut *ledgerCut) error { return cut.findEarlierSettlements(ctx, cuts) },
 		func(cut *ledgerCut) error { return cut.readTotals(ctx) },
 	} {

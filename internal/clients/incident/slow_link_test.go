@@ -2,16 +2,19 @@ package incident
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // slowLedgers sends each page of a replica in the time that transferTimes has for it.
@@ -77,6 +80,37 @@ func TestEventsAreAwaitedWhileTwoReplicasSend(t *testing.T) {
 			if _, err := source.ReadEvents(t.Context(), issuerLedger, 1, 2, func(uint64, *message.Event) {}); (err != nil) != expectsError {
 				t.Errorf("transfer times %v: error is %v, expected error=%t", transferTimes, err, expectsError)
 			}
+		}
+	})
+}
+
+// congestedLedgers drops a page if too many share its link.
+type congestedLedgers struct {
+	fakeLedgers
+	pageCount atomic.Int32
+}
+
+func (*congestedLedgers) GetFeedEnd(context.Context, label.Set) (heights client.FeedCursor, _ error) {
+	return heights, nil
+}
+
+func (c *congestedLedgers) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+	defer c.pageCount.Add(-1)
+	if c.pageCount.Add(1) > 8 {
+		return nil, client.ErrUnavailable
+	}
+	time.Sleep(time.Second)
+	return c.fakeLedgers.QueryReplica(ctx, proof.ReplicaID{Index: replica.Index}, kind, body)
+}
+
+func (*congestedLedgers) ReadClaims(context.Context, label.LedgerID, ...receipt.ID) ([]message.ReceiptView, error) {
+	return nil, nil
+}
+
+func TestScansOfManyLedgersDoNotCongestTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := readNetworkCut(t.Context(), &congestedLedgers{}, label.NewSet(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)); err != nil {
+			t.Fatal(err)
 		}
 	})
 }
