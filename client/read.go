@@ -177,8 +177,12 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	call.ledger, call.remainingCount = ledger, len(ids)
 	s.lock()
 	defer s.unlock()
+	queue := &s.queuedReads
+	if len(ids) >= bulkReadCount {
+		queue = &s.bulkReads
+	}
 	for index, id := range ids {
-		s.queuedReads = append(s.queuedReads, readEntry{call: call, index: index, id: id})
+		*queue = append(*queue, readEntry{call: call, index: index, id: id})
 	}
 	if len(ids) >= bulkReadCount {
 		s.scheduleFlush(0)
@@ -186,8 +190,22 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	s.scheduleFlush(s.machine.Pacer.GetLinger())
 }
 
+// admitBulkReads queues what the read window leaves to bulkReads, but at least half of its free capacity,
+// so that neither small nor large calls starve the others.
+func (s *session) admitBulkReads() {
+	freeCount := s.readWindow.GetFreeCount()
+	admittedCount := min(len(s.bulkReads), max(freeCount-len(s.queuedReads), (freeCount+1)/2))
+	s.queuedReads, s.bulkReads = append(s.queuedReads, s.bulkReads[:admittedCount]...), s.bulkReads[admittedCount:]
+	if len(s.bulkReads) > 0 {
+		s.scheduleTick()
+	} else {
+		s.bulkReads = nil
+	}
+}
+
 // sendQueuedReads sends as many entries as fit in the read window.
 func (s *session) sendQueuedReads() {
+	s.admitBulkReads()
 	queued := s.queuedReads
 	if freeCount := s.readWindow.GetFreeCount(); len(queued) > freeCount {
 		queued, s.queuedReads = queued[:freeCount], queued[freeCount:]
@@ -217,7 +235,7 @@ func (s *session) sendQueuedReads() {
 // releaseReadWindow frees the capacity of entryCount entries for the queued ones.
 func (s *session) releaseReadWindow(entryCount int) {
 	s.readWindow.InFlightCount -= entryCount
-	if len(s.queuedReads) > 0 {
+	if len(s.queuedReads)+len(s.bulkReads) > 0 {
 		s.scheduleFlush(s.machine.Pacer.GetLinger())
 	}
 }
@@ -242,8 +260,10 @@ func (s *session) failCanceledReads(entries []readEntry, lastError error) (isCom
 
 // pruneQueuedReads ends the calls that cannot succeed while their entries wait for the read window.
 func (s *session) pruneQueuedReads() {
-	s.failCanceledReads(s.queuedReads, nil)
-	s.queuedReads = slices.DeleteFunc(s.queuedReads, readEntry.isResolved)
+	for _, queue := range []*[]readEntry{&s.queuedReads, &s.bulkReads} {
+		s.failCanceledReads(*queue, nil)
+		*queue = slices.DeleteFunc(*queue, readEntry.isResolved)
+	}
 }
 
 func (s *session) getReadBatchTimeout(batch *readBatch) time.Duration {

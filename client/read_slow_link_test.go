@@ -109,3 +109,27 @@ func TestReadBehindFullWindowEndsWithItsContext(t *testing.T) {
 		t.Fatalf("the silent replicas were asked for %d views, expected at most %d each", count, message.MaxReceiptIDs)
 	}
 }
+
+func TestSmallReadOvertakesQueuedBulkRead(t *testing.T) {
+	t.Parallel()
+	network, ids := startFakeNetwork(t), newReceiptIDs(32*message.MaxReceiptIDs)
+	var isEndRequested atomic.Bool
+	network.connectToLedgers(t)
+	network.setScript(fakeScript{
+		read: func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			if id == ids[len(ids)-1] {
+				isEndRequested.Store(true)
+			}
+			return network.newView(id, 0, sourceLedger)
+		},
+		exchange: func(_ proof.ReplicaID, batch *api.RequestBatch, _ *api.ResponseBatch) error {
+			time.Sleep(time.Duration(batch.SizeVT()/len(receipt.ID{})) * delayPerView / 2)
+			return nil
+		},
+	})
+	network.client.startRead(sourceLedger, ids, &readCall{ctx: t.Context(), done: func([]message.ReceiptView, error) {}})
+	_, err := network.client.ReadClaims(newContext(t, hangTimeout), sourceLedger, receipt.ID{1})
+	if err != nil || isEndRequested.Load() {
+		t.Fatalf("error is %v with isEndRequested %t, expected an answer before the end of the bulk read", err, isEndRequested.Load())
+	}
+}
