@@ -13,3 +13,6 @@ the SDK shed 81 of 35,000 orders, and none of the 240 recorded ones. The rule ne
 the accepted ones, so it waited for a response with nothing in flight. It now sends another batch in that state. Its limits and checks are unchanged.
 
 **Still open.** Eight other tests timed out while four copies of the suite and their builds shared one machine. They are unchanged, and that cause is not established.
+
+**A limit of the simulator.** Seed 300279 of `TestRetirementSeeds` fails, because a relay of 144,962 bytes exceeds the 128 KiB of pending client entries that the seed draws. A real replica allows 64 MiB.
+The seed and that limit are unchanged.

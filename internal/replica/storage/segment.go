@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -132,6 +133,8 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 // applyRecords extends the prefix up to the first invalid record. It returns
 // false if a valid record is out of sequence.
 func (s *segmentScan) applyRecords(data []byte) bool {
+	// A block without a lock replaces another only with its commit, so that an interrupted write loses no synced lock.
+	replacements := map[uint64]extent{}
 	for {
 		r, location, valid := parseRecord(data[s.segment.sizeBytes:], s.segment.salt, uint32(s.segment.sizeBytes))
 		if !valid {
@@ -143,14 +146,19 @@ func (s *segmentScan) applyRecords(data []byte) bool {
 		case recordState:
 			s.state = r.fields[0]
 		case recordBlock:
-			s.pendingBlocks[r.height] = location
+			if _, isPending := s.pendingBlocks[r.height]; isPending && len(r.fields[1]) == 0 {
+				replacements[r.height] = location
+			} else {
+				s.pendingBlocks[r.height] = location
+				delete(replacements, r.height)
+			}
 		case recordCommit:
 			block, found := s.pendingBlocks[r.height]
 			if !found || r.height != s.segment.endHeight() || s.segment.commitCount == MaxSegmentCommits {
 				return false
 			}
 			delete(s.pendingBlocks, r.height)
-			s.segment.addCommit(commitLocation{block, location}, r)
+			s.segment.addCommit(commitLocation{cmp.Or(replacements[r.height], block), location}, r)
 		default:
 			return false
 		}

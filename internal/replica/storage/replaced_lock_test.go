@@ -1,0 +1,28 @@
+package storage_test
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+)
+
+// A write can end between a certified block and its commit record.
+func TestBlockWithoutItsCommitKeepsTheEarlierLock(t *testing.T) {
+	runOnBothFileSystems(t, func(t *testing.T, directory storage.FS) {
+		store := createStore(t, directory, storage.Options{})
+		store.AppendBlock(1, []byte("locked block"), []byte("lock"))
+		requireNoError(t, store.Sync())
+		store.AppendBlock(1, []byte("certified block"), nil)
+		requireNoError(t, store.Close())
+		store = openStore(t, directory, storage.Options{})
+		block, lock, err := store.ReadBlock(1)
+		if err != nil || string(block) != "locked block" || string(lock) != "lock" {
+			t.Errorf("block is %q, lock %q and error %v, expected the locked block", block, lock, err)
+		}
+		commitThrough(t, store, 2)
+		requireNoError(t, store.Close())
+		store = openStore(t, directory, storage.Options{})
+		requireHeights(t, store, 1, 2)
+		requireNoError(t, store.Close())
+	})
+}
