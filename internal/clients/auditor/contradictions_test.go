@@ -104,6 +104,20 @@ func TestHolderOfAnActiveFirstCopyGetsAContradiction(t *testing.T) {
 	}
 }
 
+func TestDecoyAtAFormerHolderIsNoWitness(t *testing.T) {
+	runWithFakeNetwork(t, "double_sale", func(t *testing.T, n *fakeNetwork) {
+		decoy := newVersion(3)
+		decoy.Controller, decoy.Backing = bystander, receipt.Backing{{Issuer: exporter, Quantity: issuedState.Backing[0].Quantity + 1}}
+		n.serveReads(map[receipt.ID]receipt.State{decoy.ID: n.moveReceipt(decoy, firstBuyer)})
+		n.moveReceipt(n.moveReceipt(issuedState, firstBuyer), secondBuyer)
+		n.moveReceipt(newVersion(10), bystander)
+		n.auditor.investigateMoves(t.Context(), issuedState.ID)
+		if n.contradicting != label.NewSet(secondBuyer) {
+			t.Errorf("the contradiction reached ledgers %v, expected %d", n.contradicting, secondBuyer)
+		}
+	})
+}
+
 // copyReader shows issuedState as ACTIVE at both buyers.
 type copyReader struct{ *fakeNetwork }
 

@@ -113,7 +113,7 @@ func (c *gapCheck) findWitness(ctx context.Context, gap *challenge.ProvenGap) (w
 		}
 		if held.hasSeveralAssets && !readLedgers.Contains(holder) {
 			readLedgers.Add(holder)
-			if read, err := c.readWitness(ctx, holder, gap); err == nil {
+			if read, err := c.readWitness(ctx, holder, gap); err == nil && gap.HasConfirmedFirstCopy(read) {
 				return read, nil
 			}
 		}

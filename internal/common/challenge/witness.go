@@ -84,6 +84,17 @@ func (g *ProvenGap) ListReadKeys() []receipt.ID {
 	return []receipt.ID{g.Receipt, g.ComputeNonce(), g.Receipt.ComputeSlotKey(receipt.PrimarySlot), g.Receipt.ComputeSlotKey(issuerSlot)}
 }
 
+// HasConfirmedFirstCopy reports whether witness has a confirmed ACTIVE view of the first export's asset, up to SecondVersion.
+// A forgery under the ID also passes VerifyWitness.
+func (g *ProvenGap) HasConfirmedFirstCopy(witness *proof.EventProof) bool {
+	event, err := message.ParseEvent(witness.Event)
+	exported := FindState(g.parseFirstExport(), g.Receipt)
+	return err == nil && slices.ContainsFunc(event.Receipts, func(view message.ReceiptView) bool {
+		return view.State.ID == g.Receipt && view.Status == message.StatusActive && view.Confirmed &&
+			view.State.Version <= g.SecondVersion && view.State.HasSameAsset(exported)
+	})
+}
+
 func (g *ProvenGap) parseFirstExport() *transition.Statement {
 	first, _ := transition.ParseStatement(g.Statements[0].Network(), g.Exporter, g.Statements[0].Message) // FindGaps has parsed it.
 	return first
