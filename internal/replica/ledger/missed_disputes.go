@@ -15,6 +15,8 @@ const (
 	missedDisputeDuration = BacklogTimeout
 	// issuerCheckDelay exceeds the time after which a peer that acknowledges no Probe is unresponsive.
 	issuerCheckDelay = 15 * time.Second
+	// issuerRecheckInterval applies after that, because an issuer can stop later, and this ledger's own outage extends its timeout.
+	issuerRecheckInterval = 5 * time.Second
 )
 
 // missedDispute covers the late Disputes of one issuer.
@@ -22,20 +24,22 @@ type missedDispute struct {
 	endTime receipt.Timestamp
 	// ledgers are in the label of each one's subject.
 	ledgers label.Set
+	// returnedTo are the ledgers to which a subject was exported although its label already had them.
+	returnedTo label.Set
 }
 
-// keepUnconfirmedLabel takes an input that is being exported. The outputs of a split share their transit digest.
-func (l *Ledger) keepUnconfirmedLabel(input *record) {
+// keepUnconfirmedLabel takes an input that is being exported to destination. The outputs of a split share their transit digest.
+func (l *Ledger) keepUnconfirmedLabel(input *record, destination label.LedgerID) {
 	if l.rulesVersion < rulesVersion3 {
 		return
 	}
 	ledgers := input.label.Ledgers()
 	if value, found := l.unconfirmedLabels.Get(input.transit[:]); found {
-		ledgers = ledgers.Intersect(decodeSet(value))
+		ledgers = ledgers.Intersect(decodeSet(value[1:]))
 	} else {
 		l.retention.addTimer(l.block.Time.Add(missedDisputeDuration), timerUnconfirmedLabel, input.transit[:])
 	}
-	l.unconfirmedLabels.Put(input.transit[:], ledgers.AppendTo(nil))
+	l.unconfirmedLabels.Put(input.transit[:], ledgers.AppendTo([]byte{byte(destination)}))
 }
 
 func (l *Ledger) getMissedDispute(issuer label.LedgerID) (missed missedDispute, isActive bool) {
@@ -43,7 +47,11 @@ func (l *Ledger) getMissedDispute(issuer label.LedgerID) (missed missedDispute, 
 	if !found {
 		return missed, false
 	}
-	missed = missedDispute{readTime(new(codec.NewReader(value))), decodeSet(value[timeSize:])}
+	reader := codec.NewReader(value)
+	missed.endTime = readTime(&reader)
+	reader.Advance(missed.ledgers.DecodeAt(reader.Position()))
+	reader.Advance(missed.returnedTo.DecodeAt(reader.Position()))
+	checkStoredValue("missed dispute", reader.Finish())
 	return missed, l.block.Time < missed.endTime
 }
 
@@ -53,11 +61,12 @@ func (l *Ledger) recordMissedDispute(issuer label.LedgerID, transit *receipt.Dig
 	if !found {
 		return
 	}
-	ledgers := decodeSet(value)
+	ledgers := decodeSet(value[1:])
+	returnedTo := ledgers.Intersect(label.NewSet(label.LedgerID(value[0]))).Subtract(label.NewSet(issuer, l.id))
 	if earlier, isActive := l.getMissedDispute(issuer); isActive {
-		ledgers = ledgers.Intersect(earlier.ledgers)
+		ledgers, returnedTo = ledgers.Intersect(earlier.ledgers), returnedTo.Union(earlier.returnedTo)
 	}
-	l.missedDisputes.Put([]byte{byte(issuer)}, ledgers.AppendTo(appendTime(nil, l.block.Time.Add(missedDisputeDuration))))
+	l.missedDisputes.Put([]byte{byte(issuer)}, returnedTo.AppendTo(ledgers.AppendTo(appendTime(nil, l.block.Time.Add(missedDisputeDuration)))))
 }
 
 // selectDisputingIssuers returns those of pendingIssuers whose missed Dispute may concern the input
@@ -71,23 +80,40 @@ func (l *Ledger) selectDisputingIssuers(s *settlement, inputIndex int, pendingIs
 	outputLabel := &s.records[input.FirstOutput].label
 	ledgers := outputLabel.Ledgers()
 	for issuer := range pendingIssuers.Subtract(outputLabel.DisputedBy).Subtract(l.block.Unresponsive).All() {
-		// A forgery that comes straight from its author has not outrun a Dispute.
-		hasEarlierHolder := !ledgers.IsSubsetOf(label.NewSet(issuer, input.Source, l.id))
-		if missed, isActive := l.getMissedDispute(issuer); isActive && hasEarlierHolder && missed.ledgers.IsSubsetOf(ledgers) {
+		missed, isActive := l.getMissedDispute(issuer)
+		// A forgery that comes straight from its author has not outrun a Dispute, unless it has returned there.
+		hasEarlierHolder := !ledgers.IsSubsetOf(label.NewSet(issuer, input.Source, l.id)) || missed.returnedTo.Contains(input.Source)
+		if isActive && hasEarlierHolder && missed.ledgers.IsSubsetOf(ledgers) {
 			disputing.Add(issuer)
 		}
 	}
 	return disputing
 }
 
-// probeIssuers evaluates an order again once those of issuers that are down have become unresponsive.
-func (l *Ledger) probeIssuers(orderID *receipt.OrderID, issuers label.Set) {
+// probeIssuers evaluates an order again after delay, so that those of issuers that are down can become unresponsive.
+func (l *Ledger) probeIssuers(orderID *receipt.OrderID, issuers label.Set, delay time.Duration) {
 	for issuer := range issuers.All() {
 		l.maybeSendProbe(issuer, l.block.Height)
 	}
 	if !issuers.IsEmpty() {
-		l.deadlines.addTimer(l.block.Time.Add(issuerCheckDelay), timerWaitingOrder, orderID[:])
+		l.deadlines.addTimer(l.block.Time.Add(delay), timerIssuerCheck, orderID[:])
 	}
+}
+
+// handleIssuerCheck repeats until the order is decided, or awaits no issuer whose Dispute has come too late.
+func (l *Ledger) handleIssuerCheck(orderID receipt.OrderID) {
+	l.evaluateWaitingOrder(orderID)
+	waiting, isWaiting := l.loadWaitingOrder(orderID)
+	if !isWaiting || l.orderDecisions.hasDecision(&orderID) {
+		return
+	}
+	var issuers label.Set
+	for issuer := range waiting.missingIssuers.Subtract(l.retired).All() {
+		if hasKey(l.missedDisputes, []byte{byte(issuer)}) {
+			issuers.Add(issuer)
+		}
+	}
+	l.probeIssuers(&orderID, issuers, issuerRecheckInterval)
 }
 
 // separatesIssuers reports whether each output of an input has fewer issuers, which a forgery cannot repeat for long.

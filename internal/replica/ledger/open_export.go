@@ -70,7 +70,7 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 		if !input.isConfirmed() {
 			pinnedHeight = min(pinnedHeight, input.pinnedHeight)
 			l.unpinHeight(input.pinnedHeight)
-			l.keepUnconfirmedLabel(input)
+			l.keepUnconfirmedLabel(input, destination)
 		}
 	}
 	value[0] = byte(destination)

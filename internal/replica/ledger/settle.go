@@ -118,7 +118,7 @@ func (l *Ledger) collectConfirmations(s *settlement, waiting *waitingOrder) {
 			waiting.addMissingIssuers(pendingIssuers)
 			lastMissingIndex, lastMissingIssuer = index, pendingIssuers.First()
 		case !disputing.IsEmpty():
-			l.probeIssuers(&s.orderID, disputing.Subtract(awaitedBefore).Subtract(waiting.missingIssuers))
+			l.probeIssuers(&s.orderID, disputing.Subtract(awaitedBefore).Subtract(waiting.missingIssuers), issuerCheckDelay)
 			waiting.addMissingIssuers(disputing)
 			lastMissingIndex, lastMissingIssuer = index, disputing.First()
 		case slot.isSuccessor:

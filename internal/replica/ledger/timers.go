@@ -43,6 +43,7 @@ const (
 	timerDeferredStatement                  // author, then the kind and argument of another timer
 	timerDeferredReturn                     // key in heldExports
 	timerUnconfirmedLabel                   // key in unconfirmedLabels
+	timerIssuerCheck                        // order ID
 )
 
 // NextTimer returns the earliest block time at which a block without inputs has
@@ -87,6 +88,9 @@ func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timest
 	case timerWaitingOrder:
 		l.chargeWork(timerWorkBytes)
 		l.evaluateWaitingOrder(receipt.OrderID(argument))
+	case timerIssuerCheck:
+		l.chargeWork(timerWorkBytes)
+		l.handleIssuerCheck(receipt.OrderID(argument))
 	case timerHeldReturn:
 		l.chargeWork(timerWorkBytes)
 		l.returnHeldExport(decodeHeldReturn(argument))
