@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -115,6 +116,24 @@ func TestDecoyAtAFormerHolderIsNoWitness(t *testing.T) {
 		if n.contradicting != label.NewSet(secondBuyer) {
 			t.Errorf("the contradiction reached ledgers %v, expected %d", n.contradicting, secondBuyer)
 		}
+	})
+}
+
+func TestExportedDecoyHidesNoLaterHolder(t *testing.T) {
+	knownbug.ExpectFailure(t, "the contradiction reached ledgers", func(t *testing.T) {
+		runWithFakeNetwork(t, "same_version", func(t *testing.T, n *fakeNetwork) {
+			held := n.moveReceipt(issuedState, firstBuyer)
+			n.moveReceipt(held, secondBuyer)
+			decoy := issuedState
+			decoy.Controller, decoy.Backing = bystander, receipt.Backing{{Issuer: bystander, Quantity: 1}}
+			n.moveReceipt(n.moveReceipt(decoy, firstBuyer), bystander)
+			n.events[bystander] = nil
+			n.moveReceipt(newVersion(held.Version+1), bystander)
+			n.auditor.investigateMoves(t.Context(), issuedState.ID)
+			if !n.contradicting.Contains(secondBuyer) {
+				t.Errorf("the contradiction reached ledgers %v, expected %d", n.contradicting, secondBuyer)
+			}
+		})
 	})
 }
 

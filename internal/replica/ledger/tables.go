@@ -92,7 +92,7 @@ type tables struct {
 
 	warrants warrantTables
 
-	unconfirmedLabels *table.Table // transit digest of an input that was exported unconfirmed -> the ledgers of its label
+	unconfirmedLabels *table.Table // transit digest of an input that was exported unconfirmed -> its destination, the ledgers of its label
 	missedDisputes    *table.Table // issuer -> missedDispute
 
 	faults            *table.Table // faulty ledger -> Fault
