@@ -16,3 +16,6 @@ the accepted ones, so it waited for a response with nothing in flight. It now se
 
 **A limit of the simulator.** Seed 300279 of `TestRetirementSeeds` fails, because a relay of 144,962 bytes exceeds the 128 KiB of pending client entries that the seed draws. A real replica allows 64 MiB.
 The seed and that limit are unchanged.
+
+**A third test.** `TestOutagesAndDoubleSpendUnderRequireConfirmed` failed once on an overloaded machine. The dishonest ledger had certified a receipt without its own taint, and the client refused that proof, as
+it must. The checker counted every `ErrDishonestLedger` as a violation. It now accepts one only for a proof from the dishonest ledger.

@@ -31,7 +31,9 @@ func (c *checker) checkCode(recorded *call) {
 		return
 	}
 	if recorded.Error != "" {
-		c.require(!recorded.IsInvalidAnswer && !slices.Contains(rejectionCodes[recorded.Interface], recorded.Code), ruleInterface, recorded,
+		// A dishonest ledger can certify a receipt without its own taint, and the client must refuse that proof.
+		isRefusedProof := recorded.Kind == callProof && c.dishonest.Contains(recorded.Ledger)
+		c.require((!recorded.IsInvalidAnswer || isRefusedProof) && !slices.Contains(rejectionCodes[recorded.Interface], recorded.Code), ruleInterface, recorded,
 			"a valid call failed with code %d: %s", recorded.Code, recorded.Error)
 		return
 	}

@@ -225,3 +225,13 @@ func TestEndorsementMustReduceLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADishonestLedgerMayGiveAnInvalidProof(t *testing.T) {
+	refused := []call{{Kind: callProof, Interface: viaSDK, Ledger: 3, Error: "the proof lacks a taint", IsInvalidAnswer: true}}
+	for dishonest, expectedCount := range map[label.LedgerID]int{2: 1, 3: 0} {
+		violations := slices.DeleteFunc(listViolations(refused, dishonest), func(found violation) bool { return found.rule != ruleInterface })
+		if len(violations) != expectedCount {
+			t.Errorf("violations with dishonest ledger %d are %v, expected %d", dishonest, violations, expectedCount)
+		}
+	}
+}
