@@ -25,8 +25,15 @@ func Backup(source, target FS, reportBytes func(count int)) (summary Summary, er
 		if err := errors.Join(err, pinned.closeFiles()); err != nil {
 			return err
 		}
-		if err := copyHeads(source, target); err != nil {
+		next.HasHeads, err = copyHeads(source, target)
+		if err != nil {
 			return err
+		}
+		if previous.HasHeads && !next.HasHeads {
+			if _, err := readHeads(target); err != nil {
+				return fmt.Errorf("neither the replica nor the backup has an intact copy: %w", wrapAsCorrupt(err))
+			}
+			next.HasHeads = true
 		}
 		summary = next.Summary
 		return c.commitBackup(previous, next)

@@ -180,3 +180,37 @@ func TestRestoreKeepsArchiveVolume(t *testing.T) {
 		t.Fatalf("error is %v beside the archive of another ledger, expected %v", err, storage.ErrIdentity)
 	}
 }
+
+func TestDamagedHeadsAreRefused(t *testing.T) {
+	const name = "HEADS"
+	source := memfs.New(1)
+	store := createStore(t, source, smallSegments)
+	commitThrough(t, store, 5)
+	withoutHeads := source.Clone()
+	requireNoError(t, store.WriteHeads([]byte("certificates")))
+	original := takeBackup(t, source, memfs.New(2))
+
+	damaged, incomplete := original.Clone(), original.Clone()
+	damaged.FlipBit(name, 15)
+	requireNoError(t, incomplete.Remove(name))
+	for testName, backup := range map[string]*memfs.FS{"damaged in the backup": damaged, "missing in the backup": incomplete} {
+		t.Run(testName, func(t *testing.T) {
+			target := memfs.New(3)
+			_, err := storage.Restore(backup, target, smallSegments.Identity, ignoreProgress)
+			requireError(t, err, storage.ErrCorrupt)
+			_, err = storage.Backup(withoutHeads, backup, ignoreProgress)
+			requireError(t, err, storage.ErrCorrupt)
+			_, err = storage.Restore(takeBackup(t, source, backup), target, smallSegments.Identity, ignoreProgress)
+			if err != nil || !bytes.Equal(target.ReadFile(name), source.ReadFile(name)) {
+				t.Fatalf("error is %v after an update, expected a restore with the source's %s", err, name)
+			}
+		})
+	}
+	t.Run("damaged in the source", func(t *testing.T) {
+		backup := original.Clone()
+		source.FlipBit(name, 15)
+		_, err := storage.Backup(source, backup, ignoreProgress)
+		requireError(t, err, storage.ErrCorrupt)
+		requireSameFiles(t, backup, original)
+	})
+}

@@ -28,6 +28,8 @@ type Summary struct {
 type backupRecord struct {
 	Summary
 	Files []fileRecord `json:"files"`
+	// HasHeads is false if the replica has never saved another ledger's certificate.
+	HasHeads bool `json:"has_heads,omitempty"`
 	// formatVersion is that of the copied log, so that the release that wrote the log can restore it.
 	formatVersion uint32
 }

@@ -1,5 +1,10 @@
 package storage
 
+import (
+	"errors"
+	"io/fs"
+)
+
 const (
 	// headsFileName has other ledgers' latest certificates, which outlast the blocks that delivered them.
 	headsFileName = "HEADS"
@@ -24,11 +29,22 @@ func writeHeads(directory FS, heads []byte) error {
 	return replaceFile(directory, headsFileName, encodeEnvelope(headsMagic, heads))
 }
 
-// copyHeads leaves target unchanged if the file of source is missing or damaged. The replica's peers have copies.
-func copyHeads(source, target FS) error {
+// copyHeads reports whether source has the file, and reads the copy back. Damage is an
+// error, because no peer has the certificates after a restore of a whole ledger.
+func copyHeads(source, target FS) (exists bool, err error) {
 	heads, err := readHeads(source)
-	if err != nil {
-		return ignoreDamage(err)
+	if errors.Is(err, ErrCorrupt) {
+		// A running replica can replace the file with a longer one after readFile has taken its size.
+		heads, err = readHeads(source)
 	}
-	return writeHeads(target, heads)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err == nil {
+		err = writeHeads(target, heads)
+	}
+	if err == nil {
+		_, err = readHeads(target)
+	}
+	return true, err
 }

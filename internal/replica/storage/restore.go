@@ -21,8 +21,12 @@ func Restore(backup, target FS, identity string, reportBytes func(count int)) (s
 		if err != nil {
 			return err
 		}
-		if err := copyHeads(backup, target); err != nil {
+		hasHeads, err := copyHeads(backup, target)
+		if err != nil {
 			return err
+		}
+		if record.HasHeads && !hasHeads {
+			return fmt.Errorf("%w: the backup lacks %s", ErrCorrupt, headsFileName)
 		}
 		if err := c.publishFiles(); err != nil {
 			return errors.Join(err, removeFiles(target, slices.DeleteFunc(c.files.listNames(), isArchiveName)...))
