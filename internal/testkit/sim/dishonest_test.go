@@ -16,7 +16,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-var dishonestSeedCount = flag.Uint64("dishonest-seeds", 30, "number of seeds of TestDishonestSeeds")
+var dishonestSeedCount = flag.Uint64("dishonest-seeds", 60, "number of seeds of TestDishonestSeeds")
 
 func TestDishonestSeeds(t *testing.T) { runAndReportSeeds(t, RunDishonestSeed, *dishonestSeedCount) }
 
@@ -37,7 +37,7 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Old: "open.replyCount++", New: "",
 		},
 		{
-			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: "overdue challenges of honest ledgers",
+			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: `honest ledger \d+ has a gap without an arrival`,
 			Old: "statement.OrderID == g.FirstOrder", New: "false",
 		},
 		{
