@@ -7,4 +7,4 @@
 **Fix.** A replica keeps the certificate of every delivery, so it also stops reverted images. A first fix kept only the height, in memory. Compaction removes acknowledgements,
 so the certificates are [saved](new-certificate-after-replaced-disks.md#with-pruning) before each snapshot, and a start takes the later ones from the blocks that it replays.
 
-**Test.** `TestRevertedImagesGetACertificateThatOnlyAcknowledged`.
+**Test.** `TestAdoptionIsStoppedByACertificateThatOnlyAcknowledged` and `TestRevertedImagesGetACertificateThatOnlyAcknowledged`.

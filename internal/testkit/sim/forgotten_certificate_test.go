@@ -158,8 +158,9 @@ func TestRevertedImagesGetAPrunedCertificateFromRestoredBackups(t *testing.T) {
 	})
 }
 
-// The destination's only delivery after the images acknowledges the issuer's Confirm.
-func TestRevertedImagesGetACertificateThatOnlyAcknowledged(t *testing.T) {
+// runWithAcknowledgement calls start once the destination is stopped on old volumes.
+// Its only delivery after them acknowledges the issuer's Confirm.
+func runWithAcknowledgement(t *testing.T, copyVolumes func(*Node) volumes, start func(s scenario, nodes []*Node)) {
 	for name, options := range map[string]Options{"from the log": DefaultOptions(1), "from the file": DefaultOptions(1).WithFrequentSnapshots()} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, options, func(s scenario) {
@@ -169,7 +170,7 @@ func TestRevertedImagesGetACertificateThatOnlyAcknowledged(t *testing.T) {
 				})
 				s.SubmitTransfer(state, destination, time.Minute)
 				s.RunFor(3 * time.Second)
-				ApplyToNodes(nodes, func(node *Node) { images[node] = node.snapshotVolumes() })
+				ApplyToNodes(nodes, func(node *Node) { images[node] = copyVolumes(node) })
 				s.issueReceipt(destination)
 				restoreChannel()
 				s.RunFor(10 * time.Second)
@@ -179,11 +180,20 @@ func TestRevertedImagesGetACertificateThatOnlyAcknowledged(t *testing.T) {
 					s.RunFor(100 * time.Millisecond)
 				}
 				ApplyToNodes(s.Replicas(issuer), (*Node).CutPower)
-				ApplyToNodes(slices.Concat(s.Replicas(issuer), nodes), (*Node).Start)
+				ApplyToNodes(s.Replicas(issuer), (*Node).Start)
+				start(s, nodes)
 				s.expectNeverReady(nodes, 10*time.Second)
 				swapVolumes(nodes, images)
 				ApplyToNodes(nodes, (*Node).Start)
 			})
 		})
 	}
+}
+
+func TestRevertedImagesGetACertificateThatOnlyAcknowledged(t *testing.T) {
+	runWithAcknowledgement(t, (*Node).snapshotVolumes, func(_ scenario, nodes []*Node) { ApplyToNodes(nodes, (*Node).Start) })
+}
+
+func TestAdoptionIsStoppedByACertificateThatOnlyAcknowledged(t *testing.T) {
+	runWithAcknowledgement(t, (*Node).copyVolumes, func(s scenario, nodes []*Node) { s.adoptAndStart(nodes, rebuild.AdoptionOptions{}) })
 }
