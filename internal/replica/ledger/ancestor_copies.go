@@ -57,10 +57,11 @@ func (l *Ledger) coversIssuers(sent *ancestorCopy, issuers label.Set) bool {
 }
 
 // isCopyPinned reports whether an order with the backing of issuers needs no copy of its own.
-// Before rulesVersion3, a destination releases a pin when the receipt leaves.
-func (l *Ledger) isCopyPinned(sent *ancestorCopy, issuers label.Set) bool {
+// Before rulesVersion3, a destination releases a pin when the receipt leaves. An order that awaits
+// its issuers needs a copy only after a policy change, and would repeat it throughout their outage.
+func (l *Ledger) isCopyPinned(sent *ancestorCopy, issuers label.Set, awaitsIssuers bool) bool {
 	return sent.lastHeight == l.block.Height ||
-		l.coversIssuers(sent, issuers) && !hasKey(l.openExports, sent.orderID[:]) && l.hasAnnouncedRules(sent.destination, rulesVersion3)
+		l.coversIssuers(sent, issuers) && (awaitsIssuers || !hasKey(l.openExports, sent.orderID[:]) && l.hasAnnouncedRules(sent.destination, rulesVersion3))
 }
 
 // sendAncestorCopies sends the Exports under origins ahead of the order of inputs.

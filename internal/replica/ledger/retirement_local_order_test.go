@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -73,6 +74,27 @@ func TestDestinationGetsEachStepOfAnEarlierOrderOnce(t *testing.T) {
 	c.retireF()
 	if view := c.nodes[ledgerB].ReadReceipt(outputs[1].ID); !view.Confirmed {
 		t.Errorf("the buyer's receipt is %+v, expected it to be confirmed", view)
+	}
+}
+
+func TestOrdersThatAwaitTheirIssuerShareOneCopyOfAnEarlierOrder(t *testing.T) {
+	policies := make([]proof.Policies, 4)
+	policies[ledgerC].RequireConfirmed = true
+	n := newNetwork(t, policies, label.Set{}, 0)
+	c := &retirementCase{authorityNetwork: n.newAuthority(), ofAlice: n.issueStates(ledgerA, 1)[0]}
+	c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	c.blockRoutesFromF(ledgerA)
+	_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofAlice}, buildLargeSplit(&c.ofAlice, 2))
+	exportCount := 0
+	c.onMessage = func(_ label.LedgerID, sent sentMessage) {
+		if message.Kind(sent.encoded[0]) == message.KindExport {
+			exportCount++
+		}
+	}
+	c.transferReceipt(&outputs[0], ledgerC, bob)
+	c.transferReceipt(&outputs[1], ledgerC, bob)
+	if exportCount != 3 {
+		t.Errorf("C has received %d Exports, expected one copy and two orders", exportCount)
 	}
 }
 

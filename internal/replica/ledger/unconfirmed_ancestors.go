@@ -116,17 +116,18 @@ func (l *Ledger) sendAncestors(orderID *receipt.OrderID, header *receipt.OrderHe
 	if l.ancestors.Len() == 0 || header.Mode != receipt.ModeFast || header.Destination == l.id {
 		return label.Set{}
 	}
-	unsent, laggingIssuers := l.listUnsentAncestors(header.Destination, inputs)
+	awaitsIssuers := l.needsConfirmation(header.Mode, l.id, header.Destination)
+	unsent, laggingIssuers := l.listUnsentAncestors(header.Destination, inputs, awaitsIssuers)
 	if len(unsent) > 0 {
 		l.sendAncestorCopies(unsent, orderID, header.Destination, inputs)
 	}
-	if l.needsConfirmation(header.Mode, l.id, header.Destination) {
+	if awaitsIssuers {
 		return label.Set{}
 	}
 	return laggingIssuers
 }
 
-func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record) (unsent []receipt.Origin, laggingIssuers label.Set) {
+func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record, awaitsIssuers bool) (unsent []receipt.Origin, laggingIssuers label.Set) {
 	var issuers label.Set
 	var queue []byte
 	for index := range inputs {
@@ -144,7 +145,7 @@ func (l *Ledger) listUnsentAncestors(destination label.LedgerID, inputs []record
 		}
 		laggingIssuers = laggingIssuers.Union(pendingIssuers)
 		isVisited[origin], queue = true, append(queue, found.parents...)
-		if len(found.export) > 0 && !l.isCopyPinned(found.ensureCopy(destination), pendingIssuers) {
+		if len(found.export) > 0 && !l.isCopyPinned(found.ensureCopy(destination), pendingIssuers, awaitsIssuers) {
 			unsent, byteCount = append(unsent, origin), byteCount+len(found.export)
 		}
 		if byteCount > maxAncestorBytes || len(queue) > maxAncestorLookups*originSize {
