@@ -7,6 +7,7 @@
 **Cause.** It had locked one block, and another was certified. The write ended between that block and its commit record. The restart took the later block, which has no lock,
 so the directory ended before its high-water mark.
 
-**Fix.** When the log is scanned, a block without a lock replaces another only with its commit. **Cost.** None.
+**Fix.** When the log is scanned, a block without a lock replaces another only with its commit. An independent check showed that a later commit of the locked block was then paired with the other,
+so such a restart also begins a new segment. If the segment is damaged too, the replica still recovers from its peers. **Cost.** None.
 
 **Test.** `TestBlockWithoutItsCommitKeepsTheEarlierLock`.

@@ -32,7 +32,7 @@ func (c *checker) checkCode(recorded *call) {
 	}
 	if recorded.Error != "" {
 		// A dishonest ledger can certify a receipt without its own taint, and the client must refuse that proof.
-		isRefusedProof := recorded.Kind == callProof && c.dishonest.Contains(recorded.Ledger)
+		isRefusedProof := recorded.Kind == callProof && c.dishonest.Contains(recorded.Ledger) && !recorded.IsMalformed
 		c.require((!recorded.IsInvalidAnswer || isRefusedProof) && !slices.Contains(rejectionCodes[recorded.Interface], recorded.Code), ruleInterface, recorded,
 			"a valid call failed with code %d: %s", recorded.Code, recorded.Error)
 		return

@@ -234,4 +234,6 @@ func TestOnlyADishonestLedgerMayGiveAnInvalidProof(t *testing.T) {
 			t.Errorf("violations with dishonest ledger %d are %v, expected %d", dishonest, violations, expectedCount)
 		}
 	}
+	refused[0].IsMalformed = true
+	requireViolation(t, listViolations(refused, 3), ruleInterface, "a valid call failed")
 }

@@ -103,8 +103,10 @@ type call struct {
 	IsDuplicate       bool `json:",omitzero"`
 	IsTaintUnverified bool `json:",omitzero"`
 	// IsInvalidAnswer reports a malformed response, or the client's claim that a ledger broke the protocol.
-	IsInvalidAnswer bool   `json:",omitzero"`
-	Error           string `json:",omitzero"`
+	IsInvalidAnswer bool
+	// IsMalformed means that the client has passed such an answer on instead of refusing it.
+	IsMalformed bool   `json:",omitzero"`
+	Error       string `json:",omitzero"`
 
 	nextCursor   string
 	outputStates []receipt.State

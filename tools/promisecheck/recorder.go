@@ -139,7 +139,8 @@ func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(
 		recorded.Error = err.Error()
 		recorded.IsPruned, recorded.IsDuplicate = errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrDuplicateReceipt)
 		recorded.IsTaintUnverified = errors.Is(err, client.ErrTaintUnverified)
-		recorded.IsInvalidAnswer = errors.Is(err, client.ErrDishonestLedger) || errors.Is(err, errMalformedResponse)
+		recorded.IsMalformed = errors.Is(err, errMalformedResponse)
+		recorded.IsInvalidAnswer = errors.Is(err, client.ErrDishonestLedger) || recorded.IsMalformed
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -140,10 +140,11 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 	if err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil || scan.formatVersion == FormatVersion {
+	if err := file.Sync(); err != nil || scan.formatVersion == FormatVersion && len(scan.replacements) == 0 {
 		return err
 	}
 	// Earlier releases check only the version of the last segment, and take newer records for damage.
+	// A replacement must not be taken for the block of a later commit.
 	return s.startNextSegment(s.active.endHeight())
 }
 

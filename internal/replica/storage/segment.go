@@ -92,6 +92,8 @@ type segmentScan struct {
 	formatVersion uint32
 	state         []byte
 	pendingBlocks map[uint64]extent
+	// replacements have no lock. Each replaces a pending block only with its commit, so that an interrupted write loses no synced lock.
+	replacements map[uint64]extent
 	// damaged reports that the file itself proves that damage follows the prefix.
 	damaged bool
 	// hasMarker reports a marker in the prefix.
@@ -114,7 +116,7 @@ func scanSegmentFile(directory FS, firstHeight uint64) (*segmentScan, error) {
 
 func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 	scanned := &segment{firstHeight: firstHeight, memoryIndex: &memoryIndex{}}
-	scan := &segmentScan{segment: scanned, pendingBlocks: map[uint64]extent{}, damaged: true}
+	scan := &segmentScan{segment: scanned, pendingBlocks: map[uint64]extent{}, replacements: map[uint64]extent{}, damaged: true}
 	header, err := parseEnvelope(scanned.logName(), segmentMagic, data)
 	if errors.Is(err, ErrVersion) {
 		return nil, err
@@ -133,8 +135,6 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 // applyRecords extends the prefix up to the first invalid record. It returns
 // false if a valid record is out of sequence.
 func (s *segmentScan) applyRecords(data []byte) bool {
-	// A block without a lock replaces another only with its commit, so that an interrupted write loses no synced lock.
-	replacements := map[uint64]extent{}
 	for {
 		r, location, valid := parseRecord(data[s.segment.sizeBytes:], s.segment.salt, uint32(s.segment.sizeBytes))
 		if !valid {
@@ -147,10 +147,10 @@ func (s *segmentScan) applyRecords(data []byte) bool {
 			s.state = r.fields[0]
 		case recordBlock:
 			if _, isPending := s.pendingBlocks[r.height]; isPending && len(r.fields[1]) == 0 {
-				replacements[r.height] = location
+				s.replacements[r.height] = location
 			} else {
 				s.pendingBlocks[r.height] = location
-				delete(replacements, r.height)
+				delete(s.replacements, r.height)
 			}
 		case recordCommit:
 			block, found := s.pendingBlocks[r.height]
@@ -158,7 +158,8 @@ func (s *segmentScan) applyRecords(data []byte) bool {
 				return false
 			}
 			delete(s.pendingBlocks, r.height)
-			s.segment.addCommit(commitLocation{cmp.Or(replacements[r.height], block), location}, r)
+			s.segment.addCommit(commitLocation{cmp.Or(s.replacements[r.height], block), location}, r)
+			delete(s.replacements, r.height)
 		default:
 			return false
 		}
