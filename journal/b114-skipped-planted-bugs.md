@@ -9,3 +9,5 @@
 - `replayed_report_after_wipe` survived, also at `9fe2ba7`, because the missing mark is a second guard. The planted bug now removes both.
 
 They pass after those repairs. CI still runs only the simulator's planted bugs, so the others must be run again on a release's final code.
+
+**Still open.** The planted bug `prepared_settle_overflows` survives its 300 seeds. They draw the lie `partial_exports` about 50 times, but no second `Export` of it finds the first one's record. The cause is not known.

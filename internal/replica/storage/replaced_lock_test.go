@@ -19,10 +19,13 @@ func TestBlockWithoutItsCommitKeepsTheEarlierLock(t *testing.T) {
 		if err != nil || string(block) != "locked block" || string(lock) != "lock" {
 			t.Errorf("block is %q, lock %q and error %v, expected the locked block", block, lock, err)
 		}
-		commitThrough(t, store, 2)
+		store.AppendCommit(1, 1, []byte("header"), nil, nil)
 		requireNoError(t, store.Close())
 		store = openStore(t, directory, storage.Options{})
-		requireHeights(t, store, 1, 2)
+		block, _, err = store.ReadBlock(1)
+		if err != nil || string(block) != "locked block" || store.CommittedHeight() != 1 {
+			t.Errorf("block is %q, error %v and committed height %d, expected the locked block at height 1", block, err, store.CommittedHeight())
+		}
 		requireNoError(t, store.Close())
 	})
 }
