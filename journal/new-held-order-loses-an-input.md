@@ -12,3 +12,6 @@ A second independent test split the receipt first, which changes its ID. So if n
 **Cost.** Those inputs wait for the claim, or for `--undecided return`.
 
 **Test.** `TestRetirementHoldsEveryInputOfAHeldOrder`.
+
+**Still open.** A third independent test sold the receipt before the split, so the stranded digest has another owner. It was run once. `TestRetirementHoldsTheParentOfAnInputUnderItsFormerOwner` is expected to fail.
+Holding all stranded digests while any input is unknown to one of its issuers would cover that. It has not been tried.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -37,4 +38,22 @@ func TestRetirementHoldsEveryInputOfAHeldOrder(t *testing.T) {
 			c.requireOwner(ledgerB, bob)
 		})
 	}
+}
+
+func TestRetirementHoldsTheParentOfAnInputUnderItsFormerOwner(t *testing.T) {
+	knownbug.ExpectFailure(t, "1 orders are held and 1 receipts reclaimed", func(t *testing.T) {
+		c := newRetirementCase(t)
+		c.transferReceipt(&c.ofBob, ledgerF, alice)
+		c.blockRoutesFromF(ledgerA, ledgerB)
+		half := receipt.Output{Owner: bob, Backing: receipt.Backing{{Issuer: ledgerB, Quantity: c.ofBob.Backing[0].Quantity / 2}}}
+		_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofBob}, receipt.NewSplit(&c.ofBob, []receipt.Output{half, half}))
+		c.ofBob = outputs[1]
+		c.swapAtF()
+		c.undecided = retirement.UndecidedHold
+		report, err := c.retireLedgers(label.NewSet(ledgerF))
+		c.requireNoError(err)
+		if len(report.HeldOrders) != 1 || report.ReclaimedCount != 0 {
+			t.Errorf("%d orders are held and %d receipts reclaimed, expected 1 and 0", len(report.HeldOrders), report.ReclaimedCount)
+		}
+	})
 }
