@@ -34,7 +34,7 @@ type Registry struct {
 	faultyLedgers []byte
 }
 
-// NewRegistry returns a Registry whose sessions reserve at most maxPendingBytes in total.
+// NewRegistry returns a Registry whose sessions reserve at most maxPendingBytes in total, or one entry.
 // send takes ownership of each response batch.
 func NewRegistry(maxPendingBytes int, send func(ClientID, *api.ResponseBatch)) *Registry {
 	return &Registry{maxPendingBytes: maxPendingBytes, send: send, accounts: map[receipt.PublicKey]*account{}, clients: map[ClientID]*Session{}}

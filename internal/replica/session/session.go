@@ -87,9 +87,10 @@ type Reply struct {
 
 // ReserveMemory charges size to the session, or responds with an error and returns false.
 // A certificate holds at most as much as stays free, so a flood leaves room for others.
+// An empty registry accepts any size, or an entry above the limit would be retried forever.
 func (r Reply) ReserveMemory(size int) bool {
 	registry := r.Session.registry
-	if r.Session.PendingBytes()+size > registry.maxPendingBytes-registry.pendingBytes {
+	if registry.pendingBytes > 0 && r.Session.PendingBytes()+size > registry.maxPendingBytes-registry.pendingBytes {
 		r.SendError(api.ErrorCode_OVERLOADED, errOverloaded)
 		return false
 	}

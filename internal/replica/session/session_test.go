@@ -48,3 +48,11 @@ func TestIdleClientLearnsOfEachFaultOnce(t *testing.T) {
 		t.Errorf("announced ledgers are %v, expected [7]", announced)
 	}
 }
+
+func TestEntryAboveTheLimitIsAcceptedOnlyAlone(t *testing.T) {
+	reply := Reply{Session: NewRegistry(1000, nil).OpenSession(Client{})}
+	actual, expected := [...]bool{reply.ReserveMemory(1001), reply.ReserveMemory(1)}, [...]bool{true, false}
+	if actual != expected {
+		t.Errorf("reservations are %v, expected %v", actual, expected)
+	}
+}
