@@ -14,8 +14,11 @@ the accepted ones, so it waited for a response with nothing in flight. It now se
 
 **Still open.** Eight other tests timed out while four copies of the suite and their builds shared one machine. They are unchanged, and that cause is not established.
 
-**A limit of the simulator.** Seed 300279 of `TestRetirementSeeds` fails, because a relay of 144,962 bytes exceeds the 128 KiB of pending client entries that the seed draws. A real replica allows 64 MiB.
-The seed and that limit are unchanged.
+**Retirement seed 300279.** A relay of 144,962 bytes exceeded the 128 KiB of pending client entries that the seed draws, and got a retryable error forever. A replica with no pending entry now
+accepts one of any size (`TestEntryAboveTheLimitIsAcceptedOnlyAlone`). The seed and its limit are unchanged. Production could not reach this: its limit is fixed at 64 MiB, and a relay has at most 4 MiB.
+
+**Dishonest seed 405785.** The script of `fault_before_manifest` was wrong. A `TimeSkip` of 3 hours expired its manifest update, and it still submitted a declaration under that manifest's key, which the ledger
+rightly rejected. It now repeats an expired update. No check has changed.
 
 **A third test.** `TestOutagesAndDoubleSpendUnderRequireConfirmed` failed once on an overloaded machine. The dishonest ledger had certified a receipt without its own taint, and the client refused that proof, as
 it must. The checker counted every `ErrDishonestLedger` as a violation. It now accepts one only for a proof from the dishonest ledger.

@@ -44,7 +44,19 @@ func (d *dishonestNetwork) declareBeforeManifest(liar, victim label.LedgerID) {
 		return len(packet.Frame) > 0 && packet.Frame[0] == replica.FrameDetection && packet.To.ID.Ledger == victim
 	}))
 	receiver := d.drawMember(d.honest.Subtract(label.NewSet(victim)))
-	d.Client.Submit(message.Request{Kind: message.RequestUpdateManifest, Ledger: receiver, Payload: manifest.Encode()}, nil).OnDone = func() {
+	d.submitUntilExecuted(message.Request{Kind: message.RequestUpdateManifest, Ledger: receiver, Payload: manifest.Encode()}, func() {
 		d.Client.Submit(message.Request{Kind: message.RequestDeclareFaulty, Ledger: receiver, Payload: declaration.AppendTo(nil)}, nil)
+	})
+}
+
+// submitUntilExecuted submits request with a new deadline after each expiry, which a TimeSkip can cause.
+func (d *dishonestNetwork) submitUntilExecuted(request message.Request, onExecuted func()) {
+	call := d.Client.Submit(request, nil)
+	call.OnDone = func() {
+		if call.Event.Reason == message.ReasonExpired {
+			d.submitUntilExecuted(request, onExecuted)
+		} else {
+			onExecuted()
+		}
 	}
 }
