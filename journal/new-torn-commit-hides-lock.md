@@ -8,6 +8,6 @@
 so the directory ended before its high-water mark.
 
 **Fix.** When the log is scanned, a block without a lock replaces another only with its commit. An independent check showed that a later commit of the locked block was then paired with the other,
-so such a restart also begins a new segment. If the segment is damaged too, the replica still recovers from its peers. **Cost.** None.
+so such a restart also begins a new segment. A damaged segment had [the same fault](new-salvage-hides-lock.md). **Cost.** None.
 
 **Test.** `TestBlockWithoutItsCommitKeepsTheEarlierLock`.

@@ -214,3 +214,14 @@ func TestDamagedHeadsAreRefused(t *testing.T) {
 		requireSameFiles(t, backup, original)
 	})
 }
+
+func TestBackupOverlapsReplacementsOfHeads(t *testing.T) {
+	source, heads := memfs.New(1), []byte("certificates")
+	store := createStore(t, source, smallSegments)
+	commitThrough(t, store, 5)
+	_, err := storage.Backup(openInterceptor{source, func() {
+		heads = append(heads, 1)
+		requireNoError(t, store.WriteHeads(heads))
+	}}, memfs.New(2), ignoreProgress)
+	requireNoError(t, err)
+}

@@ -113,12 +113,17 @@ func readFileSize(directory FS, name string) (int64, error) {
 	return size, errors.Join(err, file.Close())
 }
 
-func readFile(directory FS, name string, mode OpenMode) ([]byte, error) {
-	size, err := readFileSize(directory, name)
+// readFile takes the size and the contents from one handle, because a running replica can replace the file.
+func readFile(directory FS, name string, mode OpenMode) (data []byte, err error) {
+	file, err := directory.Open(name, mode)
 	if err != nil {
 		return nil, err
 	}
-	return readFileRange(directory, name, mode, 0, int(size))
+	size, err := file.Size()
+	if err == nil {
+		data, err = readRange(file, 0, int(size))
+	}
+	return data, errors.Join(err, file.Close())
 }
 
 // replaceFile atomically and durably sets the contents of a file.

@@ -33,10 +33,6 @@ func writeHeads(directory FS, heads []byte) error {
 // error, because no peer has the certificates after a restore of a whole ledger.
 func copyHeads(source, target FS) (exists bool, err error) {
 	heads, err := readHeads(source)
-	if errors.Is(err, ErrCorrupt) {
-		// A running replica can replace the file with a longer one after readFile has taken its size.
-		heads, err = readHeads(source)
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

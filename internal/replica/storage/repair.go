@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -36,10 +35,7 @@ func (s *Store) replaceActiveSegment(position syncedPosition) error {
 	var blocks []record
 	tail, isTailIntact := findIntactTail(runs, position.getSyncedBytes(damaged))
 	if isTailIntact && s.damage == "" && tail.committedHeight >= nextHeight {
-		s.state, nextHeight = bytes.Clone(tail.state), tail.committedHeight+1
-		for _, height := range slices.Sorted(maps.Keys(tail.pendingBlocks)) {
-			blocks = append(blocks, tail.pendingBlocks[height])
-		}
+		s.state, nextHeight, blocks = bytes.Clone(tail.state), tail.committedHeight+1, tail.pendingBlocks
 	} else {
 		for _, run := range runs {
 			if len(run.entries) > 0 {

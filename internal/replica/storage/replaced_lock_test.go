@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -28,4 +29,23 @@ func TestBlockWithoutItsCommitKeepsTheEarlierLock(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 	})
+}
+
+func TestSalvageReplacesALockOnlyWithACommit(t *testing.T) {
+	for expected, isCommitted := range map[string]bool{"locked block": false, "certified block": true} {
+		directory, store, logName := createLockedHistory(t, 5)
+		store.AppendBlock(7, []byte("locked block"), []byte("lock"))
+		requireNoError(t, store.Sync())
+		store.AppendBlock(7, []byte("certified block"), nil)
+		if isCommitted {
+			store.AppendCommit(7, 70, []byte("header"), nil, nil)
+		}
+		requireNoError(t, store.Close())
+		directory.FlipBit(logName, bytes.Index(directory.ReadFile(logName), makeField("events", 2)))
+		store = openStore(t, directory, storage.Options{})
+		block, lock, err := store.ReadBlock(7)
+		if err != nil || string(block) != expected || (lock == nil) != isCommitted || store.State() == nil {
+			t.Errorf("block is %q, lock %q, state %q and error %v, expected the %s", block, lock, store.State(), err, expected)
+		}
+	}
 }

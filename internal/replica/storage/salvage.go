@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -22,7 +24,7 @@ type recordRun struct {
 	// committedHeight is that of the last commit, or 0.
 	committedHeight uint64
 	state           []byte
-	pendingBlocks   map[uint64]record
+	pendingBlocks   []record // ascending
 	endOffset       int
 	// precedesDamage reports that the file proves that damage follows the run.
 	precedesDamage bool
@@ -38,7 +40,7 @@ func salvageSegment(directory FS, damaged *segment) (runs []recordRun, isReadabl
 		run := readRecordRun(data, offset, damaged.salt)
 		run.precedesDamage = provesDamage(data, run.endOffset, damaged.salt)
 		runs = append(runs, run)
-		offset = findNextRecord(data, run.endOffset, damaged)
+		offset = findNextRecord(data, max(run.endOffset, offset+1), damaged)
 	}
 	return runs, isReadable, nil
 }
@@ -58,31 +60,31 @@ func findNextRecord(data []byte, offset int, searched *segment) int {
 	return -1
 }
 
-func readRecordRun(data []byte, offset int, salt uint64) recordRun {
-	run := recordRun{pendingBlocks: map[uint64]record{}, endOffset: offset}
-	for {
-		r, location, valid := parseRecord(data[run.endOffset:], salt, uint32(run.endOffset))
-		if valid {
-			r, valid = decompressRecord(r)
-		}
+func readRecordRun(data []byte, offset int, salt uint64) (run recordRun) {
+	decodeRecord := func(location extent) (record, bool) {
+		r, _, valid := parseRecord(data[location.offset:location.end()], salt, location.offset)
 		if !valid {
-			return run
+			return r, false
 		}
-		run.endOffset = int(location.end())
-		switch r.kind {
-		case recordMarker:
-		case recordState:
-			run.state = r.fields[0]
-		case recordBlock:
-			run.pendingBlocks[r.height] = r
-		case recordCommit:
-			if block, found := run.pendingBlocks[r.height]; found {
-				run.entries = append(run.entries, buildEntry(block.fields[0], r))
-			}
-			delete(run.pendingBlocks, r.height)
-			run.committedHeight = r.height
-		}
+		return decompressRecord(r)
 	}
+	scan, _ := scanRecords(data, int64(offset), salt, func(location commitLocation, commit record) bool {
+		block, hasBlock := decodeRecord(location.block)
+		if commit, valid := decompressRecord(commit); valid && hasBlock {
+			run.entries = append(run.entries, buildEntry(block.fields[0], commit))
+		}
+		run.committedHeight = commit.height
+		return true
+	})
+	run.state, run.endOffset = scan.state, int(scan.endOffset)
+	for _, height := range slices.Sorted(maps.Keys(scan.pendingBlocks)) {
+		block, valid := decodeRecord(scan.pendingBlocks[height])
+		if !valid {
+			run.state = nil // It must not be used without every lock.
+		}
+		run.pendingBlocks = append(run.pendingBlocks, block)
+	}
+	return run
 }
 
 // groupEntries returns the entries from firstHeight up to but excluding endHeight,

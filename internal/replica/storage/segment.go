@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -87,17 +86,12 @@ func publishSegment(directory FS, created *segment, output *appender) error {
 
 // segmentScan is the content of the valid prefix of a segment file.
 type segmentScan struct {
+	recordScan
 	segment       *segment
 	identity      string
 	formatVersion uint32
-	state         []byte
-	pendingBlocks map[uint64]extent
-	// replacements have no lock. Each replaces a pending block only with its commit, so that an interrupted write loses no synced lock.
-	replacements map[uint64]extent
 	// damaged reports that the file itself proves that damage follows the prefix.
 	damaged bool
-	// hasMarker reports a marker in the prefix.
-	hasMarker bool
 	// invalidBytes is the size of what follows the prefix, without the padding.
 	invalidBytes int
 }
@@ -116,7 +110,7 @@ func scanSegmentFile(directory FS, firstHeight uint64) (*segmentScan, error) {
 
 func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 	scanned := &segment{firstHeight: firstHeight, memoryIndex: &memoryIndex{}}
-	scan := &segmentScan{segment: scanned, pendingBlocks: map[uint64]extent{}, replacements: map[uint64]extent{}, damaged: true}
+	scan := &segmentScan{segment: scanned, damaged: true}
 	header, err := parseEnvelope(scanned.logName(), segmentMagic, data)
 	if errors.Is(err, ErrVersion) {
 		return nil, err
@@ -124,45 +118,20 @@ func scanSegment(data []byte, firstHeight uint64) (*segmentScan, error) {
 	reader := codec.NewReader(header)
 	salt, headerHeight, identity := reader.ReadUint64(), reader.ReadUint64(), reader.ReadBytes()
 	if reader.Finish() == nil && headerHeight == firstHeight {
-		scanned.salt, scanned.sizeBytes, scan.identity = salt, int64(envelopeBytes+len(header)), string(identity)
-		scan.damaged = !scan.applyRecords(data) || provesDamage(data, int(scanned.sizeBytes), salt)
+		records, isInSequence := scanRecords(data, int64(envelopeBytes+len(header)), salt, scanned.maybeAddCommit)
+		scanned.salt, scanned.sizeBytes, scan.identity, scan.recordScan = salt, records.endOffset, string(identity), records
+		scan.damaged = !isInSequence || provesDamage(data, int(scanned.sizeBytes), salt)
 		scan.state, scan.formatVersion = bytes.Clone(scan.state), parseEnvelopeVersion(data)
 	}
 	scan.invalidBytes = len(bytes.TrimRight(data[scanned.sizeBytes:], "\x00"))
 	return scan, nil
 }
 
-// applyRecords extends the prefix up to the first invalid record. It returns
-// false if a valid record is out of sequence.
-func (s *segmentScan) applyRecords(data []byte) bool {
-	for {
-		r, location, valid := parseRecord(data[s.segment.sizeBytes:], s.segment.salt, uint32(s.segment.sizeBytes))
-		if !valid {
-			return true
-		}
-		switch r.kind {
-		case recordMarker:
-			s.hasMarker = true
-		case recordState:
-			s.state = r.fields[0]
-		case recordBlock:
-			if _, isPending := s.pendingBlocks[r.height]; isPending && len(r.fields[1]) == 0 {
-				s.replacements[r.height] = location
-			} else {
-				s.pendingBlocks[r.height] = location
-				delete(s.replacements, r.height)
-			}
-		case recordCommit:
-			block, found := s.pendingBlocks[r.height]
-			if !found || r.height != s.segment.endHeight() || s.segment.commitCount == MaxSegmentCommits {
-				return false
-			}
-			delete(s.pendingBlocks, r.height)
-			s.segment.addCommit(commitLocation{cmp.Or(s.replacements[r.height], block), location}, r)
-			delete(s.replacements, r.height)
-		default:
-			return false
-		}
-		s.segment.sizeBytes = location.end()
+// maybeAddCommit adds commit if it has a block and continues s.
+func (s *segment) maybeAddCommit(location commitLocation, commit record) (isAdded bool) {
+	if location.block.size == 0 || commit.height != s.endHeight() || s.commitCount == MaxSegmentCommits {
+		return false
 	}
+	s.addCommit(location, commit)
+	return true
 }
