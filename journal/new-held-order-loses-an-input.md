@@ -6,12 +6,13 @@
 
 **Cause.** Only the order's transit digests were held. That issuer still had an earlier digest of the input.
 
-**Fix.** Every stranded digest with the ID of a held order's input is held too, unless it belongs to a sale that the run returns.
-A second independent test split the receipt first, which changes its ID. So if no issuer has an input's ID, all stranded digests of its owner are held.
+**Two fixes were too narrow.** The first held every stranded digest with an input's ID, and a tester split the receipt first. The second also held all receipts of the input's owner, and a tester sold the receipt before the split.
+Review found three more cases: an ID that only one of its issuers knows, an item that no archive has, and an input that comes from a sale which the same run returns.
 
-**Cost.** Those inputs wait for the claim, or for `--undecided return`.
+**Fix.** Nothing shows which orders an issuer has missed. So if any input of a held order lacks its transit digest at any remaining issuer, the run reclaims and returns nothing (`decideUndecidedOrders`).
 
-**Test.** `TestRetirementHoldsEveryInputOfAHeldOrder`.
+That also keeps the output which shows that a pruning issuer has applied a swap ([B11](b011-pruned-swap.md)). Once it was reclaimed, the order file no longer completed the swap, and a `PENDING` swap has no proof.
 
-**Still open.** A third independent test sold the receipt before the split, so the stranded digest has another owner. It was run once. `TestRetirementHoldsTheParentOfAnInputUnderItsFormerOwner` is expected to fail.
-Holding all stranded digests while any input is unknown to one of its issuers would cover that. It has not been tried.
+**Cost.** One such order delays all stranded receipts until its claim or `--undecided return`. In a network that prunes, that includes runs without `--undecided hold`, which already exited with 1.
+
+**Tests.** `TestRetirementHoldsEveryInputOfAHeldOrder`, and the three tests after it.

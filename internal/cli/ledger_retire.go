@@ -183,7 +183,7 @@ func checkRetirementIsComplete(manifest *proof.Manifest, report *retirement.Repo
 			display.DescribeLedgers(manifest, report.Deferred))
 	case len(report.HeldOrders) > 0 && policy != retirement.UndecidedHold:
 		return fmt.Errorf("the inputs of %d orders are still stranded, because a ledger may have pruned the record of their settlement; "+
-			"repeat the command with their proofs as --claim, or with --undecided return", len(report.HeldOrders))
+			"repeat the command with their proofs or order files as --claim, or with --undecided return, which can undo or half-apply them", len(report.HeldOrders))
 	}
 	return nil
 }
@@ -251,6 +251,9 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 	}
 	for _, orderID := range report.HeldOrders {
 		env.printProgress("Order %v has no known decision. Its inputs are held for a claim.", orderID)
+	}
+	if report.HoldsAll {
+		env.printProgress("All other stranded receipts are held too, because an issuer lacks an input of a held order, which can come from any of them.")
 	}
 	return env.printResult(result, func(output io.Writer) {
 		format := "Retired %s. This run reclaimed %d receipts.\n"

@@ -1,7 +1,6 @@
 package retirement
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
@@ -126,24 +125,28 @@ func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) 
 	return slices.ContainsFunc(r.selectUnexplainedSources(orderID, order).Intersect(order.exporters).Members(), listsOpenExports) && order.isWhollyInTransit(r.remaining)
 }
 
+// shouldHold applies r.Undecided to one order.
+func (r *run) shouldHold(orderID receipt.OrderID, order *undecidedOrder) bool {
+	if r.Undecided != UndecidedAuto {
+		return r.Undecided == UndecidedHold
+	}
+	mayBePruned := !r.selectScans(func(scan *archiveScan) bool { return scan.mayHavePrunedDecision(orderID) }).IsEmpty()
+	// With a sealed export, also one from the profile, some source lacked the settlement, so no client has relied on the sources.
+	return mayBePruned && (order.hasSettle || !order.isWhollyInTransit(r.remaining) ||
+		order.inputCount == 0 && !r.selectUnexplainedSources(orderID, order).IsEmpty())
+}
+
 // decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
 func (p *planner) decideUndecidedOrders() {
-	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims = map[*reclaim.Preimage]bool{}, nil, label.Set{}
-	heldInputs, returnedPreimages := map[receipt.ID]receipt.PublicKey{}, map[*reclaim.Preimage]bool{}
+	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims, p.report.HoldsAll = map[*reclaim.Preimage]bool{}, nil, label.Set{}, false
+	var otherOrders []receipt.OrderID
 	for orderID, order := range p.collectUndecidedOrders() {
 		destination := order.preimages[0].Order.Header.Destination
 		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
 			continue
 		}
-		mayBePruned := !p.selectScans(func(scan *archiveScan) bool { return scan.mayHavePrunedDecision(orderID) }).IsEmpty()
-		// With a sealed export, also one from the profile, some source lacked the settlement, so no client has relied on the sources.
-		mayBeSettled := mayBePruned && (order.hasSettle || !order.isWhollyInTransit(p.remaining) ||
-			order.inputCount == 0 && !p.selectUnexplainedSources(orderID, order).IsEmpty())
-		if p.Undecided == UndecidedReturn || p.Undecided == UndecidedAuto && !mayBeSettled {
-			p.report.ReturnedOrders = append(p.report.ReturnedOrders, orderID)
-			for _, preimage := range order.preimages {
-				returnedPreimages[preimage] = true
-			}
+		if !p.shouldHold(orderID, order) {
+			otherOrders = append(otherOrders, orderID)
 			continue
 		}
 		p.report.HeldOrders = append(p.report.HeldOrders, orderID)
@@ -151,33 +154,21 @@ func (p *planner) decideUndecidedOrders() {
 		for _, preimage := range order.preimages {
 			p.heldPreimages[preimage] = true
 		}
-		for _, item := range order.items {
-			for _, input := range item.Inputs {
-				heldInputs[input.ID] = input.Owner
-			}
-		}
+		// A claim applies only as a whole. An issuer that lacks an input's Export can also lack any
+		// sales, splits and merges before it, so the input can descend from any stranded digest.
+		p.report.HoldsAll = p.report.HoldsAll || !order.isWhollyInTransit(p.remaining)
 	}
-	p.holdEarlierDigests(heldInputs, returnedPreimages)
+	if p.report.HoldsAll {
+		p.report.HeldOrders = append(p.report.HeldOrders, otherOrders...)
+		p.holdAllDigests()
+	} else {
+		p.report.ReturnedOrders = append(p.report.ReturnedOrders, otherOrders...)
+	}
 }
 
-// holdEarlierDigests holds the inputs whose Export an issuer lacks, since a claim applies only as a whole.
-// heldInputs has each one's owner. The inputs of a returned sale stay returned.
-func (p *planner) holdEarlierDigests(heldInputs map[receipt.ID]receipt.PublicKey, returnedPreimages map[*reclaim.Preimage]bool) {
-	var preimages []*reclaim.Preimage
+func (p *planner) holdAllDigests() {
 	for issuer := range p.remaining.All() {
-		preimages = slices.AppendSeq(preimages, maps.Values(p.scans[issuer].registry))
-	}
-	// An ID that no issuer has can come from a split or merge of any receipt of its owner.
-	unknownInputs, parentOwners := maps.Clone(heldInputs), map[receipt.PublicKey]bool{}
-	for _, preimage := range preimages {
-		delete(unknownInputs, preimage.State.ID)
-	}
-	for _, owner := range unknownInputs {
-		parentOwners[owner] = true
-	}
-	for _, preimage := range preimages {
-		_, isInput := heldInputs[preimage.State.ID]
-		if (isInput || parentOwners[preimage.State.Owner]) && !returnedPreimages[preimage] && !p.heldPreimages[preimage] {
+		for _, preimage := range p.scans[issuer].registry {
 			p.heldPreimages[preimage] = true
 			p.report.AwaitingClaims = p.report.AwaitingClaims.Union(label.NewSet(preimage.GetLedgers()).Intersect(p.retired))
 		}

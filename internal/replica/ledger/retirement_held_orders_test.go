@@ -1,59 +1,107 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// splitForBob replaces c.ofBob, which is at F, by a part of it that bob owns.
+func (c *retirementCase) splitForBob() {
+	half := receipt.Output{Owner: bob, Backing: slices.Clone(c.ofBob.Backing)}
+	for index := range half.Backing {
+		half.Backing[index].Quantity /= 2
+	}
+	_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofBob}, receipt.NewSplit(&c.ofBob, []receipt.Output{half, half}))
+	c.ofBob = outputs[1]
+}
+
+func (c *retirementCase) requireHeldOrders(policy retirement.UndecidedPolicy, expectedCount int) {
+	c.t.Helper()
+	c.undecided = policy
+	report, err := c.retireLedgers(label.NewSet(ledgerF))
+	if err != nil || len(report.HeldOrders) != expectedCount || report.ReclaimedCount+report.UnreclaimedCount+len(report.ReturnedOrders) != 0 {
+		c.t.Fatalf("report is %+v and error is %v, expected %d held orders and no reclaimed receipt", report, err, expectedCount)
+	}
+	c.undecided = retirement.UndecidedAuto
+}
+
 // A ledger on rules version 2 can save a swap while an issuer still has an earlier digest of one input.
 func TestRetirementHoldsEveryInputOfAHeldOrder(t *testing.T) {
-	for name, test := range map[string]struct{ isArrivalKnown, isSplit bool }{
-		"state digest": {isArrivalKnown: true}, "transit digest": {}, "parent's digest": {isArrivalKnown: true, isSplit: true},
+	for name, test := range map[string]struct {
+		isArrivalKnown, isMerged, isSplit bool
+		parentOwner                       receipt.PublicKey
+	}{
+		"state digest":                     {isArrivalKnown: true, parentOwner: bob},
+		"transit digest":                   {parentOwner: bob},
+		"parent's digest":                  {isArrivalKnown: true, isSplit: true, parentOwner: bob},
+		"parent of a former owner":         {isArrivalKnown: true, isSplit: true, parentOwner: alice},
+		"parent at one of several issuers": {isArrivalKnown: true, isMerged: true, isSplit: true, parentOwner: bob},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newRetirementCase(t)
 			if !test.isArrivalKnown {
 				c.blockRoutesFromF(ledgerB)
 			}
-			c.transferReceipt(&c.ofBob, ledgerF, bob)
+			c.transferReceipt(&c.ofBob, ledgerF, test.parentOwner)
+			if test.isMerged {
+				inputs := []receipt.State{c.ofBob, c.issueStates(ledgerC, 1)[0]}
+				_, outputs := c.submitOrder(ledgerF, inputs, receipt.NewMerge(inputs, bob))
+				c.ofBob = outputs[0]
+			}
 			c.blockRoutesFromF(ledgerA, ledgerB)
 			if test.isSplit {
-				half := receipt.Output{Owner: bob, Backing: receipt.Backing{{Issuer: ledgerB, Quantity: c.ofBob.Backing[0].Quantity / 2}}}
-				_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofBob}, receipt.NewSplit(&c.ofBob, []receipt.Output{half, half}))
-				c.ofBob = outputs[1]
+				c.splitForBob()
 			}
 			c.swapAtF()
-			first := c.newAuthority()
-			first.undecided = retirement.UndecidedHold
-			report, err := first.retireLedgers(label.NewSet(ledgerF))
-			if err != nil || len(report.HeldOrders) != 1 || report.ReclaimedCount+report.UnreclaimedCount != 0 {
-				t.Fatalf("report is %+v and error is %v, expected one held order and no reclaimed receipt", report, err)
+			if test.isMerged {
+				c.pruneArchives(ledgerC) // Otherwise the run relays its copy of the split.
 			}
+			c.requireHeldOrders(retirement.UndecidedHold, 1)
+			c.undecided = retirement.UndecidedReturn
 			c.retireF()
 			c.requireOwner(ledgerA, alice)
-			c.requireOwner(ledgerB, bob)
+			c.requireOwner(ledgerB, test.parentOwner)
 		})
 	}
 }
 
-func TestRetirementHoldsTheParentOfAnInputUnderItsFormerOwner(t *testing.T) {
-	knownbug.ExpectFailure(t, "1 orders are held and 1 receipts reclaimed", func(t *testing.T) {
-		c := newRetirementCase(t)
-		c.transferReceipt(&c.ofBob, ledgerF, alice)
-		c.blockRoutesFromF(ledgerA, ledgerB)
-		half := receipt.Output{Owner: bob, Backing: receipt.Backing{{Issuer: ledgerB, Quantity: c.ofBob.Backing[0].Quantity / 2}}}
-		_, outputs := c.submitOrder(ledgerF, []receipt.State{c.ofBob}, receipt.NewSplit(&c.ofBob, []receipt.Output{half, half}))
-		c.ofBob = outputs[1]
-		c.swapAtF()
-		c.undecided = retirement.UndecidedHold
-		report, err := c.retireLedgers(label.NewSet(ledgerF))
-		c.requireNoError(err)
-		if len(report.HeldOrders) != 1 || report.ReclaimedCount != 0 {
-			t.Errorf("%d orders are held and %d receipts reclaimed, expected 1 and 0", len(report.HeldOrders), report.ReclaimedCount)
-		}
-	})
+// Issuer A's copy of a swap inside F has only A's item.
+func TestRetirementHoldsTheInputOfAnUnknownItem(t *testing.T) {
+	c := newRetirementCase(t)
+	c.moveBothToF()
+	c.blockRoutesFromF(ledgerB)
+	swap := c.swapAtF()
+	c.requireHeldOrders(retirement.UndecidedHold, 1)
+	c.retireF(swap)
+	c.requireOwner(ledgerA, bob)
+	c.requireOwner(ledgerB, alice)
+}
+
+func TestRetirementReturnsNoSaleThatAHeldOrderMayDependOn(t *testing.T) {
+	c := newRetirementCase(t)
+	c.transferReceipt(&c.ofBob, ledgerB, alice)
+	c.blockRoutesFromF(ledgerA, ledgerB)
+	sale := c.transferReceipt(&c.ofBob, ledgerF, bob)
+	swap := c.swapAtF()
+	c.executeBlock(ledgerC, nil, nil)
+	c.pruneArchives(ledgerC)
+	c.requireHeldOrders(retirement.UndecidedAuto, 2)
+	c.retireF(sale, swap)
+	c.requireOwner(ledgerA, bob)
+	c.requireOwner(ledgerB, alice)
+}
+
+// The swap is Pending for its client, which therefore has no proof. Only issuer A's output shows the settlement.
+func TestRetirementCompletesAHeldSwapWithItsOrderFile(t *testing.T) {
+	c, swap := newSwapKnownToIssuerA(t)
+	_, err := c.retireLedgers(label.NewSet(ledgerF))
+	c.requireNoError(err)
+	c.suppliedOrders = []retirement.SuppliedOrder{{Request: swap.Request, InputStates: swap.InputStates}}
+	c.retireF()
+	c.requireOwner(ledgerA, bob)
+	c.requireOwner(ledgerB, alice)
 }

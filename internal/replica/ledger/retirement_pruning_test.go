@@ -79,8 +79,8 @@ func TestRetirementCompletesASwapThatAnIssuerHasPruned(t *testing.T) {
 	t.Run("with a claim in the second run", func(t *testing.T) {
 		c, swap := newSwapKnownToIssuerA(t)
 		report, err := c.retireLedgers(label.NewSet(ledgerF))
-		if err != nil || report.ReclaimedCount != 1 || len(report.HeldOrders) != 1 {
-			t.Fatalf("report is %+v and error is %v, expected issuer A's output and one held order", report, err)
+		if err != nil || report.ReclaimedCount != 0 || len(report.HeldOrders) != 1 {
+			t.Fatalf("report is %+v and error is %v, expected one held order and no reclaimed receipt", report, err)
 		}
 		c.retireF(swap)
 		c.requireOwner(ledgerA, bob)
