@@ -5,5 +5,15 @@
 - **Cause.** Every logged byte was charged to the sender.
 - **Fix.** Bytes other than new messages are counted per leader, and the two highest counts are omitted. Omitting all of them would let a dishonest sender pad without limit.
 - **Cost.** A dishonest sender's padding is free under two leaders, until they are replaced for it.
-- **Left,** by reading. A lying replica of the sender can put old batches in front of each new one, and so use up its own ledger's share until the shortage ends.
 - **Test.** `TestOneLeadersReplaysUseNoQuota`.
+
+## A lying replica of the sender did the same
+
+- **Found by** reading that fix, and shown in the simulator.
+- **Symptom.** It put all old batches in front of each new one. Its ledger's deliveries were then dropped, and a transfer expired.
+- **Cause.** Honest leaders logged a delivery as they had received it.
+- **Fix.** A receiver removes the batches and links that it already has: when it queues a delivery, and again within a block. The certificate still covers the rest, so earlier
+  releases accept it. Fork detection loses nothing, since a dishonest ledger could have sent the shorter delivery itself.
+- **Cost.** Such a delivery is encoded again.
+- **Not removed.** A liar can still send a backlog one batch at a time, each with its own proof.
+- **Tests.** `TestLyingReplicaCannotExhaustItsLedgersQuota`, `TestPaddedDeliveriesAreTrimmed`, `TestTrimmedDeliveryKeepsItsNewLinks`.

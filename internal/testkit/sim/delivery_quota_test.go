@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/diskguard"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func TestDishonestLedgerCannotFillTheDiskReserve(t *testing.T) {
@@ -45,4 +47,56 @@ func TestDishonestLedgerCannotFillTheDiskReserve(t *testing.T) {
 	d.RunFor(20 * time.Second)
 	count := i.findCurrentLedger(incidentIssuer).CountRecords().ParkedSteps
 	i.scenario.expect(count >= floodCount*floodSize, "%d steps are parked after the shortage, expected at least %d", count, floodCount*floodSize)
+}
+
+// padDeliveries makes liar send each new delivery of its ledger to receiver first, with all earlier batches in front.
+func (s scenario) padDeliveries(liar *Node, receiver label.LedgerID) (paddedBytes *int) {
+	var first *proof.Delivery
+	var batches []proof.Batch
+	paddedBytes = new(int)
+	s.AddRule(func(p *Packet) {
+		if len(p.Frame) == 0 || p.Frame[0] != replica.FrameDelivery || p.From == liar || p.From.ID.Ledger != liar.ID.Ledger || p.To.ID.Ledger != receiver {
+			return
+		}
+		delivery, err := proof.ParseDelivery(slices.Clone(p.Frame[1:]))
+		if err != nil || len(delivery.Batches) == 0 || delivery.FirstSequence != uint64(len(batches)) {
+			return
+		}
+		if first == nil {
+			first = delivery
+		}
+		batches = append(batches, delivery.Batches...)
+		delivery.FirstSequence, delivery.Previous, delivery.Batches = 0, first.Previous, batches
+		frame := delivery.AppendTo([]byte{replica.FrameDelivery})
+		*paddedBytes += len(frame)
+		p.Delay += 100 * time.Millisecond
+		s.SendFrame(liar, p.To.ID, frame)
+	})
+	return paddedBytes
+}
+
+func TestLyingReplicaCannotExhaustItsLedgersQuota(t *testing.T) {
+	t.Parallel()
+	const reserveBytes = 4 << 20
+	options := DefaultOptions(1)
+	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
+		if node.ID.Ledger == destination {
+			config.CheckStorage = func(int64) error { return diskguard.SpaceError{FreeBytes: reserveBytes} }
+		}
+		return host
+	}
+	runScenario(t, options, func(s scenario) {
+		paddedBytes := s.padDeliveries(s.Replicas(issuer)[3], destination)
+		// The quota omits the padding under two leaders.
+		for range proof.ReplicaCount {
+			for _, state := range s.Issue(issuer, 40) {
+				s.moveReceipt(state, destination)
+			}
+			heal := s.Partition(s.FindLeader(destination))
+			s.moveReceipt(s.issueReceipt(issuer), destination)
+			heal()
+			s.RunFor(5 * time.Second)
+		}
+		s.expect(*paddedBytes > reserveBytes/2, "the liar has sent %d bytes, expected over %d", *paddedBytes, reserveBytes/2)
+	})
 }
