@@ -3,22 +3,19 @@ package api
 import "github.com/tevora-clearing/tessera/receipt"
 
 // QuerySettlement takes a SettlementQuery and returns a SettlementResult as JSON, to any client. It tells whether an
-// issuer has applied an order's Settle, also if the outputs have been spent since. It needs two rounds:
-// the first finds the order's transit digests in the archive, and the second looks them up in the registry.
+// issuer has applied an order's Settle, also if the outputs have been spent since.
 const QuerySettlement = "issuer-settlement"
 
 // SettlementQuery is the body of QuerySettlement.
 type SettlementQuery struct {
 	OrderID receipt.OrderID `json:"order_id"`
-	// Transits is empty, or that of an earlier SettlementResult.
+	// Transits holds the concatenated transit digests of all the order's inputs.
 	Transits []byte `json:"transits"`
 }
 
-// SettlementResult shows that the issuer has registered OutputIDs if Transits is that of the query and no flag is set.
+// SettlementResult shows that the issuer has registered OutputIDs if no flag is set.
 type SettlementResult struct {
-	// Transits has one transit digest for each item with this issuer's backing of which the archive has an Export or Settle.
-	Transits []byte `json:"transits"`
-	// OutputIDs are the outputs of those items.
+	// OutputIDs are the outputs of the items with this issuer's backing of which the archive has an Export or Settle.
 	OutputIDs []receipt.ID `json:"output_ids"`
 	// IsReturned means that the archive has a Return of the order, or that its destination is retired.
 	IsReturned bool `json:"returned"`
@@ -28,4 +25,23 @@ type SettlementResult struct {
 	IsOpen bool `json:"open"`
 	// IsParked means that the Settle of one of the query's Transits waits for an earlier statement.
 	IsParked bool `json:"parked"`
+}
+
+// QueryUnconfirmed takes an UnconfirmedQuery and returns a label.Set as JSON, to any client. It has the issuers whose
+// Confirm the destination of a settled order still awaits. Before rules version 3, it omits outputs that have left.
+const QueryUnconfirmed = "unconfirmed-outputs"
+
+// UnconfirmedQuery is the body of QueryUnconfirmed.
+type UnconfirmedQuery struct {
+	// Outputs has at most MaxUnconfirmedOutputs elements.
+	Outputs []SettledOutput `json:"outputs"`
+}
+
+// MaxUnconfirmedOutputs keeps an UnconfirmedQuery within the size limit of a query.
+const MaxUnconfirmedOutputs = 256
+
+// SettledOutput is an output's ID and the transit digest of the input that has produced it.
+type SettledOutput struct {
+	ID      receipt.ID     `json:"id"`
+	Transit receipt.Digest `json:"transit"`
 }

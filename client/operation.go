@@ -29,6 +29,8 @@ type operation struct {
 	outputsError error
 	// expectedOutputs holds the encoded output states. It is empty if they are unknown.
 	expectedOutputs []byte
+	// watchedOrder replaces Encoded for a sale that is only watched. Its caller blocks until done.
+	watchedOrder *receipt.Order
 	// storage backs expectedOutputs and Encoded, unless they exceed it.
 	storage [inlineStorageBytes]byte
 }
@@ -76,6 +78,10 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 	for index := range outputs {
 		if err := checkView(destination, &outputs[index]); err != nil {
 			return err
+		}
+		// An issuer's registry would vouch for a state that another order has produced.
+		if origin := outputs[index].State.Origin; len(op.expectedOutputs) == 0 && op.isSale && origin != op.ID.Origin() {
+			return fmt.Errorf("%w: order %v: output %d has origin %v, expected %v", ErrDishonestLedger, op.ID, index, origin, op.ID.Origin())
 		}
 	}
 	if op.outputsError != nil {

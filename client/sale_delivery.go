@@ -80,6 +80,11 @@ func newSaleRoute(event *message.Event) (route saleRoute) {
 	return route
 }
 
+// mayHaveLostStatements reports whether a retirement can have voided the sale although its issuers have acknowledged its Settle.
+func (r *saleRoute) mayHaveLostStatements(c *Client) bool {
+	return r.earlierLedgers.Intersects(c.keyring.RetiredLedgers())
+}
+
 // channelReport is one replica's latest answer to api.QueryChannels.
 type channelReport struct {
 	result api.ChannelsResult
@@ -129,7 +134,8 @@ type undeliveredSale struct {
 	informedIssuers, informedSources label.Set
 	informedMutex                    sync.Mutex
 	// awaitedSources may lack the sale.
-	awaitedSources label.Set
+	awaitedSources    label.Set
+	hasCheckedProfile bool
 }
 
 // removeInformedLedgers updates s.result.awaitedIssuers and s.awaitedSources.
@@ -138,11 +144,6 @@ func (s *undeliveredSale) removeInformedLedgers(reports *channelReports, downLed
 	s.informedMutex.Lock()
 	result.awaitedIssuers, s.awaitedSources = result.awaitedIssuers.Subtract(s.informedIssuers), result.route.sources.Subtract(s.informedSources)
 	s.informedMutex.Unlock()
-	for _, check := range s.issuerChecks {
-		if s.runsEarlierRelease(reports, check.ledger) || downLedgers.Contains(check.ledger) && check.acceptsPositions() {
-			result.awaitedIssuers.Remove(check.ledger)
-		}
-	}
 	for source := range s.awaitedSources.Intersect(downLedgers).All() {
 		if s.isDelivered(reports, source) {
 			s.awaitedSources.Remove(source)
@@ -170,6 +171,15 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 			check := newIssuerCheck(c.getSession(issuer), result, isDelivered)
 			s.issuerChecks = append(s.issuerChecks, check)
 			go s.runCheck(&s.informedIssuers, issuer, check.waitForSettlement)
+		}
+	}
+	for _, check := range s.issuerChecks {
+		if s.runsEarlierRelease(reports, check.ledger) {
+			check.isOld.Store(true)
+		}
+		if check.fallback == nil && (check.cannotAnswer.Load() || check.isOld.Load() || downLedgers.Contains(check.ledger)) {
+			check.fallback = newFallbackCheck(check, &result.outcome, lacksPositions)
+			go s.runCheck(&s.informedIssuers, check.ledger, check.fallback.waitForAgreement)
 		}
 	}
 	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
@@ -223,6 +233,11 @@ func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 	if downLedgers.IsEmpty() || getSkippedLedgers(result.operation.Context) == nil || time.Since(clockOrigin)-s.startedAt < failFastDelay {
 		return false
 	}
+	for _, check := range s.issuerChecks {
+		if check.fallback != nil && !check.fallback.hasFailed.Load() {
+			downLedgers.Remove(check.ledger)
+		}
+	}
 	if s.reporting.Len() < proof.QuorumSize && s.checkedIssuers.IsEmpty() { // The destination's answers have not decided acceptsSources.
 		return downLedgers.Contains(result.outcome.certified.Header.Ledger)
 	}
@@ -238,6 +253,13 @@ func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downL
 	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
 	s.startChecks(c, reports, downLedgers)
 	s.removeInformedLedgers(reports, downLedgers)
+	if !s.hasCheckedProfile && result.awaitedIssuers.Intersects(downLedgers) {
+		// An issuer can go down after a sale is Saved, and before its acknowledgement or Confirm reaches the destination.
+		s.hasCheckedProfile = true
+		if !result.route.mayHaveLostStatements(c) && c.loadTradeProof(destination, result.outcome.OrderID) != nil {
+			result.awaitedIssuers = label.Set{}
+		}
+	}
 	if result.awaitedIssuers.IsEmpty() {
 		for index := range result.outcome.Receipts {
 			c.faults.addTaint(&result.outcome.Receipts[index])

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -16,8 +15,7 @@ import (
 )
 
 // The functions of this file ask a sale's issuers and sources themselves, because a dishonest destination
-// can report any channel position, and can have sent them a Return. If they cannot answer, the positions
-// suffice, so that an outage or pruning does not turn a Saved sale into a Pending one.
+// can report any channel position, and can have sent them a Return. A fallbackCheck replaces an issuer that cannot answer.
 
 const (
 	maxVerificationInterval = 2 * time.Second
@@ -37,29 +35,42 @@ func pollUntil(ctx context.Context, isDone func(elapsed time.Duration) bool) boo
 	return true
 }
 
+// newCheckContext returns the context for the queries of one sale, which end if their ledger is down.
+func newCheckContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, _ := WithFailFast(withReservedSlot(parent))
+	return context.WithTimeout(ctx, pageTimeout)
+}
+
 // runCheck runs check, which sends the queries of one sale, unless the ledger s is down.
 func (s *session) runCheck(ctx context.Context, check func(context.Context) bool) bool {
-	ctx, cancel := context.WithTimeout(withReservedSlot(ctx), pageTimeout)
+	ctx, cancel := newCheckContext(ctx)
 	defer cancel()
-	ctx, _ = WithFailFast(ctx)
 	return !s.seemsDown() && check(ctx)
 }
 
 // issuerCheck finds out whether one issuer has a sale. It starts once the destination's channel positions cover the sale, or if it has none.
 type issuerCheck struct {
 	*session
-	orderID receipt.OrderID
-	route   saleRoute
+	order saleOrder
+	route saleRoute
 	// isDelivered means that the destination's channel positions cover the sale.
 	isDelivered bool
 	// outputs carry the issuer's backing, and have not been seen in its registry.
 	outputs []*receipt.State
 	// isDenied means that the issuer's last answer to api.QuerySettlement contradicted the sale.
 	isDenied atomic.Bool
+	// cannotAnswer means that the issuer is not ready or has no record of the order.
+	cannotAnswer atomic.Bool
+	// isOld means that the issuer runs an earlier release.
+	isOld atomic.Bool
+	// isPruned means that the issuer's last answer came only from its state, which has any parked or open step.
+	isPruned atomic.Bool
+	// fallback belongs to monitorSales.
+	fallback *fallbackCheck
 }
 
 func newIssuerCheck(issuer *session, result *outcomeResult, isDelivered bool) *issuerCheck {
-	check := &issuerCheck{session: issuer, orderID: result.outcome.OrderID, route: result.route, isDelivered: isDelivered}
+	check := &issuerCheck{session: issuer, order: newSaleOrder(result.operation), route: result.route, isDelivered: isDelivered}
 	for index := range result.outcome.Receipts {
 		// The caller can get the outcome, and modify it, while the check still runs.
 		if state := result.outcome.Receipts[index].State; state.Backing.Contains(issuer.ledger) {
@@ -75,61 +86,68 @@ func (k *issuerCheck) waitForSettlement(ctx context.Context) bool {
 	return pollUntil(ctx, func(elapsed time.Duration) bool {
 		var err error
 		k.outputs, err = k.removeRegistered(k.outputs)
-		if len(k.outputs) == 0 || errors.Is(err, ErrInvalidRequest) || err != nil && k.acceptsPositions() {
+		if len(k.outputs) == 0 {
 			return true
 		}
-		needsSearch := elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
-		if !needsSearch {
+		if err != nil {
+			k.handleQueryError(ctx, err)
 			return false
 		}
-		slotContext, cancel := context.WithTimeout(ctx, registrationTimeout)
-		defer cancel()
-		if k.saleSearchSlots.Acquire(slotContext, 1) != nil {
-			return k.isDelivered && k.acceptsPositions()
-		}
-		defer k.saleSearchSlots.Release(1)
-		return k.runCheck(ctx, k.hasSettlement)
+		needsSearch := elapsed > maxHoldDuration || k.isDelivered && elapsed > archiveSearchDelay
+		return needsSearch && !k.isPruned.Load() && k.hasSettlement(ctx)
 	})
 }
 
-// acceptsPositions reports whether the check succeeds if the issuer does not answer or has no record of the order.
-func (k *issuerCheck) acceptsPositions() bool {
-	return !k.isDenied.Load() && !k.mayHaveLostStatements()
-}
-
-// mayHaveLostStatements reports whether a retirement can have voided the sale although the issuer has acknowledged its Settle.
-func (k *issuerCheck) mayHaveLostStatements() bool {
-	return k.route.earlierLedgers.Intersects(k.client.keyring.RetiredLedgers())
+// handleQueryError distinguishes an issuer that cannot answer from a slow one, which is asked again.
+func (k *issuerCheck) handleQueryError(ctx context.Context, err error) {
+	if errors.Is(err, ErrInvalidRequest) {
+		k.isOld.Store(true)
+	} else if ctx.Err() == nil && k.isDown(ctx) {
+		k.cannotAnswer.Store(true)
+	}
 }
 
 // hasSettlement covers outputs that are spent or parked.
 func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
-	result, err := k.querySettlement(ctx)
+	// The timeout lets the caller repeat the cheaper lookup in the registry.
+	slotContext, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	if k.saleSearchSlots.Acquire(slotContext, 1) != nil {
+		return false
+	}
+	inputs := k.order.listInputs()
+	result, err := k.querySettlement(ctx, inputs)
+	k.saleSearchSlots.Release(1)
+	if err != nil {
+		k.handleQueryError(ctx, err)
+		return false
+	}
 	lacksOutput := slices.ContainsFunc(k.outputs, func(output *receipt.State) bool { return !slices.Contains(result.OutputIDs, output.ID) })
-	if err == nil {
-		// An issuer that has acknowledged the sale must not keep it Pending by omitting the order.
-		isMissing := lacksOutput && !result.IsPruned && !k.isDelivered
-		k.isDenied.Store(result.IsReturned || result.IsOpen || isMissing || result.IsParked && !k.acceptsParkedSettle())
+	// If an issuer that is also a source omits the order, the fallbackCheck reads whether the inputs have left it.
+	isSource := slices.ContainsFunc(inputs, func(input saleInput) bool { return input.Source == k.ledger })
+	isMissing := lacksOutput && !result.IsPruned && (!k.isDelivered || !isSource)
+	isDenied := result.IsReturned || result.IsOpen || isMissing || result.IsParked && !k.acceptsParkedSettle()
+	k.isDenied.Store(isDenied)
+	if lacksOutput && !isDenied {
+		k.isPruned.Store(result.IsPruned)
+		k.cannotAnswer.Store(true)
 	}
-	return k.acceptsPositions() || err == nil && !lacksOutput && !k.isDenied.Load()
+	return !lacksOutput && !isDenied
 }
 
-// acceptsParkedSettle reports false while the Settle may wait for a statement of route.earlierLedgers, which their
-// retirement would lose. After a proven fault the input can be a second copy, whose Settle stays parked.
+// acceptsParkedSettle reports false while the Settle may wait for a statement of route.earlierLedgers, which their retirement would lose.
 func (k *issuerCheck) acceptsParkedSettle() bool {
-	isTainted := k.route.earlierLedgers.Union(k.route.sources).Intersects(k.client.faults.getProvenFaults().Subtract(k.client.keyring.RetiredLedgers()))
-	return k.route.hasUnconfirmedOutput && (k.route.earlierLedgers.IsEmpty() || isTainted && !k.mayHaveLostStatements())
+	return k.route.hasUnconfirmedOutput && k.route.earlierLedgers.IsEmpty()
 }
 
-func (k *issuerCheck) querySettlement(ctx context.Context) (api.SettlementResult, error) {
-	query := api.SettlementQuery{OrderID: k.orderID}
-	for {
-		result, err := queryMatchingJSON[api.SettlementResult](ctx, k.client, k.ledger, api.QuerySettlement, encodeQuery(query))
-		if err != nil || bytes.Equal(result.Transits, query.Transits) {
-			return result, err
-		}
-		query.Transits = result.Transits
+func (k *issuerCheck) querySettlement(ctx context.Context, inputs []saleInput) (api.SettlementResult, error) {
+	ctx, cancel := newCheckContext(ctx)
+	defer cancel()
+	query := api.SettlementQuery{OrderID: k.order.id}
+	for index := range inputs {
+		query.Transits = append(query.Transits, inputs[index].transit[:]...)
 	}
+	return queryMatchingJSON[api.SettlementResult](ctx, k.client, k.ledger, api.QuerySettlement, encodeQuery(query))
 }
 
 // waitForSource reports false if ctx ends before source has replaced its inputs by tombstones that name destination.
@@ -148,9 +166,15 @@ func (c *Client) hasTombstones(ctx context.Context, destination label.LedgerID, 
 	records, err := c.readAllSlots(ctx, inputs[0].Source, ids...)
 	for index := range records {
 		if !slices.ContainsFunc(records[index], func(record Receipt) bool {
-			// A receipt that moves back replaces its tombstone. A Return increments its version only once.
-			return record.State.Version > inputs[index].Version+1 || (record.Status == message.StatusMoved || record.Status == message.StatusConsumed) &&
-				record.MovedTo == destination && record.State.Version == inputs[index].Version
+			// A receipt that moves back replaces its tombstone. A Return increments its version only once, as does a split back to the source.
+			switch record.State.Version {
+			case inputs[index].Version:
+				return (record.Status == message.StatusMoved || record.Status == message.StatusConsumed) && record.MovedTo == destination
+			case inputs[index].Version + 1:
+				return record.Status == message.StatusConsumed && record.MovedTo == inputs[index].Source
+			default:
+				return record.State.Version > inputs[index].Version
+			}
 		}) {
 			return false
 		}

@@ -34,6 +34,15 @@ type saleScenario struct {
 	isUnacknowledged       bool
 	isEarlierLedgerFaulty  bool
 	isEarlierLedgerRetired bool
+	isIssuerSource         bool
+	// awaitsConfirm means that the destination lacks the issuer's Confirm.
+	awaitsConfirm bool
+	// failingQuery is a kind of query that every replica answers with an error.
+	failingQuery    string
+	isIssuerUnready bool
+	hasNoSearchSlot bool
+	// buildSourceRecord returns the source's record of the input, if it is not nil.
+	buildSourceRecord func(input receipt.State, transit receipt.Digest) *message.ReceiptView
 	// sourceVersion is the version of an active record of the input at the source, if positive.
 	sourceVersion uint64
 	// silentLedgers stop answering once the sale has settled.
@@ -44,6 +53,10 @@ type saleScenario struct {
 // answerIssuerQuery lets replica 0 lie in favor of the sale.
 func (s *saleScenario) answerIssuerQuery(replica proof.ReplicaID, query *api.Query) []byte {
 	switch isLiar := replica.Index == 0; {
+	case query.Kind == api.QueryUnconfirmed && s.awaitsConfirm && !isLiar:
+		return encodeQuery(label.NewSet(sourceLedger))
+	case query.Kind == api.QueryUnconfirmed:
+		return encodeQuery(label.Set{})
 	case query.Kind == api.QueryRegistration:
 		return encodeQuery(s.isRegistered || isLiar)
 	case s.isIssuerOld || isLiar && query.Kind == api.QuerySettlement:
@@ -60,17 +73,26 @@ func (s *saleScenario) answerIssuerQuery(replica proof.ReplicaID, query *api.Que
 
 func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 	const height = 1 << 20
-	request := network.scriptReplies(t, destinationLedger, func(r reply) {
+	inputState := network.newView(receipt.ID{1}, 0, thirdLedger).State
+	if s.isIssuerSource {
+		inputState.Controller = sourceLedger
+	} else if s.isEarlierLedgerFaulty || s.isEarlierLedgerRetired {
+		inputState.Controller = destinationLedger // This makes thirdLedger the earlier ledger.
+	}
+	request, err := network.client.BuildTransfer([]receipt.State{inputState}, destinationLedger, receipt.PublicKey{3}, Options{})
+	requireNoError(t, err)
+	request.Sign(network.owner)
+	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
+	requireNoError(t, err)
+	network.scriptReplies(t, destinationLedger, func(r reply) {
 		output := r.settled.Receipts[0]
+		r.settled.ID, output.State = request.ID, outputs[0]
 		output.Label = output.Label.Clone()
 		output.Label.AddEdge(thirdLedger, destinationLedger)
 		if s.hasEarlierLedger {
 			output.Label.AddEdge(destinationLedger, thirdLedger)
 		}
-		input := message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: output.State.ID}, Source: thirdLedger, OutputCount: 1}
-		if s.isEarlierLedgerFaulty || s.isEarlierLedgerRetired {
-			input.Source = destinationLedger // This makes thirdLedger the earlier ledger.
-		}
+		input := message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: output.State.ID}, Source: inputState.Controller, OutputCount: 1}
 		if s.hidesSeller {
 			input.OwnerPrefix = [12]byte(output.State.Owner[:])
 		}
@@ -96,10 +118,18 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 				addError(response, query.Tag, api.ErrorCode_INVALID)
 				query.Kind = api.QueryCancel
 			}
+			if query.Kind == s.failingQuery {
+				addError(response, query.Tag, api.ErrorCode_NOT_FOUND)
+				query.Kind = api.QueryCancel
+			}
 		}
 		return nil
 	}
+	script.isReady = func(replica proof.ReplicaID) bool { return !s.isIssuerUnready || replica.Ledger != sourceLedger }
 	script.read = func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+		if replica.Ledger == inputState.Controller && s.buildSourceRecord != nil {
+			return s.buildSourceRecord(inputState, receipt.TransitDigest(inputState.Digest(), request.ID, receipt.Position{}))
+		}
 		if replica.Ledger == thirdLedger && s.hasTombstone {
 			return newMovedView(id)
 		}
@@ -124,7 +154,7 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 		"registered":                          {isRegistered: true, expected: Saved},
 		"spent":                               {settlement: api.SettlementResult{OutputIDs: outputIDs}, expected: Saved},
 		"spent and pruned":                    {settlement: api.SettlementResult{IsPruned: true}, expected: Saved},
-		"unknown but acknowledged":            {isUnknown: true, expected: Saved},
+		"unknown but acknowledged":            {isUnknown: true, isIssuerSource: true, expected: Saved},
 		"unknown, old destination":            {isUnknown: true, oldDestinationCount: 4},
 		"disguised as an order of one owner":  {hidesSeller: true},
 		"returned":                            {settlement: api.SettlementResult{OutputIDs: outputIDs, IsReturned: true}},
@@ -186,11 +216,13 @@ func TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer(t *testing.T) {
 	requireOutcome(t, outcome, err, Saved, nil)
 }
 
-func TestSpentSaleStaysSavedWhileAllSearchSlotsAreInUse(t *testing.T) {
+func TestSpentSaleIsSavedOnceASearchSlotIsFree(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)
 	request := (&saleScenario{settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}}).scriptSale(t, network)
-	requireNoError(t, network.client.getSession(sourceLedger).saleSearchSlots.Acquire(t.Context(), maxConcurrentSelections))
+	slots := network.client.getSession(sourceLedger).saleSearchSlots
+	requireNoError(t, slots.Acquire(t.Context(), maxConcurrentSelections))
+	time.AfterFunc(registrationTimeout+maxHoldDuration, func() { slots.Release(1) })
 	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
 	requireOutcome(t, outcome, err, Saved, nil)
 }
@@ -215,20 +247,20 @@ func TestRetirementOfAnEarlierLedgerDoesNotSaveAParkedSale(t *testing.T) {
 	parked := api.SettlementResult{OutputIDs: []receipt.ID{{1}}, IsParked: true}
 	for name, scenario := range map[string]saleScenario{
 		"parked":                 {isEarlierLedgerRetired: true, settlement: parked},
-		"pruned":                 {isEarlierLedgerRetired: true, settlement: api.SettlementResult{IsPruned: true}},
+		"pruned":                 {isEarlierLedgerRetired: true, settlement: api.SettlementResult{IsPruned: true, IsParked: true}},
+		"spent and pruned":       {isEarlierLedgerRetired: true, settlement: api.SettlementResult{IsPruned: true}, expected: Saved},
 		"issuer down":            {isEarlierLedgerRetired: true, silentLedgers: []label.LedgerID{sourceLedger}},
 		"registered":             {isEarlierLedgerRetired: true, isRegistered: true, expected: Saved},
 		"spent":                  {isEarlierLedgerRetired: true, settlement: api.SettlementResult{OutputIDs: parked.OutputIDs}, expected: Saved},
-		"faulty but not retired": {isEarlierLedgerFaulty: true, settlement: parked, expected: Saved},
+		"faulty but not retired": {isEarlierLedgerFaulty: true, settlement: parked},
 	} {
 		t.Run(name, scenario.runTest)
 	}
 }
 
 func TestSaleParkedBehindAnEarlierLedgerIsPendingWhileItsIssuerIsDown(t *testing.T) {
-	t.Parallel()
-	scenario := saleScenario{settlement: api.SettlementResult{IsParked: true}, hasEarlierLedger: true, silentLedgers: []label.LedgerID{sourceLedger}}
-	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
+	scenario := saleScenario{settlement: api.SettlementResult{IsParked: true}, hasEarlierLedger: true, awaitsConfirm: true, silentLedgers: []label.LedgerID{sourceLedger}}
+	scenario.runTest(t)
 }
 
 func TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt(t *testing.T) {
@@ -236,10 +268,11 @@ func TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
 }
 
+// In these scenarios no source has got a Return.
 func TestReturnedSaleIsNeverSaved(t *testing.T) {
 	for name, scenario := range map[string]saleScenario{
 		"issuer down":            {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
-		"not sent to the issuer": {isUnknown: true},
+		"not sent to the issuer": {isUnknown: true, isIssuerSource: true, buildSourceRecord: newLiveRecordBuilder(message.StatusActive)},
 		"old issuer":             {isIssuerOld: true},
 		"pruned":                 {settlement: api.SettlementResult{IsPruned: true}},
 		"settled at the source":  {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
@@ -257,7 +290,7 @@ func (s *saleScenario) runTest(t *testing.T) {
 	if s.expected == Pending {
 		timeout = maxHoldDuration + 500*time.Millisecond
 	}
-	if len(s.silentLedgers) > 0 {
+	if len(s.silentLedgers) > 0 || s.failingQuery != "" || s.hasNoSearchSlot {
 		timeout += maxReportAge
 	}
 	s.requireStatus(t, timeout)
@@ -266,6 +299,9 @@ func (s *saleScenario) runTest(t *testing.T) {
 func (s *saleScenario) requireStatus(t *testing.T, timeout time.Duration) {
 	network := startFakeNetwork(t)
 	request := s.scriptSale(t, network)
+	if s.hasNoSearchSlot {
+		requireNoError(t, network.client.getSession(sourceLedger).saleSearchSlots.Acquire(t.Context(), maxConcurrentSelections))
+	}
 	network.client.maxInFlight = 1 // The sale has the only slot.
 	outcome, err := network.client.Submit(newContext(t, timeout), request)
 	if outcome.Status != s.expected || err != nil && !errors.Is(err, ErrUnavailable) {

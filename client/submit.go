@@ -53,7 +53,9 @@ func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
 	}
 	sources, decider := request.getRoute()
 	return waitForResult(func(done func(Outcome, error)) {
-		c.startOperation(newOperation(ctx, request, done), sources, decider)
+		op := newOperation(ctx, request, done)
+		op.watchedOrder = &request.Order
+		c.startOperation(op, sources, decider)
 	})
 }
 

@@ -55,20 +55,27 @@ type savedTradeProof struct {
 
 // findSavedTradeProof returns nil unless the profile has a valid proof of order id.
 func (c *Client) findSavedTradeProof(id receipt.OrderID) *savedTradeProof {
-	if c.profile.Directory == "" {
-		return nil
-	}
 	for destination := range label.NewRangeSet(c.keyring.LedgerCount()).All() {
-		path := c.profile.TradeProofPath(destination, id)
-		encoded, err := os.ReadFile(path)
-		if err != nil {
-			continue
-		}
-		saved := &savedTradeProof{path: path, encoded: encoded}
-		trade, err := saved.file.decodeAndVerify(c.Manifest(), encoded)
-		if err == nil && trade.Request.ID == id {
+		if saved := c.loadTradeProof(destination, id); saved != nil {
 			return saved
 		}
 	}
 	return nil
+}
+
+// loadTradeProof is findSavedTradeProof for a known destination.
+func (c *Client) loadTradeProof(destination label.LedgerID, id receipt.OrderID) *savedTradeProof {
+	if c.profile.Directory == "" {
+		return nil
+	}
+	path := c.profile.TradeProofPath(destination, id)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil
+	}
+	saved := &savedTradeProof{path: path, encoded: encoded}
+	if trade, err := saved.file.decodeAndVerify(c.Manifest(), encoded); err != nil || trade.Request.ID != id {
+		return nil
+	}
+	return saved
 }

@@ -11,18 +11,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// ItemRecord describes an order item of which an issuer has an Export or a Settle.
-type ItemRecord struct {
-	// Transit is a digest that any decision on the item consumes. It is that in the key of a parked Settle.
-	Transit   receipt.Digest
-	OutputIDs []receipt.ID
-}
-
 // OrderRecords is what an issuer's archive has of one order.
 type OrderRecords struct {
-	// Items is keyed by item index.
-	Items map[int]ItemRecord
-	// Destination is valid unless Items is empty.
+	// OutputIDs is keyed by the index of an item of which the issuer has an Export or a Settle.
+	OutputIDs map[int][]receipt.ID
+	// Destination is valid unless OutputIDs is empty.
 	Destination label.LedgerID
 	HasReturn   bool
 
@@ -32,13 +25,17 @@ type OrderRecords struct {
 }
 
 // FindOrderRecords searches store, the archive of issuer, for the statements of order id.
-func FindOrderRecords(store Store, network receipt.NetworkID, issuer label.LedgerID, id receipt.OrderID) (*OrderRecords, error) {
-	records := &OrderRecords{Items: map[int]ItemRecord{}, network: network, issuer: issuer, id: id}
+// It ignores the blocks after lastHeight.
+func FindOrderRecords(store Store, network receipt.NetworkID, issuer label.LedgerID, id receipt.OrderID, lastHeight uint64) (*OrderRecords, error) {
+	records := &OrderRecords{OutputIDs: map[int][]receipt.ID{}, network: network, issuer: issuer, id: id}
 	heights, err := findOrderHeights(store, id)
 	if err != nil {
 		return nil, err
 	}
 	for _, height := range heights {
+		if height > lastHeight {
+			continue
+		}
 		if err := records.addReceivedStatements(store, height); err != nil {
 			return nil, err
 		}
@@ -83,21 +80,10 @@ func (r *OrderRecords) addStatement(author label.LedgerID, encoded []byte) {
 		return
 	}
 	for _, step := range statement.Steps {
-		index := slices.IndexFunc(step.States, func(state receipt.State) bool { return state.Backing.Contains(r.issuer) })
-		if step.Err == nil && index >= 0 {
-			if statement.Kind == message.KindSettle {
-				delete(r.Items, step.Position.Item)
-			}
-			r.maybeAddItem(step.Position.Item, step.Item, selectTransits(statement.Kind, &step)[index])
+		if step.Err == nil && slices.ContainsFunc(step.States, func(state receipt.State) bool { return state.Backing.Contains(r.issuer) }) {
+			r.maybeAddItem(step.Position.Item, step.Item)
 		}
 	}
-}
-
-func selectTransits(kind message.Kind, step *transition.Step) []receipt.Digest {
-	if kind == message.KindExport {
-		return step.Produced
-	}
-	return step.Consumed
 }
 
 // addOwnExport derives the Export that the issuer has sent to itself, if any, from the order.
@@ -129,14 +115,14 @@ func (r *OrderRecords) addOwnExport(store Store, height uint64) error {
 		item := &request.Order.Items[itemIndex]
 		// A merge always has a Settle. Its input from this ledger can lack this ledger's backing.
 		if item.Type != receipt.Merge && slices.ContainsFunc(exported.Versions, func(input message.ReceiptVersion) bool { return input.ID == item.Inputs[0].ID }) {
-			r.maybeAddItem(itemIndex, item, receipt.TransitDigest(item.Inputs[0].Digest, r.id, receipt.Position{Item: itemIndex}))
+			r.maybeAddItem(itemIndex, item)
 		}
 	}
 	return nil
 }
 
-func (r *OrderRecords) maybeAddItem(itemIndex int, item *receipt.Item, transit receipt.Digest) {
-	if _, found := r.Items[itemIndex]; found {
+func (r *OrderRecords) maybeAddItem(itemIndex int, item *receipt.Item) {
+	if _, found := r.OutputIDs[itemIndex]; found {
 		return
 	}
 	outputIDs := make([]receipt.ID, item.OutputCount())
@@ -146,5 +132,5 @@ func (r *OrderRecords) maybeAddItem(itemIndex int, item *receipt.Item, transit r
 			outputIDs[index] = receipt.DeriveID(r.id, receipt.Position{Item: itemIndex, Index: index})
 		}
 	}
-	r.Items[itemIndex] = ItemRecord{transit, outputIDs}
+	r.OutputIDs[itemIndex] = outputIDs
 }

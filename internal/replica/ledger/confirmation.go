@@ -44,6 +44,20 @@ func (l *Ledger) confirmRecord(holder *record, issuer label.LedgerID) {
 	l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
 }
 
+// GetPendingIssuers returns the issuers that have not confirmed the state of id that transit has produced here.
+// A state that has left before rulesVersion3 has none.
+func (l *Ledger) GetPendingIssuers(id receipt.ID, transit receipt.Digest) (issuers label.Set) {
+	l.refreshCache()
+	var holder record
+	if l.findRecord(id, &holder, func(candidate *record) bool { return !candidate.isConfirmed() && candidate.transit == transit }) {
+		return holder.pendingIssuers
+	}
+	if value, found := l.exportedPins.Get(transit[:originSize]); found {
+		issuers, _ = cutSet(value)
+	}
+	return issuers
+}
+
 func computeReturnedDigest(exported *record) receipt.Digest {
 	return receipt.ReturnedDigest(receipt.TransitDigest(exported.state.Digest(), exported.outgoing.orderID, exported.outgoing.position))
 }

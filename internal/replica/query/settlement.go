@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -32,7 +33,7 @@ func (s *Service) handleRegistrations(q request) (response, error) {
 	return response{build: func() ([]byte, error) { return flags, nil }}, err
 }
 
-// handleSettlement reads the registry before the archive, so that it finds any Return that has consumed a transit digest.
+// handleSettlement searches the archive up to the height of the registry. A later Export would look like a consumed one.
 func (s *Service) handleSettlement(q request, parameters api.SettlementQuery) (response, error) {
 	transits, err := splitDigests(parameters.Transits)
 	q.meter.addWork(len(transits), readCost)
@@ -47,19 +48,31 @@ func (s *Service) handleSettlement(q request, parameters api.SettlementQuery) (r
 		}
 	}
 	network, issuer, retired := s.config.Keyring.Network(), state.ID(), state.RetiredLedgers()
+	height := s.config.Engine.CommittedHeight()
 	return newArchiveResponse(func() (api.SettlementResult, error) {
 		wasCovered := archive.CoversOrder(q.meter, id)
-		records, err := archive.FindOrderRecords(q.meter, network, issuer, id)
+		records, err := archive.FindOrderRecords(q.meter, network, issuer, id, height)
 		if err != nil {
 			return result, err
 		}
-		for _, itemIndex := range slices.Sorted(maps.Keys(records.Items)) {
-			item := records.Items[itemIndex]
-			result.Transits, result.OutputIDs = append(result.Transits, item.Transit[:]...), append(result.OutputIDs, item.OutputIDs...)
+		for _, itemIndex := range slices.Sorted(maps.Keys(records.OutputIDs)) {
+			result.OutputIDs = append(result.OutputIDs, records.OutputIDs[itemIndex]...)
 		}
-		result.IsReturned = records.HasReturn || len(records.Items) > 0 && retired.Contains(records.Destination)
+		result.IsReturned = records.HasReturn || len(records.OutputIDs) > 0 && retired.Contains(records.Destination)
 		result.IsPruned = !wasCovered || !archive.CoversOrder(q.meter, id)
 		q.meter.needsOlderBlocks = result.IsPruned
 		return result, nil
 	}), err
+}
+
+func (s *Service) handleUnconfirmed(q request, parameters api.UnconfirmedQuery) (response, error) {
+	if len(parameters.Outputs) > api.MaxUnconfirmedOutputs {
+		return response{}, newError(api.ErrorCode_INVALID, "output count is %d, expected at most %d", len(parameters.Outputs), api.MaxUnconfirmedOutputs)
+	}
+	q.meter.addWork(len(parameters.Outputs), readCost)
+	var issuers label.Set
+	for _, output := range parameters.Outputs {
+		issuers = issuers.Union(s.config.Ledger.GetPendingIssuers(output.ID, output.Transit))
+	}
+	return newJSONResponse(issuers), nil
 }

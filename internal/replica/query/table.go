@@ -59,6 +59,7 @@ var definitions = map[string]definition{
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRegistrations:    {roleAny, costState, (*Service).handleRegistrations},
 	api.QuerySettlement:       {roleAny, costState | costArchive, decodeJSON((*Service).handleSettlement)},
+	api.QueryUnconfirmed:      {roleAny, costState, decodeJSON((*Service).handleUnconfirmed)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},

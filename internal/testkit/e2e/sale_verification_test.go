@@ -19,10 +19,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// waitForSettlementResult waits until isExpected accepts the second round of api.QuerySettlement at ledger 0.
-func (o owner) waitForSettlementResult(id receipt.OrderID, isExpected func(api.SettlementResult) bool) {
+// waitForSettlementResult waits until isExpected accepts the answer to api.QuerySettlement at ledger 0.
+func (o owner) waitForSettlementResult(order *client.Request, isExpected func(api.SettlementResult) bool) {
 	o.t.Helper()
-	query := api.SettlementQuery{OrderID: id}
+	transit := receipt.TransitDigest(order.Order.Items[0].Inputs[0].Digest, order.ID, receipt.Position{})
+	query := api.SettlementQuery{OrderID: order.ID, Transits: transit[:]}
 	waitUntil(o.t, func() error {
 		body, err := json.Marshal(query)
 		requireNoError(o.t, err)
@@ -30,8 +31,7 @@ func (o owner) waitForSettlementResult(id receipt.OrderID, isExpected func(api.S
 		requireNoError(o.t, err)
 		var result api.SettlementResult
 		requireNoError(o.t, json.Unmarshal(answer, &result))
-		if query.Transits == nil || !isExpected(result) {
-			query.Transits = result.Transits
+		if !isExpected(result) {
 			return fmt.Errorf("unexpected result %+v", result)
 		}
 		return nil
@@ -84,11 +84,66 @@ func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
 	requireNoError(t, err)
 	order.Sign(seller.signer)
 	seller.sdk.SubmitAsync(t.Context(), order, func(client.Outcome, error) {})
-	seller.waitForSettlementResult(order.ID, func(result api.SettlementResult) bool { return result.IsOpen && !result.IsReturned })
+	seller.waitForSettlementResult(order, func(result api.SettlementResult) bool { return result.IsOpen && !result.IsReturned })
 	time.Sleep(time.Until(order.ID.Deadline().Time()))
 	requireNoError(t, endFault())
 	seller.waitForStatus(0, input.ID, message.StatusActive)
-	seller.waitForSettlementResult(order.ID, func(result api.SettlementResult) bool { return result.IsReturned && !result.IsOpen })
+	seller.waitForSettlementResult(order, func(result api.SettlementResult) bool { return result.IsReturned && !result.IsOpen })
+}
+
+// getSaleStatus asks a new client, so that no earlier answer of an issuer counts.
+func (o owner) getSaleStatus(sale *client.Request, timeout time.Duration) client.Status {
+	ctx, cancel := context.WithTimeout(o.t.Context(), timeout)
+	defer cancel()
+	outcome, _ := o.openClient().GetOutcome(ctx, sale.ID) // An error leaves the status Pending.
+	return outcome.Status
+}
+
+func TestParkedResaleIsSavedOnlyOnceItsIssuerHasConfirmedIt(t *testing.T) {
+	t.Parallel()
+	const pendingTimeout = 3 * time.Second
+	operators := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 3})
+	requireNoError(t, err)
+	stopDevnetAfterTest(operators, devnet.LoopbackHost)
+	seller := operators.newOwner()
+	buyer := seller
+	buyer.signer = client.NewSigner(identity.GenerateKey())
+	input := seller.transferReceipt(seller.issueReceipt(0), 1).State
+	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
+	requireNoError(t, err)
+	input = seller.transferReceipt(input, 2).State
+	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 2, buyer.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	sale.Sign(seller.signer)
+	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
+	seller.waitForSettlementResult(sale, func(result api.SettlementResult) bool { return result.IsParked })
+	requireDeepEqual(t, "status while the Settle is parked", buyer.getSaleStatus(sale, time.Second), client.Pending)
+
+	killIssuer := chaos.Fault{Kind: chaos.Kill, Target: "0"}
+	restartIssuer, err := cluster.InjectFault(t.Context(), killIssuer)
+	requireNoError(t, err)
+	requireDeepEqual(t, "status while the issuer is down", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
+	buyer.transferReceipt(buyer.readReceipt(2, input.ID).State, 2)
+	requireDeepEqual(t, "status once the output is spent", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
+
+	requireNoError(t, restartIssuer())
+	requireNoError(t, endPartition())
+	buyer.waitForConfirmation(2, input.ID)
+	requireDeepEqual(t, "status after the confirmation", buyer.getSaleStatus(sale, waitTimeout), client.Saved)
+	_, err = cluster.InjectFault(t.Context(), killIssuer)
+	requireNoError(t, err)
+	requireDeepEqual(t, "status during the second outage", buyer.getSaleStatus(sale, waitTimeout), client.Saved)
+}
+
+func (o owner) waitForConfirmation(ledger label.LedgerID, id receipt.ID) {
+	o.t.Helper()
+	waitUntil(o.t, func() error {
+		if !o.readReceipt(ledger, id).Confirmed {
+			return fmt.Errorf("receipt %s is unconfirmed", id)
+		}
+		return nil
+	})
 }
 
 func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
@@ -99,12 +154,7 @@ func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
 	stopDevnetAfterTest(operators, devnet.LoopbackHost)
 	seller := operators.newOwner()
 	input := seller.transferReceipt(seller.transferReceipt(seller.issueReceipt(0), 1).State, 2).State
-	waitUntil(t, func() error {
-		if !seller.readReceipt(2, input.ID).Confirmed {
-			return fmt.Errorf("receipt %s is unconfirmed", input.ID)
-		}
-		return nil
-	})
+	seller.waitForConfirmation(2, input.ID)
 	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
 	requireNoError(t, err)
 	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, client.NewSigner(identity.GenerateKey()).PublicKey(), client.Options{Lifetime: waitTimeout})

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+type recordBuilder = func(input receipt.State, transit receipt.Digest) *message.ReceiptView
+
+func newLiveRecordBuilder(status message.Status) recordBuilder {
+	return func(input receipt.State, _ receipt.Digest) *message.ReceiptView {
+		view := &message.ReceiptView{Status: status, State: input, Label: label.New(sourceLedger)}
+		view.Label.AddEdge(sourceLedger, input.Controller)
+		return view
+	}
+}
+
+func buildRestoredRecord(input receipt.State, transit receipt.Digest) *message.ReceiptView {
+	return newLiveRecordBuilder(message.StatusActive)(receipt.RestoreState(&input, receipt.ReturnedDigest(transit)), transit)
+}
+
+func newTombstoneBuilder(status message.Status, movedTo label.LedgerID, version uint64) recordBuilder {
+	return func(input receipt.State, _ receipt.Digest) *message.ReceiptView {
+		return &message.ReceiptView{Status: status, MovedTo: movedTo, State: receipt.State{ID: input.ID, Version: version}}
+	}
+}
+
+func TestAcknowledgementDoesNotReplaceASlowIssuer(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]saleScenario{
+		"no search slot":           {hasNoSearchSlot: true},
+		"failing archive search":   {failingQuery: api.QuerySettlement},
+		"failing registry lookup":  {failingQuery: api.QueryRegistrations},
+		"no record of the order":   {isUnknown: true},
+		"issuer that is not ready": {failingQuery: api.QueryRegistrations, isIssuerUnready: true, expected: Saved},
+	} {
+		t.Run(name, scenario.runTest)
+	}
+}
+
+func TestSourceContradictsAnAcknowledgedSale(t *testing.T) {
+	t.Parallel()
+	issuer, pruned := []label.LedgerID{sourceLedger}, api.SettlementResult{IsPruned: true}
+	buildActive, buildOutgoing := newLiveRecordBuilder(message.StatusActive), newLiveRecordBuilder(message.StatusOutgoing)
+	buildSplitTombstone := newTombstoneBuilder(message.StatusConsumed, thirdLedger, 1)
+	buildForgery := func(input receipt.State, transit receipt.Digest) *message.ReceiptView {
+		input.Kind = "zinc/A"
+		return buildActive(input, transit)
+	}
+	for name, scenario := range map[string]saleScenario{
+		"returned, issuer down":                   {buildSourceRecord: buildRestoredRecord, silentLedgers: issuer},
+		"returned, pruned":                        {buildSourceRecord: buildRestoredRecord, settlement: pruned},
+		"returned, old network":                   {buildSourceRecord: buildRestoredRecord, isIssuerOld: true, oldDestinationCount: 4},
+		"returned and exported again":             {buildSourceRecord: newTombstoneBuilder(message.StatusMoved, sourceLedger, 1), settlement: pruned},
+		"undecided, old issuer":                   {buildSourceRecord: buildOutgoing, isIssuerOld: true},
+		"undecided, old destination, issuer down": {buildSourceRecord: buildOutgoing, oldDestinationCount: 4, failingQuery: api.QueryRegistrations, isIssuerUnready: true},
+		"never exported, pruned":                  {buildSourceRecord: buildActive, settlement: pruned},
+		"forgery under the input's ID":            {buildSourceRecord: buildForgery, settlement: pruned, expected: Saved},
+		"split back":                              {buildSourceRecord: buildSplitTombstone, settlement: pruned, expected: Saved},
+		"fast, split back":                        {buildSourceRecord: buildSplitTombstone, isFast: true, isUnacknowledged: true, expected: Saved},
+	} {
+		t.Run(name, scenario.runTest)
+	}
+}
+
+func TestSaleWithAStoredProofStaysSavedWhileItsIssuerIsDown(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	network.client.profile.Directory = t.TempDir()
+	request := (&saleScenario{isUnacknowledged: true, silentLedgers: []label.LedgerID{sourceLedger}}).scriptSale(t, network)
+	sources, decider := request.getRoute()
+	outcome, err := waitForResult(func(done func(Outcome, error)) {
+		op := newOperation(t.Context(), request, done)
+		op.isSale = false // This replaces a call that the issuer has answered.
+		network.client.startOperation(op, sources, decider)
+	})
+	requireNoError(t, err)
+	_, err = network.client.SaveTradeProof(t.Context(), request, &outcome)
+	requireNoError(t, err)
+	outcome, err = network.client.Watch(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Saved, nil)
+}
+
+func TestWatchedSaleRejectsTheOutputOfAnotherOrder(t *testing.T) {
+	t.Parallel()
+	network := startFakeNetwork(t)
+	request := network.scriptReplies(t, destinationLedger, func(r reply) {
+		r.settled.Receipts = []message.ReceiptView{*network.newView(receipt.ID{2}, 1, destinationLedger)}
+		r.certifyEvent(r.Ledger, r.settled)
+	})
+	request.InputStates = nil
+	outcome, err := network.client.Watch(newContext(t, hangTimeout), request)
+	requireOutcome(t, outcome, err, Pending, ErrDishonestLedger)
+}
