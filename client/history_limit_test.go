@@ -1,10 +1,12 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -78,5 +80,45 @@ func TestEventOfSeveralChunksCountsOnceTowardsTheHistoryLimit(t *testing.T) {
 	requireNoError(t, err)
 	if count := len(sortCausally(history.events)); count != sharedCount+chunkCount {
 		t.Fatalf("distinct event count is %d, expected %d", count, sharedCount+chunkCount)
+	}
+}
+
+func TestSearchFindsReclaimsBeyondTheHistoryLimit(t *testing.T) {
+	// The first ID's events alone reach the limit, and follow the reclaim of the second.
+	const lastHeight, pageSize = MaxHistoryEvents + 1, 1000
+	busyID, reclaimed := receipt.ID{1}, prooftest.NewState(sourceLedger, 1)
+	settlement := (&message.Event{Kind: message.EventSettled, Inputs: make([]message.SettledInput, 1)}).AppendTo(nil)
+	results := make([]Receipt, 2)
+	results[0].State.ID, results[1].State.ID = busyID, receipt.ID{2}
+	reclaim := message.Event{
+		Kind: message.EventReclaimed, Inputs: []message.SettledInput{{ReceiptVersion: message.ReceiptVersion{ID: results[1].State.ID}}},
+		Receipts: []message.ReceiptView{{Status: message.StatusActive, State: reclaimed, Label: label.New(sourceLedger)}},
+	}
+	network := startFakeNetwork(t)
+	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte {
+		if query.Kind == api.QueryHeight {
+			return encodeQuery(lastHeight)
+		}
+		if query.Kind != api.QueryHistory {
+			return nil
+		}
+		var result api.EventsResult
+		parameters := decodeQuery[api.HistoryQuery](t, query)
+		if parameters.FromHeight == 1 && slices.Contains(parameters.ReceiptIDs, reclaim.Inputs[0].ID) {
+			result.Events = append(result.Events, api.ArchivedEvent{Height: 1, Event: reclaim.AppendTo(nil)})
+		}
+		for height := max(parameters.FromHeight, 2); slices.Contains(parameters.ReceiptIDs, busyID) && height <= lastHeight; height++ {
+			if len(result.Events) == pageSize {
+				result.NextHeight = height
+				break
+			}
+			result.Events = append(result.Events, api.ArchivedEvent{Height: height, Event: settlement})
+		}
+		return encodeQuery(result)
+	}})
+	network.client.adoptRetirements([][]byte{proof.NewRetirement(network.authority, network.client.Network(), destinationLedger, "test").AppendTo(nil)})
+	requireNoError(t, network.client.addReclaims(newContext(t, 5*time.Minute), results, label.NewSet(sourceLedger)))
+	if found := results[1]; found.Status != message.StatusReclaimed || !slices.Equal(found.ReclaimedAs, []receipt.ID{reclaimed.ID}) {
+		t.Errorf("status is %v and ReclaimedAs is %v, expected RECLAIMED and %v", found.Status, found.ReclaimedAs, reclaimed.ID)
 	}
 }

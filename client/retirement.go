@@ -100,8 +100,8 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		return nil
 	}
 	ids := slices.Collect(maps.Keys(candidates))
-	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) (ledgerHistory, error) {
-		return c.readHistory(ctx, issuer, ids)
+	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) ([]Event, error) {
+		return c.readReclaims(ctx, issuer, ids)
 	})
 	var events []Event
 	for range cap(responses) {
@@ -109,14 +109,11 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		if response.err != nil {
 			return response.err
 		}
-		events = append(events, response.value.events...)
+		events = append(events, response.value...)
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Ledger, b.Ledger) })
 	for _, event := range events {
 		details := &event.Details
-		if details.Kind != message.EventReclaimed || len(details.Inputs) != 1 || len(details.Receipts) != 1 {
-			continue
-		}
 		for _, found := range candidates[details.Inputs[0].ID] {
 			found.ReclaimedAs = append(found.ReclaimedAs, details.Receipts[0].State.ID)
 			if !found.Status.IsLive() {
@@ -128,6 +125,29 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		results[index].setRetired(c.keyring.RetiredLedgers())
 	}
 	return nil
+}
+
+// readReclaims returns the events in which issuer has replaced one of ids. A reclaim is among the
+// newest events of its ID, so only the truncated history of several IDs can lack one.
+func (c *Client) readReclaims(ctx context.Context, issuer label.LedgerID, ids []receipt.ID) ([]Event, error) {
+	history, err := c.readHistory(ctx, issuer, ids)
+	if err == nil && history.isTruncated && len(ids) > 1 {
+		firstHalf, err := c.readReclaims(ctx, issuer, ids[:len(ids)/2])
+		if err != nil {
+			return nil, err
+		}
+		secondHalf, err := c.readReclaims(ctx, issuer, ids[len(ids)/2:])
+		return slices.Concat(firstHalf, secondHalf), err
+	}
+	// The history of a replacement has the same event, and can be in the other half.
+	isSelected := map[receipt.ID]bool{}
+	for _, id := range ids {
+		isSelected[id] = true
+	}
+	return slices.DeleteFunc(history.events, func(event Event) bool {
+		details := &event.Details
+		return details.Kind != message.EventReclaimed || len(details.Inputs) != 1 || len(details.Receipts) != 1 || !isSelected[details.Inputs[0].ID]
+	}), err
 }
 
 func (r *Receipt) setRetired(retired label.Set) {
