@@ -17,6 +17,10 @@ source it declares the ledger faulty, lists the `OUTGOING` receipts, and finds e
 that prevents it can be retired next, because the profile already has the first retirement.
 
 **What remains** is the loss of that profile between the seal and the reclaim, if the source and the issuer also prune the order meanwhile. The seal has then happened, and only the holder's order file has the state.
+The command then exited with 0. It now saves a file for every such source, also without exports, and stops before any `Reclaim` if the file of a pruned one is missing (`checkExportCopies`). `--ignore-lost-exports` overrides that.
+It cannot recover the state: no party has it any more, and a ledger on rules version 2 has no table that could hold a second copy. Refusing all seals under those rules would end retirements in networks that have not upgraded.
+The digest stays registered, so the order file still helps later. `TestRetirementReclaimsNothingWithoutTheCopyOfOpenExports` shows the stop, and `TestRetirementReturnsAnOpenExportWhoseCopyIsLost` is expected to fail.
+The stop also affects a repetition after an earlier release has sealed, and one in a new profile when no export was open.
 
 **Cost.** Each export to another ledger hashes its items once more and stores about 50 bytes plus its reference until it is decided. This was not timed. Sealed exports are kept for good.
 While a remaining ledger is down, no ledger seals; the others used to, although the command failed.

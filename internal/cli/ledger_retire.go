@@ -35,6 +35,7 @@ type retireOptions struct {
 	reason, undecided               string
 	claimPaths                      []string
 	isConfirmed, isDryRun, isForced bool
+	ignoresLostExports              bool
 }
 
 func newRetireCommand(env *environment) *cobra.Command {
@@ -55,6 +56,7 @@ func newRetireCommand(env *environment) *cobra.Command {
 	flags.BoolVar(&options.isConfirmed, "yes", false, "confirm that the ledger is retired permanently")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only list what each owner would get; an auditor can run it too")
 	flags.BoolVar(&options.isForced, "force", false, "seal at once, although the ledger's last messages may be lost")
+	flags.BoolVar(&options.ignoresLostExports, "ignore-lost-exports", false, "reclaim although the profile that sealed the ledger is lost, with its copy of the open exports")
 	flags.StringVar(&options.undecided, "undecided", "", "`ACTION` for sales without a known decision: hold their inputs for late claims, or return them in any case")
 	addTimeoutFlag(command, defaultRetireTimeout)
 	return command
@@ -111,6 +113,10 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	env.printProgress("The claims are %d proofs of trades, %d proofs of receipts and %d order files.",
 		len(config.ProvenTrades), len(config.HeldStates), len(config.SuppliedOrders))
 	if options.isDryRun {
+		err = claims.LoadExports()
+		if err != nil {
+			return err
+		}
 		report, err := retirement.EstimateReclaims(ctx, config, ledger)
 		if err != nil {
 			return err
@@ -127,6 +133,9 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	}
 	if err == nil {
 		err = claims.LoadExports()
+	}
+	if err == nil && options.ignoresLostExports {
+		err = claims.IgnoreLostExports()
 	}
 	if err != nil {
 		return addRetirementAdvice(err)
@@ -168,6 +177,9 @@ func addRetirementAdvice(err error) error {
 	switch {
 	case hasUnappliedClaims:
 		return fmt.Errorf("%w; this run reclaimed nothing; add the proofs of those receipts' earlier trades, or repeat the command without those files", err)
+	case errors.Is(err, retirement.ErrExportCopyMissing):
+		return fmt.Errorf("%w; this run reclaimed nothing; copy retirements/ from the profile of the first run, "+
+			"or add the holders' order files as --claim and --ignore-lost-exports, and then check with 'tessera reconcile'", err)
 	case errors.Is(err, retirement.ErrUnsafeSeal):
 		return fmt.Errorf("%w, or collect the holders' claims again and add --force", err)
 	case errors.Is(err, client.ErrUnavailable):

@@ -46,13 +46,13 @@ type DrainConfig struct {
 	// prevents the seal, the run that retires that one must not count this one as remaining.
 	SaveRetirement func() error
 	// SaveExports durably keeps the open exports of a source on rules version 2, for Config.SavedExports. Calls can be concurrent.
-	SaveExports func([]reclaim.SealedExport) error
+	SaveExports func(source, destination label.LedgerID, exports []reclaim.SealedExport) error
 }
 
 type drain struct {
 	*run
 	network     DrainNetwork
-	saveExports func([]reclaim.SealedExport) error
+	saveExports func(source, destination label.LedgerID, exports []reclaim.SealedExport) error
 	// answers holds each remaining ledger's progress according to its replicas.
 	answers [label.MaxLedgers][]reclaim.Progress
 }

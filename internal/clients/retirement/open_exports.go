@@ -3,19 +3,14 @@ package retirement
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
-	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -62,10 +57,10 @@ func (d *drain) copyExportsTo(ctx context.Context, source, destination label.Led
 		}
 	}
 	exports, err := d.findExports(ctx, source, heights, inputs)
-	if err != nil || len(exports) == 0 {
+	if err != nil {
 		return err
 	}
-	return d.saveExports(exports)
+	return d.saveExports(source, destination, exports)
 }
 
 // outgoingPage is the part of a page of auditquery.QueryReceipts that is OUTGOING to one ledger.
@@ -137,39 +132,4 @@ func describeExport(order *receipt.Order, orderID receipt.OrderID, states []rece
 		}
 	}
 	return export
-}
-
-// SaveExports is a DrainConfig.SaveExports.
-func (c *ClaimFiles) SaveExports(exports []reclaim.SealedExport) error {
-	var encoded [][]byte
-	for index := range exports {
-		encoded = append(encoded, exports[index].AppendTo(nil))
-	}
-	contents, err := json.Marshal(encoded)
-	if err != nil {
-		return err
-	}
-	return durable.ReplaceFile(filepath.Join(c.Directory, "exports", fmt.Sprintf("%x.json", sha256.Sum256(contents))), contents, 0o600)
-}
-
-// LoadExports sets c.Config.SavedExports to what SaveExports has kept in this run and in earlier ones.
-func (c *ClaimFiles) LoadExports() error {
-	files := os.DirFS(c.Directory)
-	names, _ := fs.Glob(files, "exports/[^.]*.json") // It fails only for a malformed pattern.
-	for _, name := range names {
-		var encoded [][]byte
-		contents, err := fs.ReadFile(files, name)
-		if err == nil {
-			err = json.Unmarshal(contents, &encoded)
-		}
-		for index := 0; err == nil && index < len(encoded); index++ {
-			var export reclaim.SealedExport
-			export, err = reclaim.ParseSealedExport(encoded[index])
-			c.Config.SavedExports = append(c.Config.SavedExports, export)
-		}
-		if err != nil {
-			return fmt.Errorf("read %s: %w", filepath.Join(c.Directory, name), err)
-		}
-	}
-	return nil
 }

@@ -16,6 +16,11 @@ func (s *archiveScan) isPruned() bool { return s.heights.After > 0 }
 
 func (r *run) listPrunedLedgers() label.Set { return r.selectScans((*archiveScan).isPruned) }
 
+// listsOpenExports reports whether source has kept the exports that were open at its seal of destination.
+func (r *run) listsOpenExports(source, destination label.LedgerID) bool {
+	return r.progress[source].KeepsExports && !r.progress[source].EarlierSeals.Contains(destination)
+}
+
 func (r *run) supplyStates(states ...receipt.State) {
 	for index := range states {
 		r.suppliedStates[states[index].Digest()] = states[index]

@@ -54,6 +54,8 @@ type Config struct {
 	SuppliedOrders []SuppliedOrder
 	// SavedExports holds all that DrainConfig.SaveExports has received.
 	SavedExports []reclaim.SealedExport
+	// UncopiedSources holds, for each destination, the sources for which DrainConfig.SaveExports has not been called.
+	UncopiedSources map[label.LedgerID]label.Set
 	// Deferred holds retired ledgers whose claims the run may lack. It reclaims no digest that they hold or have produced.
 	Deferred  label.Set
 	Undecided UndecidedPolicy
@@ -168,6 +170,10 @@ func (r *run) runRound(ctx context.Context, changed label.Set) (label.Set, error
 	}
 	if len(r.report.UnappliedClaims) > 0 {
 		return changed, &UnappliedClaimsError{r.report.UnappliedClaims}
+	}
+	err = r.checkExportCopies()
+	if err != nil {
+		return changed, err
 	}
 	err = r.callLedgers(ctx, r.remaining, r.reclaimDigests)
 	return r.listOutdatedScans(), err

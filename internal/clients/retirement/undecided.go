@@ -119,9 +119,7 @@ func (r *run) selectUnexplainedSources(orderID receipt.OrderID, order *undecided
 // A source has no proof of that. So it counts only for an order that would apply wholly, as a claim does.
 func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) bool {
 	destination := order.preimages[0].Order.Header.Destination
-	listsOpenExports := func(source label.LedgerID) bool {
-		return r.progress[source].KeepsExports && !r.progress[source].EarlierSeals.Contains(destination)
-	}
+	listsOpenExports := func(source label.LedgerID) bool { return r.listsOpenExports(source, destination) }
 	return slices.ContainsFunc(r.selectUnexplainedSources(orderID, order).Intersect(order.exporters).Members(), listsOpenExports) && order.isWhollyInTransit(r.remaining)
 }
 

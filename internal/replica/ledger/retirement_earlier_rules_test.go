@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -107,6 +108,58 @@ func checkPruningAfterTheSeal(t *testing.T, isForced, isPruned bool) {
 	_, err := retirement.RetireLedger(t.Context(), *files.Config, proof.NewRetirement(authority, networkID, ledgerF, "test"))
 	c.requireNoError(err)
 	c.requireOwner(ledgerA, alice)
+}
+
+// repeatRetirementOfF runs the whole command with the profile in directory.
+func (c *retirementCase) repeatRetirementOfF(directory string, ignoresLostExports bool) (retirement.Report, error) {
+	c.requireNoError(c.prepareSealOfF(directory, true))
+	files, signed := retirement.ClaimFiles{Directory: directory, Config: new(c.newConfig(nil))}, proof.NewRetirement(authority, networkID, ledgerF, "test")
+	c.requireNoError(files.Config.Keyring.AddRetirement(signed.AppendTo(nil)))
+	c.requireNoError(files.LoadExports())
+	if ignoresLostExports {
+		c.requireNoError(files.IgnoreLostExports())
+	}
+	return retirement.RetireLedger(c.t.Context(), *files.Config, signed)
+}
+
+func TestRetirementReclaimsNothingWithoutTheCopyOfOpenExports(t *testing.T) {
+	for name, isUpgraded := range map[string]bool{"on rules version 2": false, "upgraded after the seal": true} {
+		t.Run(name, func(t *testing.T) {
+			c, firstDirectory, otherDirectory := newExportOnRulesVersion2(t, false), t.TempDir(), t.TempDir()
+			c.requireNoError(c.prepareSealOfF(firstDirectory, false))
+			c.submitRetirementOfF(ledgerA)
+			if isUpgraded {
+				c.nodes[ledgerA].rulesVersion = ledger.LatestRulesVersion
+			}
+			c.pruneArchives(ledgerA)
+			for index, run := range []struct {
+				directory          string
+				ignoresLostExports bool
+				expectedErr        error
+				expectedCount      int
+			}{
+				{directory: otherDirectory, expectedErr: retirement.ErrExportCopyMissing},
+				{directory: otherDirectory, ignoresLostExports: true, expectedCount: 1},
+				{directory: otherDirectory},
+				{directory: firstDirectory, expectedCount: 1},
+			} {
+				report, err := c.repeatRetirementOfF(run.directory, run.ignoresLostExports)
+				if !errors.Is(err, run.expectedErr) || report.ReclaimedCount != run.expectedCount {
+					t.Fatalf("run %d reclaimed %d receipts with error %v, expected %d and %v", index, report.ReclaimedCount, err, run.expectedCount, run.expectedErr)
+				}
+			}
+			c.requireOwner(ledgerA, alice)
+		})
+	}
+}
+
+func TestRetirementAcceptsAPrunedSourceThatHadNoOpenExport(t *testing.T) {
+	c := newCaseOnRulesVersion2(t, ledgerA)
+	c.transferReceipt(&c.ofBob, ledgerF, bob)
+	c.pruneArchives(ledgerA)
+	_, err := c.repeatRetirementOfF(t.TempDir(), false)
+	c.requireNoError(err)
+	c.requireOwner(ledgerB, bob)
 }
 
 func TestRetirementSealsNothingIfEarlierRulesHavePruned(t *testing.T) {

@@ -78,3 +78,26 @@ func TestReclaimedLabelRemovesOnlyEarlierControllers(t *testing.T) {
 		}
 	})
 }
+
+func TestRetirementReturnsAnOpenExportWhoseCopyIsLost(t *testing.T) {
+	knownbug.ExpectFailure(t, "the metal of issuer 0 has owner 00", func(t *testing.T) {
+		c := newExportOnRulesVersion2(t, false)
+		c.requireNoError(c.prepareSealOfF(t.TempDir(), false))
+		c.submitRetirementOfF(ledgerA)
+		c.pruneArchives(ledgerA)
+		_, err := c.repeatRetirementOfF(t.TempDir(), true)
+		c.requireNoError(err)
+		c.requireOwner(ledgerA, alice)
+	})
+}
+
+// A client of an earlier release reports SAVED on the destination's certificate alone.
+func TestRetirementKeepsASaleThatOnlyItsDestinationHasCertified(t *testing.T) {
+	knownbug.ExpectFailure(t, "the metal of issuer 0 has owner 01", func(t *testing.T) {
+		c := newRetirementCase(t)
+		c.blockRoutesFromF(ledgerA)
+		c.transferReceipt(&c.ofAlice, ledgerF, bob)
+		c.retireF()
+		c.requireOwner(ledgerA, c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).State.Owner)
+	})
+}
