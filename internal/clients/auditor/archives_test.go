@@ -47,6 +47,7 @@ type fakeNetwork struct {
 	chains                        [fakeLedgerCount]prooftest.Chain
 	blocks                        [fakeLedgerCount][]*proof.Delivery
 	events                        [fakeLedgerCount][]*proof.EventProof
+	records                       map[receipt.ID]receipt.State
 	// The ledgers in unlisted list no moves.
 	unlisted         label.Set
 	unreachableUntil [fakeLedgerCount]time.Time

@@ -21,7 +21,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -59,8 +58,6 @@ type auditor struct {
 	locations  *locationTable
 	alarms     *alarmSet
 	moveBytes  sharedMoveBytes
-	// readCertified is submitRead, except in tests.
-	readCertified func(context.Context, label.LedgerID, ...receipt.ID) (proof.EventProof, error)
 	// scanBudgetMutex serializes the delays of the scanners.
 	scanBudgetMutex sync.Mutex
 	// reportedEvictionCount is the value of evictedCount.
@@ -101,9 +98,9 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		return incident.SubmitAccusation(ctx, connection, accusation)
 	}
 	a := &auditor{
-		client: connection, archives: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
+		client: connection, archives: sdkClient{connection}, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
-		challenger: newChallenger(connection, logger),
+		challenger: newChallenger(sdkClient{connection}, logger),
 		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(), progress: newProgress(),
 		observationCount: newCounter("claims_total", "Exports and order outcomes checked."),
 		suspectCount:     newCounter("suspects_total", "Observations that may conflict with an earlier one."),
@@ -122,7 +119,6 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 			Name: "backfill_blocks", Help: "Blocks from before the start of the auditor that it has not checked yet.",
 		}),
 	}
-	a.readCertified = a.submitRead
 	for author := range a.suspects {
 		a.conflicts[author] = newConflictQueue()
 		a.suspects[author] = make(chan auditquery.Observation, maxQueuedSuspects)

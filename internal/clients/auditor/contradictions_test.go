@@ -53,18 +53,21 @@ func (n epochChecker) Submit(ctx context.Context, request *client.Request) (clie
 }
 
 // serveReads makes every certified read return the confirmed states of records, by ID or slot key.
-func (n *fakeNetwork) serveReads(records map[receipt.ID]receipt.State) {
-	n.auditor.readCertified = func(_ context.Context, ledger label.LedgerID, keys ...receipt.ID) (proof.EventProof, error) {
-		event := message.Event{Kind: message.EventReadResult}
-		for _, key := range keys {
-			view := message.ReceiptView{State: receipt.State{ID: key}}
-			if state, found := records[key]; found {
-				view = message.ReceiptView{Status: message.StatusActive, State: state, Confirmed: true}
-			}
-			event.Receipts = append(event.Receipts, view)
-		}
-		return *n.chains[ledger].EmitEvent(&event), nil
+func (n *fakeNetwork) serveReads(records map[receipt.ID]receipt.State) { n.records = records }
+
+func (n *fakeNetwork) ReadCertified(_ context.Context, ledger label.LedgerID, keys ...receipt.ID) (proof.EventProof, error) {
+	if n.records == nil {
+		return proof.EventProof{}, errors.New("the test serves no certified reads")
 	}
+	event := message.Event{Kind: message.EventReadResult}
+	for _, key := range keys {
+		view := message.ReceiptView{State: receipt.State{ID: key}}
+		if state, found := n.records[key]; found {
+			view = message.ReceiptView{Status: message.StatusActive, State: state, Confirmed: true}
+		}
+		event.Receipts = append(event.Receipts, view)
+	}
+	return *n.chains[ledger].EmitEvent(&event), nil
 }
 
 func TestHolderOfAnActiveFirstCopyGetsAContradiction(t *testing.T) {

@@ -14,13 +14,14 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// archiveClient is the part of a *client.Client that investigations use.
+// archiveClient is the access to the ledgers that investigations need.
 type archiveClient interface {
 	Keyring() *proof.Keyring
 	Identity() (certificate []byte, signer signing.Signer)
 	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 	Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
+	ReadCertified(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) (proof.EventProof, error)
 	Submit(ctx context.Context, request *client.Request) (client.Outcome, error)
 }
 

@@ -146,7 +146,7 @@ func (c *gapCheck) queryWitness(ctx context.Context, ledger label.LedgerID, heig
 func (c *gapCheck) readWitness(ctx context.Context, ledger label.LedgerID, gap *challenge.ProvenGap) (*proof.EventProof, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*investigationTimeout)
 	defer cancel()
-	witness, err := c.readCertified(ctx, ledger, gap.ListReadKeys()...)
+	witness, err := c.archives.ReadCertified(ctx, ledger, gap.ListReadKeys()...)
 	if err == nil {
 		err = gap.VerifyWitness(c.archives.Keyring(), &witness)
 	}
@@ -156,9 +156,13 @@ func (c *gapCheck) readWitness(ctx context.Context, ledger label.LedgerID, gap *
 	return &witness, nil
 }
 
-func (a *auditor) submitRead(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) (proof.EventProof, error) {
+// sdkClient implements archiveClient.
+type sdkClient struct{ *client.Client }
+
+// ReadCertified returns the certified result of a read request for ids.
+func (c sdkClient) ReadCertified(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) (proof.EventProof, error) {
 	read := message.Request{Kind: message.RequestRead, Ledger: ledger, Deadline: receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime)), ReceiptIDs: ids}
-	outcome, err := a.archives.Submit(ctx, client.NewRequest(a.archives.Keyring().Network(), read))
+	outcome, err := c.Submit(ctx, client.NewRequest(c.Keyring().Network(), read))
 	if err != nil || outcome.Status != client.Saved {
 		return proof.EventProof{}, cmp.Or(err, fmt.Errorf("the read at ledger %d is %v", ledger, outcome.Status))
 	}
