@@ -44,7 +44,6 @@ const (
 	settingDeferredStatements
 	settingVersion3Times
 	settingContradicted
-	_ // No longer written.
 	settingEarlierSeals
 	// settingReportedSlots holds each issuer's cursor of state reports. The holder keeps it, so that no issuer can cause a second scan.
 	settingReportedSlots
