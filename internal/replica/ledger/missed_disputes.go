@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -19,7 +20,8 @@ const (
 	issuerRecheckInterval = 5 * time.Second
 )
 
-// missedDispute covers the late Disputes of one issuer.
+// missedDispute covers one issuer's late Disputes that may have the same forger. The records of an issuer
+// share no ledger but it and this one, which bounds their number.
 type missedDispute struct {
 	endTime receipt.Timestamp
 	// ledgers are in the label of each one's subject.
@@ -42,17 +44,19 @@ func (l *Ledger) keepUnconfirmedLabel(input *record, destination label.LedgerID)
 	l.unconfirmedLabels.Put(input.transit[:], ledgers.AppendTo([]byte{byte(destination)}))
 }
 
-func (l *Ledger) getMissedDispute(issuer label.LedgerID) (missed missedDispute, isActive bool) {
-	value, found := l.missedDisputes.Get([]byte{byte(issuer)})
-	if !found {
-		return missed, false
+// listMissedDisputes returns those of issuer that have not ended.
+func (l *Ledger) listMissedDisputes(issuer label.LedgerID) (active []missedDispute) {
+	value, _ := l.missedDisputes.Get([]byte{byte(issuer)})
+	for reader := codec.NewReader(value); reader.Offset() < len(value); {
+		missed := missedDispute{endTime: readTime(&reader)}
+		reader.Advance(missed.ledgers.DecodeAt(reader.Position()))
+		reader.Advance(missed.returnedTo.DecodeAt(reader.Position()))
+		checkStoredValue("missed dispute", reader.Err())
+		if l.block.Time < missed.endTime {
+			active = append(active, missed)
+		}
 	}
-	reader := codec.NewReader(value)
-	missed.endTime = readTime(&reader)
-	reader.Advance(missed.ledgers.DecodeAt(reader.Position()))
-	reader.Advance(missed.returnedTo.DecodeAt(reader.Position()))
-	checkStoredValue("missed dispute", reader.Finish())
-	return missed, l.block.Time < missed.endTime
+	return active
 }
 
 // recordMissedDispute takes a Dispute whose receipt has been split or exported.
@@ -61,12 +65,21 @@ func (l *Ledger) recordMissedDispute(issuer label.LedgerID, transit *receipt.Dig
 	if !found {
 		return
 	}
-	ledgers := decodeSet(value[1:])
-	returnedTo := ledgers.Intersect(label.NewSet(label.LedgerID(value[0]))).Subtract(label.NewSet(issuer, l.id))
-	if earlier, isActive := l.getMissedDispute(issuer); isActive {
-		ledgers, returnedTo = ledgers.Intersect(earlier.ledgers), returnedTo.Union(earlier.returnedTo)
+	ledgers, inEveryLabel := decodeSet(value[1:]), label.NewSet(issuer, l.id)
+	returnedTo := ledgers.Intersect(label.NewSet(label.LedgerID(value[0]))).Subtract(inEveryLabel)
+	active := l.listMissedDisputes(issuer)
+	index := slices.IndexFunc(active, func(earlier missedDispute) bool {
+		return earlier.ledgers == ledgers || earlier.ledgers.Subtract(inEveryLabel).Intersects(ledgers)
+	})
+	if index < 0 {
+		index, active = len(active), append(active, missedDispute{ledgers: ledgers})
 	}
-	l.missedDisputes.Put([]byte{byte(issuer)}, returnedTo.AppendTo(ledgers.AppendTo(appendTime(nil, l.block.Time.Add(missedDisputeDuration)))))
+	active[index] = missedDispute{l.block.Time.Add(missedDisputeDuration), ledgers.Intersect(active[index].ledgers), returnedTo.Union(active[index].returnedTo)}
+	var encoded []byte
+	for _, missed := range active {
+		encoded = missed.returnedTo.AppendTo(missed.ledgers.AppendTo(appendTime(encoded, missed.endTime)))
+	}
+	l.missedDisputes.Put([]byte{byte(issuer)}, encoded)
 }
 
 // selectDisputingIssuers returns those of pendingIssuers whose missed Dispute may concern the input
@@ -80,11 +93,12 @@ func (l *Ledger) selectDisputingIssuers(s *settlement, inputIndex int, pendingIs
 	outputLabel := &s.records[input.FirstOutput].label
 	ledgers := outputLabel.Ledgers()
 	for issuer := range pendingIssuers.Subtract(outputLabel.DisputedBy).Subtract(l.block.Unresponsive).All() {
-		missed, isActive := l.getMissedDispute(issuer)
-		// A forgery that comes straight from its author has not outrun a Dispute, unless it has returned there.
-		hasEarlierHolder := !ledgers.IsSubsetOf(label.NewSet(issuer, input.Source, l.id)) || missed.returnedTo.Contains(input.Source)
-		if isActive && hasEarlierHolder && missed.ledgers.IsSubsetOf(ledgers) {
-			disputing.Add(issuer)
+		for _, missed := range l.listMissedDisputes(issuer) {
+			// A forgery that comes straight from its author has not outrun a Dispute, unless it has returned there.
+			hasEarlierHolder := !ledgers.IsSubsetOf(label.NewSet(issuer, input.Source, l.id)) || missed.returnedTo.Contains(input.Source)
+			if hasEarlierHolder && missed.ledgers.IsSubsetOf(ledgers) {
+				disputing.Add(issuer)
+			}
 		}
 	}
 	return disputing

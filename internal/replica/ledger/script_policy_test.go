@@ -18,6 +18,7 @@ var scriptsThatNeedFast = map[string][]string{
 		"probe_before_dispute", "probe_version0", "taint", "theft",
 		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow", "false_dispute_blocks_no_split",
 		"forgery_in_transit", "forgery_through_forger", "missed_dispute_delays_no_real_receipt", "issuer_with_false_return", "uncontradicted_issuer",
+		"missed_disputes_of_two_forgers",
 	},
 	"a receipt must be saved while its Confirm is delayed": {
 		"manual_endorsement", "silent_issuer_in_merge", "silent_source", "stalled_issuer", "unresponsive_issuer", "withheld_statement",
