@@ -42,3 +42,13 @@ func TestPausedLedgerCausesNoDispute(t *testing.T) {
 		})
 	}
 }
+
+func TestLostAnswersCauseNoDispute(t *testing.T) {
+	knownbug.ExpectFailure(t, "the honest exporter is disputed", func(t *testing.T) {
+		runFalseChallenge(t, "probes_are_answered", DefaultOptions(1), func(f falseChallenge) {
+			f.DropPackets(func(p *Packet) bool { return isDetectionFrame(p, source) })
+			f.submitChallenge()
+			f.runWithoutDispute(2*ledger.ChallengeTimeout, 1)
+		})
+	})
+}
