@@ -11,4 +11,4 @@
 **Not reproduced.** In the simulator, a pause of 24 s of either ledger causes no dispute. Losing every answer for 12 s while probes are answered still does, until an answer arrives.
 A liar that replies to probes and withholds its answer sends the same messages, so a timeout must dispute both or neither. A holder's contradiction (B90) has no timeout, and cannot affect an honest ledger.
 
-**Tests.** `TestUnreachableExporterIsChallengedOnlyWithAWitness`, `TestPausedLedgerCausesNoDispute`.
+**Tests.** `TestUnreachableExporterIsChallengedOnlyWithAWitness`, `TestPausedLedgerCausesNoDispute`. `TestLostAnswersCauseNoDispute` is expected to fail.

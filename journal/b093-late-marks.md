@@ -18,7 +18,7 @@ A larger request limit would help, but earlier releases reject such requests. `T
 ## What no rule can speed up
 
 - **A silent liar.** Until it replies, the issuer gets the same messages as when an honest source restarts with the `Export` in its outbox. A dispute at time t in the first run is one in the
-  second, and a restart must cause none. The receipt is unconfirmed meanwhile, so the default policy never saves it.
+  second, and a restart must cause none. The receipt is unconfirmed meanwhile, so the default policy never saves it. `TestDetectionLimits/silent_forger` is expected to fail.
 - **A fork without overlapping headers.** An honest ledger that is idle towards a peer for 512 blocks sends it no links. A liar that does so to two peers, at disjoint heights, gives them headers
   that one honest chain could have. Keeping compacted links would therefore not stop a liar. A double spend in such a fork is still evidence.
 

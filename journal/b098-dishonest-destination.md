@@ -10,6 +10,7 @@ X can also give Y its keys, after which no message at all tells them apart.
 
 Once the issuers have confirmed the receipt, they have seen X's statements. They have then also checked every step, so X could not have affected the receipt, and an endorsement
 would drop it from the graph. Only `removed` lacks X. An issuer could repair that by keeping a label for each of its receipts. That would change no holder's risk, and was not built.
+`TestDetectionLimits/omitted_colluder` is expected to fail.
 
 ## Settled and returned
 

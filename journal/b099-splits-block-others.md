@@ -7,6 +7,8 @@
 - **Cost.** A quarter less room for small receipts.
 - **Test.** `TestMilligramSplitsLeaveRoomForOtherReceipts`.
 - **Left.** The owner can still keep others from adding receipts under 1 kg. Keys are free and anonymous, so its splits look like those of many owners.
+  No admission rule can fix that. In one run, many customers of a gateway each split a lot once. In the other, one customer gives parts of its metal to as many keys, and splits each. The ledger gets the same
+  requests under the same certificate, so it fills the memory in both or sheds honest splits in the first. A limit per original warrant only raises the metal needed. A fee or an identity per owner would be a new feature.
   `TestMilligramSplitsLeaveRoomForOtherSmallReceipts` is expected to fail.
 
 ## A ledger that was not yet faulty filled other ledgers' disks

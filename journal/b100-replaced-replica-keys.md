@@ -1,6 +1,6 @@
 # B100: three replaced replica keys can condemn an honest ledger
 
-**Found by** a review of the journal and the docs. **No fix is possible** for the evidence. Forged deliveries are fixed.
+**Found by** a review of the journal and the docs. **Open** for evidence, relays and proof files. Forged deliveries are fixed.
 
 ## Evidence and key conflicts
 
@@ -26,6 +26,12 @@ The documented replacement overwrites the key file. `TestReplacedKeysForgeNoEvid
 
 **Test.** `TestReplacedKeysForgeNoDelivery`.
 
-**Left.** Relayed statements and proof files must verify under old epochs, so the thief can still forge those.
+**Left.** Relayed statements and proof files must verify under old epochs, so the thief can still forge those. `TestReplacedKeysForgeNoRelay` and `TestReplacedKeysForgeNoEventProof` are expected to fail.
 
-An [independent review](review-of-impossibility-arguments.md) has refuted at least a part of the argument that no fix is possible.
+## Failed attempt
+
+A keyring rejected every certificate under keys that it knew to be replaced. The three expected failures then passed. But genuine proofs from before the change stopped verifying too:
+`TestKeyEpochs` failed, and in dishonest seed 56 a client rejected an honest ledger's outcome. By reading, any ledger could also void its holders' proofs, and the evidence against it, by changing a key. It was undone.
+
+An [independent review](review-of-impossibility-arguments.md) named the missing input for a later theft: the authority closes an epoch with a Merkle root of its genuine headers. That is possible, and was not built.
+Every proof file already issued would need a path to that root, which a ledger that has pruned its headers cannot supply. It would not stop a thief who acts before the closing.

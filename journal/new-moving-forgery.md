@@ -8,5 +8,6 @@
   confirmations for 5 minutes. The forgery then stops there, and the next `Dispute`, about 3 s later, finds it.
 - **Cost.** In those minutes, a fast destination is as slow as the default for that issuer's receipts [whose labels name the forger](new-missed-dispute-delays-real-receipts.md). The issuer's `Confirm` still clears the dispute.
 - **Regression.** An independent test used one false `Dispute` to block `split --by-issuer`. That split no longer waits (script `false_dispute_blocks_no_split`).
-- **Left.** Each fast destination that the forgery has not yet visited can add one round of 3 s.
+- **Left.** Each fast destination that the forgery has not yet visited can add one round of 3 s. To wait before any dispute is what the default policy does.
+  `TestDetectionLimits/forgery_moves_to_a_new_destination` is expected to fail.
 - **Tests.** Ledger scripts `moving_forgery` and `forgery_in_transit`.

@@ -14,3 +14,6 @@ right, but every honest connection is silent for a moment, so a pool full of sta
 
 A flood from very many addresses, or a fast one from a client's own address, can still close that client's handshakes. Established
 connections and the descriptors for files are not affected. Nothing identifies a client before its handshake ends; `TestFloodClosesNoHonestHandshake` is expected to fail.
+
+No eviction rule can fix that. A flood can send the same ClientHello from the same address as the honest client, so a full pool cannot tell which connection to keep. Preferring addresses
+that have authenticated before would not stop a participant, which can authenticate from each of its own.
