@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -70,11 +71,20 @@ func (a *authorityNetwork) newCommand(retired label.LedgerID) (retirement.Config
 	return config, proof.NewRetirement(AuthoritySigner(), a.Manifest.Network, retired, "simulated")
 }
 
+// prepareSeal keeps the copied exports in config. Its MaxConcurrency of 1 serializes the calls of SaveExports.
+func (a *authorityNetwork) prepareSeal(config *retirement.Config, signed *proof.Retirement, isForced bool) error {
+	saveExports := func(_, _ label.LedgerID, exports []reclaim.SealedExport) error {
+		config.SavedExports = append(config.SavedExports, exports...)
+		return nil
+	}
+	return retirement.PrepareSeal(context.Background(), *config, retirement.DrainConfig{Network: a, IsForced: isForced, SaveExports: saveExports}, signed)
+}
+
 // retireLedger repeats the command until it ends. As an authority would, it drops the claims
 // that the command names, and returns the held orders once it has given all claims.
 func (a *authorityNetwork) retireLedger(retired label.LedgerID, hasClaims bool) (report retirement.Report) {
 	config, signed := a.newCommand(retired)
-	err := retirement.PrepareSeal(context.Background(), config, retirement.DrainConfig{Network: a}, signed)
+	err := a.prepareSeal(&config, signed, false)
 	if hasClaims {
 		a.addClaims(&config, retired)
 	}

@@ -57,9 +57,9 @@ func TestRetirementStopsUnlessTheLedgerIsDrained(t *testing.T) {
 	s := newRetirementScenario(t)
 	s.isCutOff = true
 	config, signed := s.authority.newCommand(source)
-	err := retirement.PrepareSeal(t.Context(), config, retirement.DrainConfig{Network: s.authority}, signed)
+	err := s.authority.prepareSeal(&config, signed, false)
 	s.expect(errors.Is(err, retirement.ErrUnsafeSeal), "error is %v, expected %v", err, retirement.ErrUnsafeSeal)
-	err = retirement.PrepareSeal(t.Context(), config, retirement.DrainConfig{Network: s.authority, IsForced: true}, signed)
+	err = s.authority.prepareSeal(&config, signed, true)
 	s.expect(err == nil, "the forced call has error %v, expected none", err)
 }
 
