@@ -266,6 +266,10 @@ func (s *schedule) sendLie(liar label.LedgerID) {
 	if kind.IsStatement() || kind == message.KindDecline {
 		forgery = byzantine.ForgeStatement(kind, order.request, states, label.Set{})
 	}
+	// The other half of the local Exports keep the mark of a copy. The order's ID decides, so that no draw changes.
+	if kind == message.KindExport && order.request.Order.Header.Destination == liar && s.nodes[liar].rulesVersion >= 3 && order.id[len(order.id)-1]%2 == 0 {
+		forgery = byzantine.ForgeLocalExport(order.request, states, label.Set{})
+	}
 	if kind == message.KindConfirm && s.nodes[liar].rulesVersion >= 2 && s.drawOneIn(2) {
 		confirm := message.Message{Kind: message.KindConfirmExport, OrderID: order.id, Source: states[0].Controller, InputCount: s.random.IntN(3)}
 		forgery.Encoded = confirm.AppendTo(nil)

@@ -40,9 +40,12 @@ func (d *dishonestNetwork) submitLieOfKind(kind byzantine.LieKind, liar, victim 
 			earlier = order
 		}
 	}
-	if earlier == nil {
-		return
+	if earlier != nil {
+		d.submitLieAboutOrder(kind, earlier, liar, victim)
 	}
+}
+
+func (d *dishonestNetwork) submitLieAboutOrder(kind byzantine.LieKind, earlier *knownOrder, liar, victim label.LedgerID) {
 	d.Tracef("lie %s by ledger %d to ledger %d", kind.Name, liar, victim)
 	d.Coverage["lie."+kind.Name]++
 	parameters := &byzantine.LieContext{
