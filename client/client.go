@@ -87,7 +87,7 @@ type Client struct {
 	sales       saleQueue
 
 	ignoresRetirements bool
-	// A search waits for the constants of these names, except in tests whose result must not depend on the machine's load.
+	// Searches and the first fault reports wait for the constants of these names, except in tests whose result must not depend on the machine's load.
 	activeGracePeriod, recordGracePeriod time.Duration
 
 	profile       identity.Profile

@@ -64,7 +64,7 @@ func (c *Client) waitForFirstReports() {
 	for ledger := range ledgers.All() {
 		c.getSession(ledger)
 	}
-	timeout, reachedCount := time.After(recordGracePeriod), 0
+	timeout, reachedCount := time.After(c.recordGracePeriod), 0
 	for range ledgers.Len() {
 		select {
 		case <-timeout:
@@ -77,7 +77,7 @@ func (c *Client) waitForFirstReports() {
 			// itself, so the wait for the rest can be short.
 			reachedCount++
 			if reachedCount == 2 {
-				time.AfterFunc(activeGracePeriod, initialize)
+				time.AfterFunc(c.activeGracePeriod, initialize)
 			}
 		}
 	}

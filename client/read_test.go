@@ -80,7 +80,7 @@ func (n *fakeNetwork) newReadCertifier(version uint64) func(proof.ReplicaID, *ap
 	}
 }
 
-// extendGracePeriods makes a search wait for every ledger, however loaded the machine is.
+// extendGracePeriods makes the client wait for every ledger, however loaded the machine is.
 func (n *fakeNetwork) extendGracePeriods() {
 	n.client.activeGracePeriod, n.client.recordGracePeriod = hangTimeout, hangTimeout
 }

@@ -59,6 +59,7 @@ func TestOrderAtARetiredLedgerThatIsCutOffIsNotSaved(t *testing.T) {
 
 func TestTwoRetiredLedgersDoNotConfirmEachOther(t *testing.T) {
 	network := startFakeNetwork(t)
+	network.extendGracePeriods()
 	request := network.scriptReplies(t, destinationLedger, func(r reply) { r.certifyEvent(r.Ledger, r.settled) })
 	var keys api.KeysResult
 	for _, ledger := range []label.LedgerID{sourceLedger, destinationLedger} {
@@ -74,10 +75,6 @@ func TestTwoRetiredLedgersDoNotConfirmEachOther(t *testing.T) {
 		return nil
 	}
 	network.setScript(script)
-	start := time.Now()
 	outcome, err := network.client.Submit(newContext(t, hangTimeout), request)
-	if outcome.Status == Saved && time.Since(start) >= activeGracePeriod {
-		t.Skip("the third ledger has missed activeGracePeriod on a loaded machine")
-	}
 	requireOutcome(t, outcome, err, Pending, ErrLedgerRetired)
 }

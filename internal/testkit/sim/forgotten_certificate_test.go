@@ -32,6 +32,15 @@ func TestOldImagesWaitForAllLedgersAfterTheFirstAnswer(t *testing.T) {
 	})
 }
 
+// pruneThroughHeight issues receipts until each replica of ledger has pruned the block at height.
+func (s scenario) pruneThroughHeight(ledger label.LedgerID, height uint64) {
+	for slices.ContainsFunc(s.Replicas(ledger), func(node *Node) bool { first, _ := node.store.FirstHeight(); return first <= height }) {
+		s.expect(s.Height(ledger) < height+1000, "ledger %d has not pruned height %d", ledger, height)
+		s.Issue(ledger, 20)
+		s.RunFor(time.Second)
+	}
+}
+
 // runWithPrunedCertificate calls start once the source is stopped on old volumes, and the
 // destination has pruned its latest certificate of the source.
 func runWithPrunedCertificate(t *testing.T, copyVolumes func(*Node) volumes, start func(s scenario, nodes, receivers []*Node)) {
@@ -45,14 +54,9 @@ func runWithPrunedCertificate(t *testing.T, copyVolumes func(*Node) volumes, sta
 		s.moveReceipt(state, destination)
 		s.RunFor(5 * time.Second)
 		swapVolumes(nodes, copies)
-		receivers, height := s.Replicas(destination), s.Height(destination)
-		for slices.ContainsFunc(receivers, func(node *Node) bool { first, _ := node.store.FirstHeight(); return first <= height }) {
-			s.expect(s.Height(destination) < height+1000, "the destination has not pruned height %d", height)
-			s.Issue(destination, 20)
-			s.RunFor(time.Second)
-		}
+		s.pruneThroughHeight(destination, s.Height(destination))
 		s.RunFor(5 * time.Second)
-		start(s, nodes, receivers)
+		start(s, nodes, s.Replicas(destination))
 		s.expectNeverReady(nodes, 10*time.Second)
 		swapVolumes(nodes, copies)
 		ApplyToNodes(nodes, (*Node).Start)
@@ -159,11 +163,11 @@ func TestRevertedImagesGetAPrunedCertificateFromRestoredBackups(t *testing.T) {
 }
 
 // runWithAcknowledgement calls start once the destination is stopped on old volumes.
-// Its only delivery after them acknowledges the issuer's Confirm.
+// Its only delivery after them acknowledges the issuer's Confirm. Under RequireConfirmed it would also carry the Settle.
 func runWithAcknowledgement(t *testing.T, copyVolumes func(*Node) volumes, start func(s scenario, nodes []*Node)) {
 	for name, options := range map[string]Options{"from the log": DefaultOptions(1), "from the file": DefaultOptions(1).WithFrequentSnapshots()} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, options, func(s scenario) {
+			runScenario(t, options.withPolicies(fastPolicies), func(s scenario) {
 				state, nodes, images := s.issueToSource(), s.Replicas(destination), map[*Node]volumes{}
 				restoreChannel := s.DropPackets(func(p *Packet) bool {
 					return len(p.Frame) > 0 && p.Frame[0] == replica.FrameDelivery && p.From.ID.Ledger == issuer && p.To.ID.Ledger == destination

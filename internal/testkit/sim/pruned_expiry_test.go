@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +23,7 @@ func expectProvenExpiry(t *testing.T, afterPruning func(scenario)) {
 	options.Storage.RetentionBytes = 16 << 10
 	runScenario(t, options, func(s scenario) {
 		state := s.issueReceipt(source)
-		for slices.ContainsFunc(s.Replicas(source), func(node *Node) bool { first, _ := node.store.FirstHeight(); return first == 1 }) {
-			s.expect(s.Height(source) < 1000, "the source has pruned no block")
-			s.Issue(source, 20)
-			s.RunFor(time.Second)
-		}
+		s.pruneThroughHeight(source, 1)
 		afterPruning(s)
 		call := s.Await(s.SubmitTransfer(state, source, -2*time.Second))
 		s.expect(call.Event.Reason == message.ReasonExpired, "the outcome is %+v, expected an expiry", call.Event)
