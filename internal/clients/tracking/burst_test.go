@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -30,4 +31,19 @@ func TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart(t *testing.T) {
 	if load.lastShedAt > 2*time.Second {
 		t.Errorf("lastShedAt is %v, expected at most 2s", load.lastShedAt)
 	}
+}
+
+func checkBurstGoodput(t *testing.T, lifetime time.Duration) {
+	const seconds = 10
+	burst := &flow{limiter: NewLimiter(testQueueDelay), route: Route{Lifetime: lifetime}, rate: 3 * modelCapacity, end: seconds * time.Second}
+	bottleneck{latency: 900 * time.Millisecond}.runFlows(burst)
+	if minCount := modelCapacity * seconds * 8 / 10; len(burst.latencies) < minCount {
+		t.Errorf("lifetime %v: admitted count is %d, expected at least %d", lifetime, len(burst.latencies), minCount)
+	}
+}
+
+func TestBurstWithDefaultLifetimeKeepsGoodput(t *testing.T) { checkBurstGoodput(t, 30*time.Second) }
+
+func TestBurstWithShortLifetimeKeepsGoodput(t *testing.T) {
+	knownbug.ExpectFailure(t, "admitted count is", func(t *testing.T) { checkBurstGoodput(t, shortLifetime) })
 }
