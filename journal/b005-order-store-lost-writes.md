@@ -14,11 +14,11 @@ wrote, an invalid record counts as damage if it was written completely, or if a 
 The last record also counts as damaged if the trailer of a clean shutdown ends the file, or if its checksum fits after one bit, the length or the log
 number is corrected. A torn write passes for that by chance in under 1 of 10,000 cases. A power loss that leaves old data inside such a record, or a gap in the last sync of a store's first log, causes an unnecessary refusal. The way out of a damaged store is a backup; there is no repair.
 
-**What no check can find.** 9fe2ba7 records an acknowledgement nowhere but in the log, and a clean shutdown only in the log's last 11 bytes. So a directory whose
+**What no check of the directory can find.** 9fe2ba7 records an acknowledgement nowhere but in the log, and a clean shutdown only in the log's last 11 bytes. So a directory whose
 newest log was cut at an offset equals one that a power loss left when the log had that length. The same holds for a killed gateway's last record
 whose sectors became zeros. The ledgers never see a key. Refusing both would refuse every store whose last gateway crashed, although
 another must then take over. In a reused log file, any bytes can follow the last record, so a trailer inside it is not used as evidence.
-All this ends at the first start of a later release.
+All this ends at the first start of a later release. A [review](review-of-impossibility-arguments.md#second-review) named a check against the ledgers, which was not built.
 
 **Tests.** `TestTruncatedLogOfFirstReleaseUnbindsNoKey` is expected to fail. `TestEachFlippedBitInLastRecordOfFirstReleaseIsDetected`,
 `TestErasedLastRecordInClosedLogOfFirstReleaseIsDetected`, `TestEachTornWriteOfFirstReleaseIsAccepted`, `TestLogOfFirstReleaseThatEndsNearBlockBoundary`,

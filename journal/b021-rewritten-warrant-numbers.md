@@ -6,7 +6,7 @@ import. Trade files checked only `id`, and the date pattern knew only English mo
 One function now checks `id` and `warrant` for both readers. It knows numeric dates, times, and the month names of the common European
 locales. Cost: numbers that really look like dates need `--literal-numbers` or `?literal_numbers=true`.
 
-A rewrite that leaves an ordinary number cannot be seen in the file: an `id` that lost its leading zeros, or digits after the 15th that
-became zeros.
+Two rewrites leave an ordinary number, and have later fixes: an `id` that [lost its leading zeros](new-trade-id-leading-zeros.md), and
+[digits after the 15th](new-shortened-warrant-numbers.md) that became zeros.
 
 Tests: `TestDateFormatsOfWarrantNumbersAreRefused`, `TestAmbiguousRowsRejectTheFile`.

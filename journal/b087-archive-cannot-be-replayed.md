@@ -19,3 +19,4 @@ A replay writes no snapshot at a compact block, because peers could not verify i
 **Cost:** About 16 bytes per delivery before compression, and a hash of each compact block that is sent to a peer. Neither was measured.
 
 **Test:** `TestArchiveReplacesLostSnapshots`, `TestExpandedBlockHasOriginalSizeAndContents`, and "hidden outlines" in `TestOneReplicaCannotForgeHistory`.
+`TestPrunedLedgerRecoversFromLostSnapshots` is expected to fail.

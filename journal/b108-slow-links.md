@@ -12,3 +12,4 @@ Counting only its own lock was not enough: two replicas without the lock ended e
 **Cost.** After such a period, a leader that is silent but connected can keep one view for up to 256 s. Links that need longer for the block, or over 5 s for one input, still stop the ledger until they recover.
 
 **Tests.** `TestLockedBlockCommitsOnLinksSlowerThanMaxViewTimeout`, `TestBlockLockedByTwoReplicasCommitsOnSlowLinks`.
+`TestInputCommitsOnLinksThatNeedOverFiveSecondsForIt` is expected to fail.

@@ -10,4 +10,11 @@
 
 They pass after those repairs. CI still runs only the simulator's planted bugs, so the others must be run again on a release's final code.
 
-**Still open.** The planted bug `prepared_settle_overflows` survives its 300 seeds. They draw the lie `partial_exports` about 50 times, but no second `Export` of it finds the first one's record. The cause is not known.
+## `prepared_settle_overflows` survived
+
+**Cause.** Under rules version 3, labels [mark a local order's `Export` as a copy](new-fast-sale-undone-by-retirement.md), which issuers only archive. The test kit gave every forgery labels.
+So issuers ignored the split that starts the lie `partial_exports`, and parked the rest. They also ignored every other forged local `Export` of the seeds and the ledger's random schedules.
+
+**Fix.** `ForgeLocalExport` omits the labels. The random schedules keep them on half. No draw has changed, and all 12 planted bugs of `TestDishonestPlantedBugs` are caught, this one at seed 50.
+
+**Test.** `TestPartialExportsApplyPastThePreparedSettleLimit` runs in CI, and fails without the fix.

@@ -141,3 +141,16 @@ Four were weaker, and are restored. Nobody else has reviewed the restorations, w
 | Six more lies in the catalog | Each old lie is drawn 27% less often. | All ten dishonest planted bugs are still caught in their 300 seeds (run). Two were caught only past the 30 seeds of CI. |
 
 `TestFaultScenarios/key_proof`, `TestVersionGaps` and `TestSearchWhileAnEarlierControllerIsDown` are stricter. The other changes add cases or follow new signatures and flags.
+
+## Six later changes
+
+A model that wrote none of them checked these. Nobody else has reviewed its three repairs.
+
+| Test | Verdict | Evidence or repair |
+|---|---|---|
+| Promisecheck accepts a refused proof of the dishonest ledger | Weaker, and correct: the old rule rejected the documented refusal. | An honest ledger's refused proof and any exported proof that does not verify still fail. Without `IsMalformed`, its test fails (run). |
+| 60 dishonest seeds instead of 30 | Stricter | They catch 11 of the 12 planted bugs. `challenge_never_overdue` needs seed 104, but `TestUnansweredChallenge` catches it in CI (runs). |
+| The expected output of `return_is_no_arrival` | **Weaker.** No planted bug reached the check for overdue challenges of honest ledgers. | Seed 9 still does, but earlier seeds ended the run. It now continues, and expects the old output (run). |
+| `TestAdoptionIsStoppedByACertificateThatOnlyAcknowledged` | **It passed without its fix,** unless `-swap-policy` was set. | Under `require_confirmed`, the later block also delivers the `Settle`. It and its twin for images now use fast ledgers, and all four cases fail without the fix (run). |
+| `TestTwoRetiredLedgersDoNotConfirmEachOther` | **It skipped** any `SAVED` after 300 ms. | It extends the client's grace periods instead, and fails 10 of 10 runs without the fix. |
+| The grace periods of `TestFindReceipts` | As strict | It fails if the search does not wait. `TestSearchWaitsForSlowLedger` keeps the real period, and fails with one of 100 ms (runs). |

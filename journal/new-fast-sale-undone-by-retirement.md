@@ -69,3 +69,4 @@ without the source's certificate, a destination could present a signed order tha
 
 If source and destination are both destroyed while the issuer is down, the remaining ledgers are identical whether the sale happened or not. `SAVED` would have to wait for a third ledger. That is either the issuer,
 which a `fast` order must not wait for, or a ledger outside the label, which no order may depend on. Only the holder's proof can keep such a sale. `TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers` is expected to fail.
+A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument.

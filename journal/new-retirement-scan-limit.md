@@ -4,7 +4,7 @@
 
 **Cause.** Each relayed `Export` released parked statements and took another scan, and the limit counted all scans.
 
-**Fix.** The limit counts only successive scans that find nothing new. Each round trip still costs a scan. A dry run does not see those parked statements,
-so it still lists a receipt that has left unconfirmed.
+**Fix.** The limit counts only successive scans that find nothing new. Each round trip still costs a scan. A dry run did not see those parked statements,
+which is [fixed](new-dry-run-lists-departed-receipt.md) too.
 
-**Tests.** `TestRetirementFollowsManyUnconfirmedRoundTrips`. `TestRetirementEstimateOmitsAReceiptThatHasLeft` is expected to fail.
+**Tests.** `TestRetirementFollowsManyUnconfirmedRoundTrips`.

@@ -54,3 +54,30 @@ it before its first export. A liar can declare it, but buyers can then see that.
 
 The review also listed nine suspected bugs. Eight were real, and have their own entries. The other was that a replica's own stall adds 1.9 s to the bound on
 censorship; `TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds` shows that it does not.
+
+## Second review
+
+A model that wrote neither argument checked two later ones, by reading unless a test is named. None of the fixes below was built for this review.
+
+### B5, a truncated log of `9fe2ba7`: refuted in part
+
+The argument stands for every check of the directory. That release syncs nothing but the log before it acknowledges a write. File times and preallocated blocks
+do not survive a copy, so they are no evidence. The lost key itself cannot be recovered, because no order contains it.
+
+But the two runs differ at the ledgers. The gateway sends an order only after the sync. After a power loss the torn record's order was never sent, and after a truncation it can be saved.
+
+**Fix.** At the first start on a log without the trailer of a clean shutdown, read the feeds of the profile's keys from the last intact record on. Treat the store as damaged if
+they have an order that one of those keys signed, and that neither the store nor `proofs/` has. Until all ledgers have answered and the longest lifetime has passed, refuse unknown keys.
+**Cost.** Up to an hour without new keys after such an upgrade, and a false refusal if an SDK program shares a key. That is availability, so it does not make a fix impossible.
+
+That check misses a pruned feed, and a truncation that `9fe2ba7` has itself reopened.
+
+### A fast sale whose two ends are retired: refuted in part
+
+The argument stands if all disks of both ledgers are destroyed, and if a `fast` sale must be `SAVED` while its issuer is down. Sending the proof to a third ledger without waiting only shortens
+the window. The holder's proof does keep the sale (`TestClaimKeepsAFastSaleBetweenTwoRetiredLedgers`, run). Neither condition is necessary:
+
+- **Retired is not destroyed.** The command searches only the remaining archives. One surviving replica or backup of the destination has the source's certified `Export` and its own certified
+  settlement, which verify without trusting it. The command could turn those into claims. That does not help against a destination that withholds them.
+- **The issuer is in the label.** So reporting `PENDING` until it has the sale delays no receipt that is independent of it, and closes the case. Sales inside a ledger already do that.
+  The price is the manual's promise that a fast destination saves while the issuer is down. The loss is thus a choice between two promises, not an impossibility.

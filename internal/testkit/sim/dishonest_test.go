@@ -37,8 +37,10 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			Old: "open.replyCount++", New: "",
 		},
 		{
-			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: `honest ledger \d+ has a gap without an arrival`,
+			Name: "return_is_no_arrival", File: "../../common/challenge/gap.go", ExpectedOutput: "overdue challenges of honest ledgers",
 			Old: "statement.OrderID == g.FirstOrder", New: "false",
+			// Earlier seeds fail another check, so the run must continue after them.
+			TestArguments: []string{".", "-run", "TestDishonestSeeds", "-max-failures", "60"},
 		},
 		{
 			Name: "prepared_settle_overflows", File: "../../replica/ledger/prepared_settle.go", ExpectedOutput: "record is too large",
@@ -56,7 +58,9 @@ func TestDishonestPlantedBugs(t *testing.T) {
 		{Name: "evidence_without_inclusion", File: evidenceFile, Old: "VerifyInclusion(); err != nil", New: "VerifyInclusion(); false", ExpectedOutput: framed},
 	}
 	for index := range bugs {
-		bugs[index].TestArguments = []string{".", "-run", "TestDishonestSeeds", "-dishonest-seeds", "300"}
+		if bugs[index].TestArguments == nil {
+			bugs[index].TestArguments = []string{".", "-run", "TestDishonestSeeds", "-dishonest-seeds", "300"}
+		}
 	}
 	planted.Run(t, bugs)
 }
