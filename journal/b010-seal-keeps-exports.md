@@ -9,7 +9,7 @@ because pins end at a size limit. For an export of earlier rules the pin stays. 
 orders. It refuses to seal while a ledger on rules version 2 has a pruned archive.
 
 The new simulator run found a related gap: when an order *from* the retired ledger was refused or undecided and every archive had pruned it, no proof had its
-preimage. An order file is now accepted as a claim. Without one, that metal stays stranded, with the warning about pruning.
+preimage. An order file is now accepted as a claim. Under rules version 3 [the issuer keeps that preimage](new-pruned-preimages.md).
 
 **Sources on rules version 2** delete the state at the seal, and their execution cannot change. But the command decides when the first seal happens. It sealed without a complete copy in
 three cases: with `--force`; while the source was down, which then got the seal from another ledger; and if an order was exported after the copy. Now it needs every remaining ledger's answer. At such a

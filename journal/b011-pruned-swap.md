@@ -10,4 +10,8 @@ have pruned the decision, the order's inputs are held until a claim or `--undeci
 
 **Cost.** In a network that prunes, a refused order or an interrupted run can also lead to that hold: 5 of 25 simulator seeds with a destroyed ledger did.
 
+**What remains.** Since [B84](b084-sale-without-claim.md) such a swap is `PENDING`, so its client has no proof. The order file replaces it while an output is registered.
+If that output is spent too and every archive has pruned it, no remaining ledger can tell the settlement from a refusal. The order stays held, and `--undecided return` half-applies it.
+Only a permanent record of every order at its issuers would prevent that, which `retention_size` excludes. `TestReturnOfAHeldSwapDoesNotHalfApplyIt` is expected to fail.
+
 **Tests.** `TestRetirementCompletesASwapThatAnIssuerHasPruned`, `TestRetirementSettlesAnOrderWhoseOutputIsProven`. `TestHonestRetirementSeeds` retires with pruning and after refusals, and checks each owner's metal.

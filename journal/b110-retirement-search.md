@@ -16,4 +16,4 @@ of a ledger on rules version 2, keep no checkpoint. Starting from the tombstones
 each lookup decodes a frame. A fix needs a per-issuer index from each unconsumed digest to its block, and a migration of existing registries. It was not built.
 
 **Tests.** `TestRetirementKeepsALongSearchThroughAnOutage`, `TestRetirementContinuesAnInterruptedSearch`, `TestRetirementIgnoresADamagedCheckpoint`. One run of 300 random
-schedules, with a checkpoint after every page and interruptions at any call, passed with 3,268 restored checkpoints. `TestRetirementSearchDoesNotGrowWithUnrelatedHistory` is expected to fail.
+schedules, with a checkpoint after every page and interruptions at any call, passed with 3,268 restored checkpoints. `TestRetirementSearchDoesNotGrowWithUnrelatedHistory` and `TestRelayDoesNotRestartTheSearch` are expected to fail.

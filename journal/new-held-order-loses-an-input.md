@@ -10,9 +10,10 @@
 Review found three more cases: an ID that only one of its issuers knows, an item that no archive has, and an input that comes from a sale which the same run returns.
 
 **Fix.** Nothing shows which orders an issuer has missed. So if any input of a held order lacks its transit digest at any remaining issuer, the run reclaims and returns nothing (`decideUndecidedOrders`).
+The exception is a wholly known `confirmed` order without a retired source, which cannot settle before every issuer has its inputs.
 
 That also keeps the output which shows that a pruning issuer has applied a swap ([B11](b011-pruned-swap.md)). Once it was reclaimed, the order file no longer completed the swap, and a `PENDING` swap has no proof.
 
 **Cost.** One such order delays all stranded receipts until its claim or `--undecided return`. In a network that prunes, that includes runs without `--undecided hold`, which already exited with 1.
 
-**Tests.** `TestRetirementHoldsEveryInputOfAHeldOrder`, and the three tests after it.
+**Tests.** `TestRetirementHoldsEveryInputOfAHeldOrder`, and the four tests after it.

@@ -15,7 +15,7 @@ round trip (`state_report.go`). The issuer keeps those whose digests it has regi
 transfer's statement during execution. With the other new records, `BenchmarkWorkload/standard` rose from 12.3 to 17.9 µs of execution per transfer (two runs each, on a loaded machine). The peak was not timed.
 
 **What remains.** No report comes from a ledger that is destroyed before it has upgraded, or that withholds it. A report can also miss the output of an order that was open at the issuer's upgrade.
-If every archive has pruned such a state, only the holder's proof has it. `TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim` is expected to fail.
+If every archive has pruned such a state, only the holder's proof has it. No fix is possible then: the issuer has a hash, and no ledger knows the owner or the quantity. `TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim` is expected to fail.
 
 **Tests.** `TestRetirementReturnsAPrunedSaleWithoutAClaim`, `TestRetirementCompletesARefusalThatEveryArchiveHasPruned`, `TestIssuerListsEachPreimageOfManyPages`,
 `TestRetirementAfterPruningInRandomSchedules`, `TestIssuerLearnsEarlierPreimagesAfterAnUpgrade`. Each honest random schedule ends by comparing the records with the live receipts.

@@ -152,9 +152,7 @@ func (p *planner) decideUndecidedOrders() {
 		for _, preimage := range order.preimages {
 			p.heldPreimages[preimage] = true
 		}
-		// A claim applies only as a whole. An issuer that lacks an input's Export can also lack any
-		// sales, splits and merges before it, so the input can descend from any stranded digest.
-		p.report.HoldsAll = p.report.HoldsAll || !order.isWhollyInTransit(p.remaining)
+		p.report.HoldsAll = p.report.HoldsAll || p.mayNeedOtherDigests(order)
 	}
 	if p.report.HoldsAll {
 		p.report.HeldOrders = append(p.report.HeldOrders, otherOrders...)
@@ -162,6 +160,25 @@ func (p *planner) decideUndecidedOrders() {
 	} else {
 		p.report.ReturnedOrders = append(p.report.ReturnedOrders, otherOrders...)
 	}
+}
+
+// mayNeedOtherDigests reports whether a later claim of order can depend on more than its transit digests. An issuer
+// that lacks an input's Export can also lack any sales, splits and merges before it, so any digest can be its origin.
+func (p *planner) mayNeedOtherDigests(order *undecidedOrder) bool {
+	if order.isWhollyInTransit(p.remaining) {
+		return false
+	}
+	// A confirmed order settles only once the issuers have the Exports of other ledgers. With
+	// the states of all its inputs, the run has also looked for each output that would prove it.
+	for _, item := range order.items {
+		for _, input := range item.Inputs {
+			if _, isKnown := p.states[input.Digest]; !isKnown || p.retired.Contains(input.Source) {
+				return true
+			}
+		}
+	}
+	summary := order.preimages[0].Order
+	return summary.Header.Mode != receipt.ModeConfirmed || len(order.items) < summary.ItemCount
 }
 
 func (p *planner) holdAllDigests() {

@@ -105,3 +105,19 @@ func TestRetirementCompletesAHeldSwapWithItsOrderFile(t *testing.T) {
 	c.requireOwner(ledgerA, bob)
 	c.requireOwner(ledgerB, alice)
 }
+
+// newSwapWithoutRecord returns a case in which issuer A has applied a swap, and no ledger has a record or an output of it.
+func newSwapWithoutRecord(t *testing.T) *retirementCase {
+	c, swap := newSwapKnownToIssuerA(t)
+	c.transferReceipt(new(c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).State), ledgerF, bob)
+	c.pruneArchives(ledgerA)
+	c.suppliedOrders = []retirement.SuppliedOrder{{Request: swap.Request, InputStates: swap.InputStates}}
+	return c
+}
+
+func TestHeldConfirmedOrderFromRemainingSourcesHoldsOnlyItsInputs(t *testing.T) {
+	report, err := newSwapWithoutRecord(t).retireLedgers(label.NewSet(ledgerF))
+	if err != nil || len(report.HeldOrders) != 1 || report.ReclaimedCount != 1 {
+		t.Errorf("report is %+v and error is %v, expected one held order and one reclaimed receipt", report, err)
+	}
+}

@@ -3,10 +3,12 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 func TestRetirementReturnsAPrunedSaleOfEarlierRulesWithoutAClaim(t *testing.T) {
@@ -99,5 +101,36 @@ func TestRetirementKeepsASaleThatOnlyItsDestinationHasCertified(t *testing.T) {
 		c.transferReceipt(&c.ofAlice, ledgerF, bob)
 		c.retireF()
 		c.requireOwner(ledgerA, c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).State.Owner)
+	})
+}
+
+func TestReturnOfAHeldSwapDoesNotHalfApplyIt(t *testing.T) {
+	knownbug.ExpectFailure(t, "the metal of issuer 1 has owner 02", func(t *testing.T) {
+		c := newSwapWithoutRecord(t)
+		c.undecided = retirement.UndecidedReturn
+		c.retireF()
+		c.requireOwner(ledgerA, bob)
+		c.requireOwner(ledgerB, alice)
+	})
+}
+
+func TestRelayDoesNotRestartTheSearch(t *testing.T) {
+	knownbug.ExpectFailure(t, "calls after the relay", func(t *testing.T) {
+		c, callCounts := newSaleFromF(t), []int{0}
+		for range 2000 {
+			c.executeBlock(ledgerA, nil, nil)
+		}
+		c.beforeCall = func(kind message.RequestKind) error {
+			callCounts[len(callCounts)-1]++
+			if kind == message.RequestAuthorityRelay {
+				callCounts = append(callCounts, 0)
+			}
+			return nil
+		}
+		_, err := c.retireLedgers(label.NewSet(ledgerF))
+		c.requireNoError(err)
+		if callCounts[1] > callCounts[0]/2 {
+			t.Errorf("the run makes %d calls after the relay, and %d before it", callCounts[1], callCounts[0])
+		}
 	})
 }
