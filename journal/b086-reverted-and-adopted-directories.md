@@ -18,7 +18,7 @@ is down, a ledger resumes 5 s later after a long outage or a clock step. A ledge
 ## What remains
 
 Two or more images are reverted with their marks, all four replicas are recreated, or four old copies without marks are adopted with too low a height,
-and no party that answers in time has a later certificate. `TestRevertedMachineImagesDoNotSign` and `TestAdoptionOfOldCopiesUndoesNoIssuance` are expected to fail.
+and no party that answers in time has a later certificate. `TestRevertedMachineImagesDoNotSign`, `TestFourRecreatedReplicasStartNoSecondChain` and `TestAdoptionOfOldCopiesUndoesNoIssuance` are expected to fail.
 
 **Failed attempt.** A starting replica waited for every other ledger without a timeout. The reverted replicas of that test then signed nothing, but 17 existing simulator tests failed. In `TestSeeds`,
 one lying replica of another ledger kept honest replicas from signing by ignoring their polls. In `TestRetirementSeeds` and `TestChannelFaults`, a ledger that

@@ -5,13 +5,25 @@ import (
 	"os"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/server"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
 func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
 	t.Parallel()
+	requireNoSecondChain(t, proof.QuorumSize, 5*time.Second)
+}
+
+func TestFourRecreatedReplicasStartNoSecondChain(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "exit code is 0, expected 4", func(t *testing.T) { requireNoSecondChain(t, proof.ReplicaCount, waitTimeout) })
+}
+
+// requireNoSecondChain requires a repeated issuance to stay PENDING for timeout after recreatedCount replicas get --new-ledger again.
+func requireNoSecondChain(t *testing.T, recreatedCount int, timeout time.Duration) {
 	o := newOperator(t, "Alpha", findFreeAddresses(t, proof.ReplicaCount))
 	startOperatorNetwork(newProfile(t), o)
 	o.runCommand("key", "create", "alice")
@@ -20,7 +32,7 @@ func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
 	for _, stop := range o.stopReplica {
 		stop()
 	}
-	for index := range proof.QuorumSize {
+	for index := range recreatedCount {
 		configPath := o.joinReplicaPath(index, "replica.toml")
 		config, err := server.LoadConfig(configPath)
 		requireNoError(t, err)
@@ -28,7 +40,7 @@ func TestThreeRecreatedReplicasStartNoSecondChain(t *testing.T) {
 		o.createReplica(index, "--new-ledger")
 		o.startReplica(index)
 	}
-	requireContains(t, o.requireExitCode(4, append(issue, "--timeout", "5s")...).stdout, "PENDING")
+	requireContains(t, o.requireExitCode(4, append(issue, "--timeout", timeout.String())...).stdout, "PENDING")
 }
 
 func TestFirstStartWithOneLostReplica(t *testing.T) {
