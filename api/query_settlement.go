@@ -1,6 +1,9 @@
 package api
 
-import "github.com/tevora-clearing/tessera/receipt"
+import (
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
 
 // QuerySettlement takes a SettlementQuery and returns a SettlementResult as JSON, to any client. It tells whether an
 // issuer has applied an order's Settle, also if the outputs have been spent since.
@@ -33,15 +36,25 @@ const QueryUnconfirmed = "unconfirmed-outputs"
 
 // UnconfirmedQuery is the body of QueryUnconfirmed.
 type UnconfirmedQuery struct {
-	// Outputs has at most MaxUnconfirmedOutputs elements.
+	// Outputs has at most MaxConfirmationLookups elements.
 	Outputs []SettledOutput `json:"outputs"`
 }
 
-// MaxUnconfirmedOutputs keeps an UnconfirmedQuery within the size limit of a query.
-const MaxUnconfirmedOutputs = 256
+// MaxConfirmationLookups keeps an UnconfirmedQuery or ConfirmedInputsQuery within the size limit of a query.
+const MaxConfirmationLookups = 256
 
 // SettledOutput is an output's ID and the transit digest of the input that has produced it.
 type SettledOutput struct {
 	ID      receipt.ID     `json:"id"`
 	Transit receipt.Digest `json:"transit"`
+}
+
+// QueryConfirmedInputs takes a ConfirmedInputsQuery and returns a bool as JSON, to any client. It is true if a source's
+// tombstones show that each input was confirmed when it left. Tombstones from before rules version 3 do not.
+const QueryConfirmedInputs = "confirmed-inputs"
+
+// ConfirmedInputsQuery is the body of QueryConfirmedInputs.
+type ConfirmedInputsQuery struct {
+	// Inputs has at most MaxConfirmationLookups elements.
+	Inputs []message.ReceiptVersion `json:"inputs"`
 }

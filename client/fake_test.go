@@ -193,7 +193,7 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		case s.queryIssuer == nil && query.Kind == api.QueryRegistrations:
 			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: slices.Repeat([]byte{1}, len(query.Body)/len(receipt.Digest{}))})
 			continue
-		case s.queryIssuer != nil && slices.Contains([]string{api.QueryRegistrations, api.QueryRegistration, api.QuerySettlement, api.QueryUnconfirmed}, query.Kind):
+		case s.queryIssuer != nil && slices.Contains([]string{api.QueryRegistrations, api.QueryRegistration, api.QuerySettlement, api.QueryUnconfirmed, api.QueryConfirmedInputs}, query.Kind):
 			if body := s.queryIssuer(replica, query); body != nil {
 				response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: body})
 			} else {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -123,6 +124,8 @@ type undeliveredSale struct {
 	reporting  tracking.ReplicaSet
 	// acceptsSources means that the sources can replace the issuers.
 	acceptsSources bool
+	// mayHaveUnconfirmedInput means that a source has failed to show that the route's earlier ledgers are irrelevant.
+	mayHaveUnconfirmedInput atomic.Bool
 
 	// The checks that have been started run until cancelChecks is called.
 	checkedIssuers    label.Set
@@ -130,7 +133,7 @@ type undeliveredSale struct {
 	isCheckingSources bool
 	checkContext      context.Context
 	cancelChecks      context.CancelFunc
-	// informedIssuers and informedSources are the results of the checks, and the only fields that they write.
+	// informedIssuers and informedSources are the results of the checks.
 	informedIssuers, informedSources label.Set
 	informedMutex                    sync.Mutex
 	// awaitedSources may lack the sale.
@@ -145,7 +148,7 @@ func (s *undeliveredSale) removeInformedLedgers(reports *channelReports, downLed
 	result.awaitedIssuers, s.awaitedSources = result.awaitedIssuers.Subtract(s.informedIssuers), result.route.sources.Subtract(s.informedSources)
 	s.informedMutex.Unlock()
 	for source := range s.awaitedSources.Intersect(downLedgers).All() {
-		if s.isDelivered(reports, source) {
+		if result.route.earlierLedgers.IsEmpty() && s.isDelivered(reports, source) {
 			s.awaitedSources.Remove(source)
 		}
 	}
@@ -183,13 +186,13 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 		}
 	}
 	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
-	s.acceptsSources = route.hasUnconfirmedOutput && route.earlierLedgers.IsEmpty() && !result.operation.isConfirmedMode && !route.sources.Contains(header.Ledger) &&
+	s.acceptsSources = route.hasUnconfirmedOutput && !result.operation.isConfirmedMode && !route.sources.Contains(header.Ledger) &&
 		(lacksPositions || (s.reporting & selectReplicas(func(index uint8) bool { return !destination[index].result.RequireConfirmed })).HasHonestReplica())
 	if s.acceptsSources && !s.isCheckingSources && (result.awaitedIssuers.Intersects(downLedgers) || time.Since(clockOrigin)-s.startedAt > maxHoldDuration) {
 		s.isCheckingSources = true
 		inputs := result.outcome.Event().Inputs
 		for source := range route.sources.All() {
-			go s.runCheck(&s.informedSources, source, func(ctx context.Context) bool { return c.waitForSource(ctx, source, header.Ledger, inputs) })
+			go s.runCheck(&s.informedSources, source, func(ctx context.Context) bool { return s.waitForSource(ctx, c, source, header.Ledger, inputs) })
 		}
 	}
 }
@@ -244,7 +247,7 @@ func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 	if result.route.earlierLedgers.Intersects(downLedgers) && time.Since(clockOrigin)-s.startedAt > maxHoldDuration {
 		return true
 	}
-	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || s.awaitedSources.Intersects(downLedgers))
+	return result.awaitedIssuers.Intersects(downLedgers) && (!s.acceptsSources || s.mayHaveUnconfirmedInput.Load() || s.awaitedSources.Intersects(downLedgers))
 }
 
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.

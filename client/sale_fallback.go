@@ -63,7 +63,7 @@ func (f *fallbackCheck) hasConfirmation(ctx context.Context, inputs []saleInput)
 			}
 		}
 	}
-	for chunk := range slices.Chunk(outputs, api.MaxUnconfirmedOutputs) {
+	for chunk := range slices.Chunk(outputs, api.MaxConfirmationLookups) {
 		query := encodeQuery(api.UnconfirmedQuery{Outputs: chunk})
 		pendingIssuers, err := queryMatchingJSON[label.Set](ctx, f.issuer.client, f.destination.ledger, api.QueryUnconfirmed, query)
 		if err != nil || pendingIssuers.Contains(f.issuer.ledger) {

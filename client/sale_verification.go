@@ -151,10 +151,39 @@ func (k *issuerCheck) querySettlement(ctx context.Context, inputs []saleInput) (
 }
 
 // waitForSource reports false if ctx ends before source has replaced its inputs by tombstones that name destination.
-func (c *Client) waitForSource(ctx context.Context, source, destination label.LedgerID, inputs []message.SettledInput) bool {
+// With earlier ledgers, the inputs must also have been confirmed, so that their issuers have those ledgers' statements.
+func (s *undeliveredSale) waitForSource(ctx context.Context, c *Client, source, destination label.LedgerID, inputs []message.SettledInput) bool {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(input message.SettledInput) bool { return input.Source != source })
-	hasTombstones := func(ctx context.Context) bool { return c.hasTombstones(ctx, destination, inputs) }
-	return c.checkLedger(source) == nil && pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runCheck(ctx, hasTombstones) })
+	wereConfirmed := true
+	hasAnswer := func(ctx context.Context) bool {
+		if !c.hasTombstones(ctx, destination, inputs) {
+			return false
+		}
+		var err error
+		if !s.result.route.earlierLedgers.IsEmpty() {
+			wereConfirmed, err = c.queryConfirmedInputs(ctx, inputs)
+		}
+		if !wereConfirmed {
+			s.mayHaveUnconfirmedInput.Store(true)
+		}
+		return err == nil || errors.Is(err, ErrInvalidRequest)
+	}
+	return c.checkLedger(source) == nil && pollUntil(ctx, func(time.Duration) bool { return c.getSession(source).runCheck(ctx, hasAnswer) }) && wereConfirmed
+}
+
+// queryConfirmedInputs takes the inputs of one source.
+func (c *Client) queryConfirmedInputs(ctx context.Context, inputs []message.SettledInput) (bool, error) {
+	for chunk := range slices.Chunk(inputs, api.MaxConfirmationLookups) {
+		var query api.ConfirmedInputsQuery
+		for index := range chunk {
+			query.Inputs = append(query.Inputs, chunk[index].ReceiptVersion)
+		}
+		wereConfirmed, err := queryMatchingJSON[bool](ctx, c, inputs[0].Source, api.QueryConfirmedInputs, encodeQuery(query))
+		if !wereConfirmed {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // hasTombstones takes the inputs of one source.

@@ -35,6 +35,7 @@ type saleScenario struct {
 	isEarlierLedgerFaulty  bool
 	isEarlierLedgerRetired bool
 	isIssuerSource         bool
+	wasInputConfirmed      bool
 	// awaitsConfirm means that the destination lacks the issuer's Confirm.
 	awaitsConfirm bool
 	// failingQuery is a kind of query that every replica answers with an error.
@@ -57,6 +58,8 @@ func (s *saleScenario) answerIssuerQuery(replica proof.ReplicaID, query *api.Que
 		return encodeQuery(label.NewSet(sourceLedger))
 	case query.Kind == api.QueryUnconfirmed:
 		return encodeQuery(label.Set{})
+	case query.Kind == api.QueryConfirmedInputs:
+		return encodeQuery(s.wasInputConfirmed || isLiar)
 	case query.Kind == api.QueryRegistration:
 		return encodeQuery(s.isRegistered || isLiar)
 	case s.isIssuerOld || isLiar && query.Kind == api.QuerySettlement:
@@ -178,16 +181,18 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 func TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer(t *testing.T) {
 	issuer, issuerAndSource := []label.LedgerID{sourceLedger}, []label.LedgerID{sourceLedger, thirdLedger}
 	for name, scenario := range map[string]saleScenario{
-		"issuer down":                     {silentLedgers: issuer, expected: Saved},
-		"issuer down, earlier ledger":     {silentLedgers: issuer, hasEarlierLedger: true, expected: Saved},
-		"issuer down, old destination":    {silentLedgers: issuer, oldDestinationCount: 4, expected: Saved},
-		"issuer down, unacknowledged":     {silentLedgers: issuer, isUnacknowledged: true},
-		"old network":                     {oldDestinationCount: 4, isIssuerOld: true, expected: Saved},
-		"pruned, earlier ledger":          {settlement: api.SettlementResult{IsPruned: true}, hasEarlierLedger: true, expected: Saved},
-		"fast, source down":               {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, expected: Saved},
-		"fast, both down, unacknowledged": {isFast: true, silentLedgers: issuerAndSource, isUnacknowledged: true},
-		"fast, moved back":                {isFast: true, isUnacknowledged: true, sourceVersion: 2, expected: Saved},
-		"fast, returned":                  {isFast: true, sourceVersion: 1},
+		"issuer down":                       {silentLedgers: issuer, expected: Saved},
+		"issuer down, earlier ledger":       {silentLedgers: issuer, hasEarlierLedger: true, expected: Saved},
+		"issuer down, old destination":      {silentLedgers: issuer, oldDestinationCount: 4, expected: Saved},
+		"issuer down, unacknowledged":       {silentLedgers: issuer, isUnacknowledged: true},
+		"old network":                       {oldDestinationCount: 4, isIssuerOld: true, expected: Saved},
+		"pruned, earlier ledger":            {settlement: api.SettlementResult{IsPruned: true}, hasEarlierLedger: true, expected: Saved},
+		"fast, source down":                 {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, expected: Saved},
+		"fast, both down, unacknowledged":   {isFast: true, silentLedgers: issuerAndSource, isUnacknowledged: true},
+		"fast, confirmed input":             {isFast: true, isUnacknowledged: true, hasTombstone: true, hasEarlierLedger: true, wasInputConfirmed: true, expected: Saved},
+		"fast, source down, earlier ledger": {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, hasEarlierLedger: true},
+		"fast, moved back":                  {isFast: true, isUnacknowledged: true, sourceVersion: 2, expected: Saved},
+		"fast, returned":                    {isFast: true, sourceVersion: 1},
 	} {
 		t.Run(name, scenario.runTest)
 	}

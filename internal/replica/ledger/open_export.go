@@ -65,6 +65,7 @@ func (l *Ledger) openExport(orderID *receipt.OrderID, destination label.LedgerID
 		if items[input.outgoing.position.Item].Type == receipt.Transfer {
 			replacement.status = message.StatusMoved
 		}
+		replacement.wasConfirmed = l.rulesVersion >= rulesVersion3 && input.isConfirmed()
 		key := input.computeKey()
 		value = l.appendTombstone(append(value, key[:]...), key, replacement)
 		if !input.isConfirmed() {

@@ -12,8 +12,9 @@ import (
 // A tombstone is a status and a destination, then a variant and a version of 4 bytes
 // each. Without flagTombstoneHasVariant, the version has all 8 bytes.
 const (
-	tombstoneSize           = 10
-	flagTombstoneHasVariant = 0x80
+	tombstoneSize             = 10
+	flagTombstoneHasVariant   = 0x80
+	flagTombstoneWasConfirmed = 0x40
 	// largeVersion means that the version is in largeVersions. Only a forgery reaches it.
 	largeVersion = math.MaxUint32
 )
@@ -25,17 +26,23 @@ type tombstone struct {
 	// variant is 0 for a record from before rulesVersion2. Its version then applies to every variant.
 	variant receipt.Variant
 	version uint64
+	// wasConfirmed means that the record was confirmed when it was exported. It is false before rulesVersion3.
+	wasConfirmed bool
 }
 
 // appendTombstone appends the encoding of the tombstone for key, and stores a large version.
 func (l *Ledger) appendTombstone(buffer []byte, key receipt.ID, t tombstone) []byte {
+	flags := byte(t.status)
+	if t.wasConfirmed {
+		flags |= flagTombstoneWasConfirmed
+	}
 	if t.variant == 0 {
-		return binary.BigEndian.AppendUint64(append(buffer, byte(t.status), byte(t.movedTo)), t.version)
+		return binary.BigEndian.AppendUint64(append(buffer, flags, byte(t.movedTo)), t.version)
 	}
 	if t.version >= largeVersion {
 		l.largeVersions.Put(key[:], binary.BigEndian.AppendUint64(nil, t.version))
 	}
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(t.status)|flagTombstoneHasVariant, byte(t.movedTo)), uint32(t.variant))
+	buffer = binary.BigEndian.AppendUint32(append(buffer, flags|flagTombstoneHasVariant, byte(t.movedTo)), uint32(t.variant))
 	return binary.BigEndian.AppendUint32(buffer, uint32(min(t.version, largeVersion)))
 }
 
@@ -45,7 +52,8 @@ func (l *Ledger) getTombstone(key receipt.ID) tombstone {
 	if !found {
 		return tombstone{}
 	}
-	t := tombstone{status: message.Status(value[0] &^ flagTombstoneHasVariant), movedTo: label.LedgerID(value[1])}
+	t := tombstone{status: message.Status(value[0] &^ (flagTombstoneHasVariant | flagTombstoneWasConfirmed)), movedTo: label.LedgerID(value[1])}
+	t.wasConfirmed = value[0]&flagTombstoneWasConfirmed != 0
 	if value[0]&flagTombstoneHasVariant == 0 {
 		t.version = binary.BigEndian.Uint64(value[2:])
 		return t
@@ -55,6 +63,13 @@ func (l *Ledger) getTombstone(key receipt.ID) tombstone {
 		t.version = getUint64(l.largeVersions, key[:])
 	}
 	return t
+}
+
+// WasExportedConfirmed reports whether the tombstone of input shows that it was confirmed when it left.
+// It is false for an ID with several slots, because the primary one can belong to a forgery.
+func (l *Ledger) WasExportedConfirmed(input message.ReceiptVersion) bool {
+	stored := l.getTombstone(input.ID)
+	return stored.wasConfirmed && stored.version == input.Version && l.getSecondaryIssuers(input.ID).IsEmpty()
 }
 
 // replaceWithTombstone replaces any record of key by a tombstone.

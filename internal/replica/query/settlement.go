@@ -66,8 +66,8 @@ func (s *Service) handleSettlement(q request, parameters api.SettlementQuery) (r
 }
 
 func (s *Service) handleUnconfirmed(q request, parameters api.UnconfirmedQuery) (response, error) {
-	if len(parameters.Outputs) > api.MaxUnconfirmedOutputs {
-		return response{}, newError(api.ErrorCode_INVALID, "output count is %d, expected at most %d", len(parameters.Outputs), api.MaxUnconfirmedOutputs)
+	if len(parameters.Outputs) > api.MaxConfirmationLookups {
+		return response{}, newError(api.ErrorCode_INVALID, "output count is %d, expected at most %d", len(parameters.Outputs), api.MaxConfirmationLookups)
 	}
 	q.meter.addWork(len(parameters.Outputs), readCost)
 	var issuers label.Set
@@ -75,4 +75,13 @@ func (s *Service) handleUnconfirmed(q request, parameters api.UnconfirmedQuery) 
 		issuers = issuers.Union(s.config.Ledger.GetPendingIssuers(output.ID, output.Transit))
 	}
 	return newJSONResponse(issuers), nil
+}
+
+func (s *Service) handleConfirmedInputs(q request, parameters api.ConfirmedInputsQuery) (response, error) {
+	if len(parameters.Inputs) > api.MaxConfirmationLookups {
+		return response{}, newError(api.ErrorCode_INVALID, "input count is %d, expected at most %d", len(parameters.Inputs), api.MaxConfirmationLookups)
+	}
+	q.meter.addWork(len(parameters.Inputs), readCost)
+	isUnconfirmed := func(input message.ReceiptVersion) bool { return !s.config.Ledger.WasExportedConfirmed(input) }
+	return newJSONResponse(!slices.ContainsFunc(parameters.Inputs, isUnconfirmed)), nil
 }

@@ -60,6 +60,7 @@ var definitions = map[string]definition{
 	api.QueryRegistrations:    {roleAny, costState, (*Service).handleRegistrations},
 	api.QuerySettlement:       {roleAny, costState | costArchive, decodeJSON((*Service).handleSettlement)},
 	api.QueryUnconfirmed:      {roleAny, costState, decodeJSON((*Service).handleUnconfirmed)},
+	api.QueryConfirmedInputs:  {roleAny, costState, decodeJSON((*Service).handleConfirmedInputs)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},

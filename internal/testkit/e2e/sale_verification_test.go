@@ -12,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -157,17 +156,18 @@ func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
 	seller.waitForConfirmation(2, input.ID)
 	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
 	requireNoError(t, err)
-	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, client.NewSigner(identity.GenerateKey()).PublicKey(), client.Options{Lifetime: waitTimeout})
+	buyer := client.NewSigner(identity.GenerateKey())
+	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, buyer.PublicKey(), client.Options{Lifetime: waitTimeout})
 	requireNoError(t, err)
 	sale.Sign(seller.signer)
 	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
 	seller.waitForStatus(2, input.ID, message.StatusMoved)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	outcome, _ := seller.openClient().GetOutcome(ctx, sale.ID) // An error leaves the status Pending.
-	knownbug.ExpectFailure(t, "status is PENDING", func(t *testing.T) {
-		if outcome.Status != client.Saved {
-			t.Errorf("status is %v, expected %v", outcome.Status, client.Saved)
-		}
-	})
+	requireDeepEqual(t, "status of the sale", seller.getSaleStatus(sale, waitTimeout), client.Saved)
+
+	resale, err := seller.sdk.BuildTransfer([]receipt.State{seller.readReceipt(1, input.ID).State}, 2, seller.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	resale.Sign(buyer)
+	seller.sdk.SubmitAsync(t.Context(), resale, func(client.Outcome, error) {})
+	seller.waitForStatus(1, input.ID, message.StatusMoved)
+	requireDeepEqual(t, "status of the resale of the unconfirmed output", seller.getSaleStatus(resale, 3*time.Second), client.Pending)
 }
