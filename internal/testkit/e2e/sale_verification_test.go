@@ -102,17 +102,18 @@ func TestParkedResaleIsSavedOnlyOnceItsIssuerHasConfirmedIt(t *testing.T) {
 	t.Parallel()
 	const pendingTimeout = 3 * time.Second
 	operators := newProfile(t)
-	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 3})
+	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 4})
 	requireNoError(t, err)
 	stopDevnetAfterTest(operators, devnet.LoopbackHost)
 	seller := operators.newOwner()
 	buyer := seller
 	buyer.signer = client.NewSigner(identity.GenerateKey())
 	input := seller.transferReceipt(seller.issueReceipt(0), 1).State
-	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
+	// The issuer would fetch the Export of ledger 1 from ledger 2 if it could reach that.
+	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1,2", Peers: "0"})
 	requireNoError(t, err)
 	input = seller.transferReceipt(input, 2).State
-	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 2, buyer.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
+	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 3, buyer.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
 	requireNoError(t, err)
 	sale.Sign(seller.signer)
 	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
@@ -123,12 +124,12 @@ func TestParkedResaleIsSavedOnlyOnceItsIssuerHasConfirmedIt(t *testing.T) {
 	restartIssuer, err := cluster.InjectFault(t.Context(), killIssuer)
 	requireNoError(t, err)
 	requireDeepEqual(t, "status while the issuer is down", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
-	buyer.transferReceipt(buyer.readReceipt(2, input.ID).State, 2)
+	buyer.transferReceipt(buyer.readReceipt(3, input.ID).State, 3)
 	requireDeepEqual(t, "status once the output is spent", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
 
 	requireNoError(t, restartIssuer())
 	requireNoError(t, endPartition())
-	buyer.waitForConfirmation(2, input.ID)
+	buyer.waitForConfirmation(3, input.ID)
 	requireDeepEqual(t, "status after the confirmation", buyer.getSaleStatus(sale, waitTimeout), client.Saved)
 	_, err = cluster.InjectFault(t.Context(), killIssuer)
 	requireNoError(t, err)

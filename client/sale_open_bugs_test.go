@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func TestValidSaleIsNotPending(t *testing.T) {
+	t.Parallel()
+	issuer := []label.LedgerID{sourceLedger}
+	for name, scenario := range map[string]saleScenario{
+		"issuer falsely answers that it is open":   {settlement: api.SettlementResult{IsOpen: true}},
+		"issuer down before its acknowledgement":   {isRegistered: true, isUnacknowledged: true, silentLedgers: issuer},
+		"issuer down and earlier ledger retired":   {isEarlierLedgerRetired: true, silentLedgers: issuer},
+		"spent and queued behind other spent ones": {settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}, hasNoSearchSlot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario.expected = Saved
+			knownbug.ExpectFailure(t, "status is PENDING", func(t *testing.T) { scenario.requireStatus(t, maxReportAge+pendingTimeout) })
+		})
+	}
+}
