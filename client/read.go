@@ -178,8 +178,10 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	s.lock()
 	defer s.unlock()
 	queue := &s.queuedReads
-	if len(ids) >= bulkReadCount {
+	if len(ids) > receipt.MaxInputs {
 		queue = &s.bulkReads
+	} else if len(ids) >= bulkReadCount {
+		queue = &s.basketReads
 	}
 	for index, id := range ids {
 		*queue = append(*queue, readEntry{call: call, index: index, id: id})
@@ -190,17 +192,27 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	s.scheduleFlush(s.machine.Pacer.GetLinger())
 }
 
-// admitBulkReads queues what the read window leaves to bulkReads, but at least half of its free capacity,
-// so that neither small nor large calls starve the others.
+// admitBulkReads queues what the read window leaves to basketReads and bulkReads, but at least half of its
+// free capacity. They share that in the same way, so that calls of no size starve the others.
 func (s *session) admitBulkReads() {
 	freeCount := s.readWindow.GetFreeCount()
-	admittedCount := min(len(s.bulkReads), max(freeCount-len(s.queuedReads), (freeCount+1)/2))
-	s.queuedReads, s.bulkReads = append(s.queuedReads, s.bulkReads[:admittedCount]...), s.bulkReads[admittedCount:]
-	if len(s.bulkReads) > 0 {
+	freeCount = max(freeCount-len(s.queuedReads), (freeCount+1)/2)
+	basketCount := min(len(s.basketReads), max(freeCount-len(s.bulkReads), (freeCount+1)/2))
+	s.admitReads(&s.basketReads, basketCount)
+	s.admitReads(&s.bulkReads, min(len(s.bulkReads), freeCount-basketCount))
+}
+
+func (s *session) admitReads(queue *[]readEntry, count int) {
+	s.queuedReads, *queue = append(s.queuedReads, (*queue)[:count]...), (*queue)[count:]
+	if len(*queue) > 0 {
 		s.scheduleTick()
 	} else {
-		s.bulkReads = nil
+		*queue = nil
 	}
+}
+
+func (s *session) countQueuedReads() int {
+	return len(s.queuedReads) + len(s.basketReads) + len(s.bulkReads)
 }
 
 // sendQueuedReads sends as many entries as fit in the read window.
@@ -235,7 +247,7 @@ func (s *session) sendQueuedReads() {
 // releaseReadWindow frees the capacity of entryCount entries for the queued ones.
 func (s *session) releaseReadWindow(entryCount int) {
 	s.readWindow.InFlightCount -= entryCount
-	if len(s.queuedReads)+len(s.bulkReads) > 0 {
+	if s.countQueuedReads() > 0 {
 		s.scheduleFlush(s.machine.Pacer.GetLinger())
 	}
 }
@@ -260,7 +272,7 @@ func (s *session) failCanceledReads(entries []readEntry, lastError error) (isCom
 
 // pruneQueuedReads ends the calls that cannot succeed while their entries wait for the read window.
 func (s *session) pruneQueuedReads() {
-	for _, queue := range []*[]readEntry{&s.queuedReads, &s.bulkReads} {
+	for _, queue := range []*[]readEntry{&s.queuedReads, &s.basketReads, &s.bulkReads} {
 		s.failCanceledReads(*queue, nil)
 		*queue = slices.DeleteFunc(*queue, readEntry.isResolved)
 	}

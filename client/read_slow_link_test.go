@@ -2,11 +2,13 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -110,9 +112,27 @@ func TestReadBehindFullWindowEndsWithItsContext(t *testing.T) {
 	}
 }
 
+const queuedIDCount = 32 * message.MaxReceiptIDs
+
 func TestSmallReadOvertakesQueuedBulkRead(t *testing.T) {
 	t.Parallel()
-	network, ids := startFakeNetwork(t), newReceiptIDs(32*message.MaxReceiptIDs)
+	requireReadOvertakesQueue(t, 1, queuedIDCount)
+}
+
+func TestBasketReadOvertakesQueuedBulkRead(t *testing.T) {
+	t.Parallel()
+	requireReadOvertakesQueue(t, receipt.MaxInputs, queuedIDCount)
+}
+
+// A gateway's tokens share one Client. A fix must name the token in the contexts of these calls.
+func TestReadOvertakesSmallReadsOfAnotherCaller(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "isEndRequested true", func(t *testing.T) { requireReadOvertakesQueue(t, 1, 1) })
+}
+
+// requireReadOvertakesQueue reads readCount IDs after it has queued calls of queuedCallSize IDs each.
+func requireReadOvertakesQueue(t *testing.T, readCount, queuedCallSize int) {
+	network, ids := startFakeNetwork(t), newReceiptIDs(max(queuedCallSize, 4*message.MaxReceiptIDs))
 	var isEndRequested atomic.Bool
 	network.connectToLedgers(t)
 	network.setScript(fakeScript{
@@ -127,8 +147,10 @@ func TestSmallReadOvertakesQueuedBulkRead(t *testing.T) {
 			return nil
 		},
 	})
-	network.client.startRead(sourceLedger, ids, &readCall{ctx: t.Context(), done: func([]message.ReceiptView, error) {}})
-	_, err := network.client.ReadClaims(newContext(t, hangTimeout), sourceLedger, receipt.ID{1})
+	for callIDs := range slices.Chunk(ids, queuedCallSize) {
+		network.client.startRead(sourceLedger, callIDs, &readCall{ctx: t.Context(), done: func([]message.ReceiptView, error) {}})
+	}
+	_, err := network.client.ReadClaims(newContext(t, hangTimeout), sourceLedger, ids[:readCount]...)
 	if err != nil || isEndRequested.Load() {
 		t.Fatalf("error is %v with isEndRequested %t, expected an answer before the end of the bulk read", err, isEndRequested.Load())
 	}

@@ -62,10 +62,10 @@ type session struct {
 	machine     *tracking.Machine
 	readBatches map[uint64]*readBatch
 	queuedReads []readEntry
-	// bulkReads holds the entries of large calls, which join queuedReads as the read window frees.
-	bulkReads  []readEntry
-	readWindow tracking.ReadWindow
-	queries    map[uint64]*queryCall
+	// These hold the entries of large calls, which join queuedReads as the read window frees. The calls in bulkReads have more IDs than any order.
+	basketReads, bulkReads []readEntry
+	readWindow             tracking.ReadWindow
+	queries                map[uint64]*queryCall
 
 	fatalError   error // fails every call
 	needsRefresh bool
@@ -220,7 +220,7 @@ func (s *session) handleTick() {
 	}
 	s.maybeRefresh()
 	s.tickScheduled = false
-	if s.machine.Len()+len(s.readBatches)+len(s.queuedReads)+len(s.bulkReads)+len(s.queries) > 0 {
+	if s.machine.Len()+len(s.readBatches)+s.countQueuedReads()+len(s.queries) > 0 {
 		s.scheduleTick()
 	}
 }

@@ -5,7 +5,8 @@
 **Cause.** The reads of a ledger waited in one queue, so a sale's single ID waited behind all IDs of the listing.
 
 **Fix.** Calls of 64 or more IDs have a queue of their own. It gets what the other reads leave of the read window, but at least half.
+A basket of that size then still waited for the listing, so calls with more IDs than any order have a third queue, under the same rule.
 
-**Limit.** A sale still takes seconds on a full link. A basket of 64 or more receipts still waits behind the listing.
+**Cost.** Beside sales and baskets, a listing gets a quarter of the window. A sale still takes seconds on a full link.
 
-**Test.** `TestSmallReadOvertakesQueuedBulkRead`.
+**Tests.** `TestSmallReadOvertakesQueuedBulkRead`, `TestBasketReadOvertakesQueuedBulkRead`.
