@@ -79,6 +79,10 @@ func (e *Exchange) mergeHeads(heads []proof.CertifiedHeader) (isComplete bool) {
 			isComplete = false
 		}
 	}
+	if e.set.loadError != nil {
+		e.loop.Logger().Warn("the file of other ledgers' certificates is damaged; replacing it", "error", e.set.loadError)
+		e.set.loadError, isChanged = nil, true
+	}
 	if isChanged {
 		var err error
 		e.loop.RunInBackground(func() { err = e.set.Save() }, func() {

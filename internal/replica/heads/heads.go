@@ -7,6 +7,8 @@ package heads
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -23,6 +25,8 @@ type Store interface {
 // Set has one certified header per ledger. It is safe for concurrent use.
 type Set struct {
 	store Store
+	// loadError is the damage that LoadSet found, until an Exchange starts to replace the file.
+	loadError error
 	// saveMutex keeps an earlier Save from replacing the file of a later one.
 	saveMutex    sync.Mutex
 	savedVersion uint64
@@ -35,11 +39,15 @@ type Set struct {
 // LoadSet reads the file of store. If that is missing or damaged, an Exchange gets the heads from the peers.
 func LoadSet(store Store) *Set {
 	s := &Set{store: store}
-	encoded, _ := store.ReadHeads()
+	encoded, err := store.ReadHeads()
 	for _, certified := range parseHeads(encoded) {
 		s.recordHead(&certified)
 	}
 	s.savedVersion = s.version
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.loadError = err
+		s.version++ // The next Save replaces the file.
+	}
 	return s
 }
 

@@ -1,6 +1,7 @@
 package heads
 
 import (
+	"io"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -10,12 +11,15 @@ import (
 
 const sender = 1
 
-type memoryStore struct{ heads []byte }
+type memoryStore struct {
+	heads     []byte
+	readError error
+}
 
-func (s *memoryStore) ReadHeads() ([]byte, error) { return s.heads, nil }
+func (s *memoryStore) ReadHeads() ([]byte, error) { return s.heads, s.readError }
 
 func (s *memoryStore) WriteHeads(heads []byte) error {
-	s.heads = heads
+	s.heads, s.readError = heads, nil
 	return nil
 }
 
@@ -52,5 +56,18 @@ func TestExchangeSavesOnlyVerifiedHeads(t *testing.T) {
 	exchange.SendRequests()
 	if len(host.Frames) != 1 || host.Frames[0].To.Index != 3 {
 		t.Errorf("the next requests are %v, expected one to replica 3, whose head has an unknown epoch", host.Frames)
+	}
+}
+
+func TestExchangeReplacesADamagedFileWithoutALaterHead(t *testing.T) {
+	host, store := looptest.NewHost(), &memoryStore{readError: io.ErrUnexpectedEOF}
+	set, replayed := LoadSet(store), certifyHeight(0, 5)
+	set.RecordDeliveries([]*proof.Delivery{{ChannelProof: proof.ChannelProof{Certified: replayed}}})
+	exchange := NewExchange(host.Loop, set, prooftest.NewKeyring(2), nil)
+	exchange.SendRequests()
+	exchange.HandleMessage(proof.ReplicaID{Index: 1}, replayed.AppendTo([]byte{kindResponse}))
+	host.FinishTasks()
+	if head := LoadSet(store).GetHead(sender); head != replayed || store.readError != nil {
+		t.Errorf("the saved head has height %d with error %v, expected %d", head.Header.Height, store.readError, replayed.Header.Height)
 	}
 }
