@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
@@ -26,27 +25,25 @@ var errBodyTimeout = errors.New("the body did not arrive in time")
 
 // countingReader charges the bytes that have arrived, so a sender that stalls holds only those.
 type countingReader struct {
-	source        io.Reader
-	bufferedBytes *atomic.Int64
-	readBytes     int64
+	source                  io.Reader
+	bufferedBytes           *sharedLimit
+	tokenName               string
+	readBytes, chargedBytes int64
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	previousCharge := r.getCharge()
 	r.readBytes += int64(count)
-	if added := r.getCharge() - previousCharge; added > 0 {
-		totalBytes := r.bufferedBytes.Add(added)
-		if totalBytes > maxBufferedBytes {
+	if added := r.readBytes - uncountedBodyBytes - r.chargedBytes; added > 0 {
+		if _, isAcquired := r.bufferedBytes.tryAcquire(r.tokenName, added); !isAcquired {
 			return count, fmt.Errorf("%w: the limit is %d bytes of bodies in progress", client.ErrOverloaded, maxBufferedBytes)
 		}
+		r.chargedBytes += added
 	}
 	return count, err
 }
 
-func (r *countingReader) getCharge() int64 { return max(r.readBytes-uncountedBodyBytes, 0) }
-
-func (r *countingReader) releaseBytes() { r.bufferedBytes.Add(-r.getCharge()) }
+func (r *countingReader) releaseBytes() { r.bufferedBytes.releaseAmount(r.tokenName, r.chargedBytes) }
 
 func (r *countingReader) readAll() ([]byte, error) {
 	body, err := io.ReadAll(r)

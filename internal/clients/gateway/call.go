@@ -60,23 +60,22 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 		bodyLimit = maxBatchBytes
 	}
 	// A request takes a slot only once it is complete, so stalled senders cannot use the slots up.
-	reader := countingReader{source: http.MaxBytesReader(response, request.Body, bodyLimit), bufferedBytes: &g.bufferedBytes}
+	reader := countingReader{source: http.MaxBytesReader(response, request.Body, bodyLimit), bufferedBytes: g.bufferedBytes, tokenName: current.tokenName}
 	defer reader.releaseBytes()
 	current.body, err = reader.readAll()
 	if err := cmp.Or(current.limits.checkRevocation(), err); err != nil {
 		return nil, err
 	}
 	slots := g.selectSlots(request, target)
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	default:
-		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, cap(slots))
+	usedCount, isAcquired := slots.tryAcquire(current.tokenName, 1)
+	if !isAcquired {
+		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, slots.limit)
 	}
+	defer slots.releaseAmount(current.tokenName, 1)
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
 	// Requests that wait for a ledger that is down may hold only half of the slots, so that those for other ledgers get one.
-	isCongested := (slots == g.readSlots || slots == g.writeSlots) && len(slots) > cap(slots)/2
+	isCongested := (slots == g.readSlots || slots == g.writeSlots) && usedCount > slots.limit/2
 	result, err := g.runHandler(target.handle, request.WithContext(ctx), isCongested)
 	if target.required&mayWrite == 0 { // A write checks before it sends an order, and then reports its outcome.
 		err = cmp.Or(current.limits.checkRevocation(), err)
@@ -89,7 +88,7 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 	return result, err
 }
 
-func (g *gateway) selectSlots(request *http.Request, target endpoint) chan struct{} {
+func (g *gateway) selectSlots(request *http.Request, target endpoint) *sharedLimit {
 	switch {
 	case request.Pattern == feedPath:
 		return g.feedSlots

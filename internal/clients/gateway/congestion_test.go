@@ -18,13 +18,11 @@ func TestRequestsForLedgerThatIsDownLeaveHalfOfTheSlots(t *testing.T) {
 	t.Cleanup(func() { requireNoError(t, g.settler.store.Close()) })
 	mux, log := g.newMux(), startRequestLog(t.Context(), io.Discard, g.metrics)
 	id := receipt.ID{1}.String()
-	for slots, request := range map[chan struct{}]*http.Request{
+	for slots, request := range map[*sharedLimit]*http.Request{
 		g.readSlots:  httptest.NewRequest(http.MethodGet, "/v1/receipts/"+id+"?ledger=0&timeout=5m", nil),
 		g.writeSlots: httptest.NewRequest(http.MethodPost, "/v1/split?timeout=5m", strings.NewReader("{"+formatSplit(id)+"}")),
 	} {
-		for range cap(slots) / 2 {
-			slots <- struct{}{}
-		}
+		slots.tryAcquire("", slots.limit/2)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		response := httptest.NewRecorder()

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -44,11 +43,11 @@ type gateway struct {
 	client        *client.Client
 	tokenDigest   [sha256.Size]byte
 	limitedTokens TokenStore
-	bufferedBytes atomic.Int64
-	readSlots     chan struct{}
-	writeSlots    chan struct{}
-	batchSlots    chan struct{}
-	feedSlots     chan struct{}
+	bufferedBytes *sharedLimit
+	readSlots     *sharedLimit
+	writeSlots    *sharedLimit
+	batchSlots    *sharedLimit
+	feedSlots     *sharedLimit
 	alerts        *client.AlertReader
 	settler       *settler
 	metrics       *metrics
@@ -93,13 +92,14 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders), watchedOrders: new(sync.Map),
 			store: NewOrderStore(profile), version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
 		},
-		readSlots:  make(chan struct{}, maxConcurrentReads),
-		writeSlots: make(chan struct{}, maxConcurrentWrites),
-		batchSlots: make(chan struct{}, maxConcurrentBatches),
-		feedSlots:  make(chan struct{}, maxConcurrentFeeds),
-		histories:  snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
-		holdings:   snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
-		exposures:  snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
+		bufferedBytes: newSharedLimit(maxBufferedBytes),
+		readSlots:     newSharedLimit(maxConcurrentReads),
+		writeSlots:    newSharedLimit(maxConcurrentWrites),
+		batchSlots:    newSharedLimit(maxConcurrentBatches),
+		feedSlots:     newSharedLimit(maxConcurrentFeeds),
+		histories:     snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
+		holdings:      snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
+		exposures:     snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
 	}
 }
 

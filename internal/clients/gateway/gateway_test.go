@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -213,14 +212,14 @@ func TestUnfinishedBodiesTakeNoSlots(t *testing.T) {
 }
 
 func TestBufferedBodiesAreBounded(t *testing.T) {
-	var bufferedBytes atomic.Int64
-	bufferedBytes.Store(maxBufferedBytes)
+	bufferedBytes := newSharedLimit(maxBufferedBytes)
+	bufferedBytes.tryAcquire("", maxBufferedBytes)
 	for size, expected := range map[int]error{uncountedBodyBytes: nil, uncountedBodyBytes + 1: client.ErrOverloaded} {
-		reader := countingReader{source: strings.NewReader(strings.Repeat(" ", size)), bufferedBytes: &bufferedBytes}
+		reader := countingReader{source: strings.NewReader(strings.Repeat(" ", size)), bufferedBytes: bufferedBytes}
 		_, err := reader.readAll()
 		reader.releaseBytes()
-		if !errors.Is(err, expected) || bufferedBytes.Load() != maxBufferedBytes {
-			t.Errorf("%d bytes: error is %v with %d bytes left charged, expected %v", size, err, bufferedBytes.Load()-maxBufferedBytes, expected)
+		if !errors.Is(err, expected) || bufferedBytes.used != maxBufferedBytes {
+			t.Errorf("%d bytes: error is %v with %d bytes left charged, expected %v", size, err, bufferedBytes.used-maxBufferedBytes, expected)
 		}
 	}
 }
