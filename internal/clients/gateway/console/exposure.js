@@ -74,6 +74,6 @@ function renderExposure(ledger, firstPage) {
 export async function loadExposure(ledger) {
   const firstPage = await fetchExposure(ledger);
   const failures = listFailures(firstPage);
-  const state = [firstPage.totals_by_kind, failures.map((failure) => failure.ledger)];
+  const state = [firstPage.totals_by_kind, firstPage.receipts, failures.map((failure) => failure.ledger)];
   return { state, isSnapshot: areOutagesKnown(failures), render: () => renderExposure(ledger, firstPage) };
 }

@@ -57,6 +57,6 @@ export async function loadHoldings(owner) {
   if (owner === "") return { isSnapshot: true, render: renderKeys };
   const firstPage = await fetchHoldings(owner);
   const failures = listFailures(firstPage);
-  const state = [firstPage.totals_by_kind, failures.map((failure) => failure.ledger)];
+  const state = [firstPage.totals_by_kind, firstPage.receipts, firstPage.taint_unverified, failures.map((failure) => failure.ledger)];
   return { state, isSnapshot: areOutagesKnown(failures), render: () => renderHoldings(owner, firstPage) };
 }

@@ -18,9 +18,9 @@ function createErrorView(error) {
   return { state: summarizeError(error), render: () => [createErrorNotice(error)] };
 }
 
-/** @param {View} view */
-function describeFreshness(view) {
-  const time = `${new Date().toISOString().slice(11, 19)} UTC`;
+/** A snapshot keeps its time, because its state omits later pages. @param {View} view @param {Date} renderedAt */
+function describeFreshness(view, renderedAt) {
+  const time = `${(view.isSnapshot ? renderedAt : new Date()).toISOString().slice(11, 19)} UTC`;
   return view.isSnapshot
     ? `As of ${time}. A new incident updates this page; reload it to see other changes.`
     : `Checked at ${time}. This page updates itself.`;
@@ -35,7 +35,7 @@ export async function showLiveView(container, loadView, signal) {
   const content = createElement("div", {}, createHint("Loading…"));
   const footer = createElement("footer", {});
   container.replaceChildren(content, footer);
-  let [shownKey, hasNames] = ["", false];
+  let [shownKey, hasNames, renderedAt] = ["", false, new Date()];
   /** The fault key at which the snapshot in view was loaded. @type {string | undefined} */
   let snapshotKey;
   /** @type {number[]} */
@@ -48,9 +48,11 @@ export async function showLiveView(container, loadView, signal) {
   function showView(view, faultKey) {
     snapshotKey = view.isSnapshot ? faultKey : undefined;
     const key = JSON.stringify([computeFaultKey(), view.state]);
-    if (key !== shownKey) content.replaceChildren(createFaultBanner(), ...view.render());
-    shownKey = key;
-    footer.textContent = describeFreshness(view);
+    if (key !== shownKey) {
+      content.replaceChildren(createFaultBanner(), ...view.render());
+      [shownKey, renderedAt] = [key, new Date()];
+    }
+    footer.textContent = describeFreshness(view, renderedAt);
   }
 
   async function refreshView() {

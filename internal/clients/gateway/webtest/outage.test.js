@@ -42,6 +42,22 @@ test("Holdings follows the loss and the return of a quorum", async () => {
   await tab.waitForText("2 receipts");
 });
 
+test("Holdings replaces rows whose totals are unchanged", async () => {
+  const mocked = new ConsoleTab(await browser.newPage(), network, "auditor", "desktop");
+  /** @type {HoldingsPage} */
+  const holdings = await (
+    await fetch(`${network.url}/v1/owners/alice/holdings`, { headers: { Authorization: `Bearer ${network.token}` } })
+  ).json();
+  // A failure that the status does not explain makes the page list again.
+  await mocked.page.route("**/holdings?*", (route) => route.fulfill({ json: { ...holdings, unavailable_ledgers: [3] } }));
+  await mocked.openPage("holdings/alice");
+  await mocked.signIn();
+  await mocked.waitForText("Live receipts");
+  for (const receipt of holdings.receipts) receipt.id = HEXADECIMAL_NUMBER;
+  await mocked.page.locator(`a[href*="${HEXADECIMAL_NUMBER}"]`).first().waitFor();
+  await mocked.page.close();
+});
+
 test("a warrant number that has the form of a receipt ID is found", async () => {
   await tab.searchFor(HEXADECIMAL_NUMBER);
   await tab.getSection("Warrants with this number").getByRole("link").waitFor();
