@@ -11,11 +11,12 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-const keyringFileName = "keyring.json"
+const keyringFileName = storage.KeyringFileName
 
 // keyringFile keeps the manifest and key epochs that a replica has learned, so
 // that a restart does not revive a retired key or a revoked certificate. Its
@@ -25,6 +26,8 @@ type keyringFile struct {
 	keyring *proof.Keyring
 	// revision is the last result of keyring.Revision.
 	revision uint64
+	// isDamaged is set from a failed verification until the next save.
+	isDamaged bool
 }
 
 type keyringContents struct {
@@ -39,6 +42,7 @@ func (f *keyringFile) load() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	f.isDamaged = err != nil || storage.VerifyKeyring(encoded) != nil
 	var contents keyringContents
 	if err == nil {
 		err = json.Unmarshal(encoded, &contents)
@@ -52,11 +56,11 @@ func (f *keyringFile) load() error {
 	return err
 }
 
-// checkForChange reports whether the keyring has learned anything since the last call.
+// checkForChange reports whether the keyring has learned anything since the last call, or the file is damaged.
 func (f *keyringFile) checkForChange() bool {
 	previous := f.revision
 	f.revision = f.keyring.Revision()
-	return f.revision != previous
+	return f.revision != previous || f.isDamaged
 }
 
 // maybeResolveConflict saves the committed manifest for the next start, if cause is a conflict with it.
@@ -79,7 +83,8 @@ func (f *keyringFile) save(manifest *proof.Manifest) error {
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(f.path, encoded, 0o600)
+	f.isDamaged = false
+	return durable.ReplaceFile(f.path, storage.AddKeyringChecksum(encoded), 0o600)
 }
 
 // loadKeyProof adds the epoch chain at path to keyring; a key of the manifest has none.

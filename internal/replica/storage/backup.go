@@ -25,6 +25,13 @@ func Backup(source, target FS, reportBytes func(count int)) (summary Summary, er
 		if err := errors.Join(err, pinned.closeFiles()); err != nil {
 			return err
 		}
+		next.Keyring, err = readKeyring(source) // It follows the blocks, so it has their epochs.
+		if err != nil {
+			return err
+		}
+		if next.Keyring == nil {
+			next.Keyring = previous.Keyring
+		}
 		next.HasHeads, err = copyHeads(source, target)
 		if err != nil {
 			return err
@@ -71,7 +78,10 @@ func (c *directoryCopy) stageBackup(pinned *pinnedDirectory, previous backupReco
 	}
 	c.files.dropCoveredFiles(next.SnapshotHeight)
 	next.Files, next.formatVersion = describeFiles(c.files.listBlockFiles()), max(previous.formatVersion, pinned.last.formatVersion)
-	return next, c.checkReplacements(earlierFiles)
+	if err := c.checkReplacements(earlierFiles); err != nil {
+		return next, err
+	}
+	return next, c.stagePrunedRuns(pinned)
 }
 
 // stagePinnedFiles copies the newest blocks first, so that pruning by a running replica shortens the history but leaves no gap.

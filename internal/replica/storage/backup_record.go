@@ -30,6 +30,8 @@ type backupRecord struct {
 	Files []fileRecord `json:"files"`
 	// HasHeads is false if the replica has never saved another ledger's certificate.
 	HasHeads bool `json:"has_heads,omitempty"`
+	// Keyring is the contents of KeyringFileName, if the replica has that file.
+	Keyring []byte `json:"keyring,omitempty"`
 	// formatVersion is that of the copied log, so that the release that wrote the log can restore it.
 	formatVersion uint32
 }

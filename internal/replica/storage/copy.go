@@ -52,7 +52,7 @@ func removeTemporaryFiles(directory FS, names []string) error {
 // is ever removed.
 func selectContentFiles(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool {
-		if isArchiveName(name) {
+		if isArchiveName(name) || isRunName(name) && isTemporaryName(name) {
 			return false
 		}
 		name = strings.TrimSuffix(name, temporarySuffix)
@@ -173,7 +173,7 @@ func (c *directoryCopy) publishFiles() error {
 		return err
 	}
 	indexNames := slices.DeleteFunc(names, func(name string) bool {
-		return !isRunName(name) && len(parseFileHeights([]string{name}, indexSuffix)) == 0
+		return isTemporaryName(name) || !isRunName(name) && len(parseFileHeights([]string{name}, indexSuffix)) == 0
 	})
 	if err := removeFiles(c.target, indexNames...); err != nil {
 		return err

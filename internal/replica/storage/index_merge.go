@@ -64,8 +64,8 @@ func (s *Store) startMerge() {
 	if s.active.endHeight() < x.mergeRetryHeight {
 		limitPages = x.failedMergePages
 	}
-	runs := x.runs[x.searchRuns(s.getRetainedHeight()):]
-	if len(runs) > 0 && runs[0].FirstHeight < s.getRetainedHeight() {
+	runs := x.runs[x.searchRuns(s.getLowestHeight()):]
+	if len(runs) > 0 && runs[0].FirstHeight < s.getLowestHeight() {
 		runs = runs[1:] // A merge would postpone the removal of its pruned postings.
 	}
 	sources := selectMergeSources(runs, limitPages)

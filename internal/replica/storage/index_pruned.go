@@ -81,3 +81,24 @@ func (s *Store) listRunsBelow(endHeight uint64, minTime int64) (views []runView,
 	}
 	return views, endHeight <= 1
 }
+
+// stagePrunedRuns copies the runs of source that start below the blocks of c.files, because no block can rebuild them.
+// A missing or damaged run only leaves an expiry unproven, and a search verifies each page that it reads.
+func (c *directoryCopy) stagePrunedRuns(source FS) error {
+	heights := collectHeights(c.files.listBlockFiles())
+	names, err := source.List()
+	if err != nil || len(heights) == 0 {
+		return err
+	}
+	var index archiveIndex
+	index.loadRuns(names, heights[0].EndHeight)
+	for _, run := range index.runs {
+		if run.FirstHeight >= heights[0].FirstHeight {
+			break
+		}
+		if err := c.stageFile(source, run.formatName()); ignoreDamage(err) != nil {
+			return err
+		}
+	}
+	return nil
+}

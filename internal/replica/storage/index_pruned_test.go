@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -37,6 +38,18 @@ func TestIndexProvesAbsenceFromPrunedBlocks(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 		store = openStore(t, directory, options)
+	}
+
+	restored, rebuilt := memfs.New(2), memfs.New(3)
+	_, err := storage.Restore(takeBackup(t, directory, takeBackup(t, directory, memfs.New(4))), restored, options.Identity, ignoreProgress)
+	requireNoError(t, errors.Join(err, store.CloneTo(rebuilt, ignoreProgress)))
+	for _, target := range []*memfs.FS{directory.Clone(), restored, rebuilt} {
+		copied := openStore(t, target, options)
+		runAllTasks(copied)
+		expectAbsence(copied, unusedKey, firstHeight-horizonBlocks, true)
+		for height := uint64(1); height < firstHeight; height++ {
+			expectAbsence(copied, height, height, false)
+		}
 	}
 
 	// Each missing run leaves the keys of its blocks unknown.

@@ -28,6 +28,9 @@ func Restore(backup, target FS, identity string, reportBytes func(count int)) (s
 		if record.HasHeads && !hasHeads {
 			return fmt.Errorf("%w: the backup lacks %s", ErrCorrupt, headsFileName)
 		}
+		if err := errors.Join(maybeWriteKeyring(target, record.Keyring), c.stagePrunedRuns(backup)); err != nil {
+			return err
+		}
 		if err := c.publishFiles(); err != nil {
 			return errors.Join(err, removeFiles(target, slices.DeleteFunc(c.files.listNames(), isArchiveName)...))
 		}

@@ -28,7 +28,7 @@ func verifyFile(directory FS, name, identity string) (file verifiedFile, err err
 		file.blocks, err = readValidPrefix(directory, segmentHeights[0], identity)
 	case snapshotHeight > 0:
 		file.dataFileNames, err = verifySnapshotFile(directory, snapshotHeight)
-	default:
+	case !isRunName(name):
 		err = verifyDataFile(directory, name)
 	}
 	if isDamage(err) {
