@@ -10,4 +10,16 @@
 
 **Open.** An impossible trade that fits into a trail can displace a valid one there. The search then omits the wrong trade, and valid trades can fail.
 
+**Failed attempt.** A second search omitted each trade in turn, the last line first. Three variants ran on 1,000 shuffled files with 3 receipts, 15 valid trades and one further basket:
+
+| Omits | Files with more than one failed trade | Files that became worse |
+|---|---|---|
+| No second search | 820 | |
+| Only a trade that has no position yet | 769 | 2 |
+| Any trade | 737 | 3 |
+| Any trade, and infers the first holders again | 253 | 28 |
+
+With a further single sale instead, up to 87 became worse. The last two variants also ran the second sale of a receipt before the first in an ordered file, because more trades
+depended on it. That delivers to the wrong buyer, while a failed trade is reported and can be sent again. All three were reverted. A shuffled file does not say which of two competing trades is the mistake.
+
 **Tests.** `TestImpossibleSaleDoesNotDisorderBaskets`. `TestImpossibleSaleInsideATrailDoesNotDisorderBaskets` is expected to fail.

@@ -19,4 +19,8 @@ answered a new request `7` with `SAVED`, although nothing moved.
 request. A new single request under another padding of one is therefore a new operation, as in that release
 (`TestSingleRequestReplaysOtherPaddingOfAnEarlierReleasesFile`, expected to fail). A new file still finds them.
 
+**No fix is possible for that case.** Let 9fe2ba7 bind `007`, once from a file and once from a single request, and then send the same operation as the single request `7`.
+The store, the signed order and the ledgers are equal in both runs, but the first needs a replay and the second a new order. A replay was the first version above, with its false `SAVED`.
+A refusal rejects a key that 9fe2ba7 promised to be unused.
+
 **Tests.** `TestKeyOfEarlierReleaseMatchesOtherPaddingsOnlyInFiles`, `TestWithLedger/IDs_without_leading_zeros`, `TestWithLedger/padded_key_of_single_request`, `TestPaddingThatIsBoundDuringTheBuildIsReplayed`, `TestIDsThatDifferInLeadingZerosRejectTheFile`.
