@@ -58,12 +58,57 @@ func (r *Result) addFailures(status client.Status, reason string, ids ...receipt
 	}
 }
 
+func (r *Result) appendResult(part Result) {
+	*r = Result{append(r.Endorsed, part.Endorsed...), append(r.OrderIDs, part.OrderIDs...), append(r.Failures, part.Failures...)}
+}
+
 // EndorseReceipts endorses ids at their controllers. After an error it has endorsed none.
+// It waits for a ledger that is down only after it has endorsed the receipts at the others.
 func (e *Endorser) EndorseReceipts(ctx context.Context, ids ...receipt.ID) (Result, error) {
+	ids = listDistinctIDs(ids)
+	failFast, listSkipped := client.WithFailFast(ctx)
+	result, err := e.locateAndEndorse(ctx, failFast, ids)
+	if err == nil || listSkipped().IsEmpty() {
+		return result, err
+	}
+	reachable, deferred := e.partitionReachable(failFast, ids)
+	result, err = e.locateAndEndorse(ctx, failFast, reachable)
+	if err != nil || len(reachable) == 0 {
+		return e.locateAndEndorse(ctx, ctx, ids)
+	}
+	later, err := e.locateAndEndorse(ctx, ctx, deferred)
+	if err != nil {
+		later.addFailures(client.Pending, err.Error(), deferred...)
+	}
+	result.appendResult(later)
+	return result, nil
+}
+
+// partitionReachable separates the ids that are active at a ledger that answers.
+func (e *Endorser) partitionReachable(ctx context.Context, ids []receipt.ID) (reachable, remaining []receipt.ID) {
+	for ledger := range e.Client.ListLedgers(ctx).All() {
+		views, err := e.Client.ReadClaims(ctx, ledger, ids...)
+		if err != nil {
+			continue
+		}
+		var inactive []receipt.ID
+		for index, id := range ids {
+			if views[index].Status == message.StatusActive {
+				reachable = append(reachable, id)
+			} else {
+				inactive = append(inactive, id)
+			}
+		}
+		ids = inactive
+	}
+	return reachable, ids
+}
+
+func (e *Endorser) locateAndEndorse(ctx, searchContext context.Context, ids []receipt.ID) (Result, error) {
 	idsByController := map[label.LedgerID][]receipt.ID{}
 	var inactive Result
-	for chunk := range slices.Chunk(listDistinctIDs(ids), message.MaxReceiptIDs) {
-		found, err := e.Client.LocateReceipts(ctx, chunk...)
+	for chunk := range slices.Chunk(ids, message.MaxReceiptIDs) {
+		found, err := e.Client.LocateReceipts(searchContext, chunk...)
 		if err != nil {
 			return Result{}, err
 		}
@@ -117,7 +162,7 @@ func (e *Endorser) endorseAll(ctx context.Context, idsByController map[label.Led
 				part := e.endorseChunk(ctx, controller, chunk)
 				mutex.Lock()
 				defer mutex.Unlock()
-				result = Result{append(result.Endorsed, part.Endorsed...), append(result.OrderIDs, part.OrderIDs...), append(result.Failures, part.Failures...)}
+				result.appendResult(part)
 				return nil
 			})
 		}
