@@ -57,7 +57,9 @@ func (c *chain) findFirstHolder() ownerIndex {
 		}
 		queue, isVisited[owner] = append(queue, sellers...), true
 	}
-	return cmp.Or(holder, c.uses[0].seller)
+	// A use that names the output of another trade of this receipt cannot be the first.
+	firstIndex := slices.IndexFunc(c.uses, func(use *input) bool { return use.producer == nil || !use.producer.keepsIDs() })
+	return cmp.Or(holder, c.uses[max(firstIndex, 0)].seller)
 }
 
 // findTrail orders the uses so that each seller is the previous buyer, by Hierholzer's algorithm

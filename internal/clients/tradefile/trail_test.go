@@ -73,3 +73,27 @@ func TestWaitingBasketIsNotOvertaken(t *testing.T) {
 		}
 	}
 }
+
+func TestShuffledRoundTripFollowsItsNamedOutputs(t *testing.T) {
+	for seed := range uint64(500) {
+		random, seller, name := rand.New(rand.NewPCG(seed, 0)), 'a', "$X"
+		rows := make([]string, 2+seed%8)
+		for index := range rows {
+			buyer := 'a' + random.Int32N(4)
+			if index == len(rows)-1 {
+				buyer = 'a'
+			}
+			rows[index] = fmt.Sprintf("T%d,transfer,%s,%c,%c\n", index, name, seller, buyer)
+			seller, name = buyer, fmt.Sprintf("T%d#1", index)
+			if seed%3 == 0 && random.IntN(2) == 0 {
+				name = "$X"
+			}
+		}
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		trades, err := readTrades(header + strings.Join(rows, ""))
+		// With several trades that name the ID, the first holder is ambiguous.
+		if err != nil || seed%3 != 0 && listChain(trades)[0].ID != "T0" {
+			t.Fatalf("error is %v, expected an order from T0 on in\n%s", err, rows)
+		}
+	}
+}
