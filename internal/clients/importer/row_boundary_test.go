@@ -42,7 +42,9 @@ func TestDateFormatsOfWarrantNumbersAreRefused(t *testing.T) {
 }
 
 func TestShortenedWarrantNumbersAreRefused(t *testing.T) {
-	for number, cause := range map[string]string{"2024.10": "number or date format", "+4711": "number or date format", "340123451234567000": "rounded"} {
+	for number, cause := range map[string]string{
+		"2024.10": "number or date format", "+4711": "number or date format", "0108.1": "number or date format", "340123451234567000": "rounded",
+	} {
 		requireRefusal(t, buildFile(columnWarrant, number), cause)
 	}
 	requireRefusal(t, "lot,"+header+"2027010912345678,340123451234567000,tin,A,1,t,bob\n", "rounded")

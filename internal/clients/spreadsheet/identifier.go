@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	// numberFormatPattern matches a fraction that ends in 0 or a plus sign, which a spreadsheet drops, grouped digits, or the apostrophe that marks text.
-	numberFormatPattern = compileAlternatives(`\d+[.,](\d*0)?`, `\+\d+`, `\d{1,3}([.,'’ ]\d{2,3})*[.,'’ ]\d{3}([.,]0+)?`, `'.*`)
+	// numberFormatPattern matches a decimal with an outer 0, or a plus sign, which a spreadsheet drops, grouped digits, or the apostrophe that marks text.
+	numberFormatPattern = compileAlternatives(`\d+[.,](\d*0)?`, `0\d+[.,]\d+`, `\+\d+([.,]\d*)?`, `\d{1,3}([.,'’ ]\d{2,3})*[.,'’ ]\d{3}([.,]0+)?`, `'.*`)
 	dateFormatPattern   = compileAlternatives(
 		`\d\d?[-. ]+`+englishMonths+`([-. ]+\d{2,4})?`, englishMonths+`-\d\d`,
 		`\d\d?[/.]\d\d?[/.]\d{4}`, dayPattern+`[/.]`+dayPattern+`[/.]\d\d`, dayPattern+`(-|\. )`+dayPattern+`(-|\. )`+yearPattern,
