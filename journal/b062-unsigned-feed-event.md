@@ -11,3 +11,5 @@
 **Tests.** `TestFeedIgnoresInputsWhoseSignatureAnotherSourceChecks`.
 
 **Cost.** None.
+
+**Clients of earlier releases** still show such a rejection, because the filter is in the client.

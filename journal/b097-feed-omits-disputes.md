@@ -8,6 +8,8 @@ No state changes. The cost is one number per disputed exporter in a cursor. Test
 
 **A dispute begins and ends between two reads (unchanged).** Alerts describe the receipts that the owner holds when it reads. A late alert would call receipts
 disputed after the answer has cleared them, among them some that arrived after it, and no event ends a dispute.
+A correct late alert needs the receipts that the owner held during the dispute. The state has no record of an ended dispute or of past holdings, so no client can add it.
+A fix needs a new event in the ledger's rules, and a replay of the owner's feed from that height. It is possible without pruning, and was not attempted.
 Test: `TestDisputeThatEndsBetweenTwoReadsIsAlerted`, expected to fail.
 
 **An issuer's dispute from before rules version 2 (open).** Its event names no owner, so the index of owners lacks it. Two designs were rejected without being built.

@@ -61,7 +61,17 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	if !feed.page.Pruned.IsEmpty() {
 		result["pruned_ledgers"] = feed.page.Pruned
 	}
+	if getLedgerParameter(request) == "" {
+		g.addRetiredLedgers(result)
+	}
 	return result, err
+}
+
+// addRetiredLedgers names the ledgers whose events result lacks, if there are any.
+func (g *gateway) addRetiredLedgers(result map[string]any) {
+	if retired := g.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
+		result["retired_ledgers"] = retired
+	}
 }
 
 // feedPosition is the content of a cursor.

@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -45,5 +48,30 @@ func TestBacklogOfEventsDoesNotPostponeAlertsWithoutLimit(t *testing.T) {
 		}
 		requireNoError(t, feed.readPage(ctx, 0))
 		requireNoError(t, ctx.Err())
+	}
+}
+
+func TestFeedAndWarrantSearchNameRetiredLedgers(t *testing.T) {
+	sdk, profile := inprocess.StartLedgers(t, devnet.Options{LedgerCount: 2})
+	g := newGateway(t.Context(), sdk, profile, "token")
+	t.Cleanup(func() { requireNoError(t, g.settler.store.Close()) })
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), callKey{}, &call{wallet: g.wallet}), hangTimeout)
+	defer cancel()
+	authority, err := profile.FindKey(sdk.Manifest().AuthorityKey)
+	requireNoError(t, err)
+	requireNoError(t, sdk.Keyring().AddRetirement(proof.NewRetirement(client.NewSigner(authority.Key), sdk.Network(), 1, "test").AppendTo(nil)))
+	_, err = profile.CreateKey("alice")
+	requireNoError(t, err)
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/?number=W1", nil)
+	request.SetPathValue("owner", "alice")
+	for name, handle := range map[string]handler{"feed": g.readFeed, "warrants": g.findWarrant} {
+		result, err := handle(request)
+		for errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil { // Ledger 0 is starting.
+			result, err = handle(request)
+		}
+		requireNoError(t, err)
+		if retired := result.(map[string]any)["retired_ledgers"]; retired != label.NewSet(1) {
+			t.Errorf("%s: retired_ledgers is %v, expected ledger 1", name, retired)
+		}
 	}
 }

@@ -729,12 +729,14 @@ components:
         has_more: {type: boolean}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: Their unread events are lost. List the holdings when this set grows.}
     WarrantMatches:
       type: object
       required: [events, failures]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: They were not searched.}
     Key:
       type: object
       required: [name, public_key, address]

@@ -60,5 +60,7 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 			failures = append(failures, incident.NewFailure(label.LedgerID(issuer), err))
 		}
 	}
-	return map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}, incident.CheckAccess(failures, g.client.Keyring().RemainingLedgers().Len())
+	result := map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}
+	g.addRetiredLedgers(result)
+	return result, incident.CheckAccess(failures, g.client.Keyring().RemainingLedgers().Len())
 }

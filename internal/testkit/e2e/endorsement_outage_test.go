@@ -34,7 +34,9 @@ func TestLedgerThatIsDownDelaysOnlyItsOwnEndorsements(t *testing.T) {
 		done <- err
 	}()
 	waitUntil(t, func() error {
-		if view := holder.readReceipt(0, reachable); view.Label.Ledgers().Contains(1) {
+		views, err := holder.sdk.ReadClaims(newContext(t), 0, reachable)
+		requireNoError(t, err)
+		if views[0].Label.Ledgers().Contains(1) {
 			return errors.New("the receipt at ledger 0 is not endorsed")
 		}
 		return nil
