@@ -16,51 +16,79 @@ type lineage struct {
 	// produced holds the states in all events, and assets one real state per ID and asset.
 	produced map[listing.HeldVersion][]*receipt.State
 	assets   map[receipt.ID][]*receipt.State
+	// variants holds one state per ID and asset, real or not. Past maxFilteredCandidates it may repeat assets.
+	variants map[receipt.ID][]*receipt.State
+	// inputs holds the possible assets of the inputs of settled and returned orders.
+	inputs map[orderInput][]*receipt.State
+	// withoutOpenExport holds the assets of a version that are known to be ACTIVE, settled or returned.
+	withoutOpenExport map[listing.HeldVersion][]*receipt.State
 }
 
 // removeForgedEvents removes the events of forgeries under the ID of the record key at ledger, or of an ancestor. events are in causal order.
 func (c *Client) removeForgedEvents(ctx context.Context, ledger label.LedgerID, key receipt.ID, events []Event) ([]Event, error) {
-	l := lineage{produced: map[listing.HeldVersion][]*receipt.State{}, assets: map[receipt.ID][]*receipt.State{}}
-	if !l.indexStates(events) {
+	l, hasForgery := newLineage(events)
+	if !hasForgery {
 		return events, nil
 	}
-	state, err := c.getLatestState(ctx, ledger, key)
+	state, isActive, err := c.getLatestState(ctx, ledger, key)
 	if errors.Is(err, ErrNotFound) {
 		return events, nil
 	} else if err != nil {
 		return nil, err
 	}
-	l.assets[state.ID] = []*receipt.State{&state}
+	return l.selectEvents(&state, isActive, events), nil
+}
+
+func newLineage(events []Event) (l *lineage, hasForgery bool) {
+	l = &lineage{
+		produced: map[listing.HeldVersion][]*receipt.State{}, assets: map[receipt.ID][]*receipt.State{},
+		variants: map[receipt.ID][]*receipt.State{}, inputs: map[orderInput][]*receipt.State{},
+		withoutOpenExport: map[listing.HeldVersion][]*receipt.State{},
+	}
+	hasForgery = l.indexStates(events)
+	return l, l.indexInputs(events) || hasForgery
+}
+
+// selectEvents deletes from events all but those of state and its ancestors.
+func (l *lineage) selectEvents(state *receipt.State, isActive bool, events []Event) []Event {
+	if isActive {
+		held := listing.HeldVersion{ReceiptVersion: message.ReceiptVersion{ID: state.ID, Version: state.Version}, Controller: state.Controller}
+		l.withoutOpenExport[held] = append(l.withoutOpenExport[held], state)
+	}
+	l.assets[state.ID] = []*receipt.State{state}
 	for _, event := range slices.Backward(events) {
 		if slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool { return view.State.Version == 0 && l.hasState(&view.State) }) {
 			for _, input := range listing.AppendConsumedVersions(nil, event.Ledger, &event.Details) {
-				l.assets[input.ID] = l.produced[input]
+				l.assets[input.ID] = l.listCandidates(&event, input)
 			}
 		}
 	}
-	return slices.DeleteFunc(events, func(event Event) bool { return !l.hasEvent(&event) }), nil
+	return slices.DeleteFunc(events, func(event Event) bool { return !l.hasEvent(&event) })
 }
 
-func (c *Client) getLatestState(ctx context.Context, ledger label.LedgerID, id receipt.ID) (receipt.State, error) {
+func (c *Client) getLatestState(ctx context.Context, ledger label.LedgerID, id receipt.ID) (state receipt.State, isActive bool, err error) {
 	found, err := c.LocateReceiptsAt(ctx, ledger, id)
 	switch {
 	case err != nil:
-		return receipt.State{}, err
+		return state, false, err
 	case found[0].Status.IsLive():
-		return found[0].State, nil
+		return found[0].State, found[0].Status == message.StatusActive, nil
 	}
-	return c.GetLastState(ctx, &found[0])
+	state, err = c.GetLastState(ctx, &found[0])
+	return state, false, err
 }
 
 // indexStates fills l.produced, and reports whether an ID occurs with several assets.
 func (l *lineage) indexStates(events []Event) (hasForgery bool) {
-	previous := map[receipt.ID]*receipt.State{}
 	for _, event := range events {
 		for index := range event.Details.Receipts {
 			if view := &event.Details.Receipts[index]; view.Status.IsLive() {
 				held := listing.HeldVersion{ReceiptVersion: listing.GetVersion(view), Controller: event.Ledger}
-				hasForgery = hasForgery || previous[held.ID] != nil && !previous[held.ID].HasSameAsset(&view.State)
-				l.produced[held], previous[held.ID] = append(l.produced[held], &view.State), &view.State
+				l.produced[held] = append(l.produced[held], &view.State)
+				known := l.variants[held.ID]
+				if !slices.ContainsFunc(known[:min(len(known), maxFilteredCandidates)], view.State.HasSameAsset) {
+					l.variants[held.ID], hasForgery = append(known, &view.State), hasForgery || len(known) > 0
+				}
 			}
 		}
 	}
@@ -84,6 +112,21 @@ func (l *lineage) hasEvent(event *Event) bool {
 		used = append(used, listing.HeldVersion{ReceiptVersion: version, Controller: event.Ledger})
 	}
 	return slices.ContainsFunc(used, func(held listing.HeldVersion) bool {
-		return len(l.produced[held]) == 0 || slices.ContainsFunc(l.produced[held], l.hasState)
+		candidates := l.listCandidates(event, held)
+		return len(candidates) == 0 || slices.ContainsFunc(candidates, func(state *receipt.State) bool { return l.hasState(state) && event.mayConcernState(state) })
 	})
+}
+
+// mayConcernState compares the issuers that e names with those of state.
+func (e *Event) mayConcernState(state *receipt.State) bool {
+	switch e.Details.Kind {
+	case message.EventRedeemed:
+		return state.Backing.Issuers() == label.NewSet(e.Ledger)
+	case message.EventReclaimed:
+		return state.Backing.Contains(e.Ledger)
+	case message.EventDisputed:
+		return state.Backing.Contains(e.Details.Ledger)
+	default:
+		return e.Details.ConfirmedBy.IsSubsetOf(state.Backing.Issuers())
+	}
 }
