@@ -61,12 +61,19 @@ A source that stops after a copy keeps the destination's archive pinned, within 
 ## Open
 
 A source keeps no `Export` of a local order from before rules version 3. A destination on earlier rules gets no copy of an item with its own backing, because it would dispute it.
-Released rules cannot change. Holding back such sales until the issuer answers was not attempted. `TestFastSaleCarriesALocalOrderOfEarlierRules` and `TestFastSalePinsAnAncestorAtAnIssuerOnEarlierRules` are expected to fail.
+Released rules cannot change, and the upgrade cannot rebuild those `Export`s, because the ledger's state has no outbox.
+**A failed attempt** held back a source's `fast` orders until it had heard from their issuers after its upgrade. That stopped the sale of a split's output. It also stopped the sale of a receipt without any local order,
+because rules version 2 store both as confirmed. So that issuer's outage would delay every `fast` order of its metal, and a source that has not upgraded would still lose the sale.
+`TestFastSaleCarriesALocalOrderOfEarlierRules` and `TestFastSalePinsAnAncestorAtAnIssuerOnEarlierRules` are expected to fail.
 
 Pins end at twice the retention size plus 4 GiB. The ledger's state cannot replace the archive here:
-without the source's certificate, a destination could present a signed order that the source had rejected. A fix must keep single proofs when their blocks are pruned. It was not attempted.
+without the source's certificate, a destination could present a signed order that the source had rejected. So each such sale needs its certified `Export` for as long as the issuer is down.
+No complete fix is possible with a bounded disk: at some size the destination must drop one, or make `fast` orders wait for the issuer. Keeping single proofs instead of whole blocks would move that limit. It was not built.
 `TestRetirementKeepsAFastSaleThatIsPrunedDespiteItsPin` is expected to fail.
 
 If source and destination are both destroyed while the issuer is down, the remaining ledgers are identical whether the sale happened or not. `SAVED` would have to wait for a third ledger. That is either the issuer,
 which a `fast` order must not wait for, or a ledger outside the label, which no order may depend on. Only the holder's proof can keep such a sale. `TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers` is expected to fail.
-A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument.
+A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument. Reading a retired destination's surviving replicas was not built.
+
+**A failed attempt** for all three cases made the client ignore the sources, so that such a sale is `PENDING`. A `fast` sale then waits for an issuer that is down, which the manual excludes:
+`TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer` failed. A buyer gets that behavior with `--confirmed`, and a ledger with its default policy.
