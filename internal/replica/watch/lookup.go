@@ -37,6 +37,19 @@ type heightLookup struct {
 	err     error
 }
 
+func (l heightLookup) hasEnded() bool {
+	return !slices.ContainsFunc(l.watches, func(w *watch) bool { return !w.hasEnded() })
+}
+
+// removeEnded frees the queued watches that no client is charged for any more.
+func (l *outcomeLookups) removeEnded() {
+	l.searches = slices.DeleteFunc(l.searches, (*watch).hasEnded)
+	for index := range l.byHeight {
+		l.byHeight[index].watches = slices.DeleteFunc(l.byHeight[index].watches, (*watch).hasEnded)
+	}
+	l.byHeight = slices.DeleteFunc(l.byHeight, heightLookup.hasEnded)
+}
+
 func (l *outcomeLookups) cacheBlock(events *blockdata.Events) {
 	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+cap(events.Encoded)
 	for len(l.recent) > maxRecentBlocks || l.recentEventBytes > maxRecentEventBytes {
@@ -73,7 +86,7 @@ func (s *Set) StartLookups() {
 		return
 	}
 	l.isRunning = true
-	byHeight, searches := takeFront(&l.byHeight, maxLookupBatch), takeFront(&l.searches, maxLookupBatch)
+	byHeight, searches := takeBatch(&l.byHeight), takeBatch(&l.searches)
 	results, errs := make([]archive.SearchResult, len(searches)), make([]error, len(searches))
 	s.loop.RunInBackground(func() {
 		for index := range byHeight {
@@ -93,12 +106,18 @@ func (s *Set) StartLookups() {
 	})
 }
 
-// takeFront removes and returns up to limit elements from the front of queue.
-func takeFront[T any](queue *[]T, limit int) []T {
-	front := slices.Clone((*queue)[:min(len(*queue), limit)])
-	clear((*queue)[:len(front)])
-	*queue = (*queue)[len(front):]
-	return front
+// takeBatch removes and returns the first maxLookupBatch lookups that a client still awaits. One lookup answers
+// all watches of its block, so running the others would read the block once per order.
+func takeBatch[T interface{ hasEnded() bool }](queue *[]T) (batch []T) {
+	count := 0
+	for ; count < len(*queue) && len(batch) < maxLookupBatch; count++ {
+		if lookup := (*queue)[count]; !lookup.hasEnded() {
+			batch = append(batch, lookup)
+		}
+	}
+	clear((*queue)[:count])
+	*queue = (*queue)[count:]
+	return batch
 }
 
 func (s *Set) finishHeightLookup(lookup heightLookup) {

@@ -74,6 +74,8 @@ type watch struct {
 	isExported bool
 }
 
+func (w *watch) hasEnded() bool { return len(w.waiters) == 0 }
+
 // maxSessionWaiters bounds one session's waiters for one request, because a client need not cancel those that it abandons.
 const maxSessionWaiters = 4
 
@@ -166,7 +168,7 @@ func (s *Set) HandleCommit(events *blockdata.Events) {
 
 // endWatch calls respond for each waiter of w and removes w.
 func (s *Set) endWatch(w *watch, respond func(to session.Reply)) {
-	if len(w.waiters) == 0 {
+	if w.hasEnded() {
 		return
 	}
 	for _, to := range w.waiters {
@@ -265,7 +267,8 @@ func (s *Set) Sweep() (needsBlock bool) {
 		}
 		s.maybeExpireWatch(w)
 		needsBlock = needsBlock || (blockTime <= w.id.Deadline() && w.id.Deadline() < now)
-		return len(w.waiters) == 0
+		return w.hasEnded()
 	})
+	s.lookups.removeEnded()
 	return needsBlock
 }

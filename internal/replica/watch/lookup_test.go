@@ -1,0 +1,58 @@
+package watch
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// emptyArchive covers all heights, and has no decision.
+type emptyArchive struct {
+	archive.Store
+	searchCount int
+}
+
+func (*emptyArchive) FirstHeight() (uint64, int64) { return 1, 0 }
+
+func (a *emptyArchive) FindHeightsSince(uint64, int64) ([]uint64, error) {
+	a.searchCount++
+	return nil, nil
+}
+
+func watchExpiredOrders(set *Set, client *looptest.Client, orderCount byte) {
+	for index := range orderCount {
+		var id receipt.OrderID
+		id[len(id)-1] = index
+		set.HandleWatches(client.Reply.Session, []*api.Watch{{Tag: uint64(index), OrderId: id[:]}})
+	}
+}
+
+func TestEndedWatchesDelayNoSearch(t *testing.T) {
+	var store emptyArchive
+	set, host, client := startWatch(&fakeState{Store: &store, blockTime: 1})
+	watchExpiredOrders(set, client, 100)
+	set.FailAll(errors.New("blocks were skipped"))
+	client.TakeResponse()
+	watchExpiredOrders(set, client, 1)
+	set.StartLookups()
+	host.FinishTasks()
+	if answerCount := len(client.TakeResponse().NotFound); store.searchCount != 1 || answerCount != 1 {
+		t.Errorf("%d searches gave %d answers, expected 1 and 1", store.searchCount, answerCount)
+	}
+}
+
+func TestSweepFreesTheLookupsOfEndedWatches(t *testing.T) {
+	for _, decisionHeight := range []uint64{0, 3} {
+		set, _, client := startWatch(&fakeState{blockTime: 1, decisionHeight: decisionHeight})
+		watchExpiredOrders(set, client, 100)
+		set.FailAll(errors.New("blocks were skipped"))
+		set.Sweep()
+		if lookupCount := len(set.lookups.searches) + len(set.lookups.byHeight); lookupCount != 0 {
+			t.Errorf("decisionHeight %d: %d lookups are queued, expected 0", decisionHeight, lookupCount)
+		}
+	}
+}
