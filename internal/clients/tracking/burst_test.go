@@ -47,3 +47,13 @@ func TestBurstWithDefaultLifetimeKeepsGoodput(t *testing.T) { checkBurstGoodput(
 func TestBurstWithShortLifetimeKeepsGoodput(t *testing.T) {
 	knownbug.ExpectFailure(t, "admitted count is", func(t *testing.T) { checkBurstGoodput(t, shortLifetime) })
 }
+
+func TestLateOutcomeShortensTheQueueForAShortLifetime(t *testing.T) {
+	limiter, route := NewLimiter(testQueueDelay), Route{Lifetime: shortLifetime}
+	stalled := &flow{limiter: limiter, route: route, rate: 3 * modelCapacity, end: 10 * time.Second}
+	later := &flow{limiter: limiter, route: route, rate: stalled.rate, start: stalled.end, end: 30 * time.Second}
+	bottleneck{latency: modelBlockTime, stallStart: 5 * time.Second, stallEnd: 7 * time.Second}.runFlows(stalled, later)
+	if latency, minCount := later.getP99(), 19*modelCapacity; latency > shortLifetime/4 || len(later.latencies) < minCount {
+		t.Errorf("%d orders wait for %v, expected at least %d and at most %v", len(later.latencies), latency, minCount, shortLifetime/4)
+	}
+}

@@ -102,7 +102,7 @@ func (l *Limiter) checkWindows(now time.Duration, route Route) (bottleneck label
 	var full *window
 	for role, w := range windows {
 		w.advanceSlots(now)
-		if w.isFull(now) || w.isFullForLifetime(route.Lifetime) {
+		if w.isFull(now) || w.isFullForLifetime(now, route.Lifetime) {
 			bottleneck, full = route.Ledgers[role], w
 		}
 	}
@@ -153,6 +153,9 @@ func (l *Limiter) releasePermit(now time.Duration, permit Permit, hasOutcome, is
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	windows := l.getWindows(permit.route)
+	if hasOutcome {
+		windows[issuerRole].recordLifetimeUse(now, now-permit.admittedAt, permit.route.Lifetime)
+	}
 	for role, w := range windows {
 		w.adjustCounts(&permit.route, &windows, permit.admittedAt, -1)
 		if hasOutcome && !isExpired {

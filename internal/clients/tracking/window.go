@@ -65,6 +65,8 @@ type window struct {
 	progressAt time.Duration
 	// Orders are numbered at their admission. lastFinishedSequence is the highest number with a measured outcome.
 	lastSequence, lastFinishedSequence uint64
+	// lateOutcomeUntil is the end of the last lateOutcomePeriod.
+	lateOutcomeUntil time.Duration
 
 	periodStart     time.Duration
 	period, history periodTotals
