@@ -30,7 +30,8 @@ within 5 s of the first outcomes in bulk, and none failed. The full-size runs we
 **The script on a slower machine.** Its control took 57 s there, and 49 s with `9fe2ba7`, so neither meets the default limit. With the short lifetime, one run took about 70 s, and another had saved 149,000 of 200,000
 after 80 s; `9fe2ba7` had saved 144,000. A third had not finished after 100 s. The fix does not reliably shorten the burst there.
 
-**Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`.
+**Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`,
+`TestLateOutcomeShortensTheQueueForAShortLifetime`, `TestEndedWatchesDelayNoSearch`, `TestSweepFreesTheLookupsOfEndedWatches`.
 
 **Open.** The fix itself limits the throughput once the latency is a large part of the lifetime. In the limiter's model, at a latency of 0.9 s, it admits 25,000 orders with a lifetime
-of 2 s in 10 s, against 51,000 with 30 s. `TestBurstWithShortLifetimeKeepsGoodput` is expected to fail. Whether that explains the script's times was not measured.
+of 2 s in 10 s, against 51,000 with 30 s. `TestBurstWithShortLifetimeKeepsGoodput` is expected to fail.
