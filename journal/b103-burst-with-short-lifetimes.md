@@ -22,7 +22,8 @@ The script later exceeded its limit in its set-up, because [issuance had become 
 **Cost.** A client with short lifetimes starts with 256 unfinished orders per ledger, and is shed for about a second until it has measured more.
 
 **Repeated outages.** The same network got 2,000 transfers/s, and all replicas were killed three times, 30 s apart. Backlogs of 24,000, 22,000 and 42,000 orders drained
-within 5 s of the first outcomes in bulk, and none failed. The full-size runs were not repeated. Their busiest ledger was 66 to 90% busy, and at 90% a backlog takes nine times the outage to drain, which exceeds the 70 s between their cuts.
+within 5 s of the first outcomes in bulk, and none failed. On one 32-core machine, 40 ledgers with 2 million receipts then got 30,000 transfers/s for 240 s. All 160 replicas were killed three times, 70 s apart, and were down for 15 s.
+Each backlog drained within about 30 s, no operation failed, and the run averaged 30,181/s. In the original runs, the busiest ledger was 66 to 90% busy, and at 90% a backlog takes nine times the outage to drain, which exceeds the 70 s between their cuts.
 
 **Power loss.** At commit `7e94a48`, a virtual machine with ten ledgers lost power four times at 15,000 transfers/s, with `buffered_io`. The replicas were ready within 3 s. No output of the
 1,193,101 recorded saved orders was missing or older, none was still `OUTGOING` after 35 s, and `reconcile` was exact. The client lost power too, so it left no backlog.
