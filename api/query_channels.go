@@ -14,5 +14,4 @@ type ChannelsResult struct {
 	// AcknowledgedHeights holds the height up to which the peer has acknowledged all batches.
 	AcknowledgedHeights []uint64  `json:"acknowledged"`
 	Retired             label.Set `json:"retired"`
-	RequireConfirmed    bool      `json:"require_confirmed"`
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func listIssuers(views []message.ReceiptView) (issuers label.Set) {
 // saleRoute describes where the inputs of a sale came from.
 type saleRoute struct {
 	sources label.Set
-	// earlierLedgers passed an unconfirmed input to its source, and are not its issuers. Only they may have some of its statements.
+	// earlierLedgers passed an unconfirmed input to its source, and are not its only issuer. Only they may have some of its statements.
 	earlierLedgers       label.Set
 	hasUnconfirmedOutput bool
 }
@@ -72,9 +73,17 @@ func newSaleRoute(event *message.Event) (route saleRoute) {
 			continue
 		}
 		route.hasUnconfirmedOutput = true
+		issuers := output.State.Backing.Issuers()
+		exemptIssuers := issuers
+		for _, entry := range output.Label.Entries {
+			// An issuer with an incoming edge has held the receipt since its endorsement, so the other issuers need its statements.
+			if issuers.Len() > 1 && entry.Ledger != output.State.Controller && !entry.From.IsEmpty() {
+				exemptIssuers.Remove(entry.Ledger)
+			}
+		}
 		for _, entry := range output.Label.Entries {
 			if entry.Ledger != output.State.Controller || route.sources.Contains(entry.Ledger) {
-				route.earlierLedgers = route.earlierLedgers.Union(entry.From.Subtract(output.State.Backing.Issuers()))
+				route.earlierLedgers = route.earlierLedgers.Union(entry.From.Subtract(exemptIssuers))
 			}
 		}
 	}
@@ -186,8 +195,7 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 		}
 	}
 	// A fast order must not wait for an issuer that is down. A retirement relays the sources' records to it.
-	s.acceptsSources = route.hasUnconfirmedOutput && !result.operation.isConfirmedMode && !route.sources.Contains(header.Ledger) &&
-		(lacksPositions || (s.reporting & selectReplicas(func(index uint8) bool { return !destination[index].result.RequireConfirmed })).HasHonestReplica())
+	s.acceptsSources = route.hasUnconfirmedOutput && !result.operation.isConfirmedMode && !route.sources.Contains(header.Ledger)
 	if s.acceptsSources && !s.isCheckingSources && (result.awaitedIssuers.Intersects(downLedgers) || time.Since(clockOrigin)-s.startedAt > maxHoldDuration) {
 		s.isCheckingSources = true
 		inputs := result.outcome.Event().Inputs
@@ -241,7 +249,7 @@ func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 			downLedgers.Remove(check.ledger)
 		}
 	}
-	if s.reporting.Len() < proof.QuorumSize && s.checkedIssuers.IsEmpty() { // The destination's answers have not decided acceptsSources.
+	if s.reporting.Len() < proof.QuorumSize && s.checkedIssuers.IsEmpty() { // The destination's positions are still unknown.
 		return downLedgers.Contains(result.outcome.certified.Header.Ledger)
 	}
 	if result.route.earlierLedgers.Intersects(downLedgers) && time.Since(clockOrigin)-s.startedAt > maxHoldDuration {
@@ -253,6 +261,7 @@ func (s *undeliveredSale) shouldFailFast(downLedgers label.Set) bool {
 // maybeEndWait reports whether s.result is final. It replaces the outcome by Pending if the wait has failed.
 func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downLedgers label.Set) bool {
 	result, destination := &s.result, s.result.outcome.certified.Header.Ledger
+	previousIssuers := result.awaitedIssuers
 	result.awaitedIssuers = result.awaitedIssuers.Subtract(c.keyring.RetiredLedgers()).Subtract(c.faults.getProvenFaults())
 	s.startChecks(c, reports, downLedgers)
 	s.removeInformedLedgers(reports, downLedgers)
@@ -263,13 +272,13 @@ func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downL
 			result.awaitedIssuers = label.Set{}
 		}
 	}
-	if result.awaitedIssuers.IsEmpty() {
+	result.err = c.checkNotRetired(label.NewSet(destination))
+	if result.err == nil && result.awaitedIssuers.IsEmpty() {
 		for index := range result.outcome.Receipts {
 			c.faults.addTaint(&result.outcome.Receipts[index])
 		}
 		return true
 	}
-	result.err = c.checkNotRetired(label.NewSet(destination))
 	if c.ctx.Err() != nil {
 		result.err = ErrClosed
 	}
@@ -278,7 +287,7 @@ func (s *undeliveredSale) maybeEndWait(c *Client, reports *channelReports, downL
 	}
 	result.outcome = Outcome{OrderID: result.outcome.OrderID, Reference: result.outcome.Reference, IsSearchUnverified: result.outcome.IsSearchUnverified}
 	result.outcome.Cause = fmt.Errorf("%w: %s has settled the order, but its issuer %s has not recorded the settlement yet",
-		ErrUnavailable, c.Manifest().DescribeLedger(destination), c.Manifest().DescribeLedger(result.awaitedIssuers.First()))
+		ErrUnavailable, c.Manifest().DescribeLedger(destination), c.Manifest().DescribeLedger(cmp.Or(result.awaitedIssuers, previousIssuers).First()))
 	return true
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +22,8 @@ func TestFailFastEndsTheWaitOfASaleOnlyIfItNeedsAnIssuerThatIsDown(t *testing.T)
 			var isIssuerDown atomic.Bool
 			request := network.scriptReplies(t, destinationLedger, func(r reply) {
 				r.settled.Inputs = []message.SettledInput{{OwnerPrefix: [12]byte{9}, Source: thirdLedger, OutputCount: 1}}
+				r.settled.Receipts = slices.Clone(r.settled.Receipts)
+				r.settled.Receipts[0].Confirmed = expected == Pending
 				r.certifyEvent(r.Ledger, r.settled)
 			})
 			script, issuer := *network.script.Load(), network.client.getSession(sourceLedger)
@@ -36,7 +39,7 @@ func TestFailFastEndsTheWaitOfASaleOnlyIfItNeedsAnIssuerThatIsDown(t *testing.T)
 				if issuer.seemsDown() {
 					downSince.CompareAndSwap(nil, new(time.Now()))
 				}
-				return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 0, 1}, RequireConfirmed: expected == Pending}
+				return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 0, 1}}
 			}
 			script.read = func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView {
 				// The source has the settlement only after the client could have given up on the issuer.

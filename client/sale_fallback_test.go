@@ -61,7 +61,7 @@ func TestSourceContradictsAnAcknowledgedSale(t *testing.T) {
 		"never exported, pruned":                  {buildSourceRecord: buildActive, settlement: pruned},
 		"forgery under the input's ID":            {buildSourceRecord: buildForgery, settlement: pruned, expected: Saved},
 		"split back":                              {buildSourceRecord: buildSplitTombstone, settlement: pruned, expected: Saved},
-		"fast, split back":                        {buildSourceRecord: buildSplitTombstone, isFast: true, isUnacknowledged: true, expected: Saved},
+		"fast, split back":                        {buildSourceRecord: buildSplitTombstone, isUnacknowledged: true, expected: Saved},
 	} {
 		t.Run(name, scenario.runTest)
 	}

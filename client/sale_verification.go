@@ -156,7 +156,8 @@ func (s *undeliveredSale) waitForSource(ctx context.Context, c *Client, source, 
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(input message.SettledInput) bool { return input.Source != source })
 	wereConfirmed := true
 	hasAnswer := func(ctx context.Context) bool {
-		if !c.hasTombstones(ctx, destination, inputs) {
+		// A seal of destination leaves the same tombstones. The source's keys then include the retirement.
+		if !c.hasTombstones(ctx, destination, inputs) || !c.getSession(source).fetchKeys(ctx) {
 			return false
 		}
 		var err error

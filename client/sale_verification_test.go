@@ -26,7 +26,6 @@ type saleScenario struct {
 	isIssuerOld            bool
 	isRegistered           bool
 	settlement             api.SettlementResult
-	isFast                 bool
 	hasTombstone           bool
 	hasEarlierLedger       bool
 	hidesSeller            bool
@@ -36,6 +35,7 @@ type saleScenario struct {
 	isEarlierLedgerRetired bool
 	isIssuerSource         bool
 	wasInputConfirmed      bool
+	isOutputConfirmed      bool
 	// awaitsConfirm means that the destination lacks the issuer's Confirm.
 	awaitsConfirm bool
 	// failingQuery is a kind of query that every replica answers with an error.
@@ -90,7 +90,7 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 	network.scriptReplies(t, destinationLedger, func(r reply) {
 		output := r.settled.Receipts[0]
 		r.settled.ID, output.State = request.ID, outputs[0]
-		output.Label = output.Label.Clone()
+		output.Label, output.Confirmed = output.Label.Clone(), s.isOutputConfirmed
 		output.Label.AddEdge(thirdLedger, destinationLedger)
 		if s.hasEarlierLedger {
 			output.Label.AddEdge(destinationLedger, thirdLedger)
@@ -108,9 +108,9 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 	script.getChannels = func(proof.ReplicaID) api.ChannelsResult {
 		isSettled.Store(true)
 		if s.isUnacknowledged {
-			return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 1, 1}, RequireConfirmed: !s.isFast}
+			return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 1, 1}}
 		}
-		return api.ChannelsResult{Height: height, AcknowledgedHeights: []uint64{height, height, height}, RequireConfirmed: !s.isFast}
+		return api.ChannelsResult{Height: height, AcknowledgedHeights: []uint64{height, height, height}}
 	}
 	script.exchange = func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
 		if isSettled.Load() && slices.Contains(s.silentLedgers, replica.Ledger) {
@@ -169,10 +169,10 @@ func TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource(t *testing.T) {
 		"old destination, registered":         {oldDestinationCount: 4, isRegistered: true, expected: Saved},
 		"old network, registered":             {oldDestinationCount: 4, isIssuerOld: true, isRegistered: true, expected: Saved},
 		"old network, at the source":          {oldDestinationCount: 4, isIssuerOld: true, hasTombstone: true, expected: Saved},
-		"fast":                                {isFast: true},
-		"fast, at the source":                 {isFast: true, hasTombstone: true, expected: Saved},
-		"confirming, at the source":           {hasTombstone: true},
-		"fast, at the source, earlier ledger": {isFast: true, hasTombstone: true, hasEarlierLedger: true},
+		"fast":                                {},
+		"fast, at the source":                 {hasTombstone: true, expected: Saved},
+		"confirming, at the source":           {hasTombstone: true, isOutputConfirmed: true},
+		"fast, at the source, earlier ledger": {hasTombstone: true, hasEarlierLedger: true},
 	} {
 		t.Run(name, scenario.runTest)
 	}
@@ -187,12 +187,12 @@ func TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer(t *testing.T) {
 		"issuer down, unacknowledged":       {silentLedgers: issuer, isUnacknowledged: true},
 		"old network":                       {oldDestinationCount: 4, isIssuerOld: true, expected: Saved},
 		"pruned, earlier ledger":            {settlement: api.SettlementResult{IsPruned: true}, hasEarlierLedger: true, expected: Saved},
-		"fast, source down":                 {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, expected: Saved},
-		"fast, both down, unacknowledged":   {isFast: true, silentLedgers: issuerAndSource, isUnacknowledged: true},
-		"fast, confirmed input":             {isFast: true, isUnacknowledged: true, hasTombstone: true, hasEarlierLedger: true, wasInputConfirmed: true, expected: Saved},
-		"fast, source down, earlier ledger": {isFast: true, silentLedgers: []label.LedgerID{thirdLedger}, hasEarlierLedger: true},
-		"fast, moved back":                  {isFast: true, isUnacknowledged: true, sourceVersion: 2, expected: Saved},
-		"fast, returned":                    {isFast: true, sourceVersion: 1},
+		"fast, source down":                 {silentLedgers: []label.LedgerID{thirdLedger}, expected: Saved},
+		"fast, both down, unacknowledged":   {silentLedgers: issuerAndSource, isUnacknowledged: true},
+		"fast, confirmed input":             {isUnacknowledged: true, hasTombstone: true, hasEarlierLedger: true, wasInputConfirmed: true, expected: Saved},
+		"fast, source down, earlier ledger": {silentLedgers: []label.LedgerID{thirdLedger}, hasEarlierLedger: true},
+		"fast, moved back":                  {isUnacknowledged: true, sourceVersion: 2, expected: Saved},
+		"fast, returned":                    {sourceVersion: 1},
 	} {
 		t.Run(name, scenario.runTest)
 	}
@@ -280,7 +280,7 @@ func TestReturnedSaleIsNeverSaved(t *testing.T) {
 		"not sent to the issuer": {isUnknown: true, isIssuerSource: true, buildSourceRecord: newLiveRecordBuilder(message.StatusActive)},
 		"old issuer":             {isIssuerOld: true},
 		"pruned":                 {settlement: api.SettlementResult{IsPruned: true}},
-		"settled at the source":  {settlement: api.SettlementResult{IsReturned: true}, isFast: true, hasTombstone: true},
+		"settled at the source":  {settlement: api.SettlementResult{IsReturned: true}, hasTombstone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

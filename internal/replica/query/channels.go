@@ -6,7 +6,7 @@ import (
 )
 
 func (s *Service) handleChannels(request) (response, error) {
-	result := api.ChannelsResult{Retired: s.config.Ledger.RetiredLedgers(), RequireConfirmed: s.config.Ledger.Policy().RequireConfirmed}
+	result := api.ChannelsResult{Retired: s.config.Ledger.RetiredLedgers()}
 	height, positions := s.config.Channels.ListPositions()
 	result.Height = height
 	for peer, position := range positions {
