@@ -16,6 +16,7 @@ func TestValidSaleIsNotPending(t *testing.T) {
 		"issuer falsely answers that it is open":   {settlement: api.SettlementResult{IsOpen: true}},
 		"issuer down before its acknowledgement":   {isRegistered: true, isUnacknowledged: true, silentLedgers: issuer},
 		"issuer down and earlier ledger retired":   {isEarlierLedgerRetired: true, silentLedgers: issuer},
+		"unendorsed and back at its source":        {isUnacknowledged: true, hasEarlierLedger: true, sourceVersion: 2},
 		"spent and queued behind other spent ones": {settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}, hasNoSearchSlot: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -24,4 +25,10 @@ func TestValidSaleIsNotPending(t *testing.T) {
 			knownbug.ExpectFailure(t, "status is PENDING", func(t *testing.T) { scenario.requireStatus(t, maxReportAge+pendingTimeout) })
 		})
 	}
+}
+
+func TestParkedSaleAtAnOldDestinationIsPendingWhileItsIssuerIsDown(t *testing.T) {
+	t.Parallel()
+	scenario := saleScenario{oldDestinationCount: 4, hasEarlierLedger: true, awaitsConfirm: true, failingQuery: api.QueryRegistrations, isIssuerUnready: true}
+	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
 }

@@ -15,13 +15,13 @@ While an issuer is down, a sale of its metal inside a ledger settles, but is `PE
 **Second fix.** A [review](review-of-impossibility-arguments.md) found three ways around that wait: a destination of an earlier release, which has no query for its channels; one
 old replica and one liar, which look the same; and an unconfirmed input whose earlier statements only another ledger had. The client now asks the issuer's registry for the outputs
 (`client/sale_verification.go`, and [B98](b098-dishonest-destination.md)). Requiring that answer in every case made saved sales `PENDING` during outages,
-so [a later fix](new-saved-sale-becomes-pending.md) reopened these ways for an issuer that is down or runs an earlier release.
+so [a later fix](new-saved-sale-becomes-pending.md) reopened these ways for an issuer that is down or runs an earlier release. [The sources and the destination](new-parked-sale-reported-as-saved.md) now close most of them.
 
-While an issuer is down, a `fast` resale of a receipt that came from a third ledger settles, but is `PENDING` unless the receipt was endorsed. Under manual endorsement that includes confirmed receipts,
-because no event or tombstone shows that an input was confirmed. `TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer` is expected to fail.
+While an issuer is down, a `fast` resale of an [unconfirmed](new-unendorsed-sale-waits-for-issuer.md) receipt that came from a third ledger settles, but is `PENDING`.
+That ledger can be one of the receipt's several issuers. An edge into that issuer in the label shows it, because an endorsement removes such edges
+(`TestIssuerThatPassedOnAnotherIssuersMetalIsAnEarlierLedger`; not run with a retirement).
 
 **No fix is possible** for a client of an earlier release. Reads and feeds show a sale before it is `SAVED`, because they show the destination's state.
-A label does not show whether one of a receipt's several issuers has also passed it on, so the sources' records still suffice then.
 
 An issuer that pruned a sale's record also [lost its preimage](new-pruned-preimages.md).
 

@@ -38,10 +38,23 @@ taken the seller from the destination's event, so a liar could present a sale as
 digests in the archive, and shows that they were consumed without a `Return`. It changes no execution rule.
 
 **Cost.** One round trip per sale, and 32 bytes per output to each of two or three replicas, in shared queries. With 4 ledgers at 1,000 transfers/s on a busy machine, p99 was 270 ms against 279 ms,
-and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output costs two rounds of archive searches, at most 8 at once per issuer. The outcomes of 5,000 such sales took 21 s instead of 2.2 s (one pair of runs).
+and the client's CPU time 5.7 s against 4.9 s for 20,000 transfers (one pair of runs). The peak was not timed. A spent output then cost two rounds of archive searches, at most 8 at once per issuer. The outcomes of 5,000 such sales took 21 s instead of 2.2 s (one pair of runs).
 
-**Open.** An issuer that has pruned the order, or runs an earlier release, cannot tell a spent output from a returned one. Rejecting both would leave honest sales `PENDING` for good, so the destination's positions
-count there, and [while the issuer is down](new-saved-sale-becomes-pending.md). A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
+**Second fix.** The destination's positions had replaced any issuer that was 1.5 s late or did not know the order. The client now waits for a slow issuer, and for one that lacks the order and is not its source.
+If an issuer is down, has pruned the order or runs an earlier release, the client reads the inputs at the sources that the signed order names. An input that is still there, or was restored, keeps the sale `PENDING`.
+A client that lacks the input states also rejects an output with another order's origin. Shown against scripted replicas only: `TestAcknowledgementDoesNotReplaceASlowIssuer`,
+`TestSourceContradictsAnAcknowledgedSale`, `TestWatchedSaleRejectsTheOutputOfAnotherOrder`.
+
+It costs one read per source, also for every sale of an issuer on an earlier release. A dishonest source can keep such a sale `PENDING` until it is declared faulty.
+
+**Open.**
+
+- While the issuer cannot answer, the lie still works if the source is down, is the destination, was sent a settlement, or has since consumed the returned receipt or transferred it locally. If issuer and destination both run earlier releases, an `OUTGOING` input passes too.
+  Waiting for the issuer was tried, and [made honest sales `PENDING`](new-saved-sale-becomes-pending.md).
+- A destination can certify an order that its source never received, if that source is the issuer. Rejecting that was tried: the issuer's answers are those of a dishonest issuer that has exported the receipt and kept it, whose buyer at an honest destination then stayed `PENDING`.
+  The destination's proof of the `Export` would tell them apart. No query gives it to participants, and none was built.
+- A client that has only the order's ID cannot check the outputs' backing, and so asks the issuers that the destination names. This was found by reading, and has no test.
+- A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
 
 **Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleStaysSavedAfterItsOutputsAreSpent`, `TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes`.
 `TestReturnedSaleIsNeverSaved` is expected to fail.

@@ -8,6 +8,7 @@
 
 **Fix.** Orders that await their issuers share one copy.
 
-**Still open.** A fast destination on earlier rules gets the copies in each such block. That has no expected failure.
+**Still open.** A fast destination on earlier rules gets the copies in each such block. It releases a pin when the receipt leaves, so a single copy could be pruned while a later sale needs it,
+and a retirement would undo that sale. Holding the orders back would make them wait for their issuer. `TestFastDestinationOnEarlierRulesGetsOneCopyOfAnEarlierOrder` is expected to fail.
 
 **Test.** `TestOrdersThatAwaitTheirIssuerShareOneCopyOfAnEarlierOrder`.

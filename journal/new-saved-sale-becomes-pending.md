@@ -12,11 +12,27 @@ A dishonest issuer that acknowledged a sale and omitted it from its answers kept
 reports none, so its certificate suffices then. An issuer's answer that the order is open or returned still overrides its acknowledgement, so a dishonest issuer can keep a sale `PENDING` until it is declared faulty. A source's record two or more versions after the input counts as a tombstone.
 The search for a registered descendant is removed. Against `9fe2ba7`, the client needs 1.8 times the user CPU time of that release's client, instead of four to five times (two pairs of 5,000 sales).
 
-**Cost.** This reopens three gaps. In each, a new client gets the same answers as for a sale that was rightly `SAVED`, so closing it would bring this bug back.
+**Cost.** This reopened three wrong answers. A [parked sale](new-parked-sale-reported-as-saved.md) is fixed, and a [returned one](b098-dishonest-destination.md) in part.
+A sale at a destination of an earlier release is still `SAVED` before any other ledger has it, if its issuer runs one too, or is down while no other source answers.
 
-- A dishonest destination gets a returned sale reported as `SAVED` while its issuer does not answer within 1.5 s, or has no record of the order, or the client's archive searches there are queued that long.
-- A sale at a destination of an earlier release is `SAVED` before its issuer has it, if that issuer is down or runs an earlier release too.
-- An issuer can acknowledge a `Settle`, park it because an earlier ledger of an unconfirmed input is down, and go down itself. The sale is `SAVED` while the issuer is down, and otherwise `PENDING` until the earlier ledger is back.
+**Second fix.** Another independent test found the first two of these cases, and a review the third.
 
-**Tests.** `TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer`, `TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer`, `TestSpentSaleStaysSavedWhileAllSearchSlotsAreInUse`. Expected to fail, in the order of the gaps: `TestReturnedSaleIsNeverSaved`,
-`TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt`, `TestSaleParkedBehindAnEarlierLedgerIsPendingWhileItsIssuerIsDown`.
+| A `SAVED` sale became `PENDING` during its issuer's outage if | Fix |
+|---|---|
+| the issuer went down before its acknowledgement reached the destination | The profile's proof of the trade suffices. |
+| the destination then turned on `require_confirmed` | The unconfirmed outputs show that the sale was `fast`. The current policy is ignored. |
+| the output was split back to its source | That tombstone counts too. |
+
+**Open.** Each has a case in `TestValidSaleIsNotPending`, which is expected to fail.
+
+| A valid sale is `PENDING` | Why it stays |
+|---|---|
+| without that proof, until an issuer that went down before its acknowledgement is back | Every sale would have to wait for the acknowledgement, which is another commit. Not built. |
+| while its issuer is down and an earlier ledger is retired | The destination keeps no record of an unconfirmed output that left before rules version 3, so its answer could save a void sale. |
+| while a dishonest issuer calls it open or returned, until that is declared faulty | An honest issuer gives the same answers about a dishonest destination. Ignoring them would report that one's sale as `SAVED`. |
+| while it is spent and queued behind other spent sales | Each needs an archive search, within the query budget. It now needs one instead of two. Skipping it after 1.5 s lost sales. |
+
+With 250 concurrent calls on a saturated machine, the outcomes of 5,000 spent sales took 29 and 32 s, against 36 and 34 s with two searches and the skip.
+
+**Tests.** `TestAcknowledgedSaleStaysSavedIfItsIssuerCannotAnswer`, `TestSaleIsSavedDuringTheRollingUpgradeOfItsIssuer`, `TestSpentSaleIsSavedOnceASearchSlotIsFree`, `TestSaleWithAStoredProofStaysSavedWhileItsIssuerIsDown`,
+`TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer`. Expected to fail: `TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt`.

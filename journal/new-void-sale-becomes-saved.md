@@ -5,11 +5,10 @@ The seller got the metal back, and `order status` then said `SAVED` for the firs
 
 **Cause.** The client accepted a parked `Settle` once each earlier ledger was acknowledged or faulty. A retired ledger counts as faulty, and its retirement is what loses its statements.
 
-**Fix.** Such a `Settle` must be applied. A parked one counts only after a proven fault on the route, because a second copy stays parked, and only if no earlier ledger is retired.
-After such a retirement, acknowledgements do not replace the issuer's answer either.
+**Fix.** Such a `Settle` must be applied. After such a retirement, acknowledgements do not replace an issuer that is down.
 
-**Cost.** A valid sale with such a route is `PENDING` while its issuer is down, and once its outputs are spent and the issuer has pruned it. The void sale stays `PENDING`, because its destination has not refused it.
+That first left a valid sale `PENDING` for good once it was spent and pruned, because the issuer took the transit digests from its archive. The client now derives them from the signed order, and the issuer's state shows whether they are parked.
 
-**Open.** If a ledger of the route is declared faulty before the retirement, the sale is `SAVED` in between, with tainted outputs.
+**Cost.** A valid sale with such a route is `PENDING` while its issuer is down. The void sale stays `PENDING`, because its destination has not refused it.
 
 **Test.** `TestRetirementOfAnEarlierLedgerDoesNotSaveAParkedSale`.

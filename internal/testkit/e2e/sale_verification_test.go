@@ -164,6 +164,8 @@ func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
 	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
 	seller.waitForStatus(2, input.ID, message.StatusMoved)
 	requireDeepEqual(t, "status of the sale", seller.getSaleStatus(sale, waitTimeout), client.Saved)
+	operators.runCommand("policy", "set", "--ledger", "1", "--require-confirmed=true")
+	requireDeepEqual(t, "status after a change of the policy", seller.getSaleStatus(sale, waitTimeout), client.Saved)
 
 	resale, err := seller.sdk.BuildTransfer([]receipt.State{seller.readReceipt(1, input.ID).State}, 2, seller.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
 	requireNoError(t, err)
