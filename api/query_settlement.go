@@ -1,9 +1,6 @@
 package api
 
-import (
-	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
-)
+import "github.com/tevora-clearing/tessera/receipt"
 
 // QuerySettlement takes a SettlementQuery and returns a SettlementResult as JSON, to any client. It tells whether an
 // issuer has applied an order's Settle, also if the outputs have been spent since.
@@ -56,5 +53,11 @@ const QueryConfirmedInputs = "confirmed-inputs"
 // ConfirmedInputsQuery is the body of QueryConfirmedInputs.
 type ConfirmedInputsQuery struct {
 	// Inputs has at most MaxConfirmationLookups elements.
-	Inputs []message.ReceiptVersion `json:"inputs"`
+	Inputs []InputVersion `json:"inputs"`
+}
+
+// InputVersion identifies an input at its source.
+type InputVersion struct {
+	ID      receipt.ID `json:"id"`
+	Version uint64     `json:"version"`
 }

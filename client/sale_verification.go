@@ -177,7 +177,7 @@ func (c *Client) queryConfirmedInputs(ctx context.Context, inputs []message.Sett
 	for chunk := range slices.Chunk(inputs, api.MaxConfirmationLookups) {
 		var query api.ConfirmedInputsQuery
 		for index := range chunk {
-			query.Inputs = append(query.Inputs, chunk[index].ReceiptVersion)
+			query.Inputs = append(query.Inputs, api.InputVersion(chunk[index].ReceiptVersion))
 		}
 		wereConfirmed, err := queryMatchingJSON[bool](ctx, c, inputs[0].Source, api.QueryConfirmedInputs, encodeQuery(query))
 		if !wereConfirmed {

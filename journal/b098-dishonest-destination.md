@@ -53,7 +53,7 @@ It costs one read per source, also for every sale of an issuer on an earlier rel
   Waiting for the issuer was tried, and [made honest sales `PENDING`](new-saved-sale-becomes-pending.md).
 - A destination can certify an order that its source never received, if that source is the issuer. Rejecting that was tried: the issuer's answers are those of a dishonest issuer that has exported the receipt and kept it, whose buyer at an honest destination then stayed `PENDING`.
   The destination's proof of the `Export` would tell them apart. No query gives it to participants, and none was built.
-- A client that has only the order's ID cannot check the outputs' backing, and so asks the issuers that the destination names. This was found by reading, and has no test.
+- A client that has only the order's ID cannot check the outputs' backing, and so asks the issuers that the destination names. `TestWatchedSaleWithAFalseIssuerIsNotSaved` is expected to fail. No fix was attempted.
 - A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
 
 **Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleStaysSavedAfterItsOutputsAreSpent`, `TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes`.

@@ -82,6 +82,8 @@ func (s *Service) handleConfirmedInputs(q request, parameters api.ConfirmedInput
 		return response{}, newError(api.ErrorCode_INVALID, "input count is %d, expected at most %d", len(parameters.Inputs), api.MaxConfirmationLookups)
 	}
 	q.meter.addWork(len(parameters.Inputs), readCost)
-	isUnconfirmed := func(input message.ReceiptVersion) bool { return !s.config.Ledger.WasExportedConfirmed(input) }
+	isUnconfirmed := func(input api.InputVersion) bool {
+		return !s.config.Ledger.WasExportedConfirmed(message.ReceiptVersion(input))
+	}
 	return newJSONResponse(!slices.ContainsFunc(parameters.Inputs, isUnconfirmed)), nil
 }
