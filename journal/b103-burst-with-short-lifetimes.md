@@ -31,6 +31,20 @@ Each backlog drained within about 30 s, no operation failed, and the run average
 **The script on a slower machine.** Its control took 57 s there, and 49 s with `9fe2ba7`, so neither meets the default limit. With the short lifetime, one run took about 70 s, and another had saved 149,000 of 200,000
 after 80 s; `9fe2ba7` had saved 144,000. A third had not finished after 100 s. The fix does not reliably shorten the burst there.
 
+**Two more causes.** A profile there showed 30% of the replicas' time in archive searches. One search answers all watches of its block, but the others stayed
+queued, and each read that block again. Those of closed streams stayed too, outside any quota. A replica now drops the lookups of ended watches.
+Also, compaction and snapshots made the throughput so uneven that a third of the lifetime was too long a queue. After a late outcome, the client now admits an eighth, for a minute.
+
+| Code, four networks at a time | Time to drain, s | Expired attempts |
+|---|---|---|
+| Control with a long lifetime | 32 to 35 | 0 |
+| Before both fixes | 50 to over 75 | at least 28,000 |
+| Failed attempt: count overtaken orders as queued | 60 to 73 | 49,000 to 73,000 |
+| Lookups dropped | 42 to 69 | 34,000 to 76,000 |
+| Both fixes, eight runs | 35 to 39 | 300 to 3,900 |
+
+The unchanged script then finished twice, but only a few seconds before its limit of 45 s. The cost: after a stall, a client with short lifetimes has fewer orders in flight for a minute.
+
 **Tests.** `TestBurstIsAdmittedOnlyWithinAShortLifetime`, `TestSustainableLoadWithShortLifetimeIsShedOnlyAtItsStart`,
 `TestLateOutcomeShortensTheQueueForAShortLifetime`, `TestEndedWatchesDelayNoSearch`, `TestSweepFreesTheLookupsOfEndedWatches`.
 
