@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// ErrProofNotWritten matches an error of SaveTradeProof that has the proof, but cannot write it to the profile.
+var ErrProofNotWritten = errors.New("the proof of the trade could not be written")
 
 // IsTrade reports whether o is that of a Saved order, which has a proof of a trade.
 func (o *Outcome) IsTrade() bool { return o.Status == Saved && o.Event().Kind == message.EventSettled }
@@ -34,7 +38,10 @@ func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *
 		return "", err
 	}
 	path = c.profile.TradeProofPath(outcome.certified.Header.Ledger, outcome.OrderID)
-	return path, durable.ReplaceFile(path, encoded, 0o600)
+	if err := durable.ReplaceFile(path, encoded, 0o600); err != nil {
+		return path, fmt.Errorf("%w: %w", ErrProofNotWritten, err)
+	}
+	return path, nil
 }
 
 // FindEncodedOutcome returns the outcome, as EncodeOutcome would, in the proof that SaveTradeProof

@@ -13,7 +13,7 @@ the gateway's 5 s, warrant numbers of `b3ceb6e`, and paused channels.
 
 **Open,** because the code keeps the weaker statement:
 
-- A command that cannot store its proof warns and exits with 0. The manual now says so in both places. `TestCommandReportsNoSavedSaleWithoutItsProof` is expected to fail.
+- `order status` warns and exits with 0 if neither the profile nor the sources supply the proof. A [failed write](new-saved-without-stored-proof.md) is fixed.
 - The authority can settle an undecided order after its deadline.
 - Duplicates of a warrant number from `b3ceb6e` remain, and `--accept-gaps` allows new ones.
 - The losses of [B86](b086-reverted-and-adopted-directories.md).

@@ -27,11 +27,12 @@ func newOrderStatusCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return newUsageError("%w", err)
 		}
-		outcome, err := s.client.GetOutcome(ctx, id)
+		request, outcome, err := s.findOutcome(ctx, id)
 		if err != nil {
 			return err
 		}
-		s.maybeSaveTradeProof(ctx, nil, &outcome)
+		s.maybeSaveTradeProof(ctx, request, &outcome)
+		s.updatePendingOrder(request, outcome.Status)
 		s.client.VerifyInputs(ctx, &outcome)
 		if outcome.IsSearchUnverified {
 			env.printProgress("Warning: the inputs are UNVERIFIED, because a ledger did not answer or has a conflicting record. Check them with 'tessera show'.")

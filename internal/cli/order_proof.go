@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -18,8 +22,8 @@ import (
 // tradeProofTimeout bounds the reading of a proof from the sources' archives, which delays the outcome.
 const tradeProofTimeout = 3 * time.Second
 
-// maybeSaveTradeProof keeps the proof of a saved order in the profile. request may be nil.
-// A failure is only a warning, because an error would suggest that the order has failed.
+// maybeSaveTradeProof keeps the proof of a saved order in the profile, and makes outcome Pending if that write fails.
+// request may be nil. If the sources then do not supply it, that is only a warning, because they may never do so.
 func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Request, outcome *client.Outcome) {
 	if !outcome.IsTrade() {
 		return
@@ -28,9 +32,47 @@ func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Reque
 	defer cancel()
 	ctx, _ = client.WithFailFast(ctx)
 	_, err := s.client.SaveTradeProof(ctx, request, outcome)
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrProofNotWritten):
+		*outcome = client.Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference, Cause: err}
+	case err != nil:
 		s.env.printProgress("Warning: the profile lacks the proof of this trade: %v\nGet it with: tessera order proof %v --output FILE", err, outcome.OrderID)
 	}
+}
+
+func (s *session) getPendingOrderPath(id receipt.OrderID) string {
+	return filepath.Join(s.profile.Directory, "pending", id.String()+".json")
+}
+
+// updatePendingOrder keeps request, which may be nil, in the profile while it is Pending,
+// so that 'order status' can write its proof without the order's sources.
+func (s *session) updatePendingOrder(request *client.Request, status client.Status) {
+	if request == nil || request.Kind != message.RequestOrder {
+		return
+	}
+	path := s.getPendingOrderPath(request.ID)
+	if status != client.Pending {
+		_ = os.Remove(path) // A remaining file has no effect.
+		return
+	}
+	encoded, err := client.EncodeOrderFile(s.client.Network(), request)
+	if err == nil {
+		err = durable.ReplaceFile(path, encoded, 0o600)
+	}
+	if err != nil {
+		s.env.printProgress("Warning: the order was not written to the profile, so its proof may need its sources: %v", err)
+	}
+}
+
+// findOutcome returns a nil request unless updatePendingOrder has kept a valid file of order id.
+func (s *session) findOutcome(ctx context.Context, id receipt.OrderID) (*client.Request, client.Outcome, error) {
+	_, request, err := s.env.loadOrder(s.getPendingOrderPath(id))
+	if err != nil || request.ID != id {
+		outcome, err := s.client.GetOutcome(ctx, id)
+		return nil, outcome, err
+	}
+	outcome, err := s.client.Watch(ctx, request)
+	return request, outcome, err
 }
 
 func newOrderProofCommand(env *environment) *cobra.Command {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -38,6 +39,8 @@ func (s *session) printOutcome(ctx context.Context, outcome client.Outcome) erro
 			fmt.Fprintln(output, escapeText(result.Reason))
 		}
 		switch {
+		case errors.Is(outcome.Cause, client.ErrProofNotWritten):
+			fmt.Fprintf(output, "The destination has settled the order, so do not repeat it. Make the profile writable, then run: tessera order status %v\n", result.OrderID)
 		case outcome.Status == client.Pending:
 			fmt.Fprintf(output, "The order can still be saved. Check it with: tessera order status %v\n", result.OrderID)
 		case len(outcome.Receipts) == 1:
@@ -82,6 +85,7 @@ func (s *session) submitRequest(ctx context.Context, request *client.Request) er
 		return fmt.Errorf("order %v: %w", request.ID, err)
 	}
 	s.maybeSaveTradeProof(ctx, request, &outcome)
+	s.updatePendingOrder(request, outcome.Status)
 	return s.printOutcome(ctx, outcome)
 }
 

@@ -3,20 +3,36 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func TestCommandReportsNoSavedSaleWithoutItsProof(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `(?s)exit code is 0, expected 4.*lacks the proof`, func(t *testing.T) {
-		user, _ := startDevnet(t, "--ledgers", "1")
-		user.createKey("alice")
-		user.createKey("bob")
-		id := user.issueCopper("0", "alice")
-		// A file blocks the directory, also for root.
-		requireNoError(t, os.WriteFile(filepath.Join(user.directory, "proofs"), nil, 0o600))
-		user.requireExitCode(4, "transfer", id, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", "bob", "--timeout", waitTimeout.String())
-	})
+	user, network := startDevnet(t, "--ledgers", "2")
+	user.createKey("alice")
+	user.createKey("bob")
+	id := user.issueCopper("0", "alice")
+	user.runCommand("transfer", id, "--to-ledger", "1", "--timeout", waitTimeout.String())
+	// A file blocks the directory, also for root.
+	proofDirectory := filepath.Join(user.directory, "proofs")
+	requireNoError(t, os.RemoveAll(proofDirectory))
+	requireNoError(t, os.WriteFile(proofDirectory, nil, 0o600))
+	sale := []string{"transfer", id, "--to-ledger", "0", "--from-owner", "alice", "--to-owner", "bob", "--timeout", waitTimeout.String()}
+	output := user.requireExitCode(4, sale...).stdout
+	requireContains(t, output, "do not repeat it")
+	orderID := strings.Fields(output)[2]
+	status := []string{"order", "status", orderID, "--timeout", waitTimeout.String()}
+	requireContains(t, user.requireExitCode(4, status...).stdout, "do not repeat it")
+	user.requireExitCode(1, sale...) // --from-owner signs no second sale.
+
+	for index := range uint8(proof.ReplicaCount) {
+		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: 1, Index: index}))
+	}
+	requireNoError(t, os.Remove(proofDirectory))
+	requireContains(t, user.requireExitCode(0, status...).stdout, "SAVED")
+	user.runCommand("proof", "verify", filepath.Join(proofDirectory, "ledger-0", orderID+".json"))
+	requireNoError(t, os.Remove(filepath.Join(user.directory, "pending"))) // It fails unless the directory is empty.
 }
