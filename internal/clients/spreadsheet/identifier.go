@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 )
@@ -51,6 +54,16 @@ func hasDateFormat(cell string) bool {
 	return dateFormatPattern.MatchString(date) || strings.ContainsFunc(date, unicode.IsLower) && namedMonthPattern.MatchString(date)
 }
 
+// isMisdecodedUTF8 reports whether cell is UTF-8 that was decoded as Windows-1252, such as "Ã–" for "Ö".
+func isMisdecodedUTF8(cell string) bool {
+	// These are the first bytes of Latin, Greek, Cyrillic and CJK letters, and of dashes. Without them, "Ö–" would match.
+	if !strings.ContainsAny(cell, "ÂÃÄÅÎÏÐÑáâãäåæçèéêëìí") {
+		return false
+	}
+	original, err := charmap.Windows1252.NewEncoder().String(cell)
+	return err == nil && utf8.ValidString(original)
+}
+
 // CheckIdentifier rejects a warrant number or trade ID that a spreadsheet has probably rewritten, which
 // would count as new and act twice. isLiteral accepts any format; literalOption is how users set it.
 func (t *Table) CheckIdentifier(column, cell string, isLiteral bool, literalOption string) error {
@@ -71,6 +84,8 @@ func (t *Table) CheckIdentifier(column, cell string, isLiteral bool, literalOpti
 		problem = "may have been rounded to 15 digits; format the column as text and enter it again"
 	case placeholderPattern.MatchString(cleaned):
 		problem = "is a placeholder; enter the number"
+	case strings.Contains(cell, "?") || isMisdecodedUTF8(cell):
+		problem = `may have lost letters to a wrong encoding; enter it again and save the sheet as "CSV UTF-8"`
 	default:
 		return nil
 	}
