@@ -84,8 +84,10 @@ type snapshotCache[T any] struct {
 
 type snapshot[T any] struct {
 	id, path string
-	list     T
-	length   int
+	// tokenName is that of the request for the first page.
+	tokenName string
+	list      T
+	length    int
 }
 
 type snapshotCursor struct {
@@ -102,6 +104,9 @@ func (c *snapshotCache[T]) getPage(request *http.Request, compute func() (list T
 		return list, selected, err
 	}
 	current := &snapshot[T]{id: rand.Text(), path: request.URL.Path}
+	if caller, hasCall := request.Context().Value(callKey{}).(*call); hasCall {
+		current.tokenName = caller.tokenName
+	}
 	if cursor.ID == "" {
 		current.list, current.length, err = compute()
 	} else {
@@ -136,7 +141,27 @@ func (c *snapshotCache[T]) keepSnapshot(current *snapshot[T]) {
 		itemCount += kept.length
 	}
 	for len(c.snapshots) > c.limit || itemCount > maxCachedItems {
-		itemCount -= c.snapshots[0].length
-		c.snapshots = slices.Delete(c.snapshots, 0, 1)
+		index := c.selectEviction(itemCount > maxCachedItems)
+		itemCount -= c.snapshots[index].length
+		c.snapshots = slices.Delete(c.snapshots, index, index+1)
 	}
+}
+
+// selectEviction returns the index of the oldest list of the token that has the most lists or,
+// with countsItems, items. It never selects the latest list.
+func (c *snapshotCache[T]) selectEviction(countsItems bool) (selectedIndex int) {
+	usage := map[string]int{}
+	for _, kept := range c.snapshots {
+		if countsItems {
+			usage[kept.tokenName] += kept.length
+		} else {
+			usage[kept.tokenName]++
+		}
+	}
+	for index, kept := range c.snapshots[:len(c.snapshots)-1] {
+		if usage[kept.tokenName] > usage[c.snapshots[selectedIndex].tokenName] {
+			selectedIndex = index
+		}
+	}
+	return selectedIndex
 }
