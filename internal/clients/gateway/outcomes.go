@@ -19,6 +19,9 @@ const (
 	saveTimeout = 10 * time.Second
 	// saveGracePeriod is how long a request waits for that beyond its own timeout.
 	saveGracePeriod = 500 * time.Millisecond
+	// earlierOutcomeTimeout bounds the wait for the outcome of a stored order that cannot be sent.
+	// It exceeds the time in which a client notices that a source is down.
+	earlierOutcomeTimeout = 10 * time.Second
 	// maxWatchedOrders bounds the PENDING orders whose proofs the gateway still waits for.
 	maxWatchedOrders = 1 << 16
 )
@@ -28,6 +31,13 @@ func (s *settler) submitRequest(ctx context.Context, request *client.Request, is
 	outcome, err := s.client.Submit(ctx, request)
 	if isStored && errors.Is(err, client.ErrLedgerRetired) { // A source may have exported it before its retirement.
 		outcome, err = s.client.Watch(ctx, request)
+	}
+	if isStored && errors.Is(err, client.ErrUnavailable) && request.Order.Sources().Len() > 1 { // A source may have exported it before its outage.
+		watchContext, cancel := context.WithTimeout(ctx, earlierOutcomeTimeout)
+		defer cancel()
+		if earlier, _ := s.client.Watch(watchContext, request); earlier.Status != client.Pending { // After an error it is Pending.
+			outcome, err = earlier, nil
+		}
 	}
 	if err != nil {
 		return outcome, fmt.Errorf("order %v: %w", request.ID, err)
