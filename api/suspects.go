@@ -18,4 +18,12 @@ type SuspectsResult struct {
 	// OpenedHeights has, by exporter, the height that opened its oldest overdue challenge. It tells
 	// a later dispute from one that continues. Earlier releases omit it.
 	OpenedHeights map[label.LedgerID]uint64 `json:"opened_heights,omitempty"`
+	// Answered has, by exporter, its last challenge that was answered while overdue, from rules version 3 on.
+	Answered map[label.LedgerID]AnsweredChallenge `json:"answered,omitempty"`
+}
+
+// AnsweredChallenge has the heights of a challenge and of its late answer.
+type AnsweredChallenge struct {
+	OpenedHeight uint64 `json:"opened_height"`
+	AnswerHeight uint64 `json:"answer_height"`
 }

@@ -31,6 +31,8 @@ type Alert struct {
 	Receipt *message.ReceiptView
 	// TaintedBy and DisputedBy hold only the ledgers that are new to the AlertPosition.
 	TaintedBy, DisputedBy label.Set
+	// AnsweredBy holds those of DisputedBy whose dispute a late answer has already ended.
+	AnsweredBy label.Set
 }
 
 // AlertPosition records, by controller, what one owner has been alerted of. It can be stored as JSON.
@@ -54,6 +56,10 @@ type AlertProgress struct {
 	LastKey receipt.ID   `json:"last_key,omitzero"`
 	// OpenedHeights is that of the controller's last api.SuspectsResult. The map is shared, and never modified.
 	OpenedHeights map[label.LedgerID]uint64 `json:"opened_heights,omitempty"`
+	// LastAnswerHeight is that of the last late answer that is accounted for.
+	LastAnswerHeight uint64 `json:"last_answer_height,omitempty"`
+	// Missed holds the exporters whose dispute ended before it was reported.
+	Missed label.Set `json:"missed,omitzero"`
 }
 
 // removeEndedDisputes returns p without the disputes that a late answer has ended, also if another challenge has become overdue since.
@@ -75,15 +81,16 @@ func (p AlertProgress) listUnreported(current api.Suspects) api.Suspects {
 	if p.Partial != (api.Suspects{}) {
 		return p.Partial
 	}
-	return api.Suspects{Faulty: current.Faulty.Subtract(p.Reported.Faulty), Disputed: current.Disputed.Subtract(p.Reported.Disputed)}
+	return api.Suspects{Faulty: current.Faulty.Subtract(p.Reported.Faulty), Disputed: current.Disputed.Subtract(p.Reported.Disputed).Union(p.Missed)}
 }
 
 // appendAlerts appends the alerts of holdings until alerts has limit elements, and advances p past them.
-func (p *AlertProgress) appendAlerts(alerts []Alert, holdings []*message.ReceiptView, unreported api.Suspects, limit int) []Alert {
+func (p *AlertProgress) appendAlerts(alerts []Alert, holdings alertHoldings, unreported api.Suspects, limit int) []Alert {
 	compareKeys := func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
-	slices.SortFunc(holdings, func(a, b *message.ReceiptView) int { return compareKeys(a.ComputeKey(), b.ComputeKey()) })
-	for _, view := range holdings {
-		alert := Alert{view, view.Label.Ledgers().Intersect(unreported.Faulty), view.Label.DisputedBy.Intersect(unreported.Disputed)}
+	slices.SortFunc(holdings.views, func(a, b *message.ReceiptView) int { return compareKeys(a.ComputeKey(), b.ComputeKey()) })
+	for _, view := range holdings.views {
+		answeredBy := holdings.selectEarlierDisputes(view, p.Missed.Intersect(unreported.Disputed))
+		alert := Alert{view, view.Label.Ledgers().Intersect(unreported.Faulty), view.Label.DisputedBy.Intersect(unreported.Disputed).Union(answeredBy), answeredBy}
 		switch {
 		case alert.TaintedBy.IsEmpty() && alert.DisputedBy.IsEmpty():
 		case p.LastKey != receipt.ID{} && compareKeys(view.ComputeKey(), p.LastKey) <= 0:
@@ -94,8 +101,8 @@ func (p *AlertProgress) appendAlerts(alerts []Alert, holdings []*message.Receipt
 			alerts, p.LastKey = append(alerts, alert), view.ComputeKey()
 		}
 	}
-	reported := api.Suspects{Faulty: p.Reported.Faulty.Union(unreported.Faulty), Disputed: p.Reported.Disputed.Union(unreported.Disputed)}
-	*p = AlertProgress{Reported: reported, OpenedHeights: p.OpenedHeights}
+	reported := api.Suspects{Faulty: p.Reported.Faulty.Union(unreported.Faulty), Disputed: p.Reported.Disputed.Union(unreported.Disputed.Subtract(p.Missed))}
+	*p = AlertProgress{Reported: reported, OpenedHeights: p.OpenedHeights, LastAnswerHeight: p.LastAnswerHeight, Missed: p.Missed.Subtract(unreported.Disputed)}
 	return alerts
 }
 
@@ -123,25 +130,24 @@ func NewAlertReader(c *Client) *AlertReader {
 // that arrives tainted or disputed gets no alert, because its event in the feed shows that.
 func (r *AlertReader) ReadAlerts(ctx context.Context, owner Owner, ledgers label.Set, position AlertPosition, limit int) (alerts []Alert) {
 	var affected label.Set
-	unreported := map[label.LedgerID]api.Suspects{}
+	unreported, answerHeights := map[label.LedgerID]api.Suspects{}, map[label.LedgerID]map[label.LedgerID]uint64{}
 	for ledger, current := range r.listSuspects(ledgers) {
-		progress, isKnown := position[ledger]
-		progress = progress.removeEndedDisputes(current)
-		if isKnown || progress.OpenedHeights != nil {
-			position[ledger] = progress
-		}
+		progress := position.computeProgress(ledger, current)
+		position[ledger] = progress
 		unreported[ledger] = progress.listUnreported(current.Suspects)
 		if unreported[ledger] != (api.Suspects{}) {
 			affected.Add(ledger)
+			answerHeights[ledger] = progress.listAnswerHeights(current)
 		}
 	}
-	responses := callLedgers(affected, func(ledger label.LedgerID) ([]*message.ReceiptView, error) {
+	responses := callLedgers(affected, func(ledger label.LedgerID) (alertHoldings, error) {
 		views, unavailable, err := r.client.ListHoldings(ctx, owner, label.NewSet(ledger))
-		if !unavailable.IsEmpty() {
+		holdings := alertHoldings{views: views, answerHeights: answerHeights[ledger]}
+		if !unavailable.IsEmpty() || holdings.readArrivals(ctx, r.client, owner, ledger) != nil {
 			r.maybeDeferLedger(ctx, ledger)
-			return nil, ErrUnavailable
+			return holdings, ErrUnavailable
 		}
-		return views, err
+		return holdings, err
 	})
 	for range cap(responses) {
 		response := <-responses
@@ -167,7 +173,7 @@ func (r *AlertReader) maybeDeferLedger(ctx context.Context, ledger label.LedgerI
 func (r *AlertReader) WaitForSuspects(ctx context.Context, ledgers label.Set, position AlertPosition) {
 	for timing.Sleep(ctx, suspectsLifetime) {
 		for ledger, current := range r.listSuspects(ledgers) {
-			if position[ledger].removeEndedDisputes(current).listUnreported(current.Suspects) != (api.Suspects{}) {
+			if position.computeProgress(ledger, current).listUnreported(current.Suspects) != (api.Suspects{}) {
 				return
 			}
 		}

@@ -23,7 +23,7 @@ func TestEachDisputeIsAlertedOnceWhileSuspectsGrow(t *testing.T) {
 	var alerts []Alert
 	current := api.Suspects{Disputed: label.NewSet(1)}
 	for range 6 {
-		alerts = progress.appendAlerts(alerts, holdings, progress.listUnreported(current), len(alerts)+1)
+		alerts = progress.appendAlerts(alerts, alertHoldings{views: holdings}, progress.listUnreported(current), len(alerts)+1)
 		current.Disputed.Add(2)
 	}
 	expected := []Alert{

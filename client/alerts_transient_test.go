@@ -1,39 +1,89 @@
 package client
 
 import (
+	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// A ledger reports only its current disputes. A fix must add the ended ones to its answer, and to this script.
 func TestDisputeThatEndsBetweenTwoReadsIsAlerted(t *testing.T) {
-	knownbug.ExpectFailure(t, "alert count is 0", func(t *testing.T) {
-		network, position := startFakeNetwork(t), AlertPosition{}
-		alertCount := 0
-		for _, disputed := range []label.Set{{}, label.NewSet(sourceLedger), {}} {
-			view := network.newView(receipt.ID{1}, 1, destinationLedger)
-			view.Label.DisputedBy = disputed
-			answers := map[string]any{
-				api.QueryHeight: 0, api.QuerySuspects: api.Suspects{Disputed: disputed}, api.QueryFeed: api.EventsResult{},
-				api.QueryHoldings: api.HoldingsResult{ReceiptIDs: view.State.ID[:], IsLastRange: true},
+	t.Parallel()
+	exporters := label.NewSet(sourceLedger)
+	newDisputed := func(openedHeight uint64) api.SuspectsResult {
+		return api.SuspectsResult{Suspects: api.Suspects{Disputed: exporters}, OpenedHeights: map[label.LedgerID]uint64{sourceLedger: openedHeight}}
+	}
+	newAnswered := func(openedHeight uint64) api.SuspectsResult {
+		return api.SuspectsResult{Answered: map[label.LedgerID]api.AnsweredChallenge{sourceLedger: {OpenedHeight: openedHeight, AnswerHeight: openedHeight + 5}}}
+	}
+	// The owner holds two receipts throughout, and a third from height 18 on.
+	for name, test := range map[string]struct {
+		reads          []api.SuspectsResult
+		expectedCounts []int
+	}{
+		"missed":                {[]api.SuspectsResult{{}, newAnswered(10), newAnswered(10)}, []int{0, 2, 0}},
+		"before the first read": {[]api.SuspectsResult{newAnswered(10), newAnswered(10), newAnswered(20)}, []int{0, 0, 3}},
+		"reported":              {[]api.SuspectsResult{newDisputed(20), newAnswered(20)}, []int{3, 0}},
+		"reported, then missed": {[]api.SuspectsResult{newDisputed(20), newAnswered(30)}, []int{3, 3}},
+		"missed, then present":  {[]api.SuspectsResult{{}, newAnswered(10), newDisputed(20)}, []int{0, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, cursor := startFakeNetwork(t), []byte("{}")
+			for index, suspects := range test.reads {
+				alerts := readAlertPages(t, network, suspects, &cursor)
+				if len(alerts) != test.expectedCounts[index] {
+					t.Fatalf("alert count is %d at read %d, expected %d", len(alerts), index, test.expectedCounts[index])
+				}
+				for _, alert := range alerts {
+					if alert.DisputedBy != exporters || alert.AnsweredBy != exporters.Subtract(suspects.Disputed) {
+						t.Errorf("read %d has an alert with DisputedBy %v and AnsweredBy %v", index, alert.DisputedBy, alert.AnsweredBy)
+					}
+				}
 			}
-			network.setScript(fakeScript{
-				query: func(_ proof.ReplicaID, query *api.Query) []byte { return encodeQuery(answers[query.Kind]) },
-				read:  func(proof.ReplicaID, receipt.ID) *message.ReceiptView { return view },
-			})
-			if disputed.IsEmpty() {
-				owner := Owner{PublicKey: view.State.Owner}
-				alertCount += len(NewAlertReader(network.client).ReadAlerts(newContext(t, hangTimeout), owner, label.NewSet(destinationLedger), position, 10))
+		})
+	}
+}
+
+// readAlertPages reads one alert at a time from a ledger that reports suspects, and advances the encoded AlertPosition in cursor.
+func readAlertPages(t *testing.T, network *fakeNetwork, suspects api.SuspectsResult, cursor *[]byte) (alerts []Alert) {
+	var ids []byte
+	views := map[receipt.ID]*message.ReceiptView{}
+	for _, id := range []receipt.ID{{1}, {2}, {3}} {
+		ids, views[id] = append(ids, id[:]...), network.newView(id, 1, destinationLedger)
+		views[id].Label.DisputedBy = suspects.Disputed
+	}
+	arrival := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{*views[receipt.ID{3}]}}
+	answers := map[string]any{
+		api.QueryHeight: 100, api.QuerySuspects: suspects, api.QueryHoldings: api.HoldingsResult{ReceiptIDs: ids, IsLastRange: true}, api.QueryFeed: api.EventsResult{},
+	}
+	network.setScript(fakeScript{
+		query: func(_ proof.ReplicaID, query *api.Query) []byte {
+			var feed api.FeedQuery
+			if query.Kind == api.QueryFeed && json.Unmarshal(query.Body, &feed) == nil && feed.FromHeight <= 18 {
+				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 18, Event: arrival.AppendTo(nil)}}})
 			}
-		}
-		if alertCount != 1 {
-			t.Errorf("alert count is %d, expected 1", alertCount)
-		}
+			return encodeQuery(answers[query.Kind])
+		},
+		read: func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView { return views[id] },
 	})
+	// A synchronous poll does not depend on suspectsGracePeriod.
+	reader, pollEnded := NewAlertReader(network.client), make(chan struct{})
+	close(pollEnded)
+	reader.polledAt, reader.pollEnded = time.Now().Add(hangTimeout), pollEnded
+	reader.pollLedger(destinationLedger)
+	for range len(views) + 1 {
+		position := AlertPosition{}
+		if err := json.Unmarshal(*cursor, &position); err != nil {
+			t.Fatal(err)
+		}
+		owner := Owner{PublicKey: arrival.Receipts[0].State.Owner}
+		alerts = append(alerts, reader.ReadAlerts(newContext(t, hangTimeout), owner, label.NewSet(destinationLedger), position, 1)...)
+		*cursor = encodeQuery(position)
+	}
+	return alerts
 }

@@ -16,7 +16,10 @@ func NewAlertEvent(manifest *proof.Manifest, alert *client.Alert, noticedAt time
 		TaintedBy: alert.TaintedBy, DisputedBy: alert.DisputedBy,
 	}
 	if alert.TaintedBy.IsEmpty() {
-		event.Type, event.Description = "disputed", "an auditor's challenge has no answer from "+DescribeLedgers(manifest, alert.DisputedBy)
+		event.Type, event.Description = "disputed", "an auditor's challenge has no answer from "+DescribeLedgers(manifest, alert.DisputedBy.Subtract(alert.AnsweredBy))
+		if alert.AnsweredBy == alert.DisputedBy {
+			event.Description = "the dispute has ended: an auditor's challenge had a late answer from " + DescribeLedgers(manifest, alert.AnsweredBy)
+		}
 	}
 	return event
 }

@@ -132,6 +132,7 @@ func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap, deadline r
 	}
 	for _, open := range l.ListChallenges() {
 		if open.Challenge.Gap.Equal(gap) {
+			l.maybeRecordLateAnswer(open)
 			l.challenges.Delete(open.makeKey())
 		}
 	}

@@ -49,6 +49,7 @@ const (
 	settingReportedSlots
 	settingReturnCounts // see countReturn
 	settingCopyHeights  // see pinAncestorCopy
+	settingLateAnswers  // see maybeRecordLateAnswer
 )
 
 // tables is the replicated state. Each comment gives the key and the value.

@@ -253,8 +253,12 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.RunFor(duration)
 		f.scenario.expect(f.findCurrentLedger(destination).DisputedLedgers() == label.NewSet(source), "the exporter is not disputed")
 		f.scenario.expect(f.findCurrentLedger(destination).ListOverdueOpenedHeights()[source] > 0, "the dispute has no opened height")
+		openedHeight, overdueHeight := f.findCurrentLedger(destination).ListOverdueOpenedHeights()[source], f.Height(destination)
 		heal()
 		f.RunFor(duration)
+		answers := f.findCurrentLedger(destination).ListLateAnswers()
+		f.scenario.expect(len(answers) == 1 && answers[0].Exporter == source && answers[0].OpenedHeight == openedHeight && answers[0].AnswerHeight > overdueHeight,
+			"late answers are %v, expected one after height %d to the challenge of height %d", answers, overdueHeight, openedHeight)
 		f.runWithoutDispute(time.Second, 0)
 	})
 }
